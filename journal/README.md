@@ -104,6 +104,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [A worker's connections](worker-connections.md) | A bounded number, and cheap handshakes | measured |
 | [Replicas that differ](divergence.md) | They compare a few pages a second. The odd one serves nothing until it has a leader's tables | reasoning |
 | [Forcing a partition back](forcing.md) | All that was in flight across partitions is ended, and running jobs are cancelled | reasoning |
+| [Repair first, then serve](repair.md) | After an unsafe recovery the cluster stays closed until names and references are whole and checked | reasoning, the simulator |
 | [A restore under running workers](restores.md) | An exchange repeats how often its grant was renewed, so a partition that has gone back refuses it | reasoning |
 
 ## SQL and watching

@@ -115,7 +115,8 @@ def force(cluster, draw):
     cluster.run(f"node abandon {names}")
     time.sleep(3)
     cluster.expect_exit("forced", "status", 3)
-    cluster.expect_exit("forced", f"node abandon {names} --accept-data-loss", 0)
+    folders = " ".join(f"--data {store.data}" for store in cluster.stores)
+    cluster.expect_exit("forced", f"node abandon {names} {folders} --accept-data-loss", 0)
     cluster.list_stores()
     return lost
 

@@ -26,3 +26,5 @@ The third is that the stores refuse to delete in directories older than a loss, 
 - A partition may hear of the loss only after the walk, since that can be in doubt for any time. The refusals would begin after the command has succeeded, unless each partition's record named the recoveries that the walk has covered.
 - Only a directory's maker knows whether it is older than the loss. The names of a spread directory are on other partitions, which would need new messages to learn that.
 - A cluster that an earlier release recovered would begin to refuse at its upgrade.
+
+**Later.** The cluster [serves only after a repair](../repair.md), which leaves each directory one name. That closed the known issue. The test is `no_client_sees_two_names_though_sql_does_not_work_and_the_recovery_is_interrupted` in `restores.rs`.

@@ -13,3 +13,5 @@ Until all have answered, frees are put off. If one has received another batch, o
 
 **Open.** If another work partition had acted on the lost time, or the recovered one was out of step, old bytes are still kept for good. The script in `checks/known` now shows that. Finding the right counts would take a walk over every row and every batch of the cluster at one instant,
 and a mistake in it would free another file's bytes. That was not tried.
+
+**Later.** [The repair](../repair.md) counts all references anew while the cluster is closed. That closed the known issue. The test is `all_that_was_saved_before_a_loss_is_kept_and_gives_its_disk_back_when_it_is_deleted` in `repairs.rs`.

@@ -13,3 +13,5 @@ The admin abandoned the others on it, so that it led partition 0 alone, and then
 
 **Open**, as the known issue `revoked-admin-keeps-a-store`. If the store has another credential than its peers, as while that is being replaced, she revokes only theirs, and it runs on. The cluster's own data is not harmed.
 No rule can close that. The store holds the same bytes, and hears the same messages, as when a true admin has abandoned two stolen stores and revoked their credential, and the thief shows it a forged map that revokes that admin. Then it must not listen.
+
+**Later.** That argument assumed that a call can start an unsafe recovery. [None can any more](../repair.md), which closed the known issue. The test is `a_revoked_admin_cannot_make_a_store_a_cluster_of_its_own` in `roles/revoking.rs`.

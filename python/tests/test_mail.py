@@ -68,7 +68,8 @@ def test_a_message_whose_body_is_lost_is_reported_and_holds_up_no_other(tmp_path
         shutil.rmtree(tmp_path / "store-2")
         run("up", f"--dir={tmp_path}", "--timeout=1")
         abandon = ["node", "abandon", "--accept-data-loss", f"--cluster={cluster.access_file}"]
-        until(lambda: run(*abandon).returncode == 0)
+        folders = [f"--data={tmp_path / store}" for store in ("store-1", "store-2")]
+        until(lambda: run(*abandon, *folders).returncode == 0)
 
         reported = 0
         for name in names:

@@ -44,6 +44,8 @@ use tablestack_store::StoreError;
 
 const SHAPE_FILE: &str = "shape.json";
 const NODES_FILE: &str = "nodes.json";
+/// How long `up` waits for a restarted cluster to serve. After that, `status` says what the cluster waits for.
+const ELECTIONS: Duration = Duration::from_secs(20);
 
 pub struct LocalCluster {
     folder: PathBuf,
@@ -71,7 +73,8 @@ impl LocalCluster {
         private::write(&list, &serde_json::to_vec_pretty(&cluster.nodes)?)
             .with_context(|| format!("cannot write {}", list.display()))?;
         if !is_new {
-            return cluster.await_stores(launched?, timeout).map(|()| cluster);
+            cluster.await_stores(launched?, timeout)?;
+            return cluster.await_leaders(timeout.min(ELECTIONS)).map(|()| cluster);
         }
         if let Err(error) = launched.and_then(|children| cluster.await_service(children, timeout)) {
             cluster.stop()?;
@@ -205,6 +208,28 @@ impl LocalCluster {
             }
             thread::sleep(Duration::from_millis(20));
         }
+    }
+
+    /// Gives the stores that run time to elect their leaders. It does not wait for what needs an operator.
+    fn await_leaders(&self, patience: Duration) -> anyhow::Result<()> {
+        let (access, started) = (StoreFile::load(&self.folder.join(STORE_FILE))?.access, Instant::now());
+        while started.elapsed() < patience
+            && let Ok(survey) = block_on(Survey::take(&access, patience))
+        {
+            let nodes = LocalCluster::open(&self.folder)?.nodes;
+            let runs = |name: &str| nodes.iter().any(|node| node.name == name && node.pid.is_some());
+            let silent = Vec::from_iter(survey.nodes.iter().filter(|store| store.error.is_some()));
+            let is_settled = match survey.health {
+                Health::Healthy => true,
+                Health::Degraded => !silent.is_empty(),
+                Health::Unavailable => survey.partitions.iter().any(|partition| partition.stuck.is_some()),
+            };
+            if is_settled && !silent.iter().any(|store| runs(&store.node)) {
+                break;
+            }
+            thread::sleep(Duration::from_millis(50));
+        }
+        Ok(())
     }
 
     /// Workers go first, so that they can hand back their tasks.

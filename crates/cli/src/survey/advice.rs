@@ -1,8 +1,12 @@
 //! A survey in words: what is wrong, and what to do about it.
 
-use super::{Health, PartitionView, ReplicaView, Stuck, Survey};
+use super::{Health, PartitionView, RepairState, ReplicaView, Stuck, Survey};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::time::Duration;
+
+/// Stores that are started together answer within this time of each other.
+const STARTING: Duration = Duration::from_secs(10);
 
 /// Stores that were never bootstrapped cannot be told from stores that have all lost their disks.
 const NEVER_BOOTSTRAPPED: &str = "If this cluster has never served: it begins once all its stores run, each on a folder \
@@ -23,7 +27,13 @@ impl Survey {
             }
             Health::Unavailable if all == 0 => "no store answers; is the cluster up?".into(),
             Health::Unavailable => {
-                format!("{} of {all} partitions have no leader{}", count(Health::Unavailable), self.reasons())
+                let repair = self.repair.as_ref().filter(|repair| repair.state != RepairState::Done);
+                match (count(Health::Unavailable), repair) {
+                    (0, Some(repair)) => repair.to_string(),
+                    (leaderless, _) => {
+                        format!("{leaderless} of {all} partitions have no leader{}", self.reasons())
+                    }
+                }
             }
         }
     }
@@ -80,6 +90,15 @@ impl Survey {
         });
         let awaited = Vec::from_iter(BTreeSet::from_iter(awaited.map(String::as_str)));
         let (first, names) = (awaited.first()?, awaited.join(" "));
+        let has_restarted = |it: &PartitionView| {
+            matches!(&it.stuck, Some(Stuck::AwaitsStores { .. }))
+                && it.replicas.iter().any(|it| ["recovering", "starting"].contains(&it.role))
+        };
+        if self.longest_uptime < STARTING && self.partitions.iter().any(has_restarted) {
+            return Some(
+                "\nThe stores have only just started. Start any that is down, and look again shortly".into(),
+            );
+        }
         let is_alone = |it: &PartitionView| it.replicas.iter().filter(|it| it.role != "learner").count() == 1;
         let then = match self.partitions.iter().any(|it| it.stuck.is_some() && is_alone(it)) {
             true => "so is each partition that had its only replica there, unless you restore a backup",

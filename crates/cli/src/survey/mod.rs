@@ -5,6 +5,9 @@
 
 mod advice;
 mod lost;
+mod repair;
+
+pub use repair::{RepairState, RepairView};
 
 use crate::{Exit, OrExit};
 use futures::future::join_all;
@@ -20,6 +23,7 @@ use tablestack_protocol::cluster::{
 use tablestack_protocol::exchange::SetAside;
 use tablestack_protocol::excuses::Excuse;
 use tablestack_protocol::frames::{Ask, Request, Response, Tell};
+use tablestack_protocol::repair::Consent;
 use tablestack_protocol::{NodeId, PartitionId, Stamp, codec};
 
 /// A store that has not answered by now counts as unreachable.
@@ -34,6 +38,13 @@ pub struct Survey {
     pub set_aside: Vec<SetAside>,
     /// All else that the partitions' services warn of.
     pub alerts: Vec<Alert>,
+    /// The latest repair after an unsafe recovery, if there has been one.
+    pub repair: Option<RepairView>,
+    #[serde(skip)]
+    pub consents: BTreeMap<NodeId, Consent>,
+    /// For how long the oldest of the stores that answer has run.
+    #[serde(skip)]
+    longest_uptime: Duration,
     /// The newest that any store has.
     #[serde(skip)]
     pub map: ClusterMap,
@@ -163,9 +174,22 @@ impl Survey {
             StoreView { state, zone: store.zone.to_string(), replicas: map.held_by(node).count(), ..view }
         });
         let health = partitions.iter().map(|partition| partition.health).max().unwrap_or(Health::Unavailable);
-        let replicas = answers.values().flatten().flat_map(|status| &status.replicas);
-        let (set_aside, alerts) = sort_alerts(replicas.flat_map(|replica| &replica.alerts));
-        Ok(Survey { health, nodes: nodes.collect(), partitions, set_aside, alerts, map })
+        let stores = || answers.values().flatten();
+        let replicas = || stores().flat_map(|status| &status.replicas);
+        let (set_aside, alerts) = sort_alerts(replicas().flat_map(|replica| &replica.alerts));
+        let repair = RepairView::of(&map, replicas());
+        let is_closed = repair.as_ref().is_some_and(|repair| repair.state != RepairState::Done);
+        Ok(Survey {
+            health: if is_closed { Health::Unavailable } else { health },
+            nodes: nodes.collect(),
+            partitions,
+            set_aside,
+            alerts,
+            repair,
+            consents: stores().filter_map(|store| Some((store.node, store.consent.clone()?))).collect(),
+            longest_uptime: stores().map(|store| store.uptime).max().unwrap_or_default(),
+            map,
+        })
     }
 
     fn of_silence(answers: Answers) -> anyhow::Result<Survey> {
@@ -183,6 +207,9 @@ impl Survey {
             partitions: Vec::new(),
             set_aside: Vec::new(),
             alerts: Vec::new(),
+            repair: None,
+            consents: BTreeMap::new(),
+            longest_uptime: Duration::ZERO,
             map: ClusterMap::default(),
         })
     }
@@ -455,6 +482,7 @@ mod tests {
             committed,
             applied,
             revived: false,
+            repair: None,
             behind: Vec::new(),
             gaps: Default::default(),
             alerts: Vec::new(),

@@ -58,7 +58,7 @@ fn what_an_unsafe_recovery_has_undone_is_set_aside_when_its_folder_is_back() {
     eventually("all partitions are stuck", || {
         cluster.run(&["status"]).stderr.contains("partition 0, 1, 2: the logs of store-1 and store-3")
     });
-    cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
+    cluster.abandon(&[]).ok();
     cluster.put("/new", b"new");
     cluster.await_health();
 

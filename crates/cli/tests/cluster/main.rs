@@ -29,6 +29,7 @@ mod process;
 mod programs;
 mod progress;
 mod recovery;
+mod repairs;
 mod restores;
 mod retired;
 mod revivals;

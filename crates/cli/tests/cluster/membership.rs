@@ -169,11 +169,11 @@ fn partitions_are_recovered_from_a_replica_that_lagged() {
     let _survivor =
         start(&cluster, &["store", "--config", &config, "--node=1", "--data", &data, "--disk-reserve=16M"]);
 
-    let abandon = ["node", "abandon", "store-2", "store-3", "--accept-data-loss"];
-    eventually("it says what it risks", || cluster.run(&abandon[..4]).stderr.contains("This can lose data"));
+    let abandon = ["node", "abandon", "store-2", "store-3"];
+    eventually("it says what it risks", || cluster.run(&abandon).stderr.contains("This can lose data"));
     cluster.run(&["status"]).fails(3, "have no leader");
-    cluster.run(&abandon).ok();
-    assert!(cluster.run(&abandon).ok().stderr.contains("none is recovered"));
+    cluster.abandon(&abandon[2..]).ok();
+    assert!(cluster.abandon(&abandon[2..]).ok().stderr.contains("abandoned already"));
 
     check_files(&cluster);
     cluster.run(&["fs", "stat", "/lost"]).fails(1, "/lost");
@@ -198,7 +198,7 @@ fn a_restart_beside_a_store_that_is_gone_for_good_is_explained_and_can_be_recove
     let why = "it waits for store-3, without which store-2 cannot vote after a restart";
     eventually("status says why", || cluster.run(&["status"]).stderr.contains(why));
     cluster.run(&["fs", "ls", "/", "--timeout=3"]).fails(3, "");
-    cluster.run(&["node", "abandon", "store-3", "--accept-data-loss"]).ok();
+    cluster.abandon(&["store-3"]).ok();
     check_files(&cluster);
 }
 
@@ -216,8 +216,8 @@ fn one_partition_is_recovered_while_the_map_serves_and_regains_its_replicas() {
     cluster.kill(&[&lost[0], &lost[1]]);
     eventually("the map has a leader", || cluster.run(&["job", "list", "--timeout=1"]).code == Some(0));
 
-    cluster.run(&["node", "abandon", &lost[0], "--accept-data-loss"]).fails(2, "name it too");
-    cluster.run(&["node", "abandon", &lost[0], &lost[1], "--accept-data-loss"]).ok();
+    cluster.abandon(&[&lost[0]]).fails(2, "name it too");
+    cluster.abandon(&[&lost[0], &lost[1]]).ok();
     assert_eq!(cluster.run(&["job", "wait", "night", "--json"]).json()["state"], "cancelled");
     cluster.run(&["node", "settle"]).ok();
     cluster.await_health();

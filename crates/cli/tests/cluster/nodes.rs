@@ -201,7 +201,7 @@ fn status_and_the_tables_show_that_an_unsafe_recovery_has_left_too_few_replicas(
     cluster.kill(&["store-3"]);
     eventually("status advises", || cluster.run(&["status"]).stderr.contains("start store-3 again"));
     cluster.kill(&["store-2"]);
-    cluster.run(&["node", "abandon", "store-2", "store-3", "--accept-data-loss"]).ok();
+    cluster.abandon(&["store-2", "store-3"]).ok();
     assert!(cluster.run(&["status"]).stderr.contains("partitions have fewer than 3 replicas"));
     assert_eq!(lacking(), "t");
 }

@@ -284,7 +284,7 @@ fn when_every_log_is_damaged_the_cluster_says_so_and_awaits_an_unsafe_recovery()
     }
 
     cluster.run(&["node", "abandon"]).fails(2, "This can lose data");
-    cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
+    cluster.abandon(&[]).ok();
     cluster.heal();
     cluster.put("/after", &noise(1, 5_000_000));
     cluster.kill_all();
@@ -312,11 +312,20 @@ fn an_unsafe_recovery_waits_for_a_store_that_has_not_opened_all_its_logs() {
     });
 
     let log = fs::File::create(cluster.path("logs/abandon.log")).unwrap();
-    let mut abandon =
-        Background::start(cluster.command(&["node", "abandon", "--accept-data-loss"]).stderr(log));
+    let mut abandon = Background::start(cluster.abandoning(&[]).stderr(log));
     eventually("it waits, or has gone ahead", || cluster.log("abandon").contains('\n'));
     assert_eq!(cluster.log("abandon"), "waiting, since store-3 is still starting\n");
     fs::write(&pipe, []).unwrap();
     assert!(abandon.0.wait().unwrap().success());
     cluster.await_health();
+}
+
+#[test]
+fn status_is_content_as_soon_as_a_stopped_cluster_is_up_again() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    for _ in 0..3 {
+        cluster.down().ok();
+        cluster.up_with(&[]).ok();
+        cluster.run(&["status"]).ok();
+    }
 }

@@ -4,16 +4,13 @@ use crate::damage::{SCRUB_NEVER, Spot};
 use crate::driving::Background;
 use crate::harness::{Cluster, DEADLINE, eventually};
 use crate::sql::Session;
-use serde_json::json;
 use std::fs;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use tablestack_client::Error;
 use tablestack_client::mail::LostMail;
-use tablestack_protocol::files::FileOp;
 use tablestack_protocol::mail::MailRefusal;
-use tablestack_protocol::{Inode, PartitionId, Path, Refusal};
+use tablestack_protocol::{Inode, PartitionId, Refusal};
 
-const ABANDON: [&str; 3] = ["node", "abandon", "--accept-data-loss"];
 const OUT_OF_STEP: &str = "the partitions come from different times";
 
 impl Cluster {
@@ -133,7 +130,7 @@ fn partitions_that_are_out_of_step_go_on_by_unsafe_recovery_and_a_lost_body_is_r
 
     cluster.restore(&["store-2"]);
     cluster.await_out_of_step();
-    cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
+    cluster.abandon(&[]).ok();
     cluster.await_health();
     cluster.with_client(async |client| {
         let mailbox = || client.mailbox(&receiver);
@@ -183,7 +180,7 @@ fn a_step_from_before_an_unsafe_recovery_consumes_no_message_from_after_it() {
 
     cluster.restore(&["store-2"]);
     cluster.await_out_of_step();
-    cluster.run(&["node", "abandon", "--accept-data-loss"]).ok();
+    cluster.abandon(&[]).ok();
     cluster.await_health();
     for (delivery, name) in held {
         send(&name, "later");
@@ -198,8 +195,7 @@ fn a_step_from_before_an_unsafe_recovery_consumes_no_message_from_after_it() {
 fn a_body_that_is_damaged_after_an_unsafe_recovery_stays_in_its_mailbox() {
     let cluster = Cluster::start(&["--partitions=1", "--workers=0", SCRUB_NEVER]);
     cluster.kill(&["store-2", "store-3"]);
-    let abandon = ["node", "abandon", "store-2", "store-3", "--accept-data-loss"];
-    eventually("the others are abandoned", || cluster.run(&abandon).code == Some(0));
+    eventually("the others are abandoned", || cluster.abandon(&["store-2", "store-3"]).code == Some(0));
     let body = "x".repeat(20_000);
     cluster.run(&["mail", "send", "box", &body]).ok();
     let segment = Spot::at_start_of_blob_log(&cluster, "store-1", 1);
@@ -251,66 +247,39 @@ fn an_unsafe_recovery_finishes_a_move_that_it_has_half_undone() {
                 cluster.run(&["fs", "mv", from, to]).ok();
             }
         });
-        let told = cluster.run(&ABANDON).ok().stderr;
+        let told = cluster.abandon(&[]).ok().text();
         cluster.await_health();
         assert_eq!(cluster.session().query("select path from files"), format!("{new}/below/file"));
         assert_eq!(cluster.get(&format!("{new}/below/file")), b"saved");
-        assert!(
-            told.contains(&format!("{old} had been moved to {new},")) && !told.contains("below"),
-            "{told}"
-        );
+        assert!(told.contains("second names taken from directories: 1"), "{told}");
+        cluster.run(&["fs", "stat", &old]).fails(1, &old);
     }
 }
 
 #[test]
-fn an_unsafe_recovery_that_cannot_check_the_directories_fails_and_is_finished_by_running_it_again() {
+fn no_client_sees_two_names_though_sql_does_not_work_and_the_recovery_is_interrupted() {
     let cluster = Cluster::with_two_stores();
     let (old, new) = cluster.lose_half_a_move(|_| {});
     cluster.down().ok();
-    let hurried = ["1", "2"].map(|node| {
-        let (config, data) = (cluster.path("store.toml"), cluster.path(&format!("store-{node}")));
-        let mut store = cluster.command(&["store", "--config", &config, "--node", node, "--data", &data]);
-        let log = fs::File::create(cluster.path(&format!("logs/hurried-{node}.log"))).unwrap();
-        Background::start(store.args(["--sql-timeout=0.000001", "--disk-reserve=16M"]).stderr(log))
-    });
-    eventually("it finds them stuck", || cluster.run(&ABANDON[..2]).stderr.contains("This can lose data"));
+    let start_hurried = || {
+        ["1", "2"].map(|node| {
+            let (config, data) = (cluster.path("store.toml"), cluster.path(&format!("store-{node}")));
+            let mut store = cluster.command(&["store", "--config", &config, "--node", node, "--data", &data]);
+            let log = fs::File::create(cluster.path(&format!("logs/hurried-{node}.log"))).unwrap();
+            Background::start(store.args(["--sql-timeout=0.000001", "--disk-reserve=16M"]).stderr(log))
+        })
+    };
+    let hurried = start_hurried();
     cluster.await_notice();
-    cluster.run(&ABANDON).fails(1, "Run this command again");
-    cluster.await_health();
-    drop(hurried);
-    cluster.heal();
+    let command = Background::start(cluster.abandoning(&[]).stderr(Stdio::null()));
+    eventually("the repair has begun", || !cluster.status()["repair"].is_null());
+    drop((command, hurried));
 
-    let files = || cluster.session().query("select path from files order by 1");
-    cluster.run(&ABANDON[..2]).fails(2, "nothing was changed");
-    assert_eq!(files(), format!("{old}/below/file\n{new}/below/file"));
-    for _ in 0..2 {
-        assert_eq!(cluster.run(&[&ABANDON[..], &["--json"]].concat()).ok().json()["recovered"], json!([]));
-        assert_eq!(files(), format!("{new}/below/file"));
-    }
+    let _hurried = start_hurried();
+    cluster.run(&["fs", "rm", &format!("{old}/below/file")]).fails(1, &old);
     assert_eq!(cluster.get(&format!("{new}/below/file")), b"saved");
-}
-
-/// A watch hides which name is the newer, so the recovery leaves both.
-#[test]
-fn a_directory_with_two_names_is_shown_under_both_and_outlasts_the_deletion_of_one() {
-    let cluster = Cluster::with_two_stores();
-    let (old, new) = cluster.lose_half_a_move(|old| {
-        let (runtime, path) = (tokio::runtime::Runtime::new().unwrap(), old.parse::<Path>().unwrap());
-        let client =
-            runtime.block_on(tablestack::global::connect(&cluster.access("access.toml"), DEADLINE)).unwrap();
-        runtime.block_on(client.files().transact(&path, vec![FileOp::Watch { path: path.clone() }])).unwrap();
-    });
-    cluster.run(&ABANDON).fails(1, "are one directory");
     cluster.await_health();
-
-    let files = "select path from files order by 1";
-    assert_eq!(cluster.get(&format!("{old}/below/file")), b"saved");
-    assert_eq!(cluster.session().query(files), format!("{old}/below/file\n{new}/below/file"));
-
-    let circle = format!("{new}/below/circle");
-    cluster.run(&["fs", "mv", &old, &circle]).ok();
-    assert!(cluster.session().query(files).contains(&format!("{new}/below/file")));
-    cluster.run(&["fs", "rm", "--recursive", &circle]).ok();
-    cluster.run(&ABANDON).ok();
-    assert_eq!(cluster.session().query(files), format!("{new}/below/file"));
+    assert_eq!(cluster.status()["repair"]["names_dropped"], 1);
+    // A cluster that has had a recovery can be repaired again.
+    assert!(cluster.abandon(&[]).ok().text().contains("second names taken from directories: 0"));
 }

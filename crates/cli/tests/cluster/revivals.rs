@@ -33,7 +33,6 @@ fn restored_stores_that_meet_a_later_one_serve_nothing_until_that_is_abandoned()
     });
 
     cluster.kill(&["store-4"]);
-    let abandon = ["node", "abandon", "store-4", "--accept-data-loss"];
-    eventually("it is abandoned", || cluster.run(&abandon).code == Some(0));
+    eventually("it is abandoned", || cluster.abandon(&["store-4"]).code == Some(0));
     assert_eq!([cluster.get("/file"), cluster.get("/since")], [&b"backup"[..], b"since"]);
 }

@@ -225,6 +225,8 @@ mod tests {
             short_of: None,
             disk_bytes: None,
             ailment: None,
+            consent: None,
+            uptime: Default::default(),
         })
     }
 

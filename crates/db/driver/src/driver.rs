@@ -100,12 +100,6 @@ impl Driver {
         Ok(status)
     }
 
-    /// Asks one store, once, to [take a map](Ask::Impose) that the map partition did not make.
-    pub async fn impose(&self, address: &str, map: ClusterMap) -> Result<()> {
-        let link = self.link(&Route::to(address));
-        ask_store(&link, address, Ask::Impose(map.into())).await.map(drop)
-    }
-
     /// A driver with connections of its own, which shares what this one learns about leaders.
     pub fn sibling(&self) -> Driver {
         let ears = &self.shared.ears;

@@ -141,7 +141,7 @@ impl<'a> Errand<'a> {
                                 return Err(refusal.into());
                             }
                         }
-                        Refusal::OutOfStep => {}
+                        Refusal::OutOfStep | Refusal::Repairing => {}
                         Refusal::Unconfirmed => self.confirm(node, &link).await,
                         // The store is the leader, so this skips `hurry`, and a heartbeat may still wait.
                         Refusal::Ahead { time } => {
@@ -357,9 +357,7 @@ fn patience(ask: &Ask, is_growth: bool) -> (Duration, Duration) {
             (Duration::ZERO, lost + transfer_time(size(ask)))
         }
         Ask::Read { wait_ms, .. } => (Duration::from_millis((*wait_ms).into()), LOST),
-        Ask::Fetch { .. } | Ask::Status { .. } | Ask::Impose(_) | Ask::Confirm { .. } => {
-            (Duration::ZERO, LOST)
-        }
+        Ask::Fetch { .. } | Ask::Status { .. } | Ask::Confirm { .. } => (Duration::ZERO, LOST),
     }
 }
 

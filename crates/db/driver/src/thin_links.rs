@@ -102,6 +102,8 @@ async fn serve(
                     short_of,
                     disk_bytes: None,
                     ailment,
+                    consent: None,
+                    uptime: Default::default(),
                 }))
             }
         };

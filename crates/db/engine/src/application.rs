@@ -17,7 +17,7 @@ use tablestack_wire::cluster::Alert;
 use tablestack_wire::cost::{Arrival, Cost};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::procedure::{Answer, Invocation, Opened, ProcedureId, ServiceId, Signature};
-use tablestack_wire::roles::{Right, Role};
+use tablestack_wire::roles::Role;
 use tablestack_wire::{Misuse, Refusal, ensure};
 
 pub struct Application {
@@ -135,7 +135,6 @@ impl Application {
             Ask::Call { invocation, blob, proof, .. } => weigh(invocation, true, blob.len(), &proof[..]),
             Ask::Read { read, .. } => weigh(read, false, 0, &[]),
             Ask::Fetch { .. } | Ask::Status { .. } | Ask::Confirm { .. } => Ok(Cost::default()),
-            Ask::Impose(_) => role.require(Right::Administer, "change the cluster").map(|()| Cost::default()),
         }
     }
 

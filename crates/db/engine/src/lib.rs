@@ -9,7 +9,7 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `header`, [`invariant`], [`events`], `dedup`, [`streams`] and [`content`] are the database's own tables.
+//! - `header`, [`invariant`], [`events`], `dedup`, [`streams`], [`content`] and [`repair`] are the database's own tables.
 //! - `system` gathers those, and `txn` is how a procedure changes them.
 //! - `service` says what a service is, and `builtin` is the service of the database's own procedures.
 //! - `upgrade` says how data of the format before is opened.
@@ -23,6 +23,7 @@ mod dedup;
 pub mod events;
 mod header;
 pub mod invariant;
+pub mod repair;
 mod service;
 pub mod streams;
 mod system;

@@ -9,7 +9,8 @@ use tablestack_wire::cluster::Alert;
 use tablestack_wire::content::Content;
 use tablestack_wire::cost::{Arrival, Class, Cost};
 use tablestack_wire::procedure::{Answer, Call, Read, ServiceId, Signature};
-use tablestack_wire::{Format, Misuse, PartitionId, Refusal, codec};
+use tablestack_wire::repair::Phase;
+use tablestack_wire::{Format, Misuse, Refusal, codec};
 
 /// A struct of tables implements this. Only the first three items are required.
 pub trait Service: Sized + 'static {
@@ -87,14 +88,13 @@ pub enum Occasion {
     Upgraded { from: Format },
     /// The entry is a new leader's first. Its ticks have not been counted yet.
     Elected { last_term: u64 },
-    /// The entry is the first after an unsafe recovery, in which this partition may have lost its last entries. Other
-    /// partitions may have acted on those.
-    Loss,
+    /// An entry ends during a repair, and has no [`Finish`](Occasion::Finish). Services must empty their scratch state.
+    FinishInRepair,
+    /// A phase of the [repair](crate::repair) after an unsafe recovery begins. This can also come among the calls. Until
+    /// [`Phase::Serve`], no service is told of the occasions below.
+    Repair(Phase),
     /// The entry's calls are about to run.
     Begin,
-    /// Among the calls: a partition reports its own [`Loss`](Occasion::Loss). All that it sent on that occasion has
-    /// arrived.
-    PeerLoss(PartitionId),
     /// The calls have run, and the entry has counted a tick or more.
     Tick,
     /// Calls or messages have run, and may have woken work that was waiting. This comes once or more in each entry.

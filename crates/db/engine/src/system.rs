@@ -3,19 +3,18 @@
 use crate::content::Storage;
 use crate::dedup::Dedup;
 use crate::events::Events;
+use crate::repair::Repair;
 use crate::streams::Streams;
 use crate::{Header, Outbox, check};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_tables::{LoadError, Source, Tables, load_value};
 use tablestack_wire::cluster::{ClusterMap, PartitionKind};
-use tablestack_wire::limits::{CRAMPED_DIVISOR, MAX_BATCH_BYTES, MAX_UNSAFE_RECOVERIES};
+use tablestack_wire::limits::{CRAMPED_DIVISOR, MAX_BATCH_BYTES};
 use tablestack_wire::{Format, Misuse, PartitionId, Refusal, Stamp, Time, ensure};
 
 /// A partition that has left a batch unconfirmed for this long is probably down.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
-/// Serial numbers have 48 bits, and each unsafe recovery skips this many of them.
-const SERIALS_SKIPPED: u64 = (1 << 48) / (MAX_UNSAFE_RECOVERIES as u64 + 1);
 
 /// Where each partition stands: the header of its latest entry, and its copy of the map.
 #[derive(Clone, Default, Tables)]
@@ -42,6 +41,9 @@ pub struct System {
     pub events: Events,
     #[tables]
     pub content: Storage,
+    #[tables]
+    #[since(12)]
+    pub repair: Repair,
 }
 
 impl System {
@@ -71,11 +73,6 @@ impl System {
     /// The format in which the latest entry was written.
     pub fn format(&self) -> Format {
         self.header.format
-    }
-
-    /// Whether this partition has had an unsafe recovery, or has heard of one of `other`.
-    pub fn knows_of_loss_here_or_at(&self, other: PartitionId) -> bool {
-        self.header.unsafe_recoveries > 0 || self.streams.losses_heard(other) > 0
     }
 
     /// All [ticks](tablestack_wire::limits::TICK) so far. Timeouts are counted in these, since the time that a failover
@@ -151,11 +148,6 @@ impl System {
         self.header.unsafe_recoveries > 0
     }
 
-    /// A 48-bit serial number up to this one may have been given out in entries that an unsafe recovery has lost.
-    pub fn serials_skipped(&self) -> u64 {
-        u64::from(self.header.unsafe_recoveries) * SERIALS_SKIPPED
-    }
-
     pub(crate) fn holds_unsure_saves(&self) -> bool {
         self.ticks() < self.unsure_saves_held_until
     }
@@ -176,6 +168,7 @@ impl System {
             ("uploads", content.uploads.len()),
             ("blocks", content.blocks.len()),
             ("unlinked uploads", content.unlinked.len()),
+            ("shared uploads", content.shared_uploads.len()),
             ("fragments of partition messages", streams.fragments.len()),
             ("bytes in outboxes", streams.outboxes.values().map(|outbox| outbox.bytes() as usize).sum()),
         ]

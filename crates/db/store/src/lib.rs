@@ -6,8 +6,8 @@
 //! - `error`, `settings`, `machine` and `tidy` are small tools, and `admission` bounds the requests in flight.
 //! - `disk` is the data folder, with its logs, checkpoints and blob logs. `revocations` is the one file beside it.
 //! - `node` is what all threads share, above all each replica thread's inbox.
-//! - `damage` looks for bytes that have changed on the disk, and mends them. `pressure` watches memory and disk, and
-//!   `membership` keeps the map.
+//! - `damage` looks for bytes that have changed on the disk, and mends them. `pressure` watches memory and disk,
+//!   `membership` keeps the map, and `unsafe_recovery` replaces it when an operator says so.
 //! - `instruments` and `queries` are what the store lends to its HTTP port and to SQL.
 //! - `sockets` is the one port, served by an asynchronous runtime. It turns frames into replica threads' inputs.
 //! - `replica_thread` is a thread that runs several replicas and never waits for a socket or a disk, with the threads
@@ -37,6 +37,7 @@ mod settings;
 mod sockets;
 mod starvation;
 mod tidy;
+mod unsafe_recovery;
 
 pub use error::StoreError;
 pub use instruments::{Instruments, LeaderReadings, Readings, ReplicaReadings};
@@ -47,3 +48,4 @@ pub use queries::{QUERY_THREADS, Queries, Snapshots};
 pub use revocations::undone_revocations;
 pub use settings::Settings;
 pub use tablestack_replica::Config;
+pub use unsafe_recovery::{give_consent, owner_of};

@@ -6,7 +6,7 @@ use crate::membership::{self, claim, patiently};
 use crate::node::Node;
 use crate::{
     Instruments, QUERY_THREADS, Queries, Settings, damage, pressure, replica_thread, revocations, sockets,
-    starvation, tidy,
+    starvation, tidy, unsafe_recovery,
 };
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -78,6 +78,7 @@ pub fn serve(
     runtime.spawn(sockets::accept(node.clone(), listener, acceptor, queries.clone()));
     runtime.spawn(pressure::watch(node.clone()));
     runtime.spawn(starvation::watch(node.clone()));
+    runtime.spawn(unsafe_recovery::watch(node.clone()));
     tracing::info!(node = %node.settings.node, address, replica_threads = node.replica_threads.len(), "listening");
 
     let outcome = stopped.recv().expect("the node holds a sender");

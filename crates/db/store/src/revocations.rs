@@ -1,7 +1,7 @@
 //! The revocations that a store keeps *beside* its data folder, where a restore does not take them back.
 //!
-//! They are kept as a map that has nothing else but its impositions. A revoked admin can impose a map on a store that
-//! knows no better, and revoke others in it. Those revocations end when a map [disowns](ClusterMap::disowns) them.
+//! They are kept as a map that has nothing else but its impositions. A folder of format 11 may hold a map that a revoked
+//! admin imposed, and in which she revoked others. Those revocations end when a map [disowns](ClusterMap::disowns) them.
 
 use crate::Settings;
 use crate::disk::{Folder, atomic_file};

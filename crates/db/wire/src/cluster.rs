@@ -3,6 +3,7 @@
 //! The map partition makes each version, and every store keeps the newest that it has heard of on its
 //! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
+use crate::repair::{Consent, Progress};
 use crate::roles::Credential;
 use crate::{Name, NodeId, PartitionId, Since, Time, ids};
 use serde::{Deserialize, Serialize};
@@ -102,7 +103,7 @@ pub struct Partition {
     pub moving: Option<Move>,
     /// The stores that have said that they have no room for a new replica of it.
     pub too_full: BTreeSet<NodeId>,
-    /// How many [unsafe recoveries](ClusterMap::abandon) have let it go on without its majority.
+    /// The number of its last [unsafe recovery](ClusterMap::after_unsafe_recovery), or 0.
     pub unsafe_recoveries: u32,
     /// It has had an unsafe recovery and has not settled since, so its replicas go on with whatever they have.
     pub accepts_loss: bool,
@@ -385,6 +386,9 @@ pub struct StoreStatus {
     /// The size of its disk, less the reserve.
     pub disk_bytes: Option<u64>,
     pub ailment: Option<Ailment>,
+    /// The unsafe recovery that an operator on its machine is waiting to start.
+    pub consent: Option<Consent>,
+    pub uptime: Duration,
 }
 
 impl StoreStatus {
@@ -440,6 +444,8 @@ pub struct ReplicaStatus {
     /// replica: itself, while its blob log may lack bytes that its rows refer to.
     pub behind: Vec<NodeId>,
     pub gaps: Gaps,
+    /// Its partition's latest repair, if there has been one.
+    pub repair: Option<Progress>,
 }
 
 /// The values that a replica's rows refer to, and that its disk is known to lack.

@@ -1,6 +1,5 @@
 //! The frames between a client and a store.
 
-use crate::cluster::ClusterMap;
 use crate::content::Extent;
 use crate::procedure::{Answer, Invocation};
 use crate::{PartitionId, Stamp};
@@ -40,9 +39,6 @@ pub enum Ask {
     /// Any store answers, with a [`StoreStatus`](crate::cluster::StoreStatus). The map in it is empty
     /// unless its version is above `known_map`, so asking who leads costs the same in any cluster.
     Status { known_map: u64 },
-    /// Any store takes this map, if it is newer than its own, and passes it on. It is how an operator makes an [unsafe
-    /// recovery](ClusterMap::abandon) of the map partition itself.
-    Impose(Box<ClusterMap>),
     /// The client has looked for a newer map, as [`Unconfirmed`](crate::Refusal::Unconfirmed) asks, and is still sent
     /// to this leader. The confirmation holds for this connection only.
     Confirm { partition: PartitionId },

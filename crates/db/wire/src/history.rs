@@ -1,7 +1,7 @@
 //! Which history a map belongs to.
 //!
-//! Versions order the maps of one history only. A history begins with a bootstrap, and forks wherever an operator
-//! [imposes](crate::frames::Ask::Impose) a map, since no majority has then agreed to it. Credentials and addresses may
+//! Versions order the maps of one history only. A history begins with a bootstrap, and forks wherever an unsafe
+//! recovery imposes a map, since no majority has then agreed to it. Credentials and addresses may
 //! be the same on both sides of a fork. So every map lists how it came about, and a store takes only a map that goes on
 //! from its own.
 
@@ -68,10 +68,8 @@ impl ClusterMap {
         other.disowns(self) && !self.disowns(other)
     }
 
-    /// Records who imposes this version. The store that takes it does so again, whatever the map claims.
+    /// Records who imposes this version.
     pub fn sign(&mut self, by: Credential, nonce: u64) {
-        let version = self.version;
-        let nonce = self.impositions.pop_if(|last| last.version == version).map_or(nonce, |last| last.nonce);
-        self.impositions.push(Imposition { version, by, nonce });
+        self.impositions.push(Imposition { version: self.version, by, nonce });
     }
 }

@@ -7,7 +7,8 @@
 //! The modules, from the bottom up:
 //!
 //! - [`format`](mod@format), [`ids`], [`time`], [`roles`], [`histogram`] and [`planted`] import none of the others.
-//! - [`codec`] encodes values, [`streams`] carries them between partitions, and [`cluster`] is the map.
+//! - [`codec`] encodes values, [`streams`] carries them between partitions, [`repair`] names the phases of an unsafe
+//!   recovery, and [`cluster`] is the map.
 //! - [`refusal`] says why a request is refused, and [`limits`] when.
 //! - [`content`], [`membership`], [`placement`] and [`procedure`] are what requests are made of.
 //! - [`cost`] weighs a request, [`builtin`] has the database's own procedures, and [`frames`] carries them all.
@@ -29,6 +30,7 @@ pub mod placement;
 pub mod planted;
 pub mod procedure;
 pub mod refusal;
+pub mod repair;
 pub mod roles;
 pub mod streams;
 pub mod time;

@@ -1,17 +1,16 @@
 //! How one version of the map follows another. The map partition makes each, and then [plans](crate::placement) anew.
 
 use crate::cluster::{ClusterMap, Health, Partition, StoreState};
+use crate::history::TERMS_A_RECOVERY;
 use crate::limits::MAX_UNSAFE_RECOVERIES;
-use crate::roles::Role;
-use crate::{Misuse, Name, NodeId, PartitionId, Refusal, Since, ensure, refusals};
+use crate::{Name, NodeId, PartitionId, Since, refusals};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 
 /// What the map partition's leader has heard from the stores, where that is news to the map.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TendMap {
-    /// A map from a time without a leader: the one from the bootstrap, or one that was
-    /// [imposed](crate::frames::Ask::Impose).
+    /// A map from a time without a leader: the one from the bootstrap, or that of an unsafe recovery.
     pub imposed: Option<ClusterMap>,
     pub health: Vec<(NodeId, Health)>,
     pub addresses: Vec<(NodeId, Name)>,
@@ -67,59 +66,60 @@ impl ClusterMap {
         self.version.saturating_sub(version) >= MAP_MOVED / 2
     }
 
-    /// Whether a map from outside could follow this one, and has what all code takes for granted.
-    pub fn check_successor(&self, next: &ClusterMap) -> Result<(), Refusal> {
+    /// Whether the map has what all code takes for granted.
+    pub fn is_sound(&self) -> bool {
         let is_sound = |partition: &Partition| {
             let mut nodes =
                 partition.replicas.iter().copied().chain(partition.moving.map(|moving| moving.to));
             let voters: BTreeSet<_> = partition.replicas.iter().collect();
             voters.len() == partition.replicas.len().max(1)
-                && nodes.all(|node| next.stores.contains_key(&node))
+                && nodes.all(|node| self.stores.contains_key(&node))
                 && partition.excused.keys().all(|node| voters.contains(node))
                 && partition.can_commit_with(|_| true)
                 && partition.unsafe_recoveries <= MAX_UNSAFE_RECOVERIES
                 && partition.configuration < u64::MAX / 2
         };
-        let is_numbered = next.stores.keys().zip(1..).all(|(node, number)| node.0 == number);
-        let is_whole = self.partitions.keys().all(|id| next.partitions.contains_key(id));
+        let is_numbered = self.stores.keys().zip(1..).all(|(node, number)| node.0 == number);
         let has_room =
-            next.version < u64::MAX / 2 && next.impositions.len() <= MAX_UNSAFE_RECOVERIES as usize;
-        // A store that shut out its peers could never hear from them that this map is disowned.
-        let admits_peers = next.revoked.difference(&self.revoked).all(|it| it.role != Role::Store);
-        ensure(
-            is_numbered
-                && admits_peers
-                && is_whole
-                && has_room
-                && self.may_lead_to(next)
-                && next.partitions.values().all(is_sound),
-            Misuse::ForeignMap,
-        )
+            self.version < u64::MAX / 2 && self.impositions.len() <= MAX_UNSAFE_RECOVERIES as usize;
+        is_numbered && has_room && self.partitions.values().all(is_sound)
     }
 
-    /// The map after an unsafe recovery. It gives up `stores` for good, and has `partitions` go on with the replicas
+    /// The number of the cluster's last unsafe recovery, or 0.
+    pub fn last_unsafe_recovery(&self) -> u32 {
+        self.partitions.values().map(|partition| partition.unsafe_recoveries).max().unwrap_or(0)
+    }
+
+    /// The map after an unsafe recovery. It gives up `stores` for good, and has every partition go on with the replicas
     /// that are left. **What only the lost replicas had is lost.**
-    pub fn abandon(&self, stores: &[NodeId], partitions: &[PartitionId]) -> Result<ClusterMap, MapRefusal> {
+    ///
+    /// The recovery's number decides its [first Raft term](Partition::first_term). It is chosen so that this term lies
+    /// far above `highest_term`, the highest that a surviving replica has seen.
+    pub fn after_unsafe_recovery(
+        &self,
+        stores: &[NodeId],
+        highest_term: u64,
+    ) -> Result<ClusterMap, MapRefusal> {
+        let by_terms = highest_term.saturating_add(TERMS_A_RECOVERY / 2) / TERMS_A_RECOVERY;
+        let number = by_terms.max(self.last_unsafe_recovery().into()) + 1;
         let mut map = ClusterMap { version: self.version.saturating_add(UNSAFE_RECOVERY), ..self.clone() };
         for &node in stores {
             map.stores.get_mut(&node).ok_or(MapRefusal::NoSuchStore(node))?.state = StoreState::Removed;
         }
-        for &id in partitions {
-            let partition = map.partitions.get_mut(&id).ok_or(MapRefusal::NoSuchPartition(id))?;
-            if partition.unsafe_recoveries >= MAX_UNSAFE_RECOVERIES {
+        for (&id, partition) in &mut map.partitions {
+            if number > MAX_UNSAFE_RECOVERIES.into() {
                 return Err(MapRefusal::TooManyUnsafeRecoveries(id));
             }
-            let voters = partition.replicas.len();
+            if stores.iter().any(|&node| partition.is_on(node)) {
+                partition.moving = None;
+            }
             partition.replicas.retain(|node| !stores.contains(node));
             if partition.replicas.is_empty() {
                 return Err(MapRefusal::NoReplicaLeft(id));
             }
-            if partition.replicas.len() < voters {
-                partition.moving = None;
-            }
             partition.excused.clear();
             partition.configuration += CONFIGURATIONS_SKIPPED;
-            partition.unsafe_recoveries += 1;
+            partition.unsafe_recoveries = number as u32;
             partition.settled = false;
             partition.accepts_loss = true;
         }

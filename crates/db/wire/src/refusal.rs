@@ -70,6 +70,9 @@ pub enum Refusal {
     /// A call that was [parked](Refusal::Parked) has not taken effect, and never will. It may be made anew, with a new id.
     #[error("the call has waited too long for another partition, which seems down")]
     Expired,
+    /// The request was not acted on.
+    #[error("the cluster is being repaired after an unsafe recovery; `tablestack status` shows the progress")]
+    Repairing,
 }
 
 /// An enum of reasons to refuse. [`refusals!`](crate::refusals) implements this.

@@ -26,7 +26,7 @@ pub struct Batch {
 pub struct Deliver {
     pub from: PartitionId,
     /// The sender has no batch between this number and `first`. Numbers are skipped only where a partition has had an
-    /// [unsafe recovery](crate::cluster::ClusterMap::abandon), and may have lost its last entries.
+    /// [unsafe recovery](crate::cluster::ClusterMap::after_unsafe_recovery), and may have lost its last entries.
     pub after: u64,
     pub first: u64,
     pub batches: Vec<Batch>,

@@ -16,11 +16,16 @@ fn map_with(change: impl FnOnce(&mut Partition)) -> ClusterMap {
 #[test]
 fn unsafe_recoveries_end_before_their_numbers_overflow() {
     let worn = map_with(|partition| partition.unsafe_recoveries = MAX_UNSAFE_RECOVERIES);
-    assert!(worn.check_successor(&worn).is_ok());
-    assert!(
-        worn.check_successor(&map_with(|partition| partition.unsafe_recoveries = MAX_UNSAFE_RECOVERIES + 1))
-            .is_err()
-    );
-    assert!(worn.check_successor(&map_with(|partition| partition.configuration = u64::MAX)).is_err());
-    assert!(worn.abandon(&[], &[WORK]).is_err());
+    assert!(worn.is_sound());
+    assert!(!map_with(|partition| partition.unsafe_recoveries = MAX_UNSAFE_RECOVERIES + 1).is_sound());
+    assert!(!map_with(|partition| partition.configuration = u64::MAX).is_sound());
+    assert!(worn.after_unsafe_recovery(&[], 0).is_err());
+}
+
+#[test]
+fn an_unsafe_recovery_leaps_past_every_term_however_many_there_have_been() {
+    for highest in [0, (1 << 20) - 1, 1 << 20, 7 << 20] {
+        let map = map_with(|_| {}).after_unsafe_recovery(&[], highest).unwrap();
+        assert!(map.partitions.values().all(|partition| partition.first_term() > highest + 500_000));
+    }
 }

@@ -20,8 +20,9 @@ pub use tables::{Account, Bank, Credit, Debit};
 pub use transfers::Payment;
 
 use std::sync::LazyLock;
-use tablestack_engine::{Application, Service, Stored, System, Txn, check};
+use tablestack_engine::{Application, Occasion, Service, Stored, System, Txn, check};
 use tablestack_wire::procedure::ServiceId;
+use tablestack_wire::repair::Phase;
 
 /// The money in accounts and the money in flight, in SQL.
 pub const TOTAL: &str = "
@@ -45,6 +46,13 @@ impl Service for Bank {
         Stored::message::<Payment>(),
     ];
     type Context<'a> = &'a mut Txn;
+
+    /// After an unsafe recovery, no transfer may get the id of one that was lost.
+    fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
+        if occasion == Occasion::Repair(Phase::End) {
+            self.last_serial = txn.repair.leap(self.last_serial);
+        }
+    }
 
     fn check(&self, system: &System) -> Result<(), String> {
         for (name, _) in self.accounts.iter() {

@@ -65,7 +65,7 @@ impl Handle<Bank> for Payment {
 
 impl Bank {
     fn new_transfer_id(&mut self, txn: &Txn) -> TransferId {
-        self.last_serial = self.last_serial.max(txn.serials_skipped()) + 1;
+        self.last_serial += 1;
         TransferId(u64::from(txn.here().0) << 48 | self.last_serial)
     }
 

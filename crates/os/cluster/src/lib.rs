@@ -4,7 +4,7 @@
 //! the map and commits it, and the database's placement controller then moves the replicas.
 
 use tablestack_engine::{Run, Service, Stored, System, Txn, check};
-use tablestack_protocol::admin::{Abandon, AddStore, AdminMisuse, Revoke, SetStoreState};
+use tablestack_protocol::admin::{AddStore, AdminMisuse, Revoke, SetStoreState};
 use tablestack_protocol::cluster::{ClusterMap, Health, PartitionKind, Store, StoreState};
 use tablestack_protocol::limits::{MAX_PART_BYTES, MAX_REVOKED, MAX_STORES};
 use tablestack_protocol::membership::MapRefusal;
@@ -17,17 +17,13 @@ pub struct Cluster;
 
 impl Service for Cluster {
     const ID: ServiceId = CLUSTER;
-    const PROCEDURES: &[Stored<Cluster>] = &[
-        Stored::call::<AddStore>(),
-        Stored::call::<SetStoreState>(),
-        Stored::call::<Abandon>(),
-        Stored::call::<Revoke>(),
-    ];
+    const PROCEDURES: &[Stored<Cluster>] =
+        &[Stored::call::<AddStore>(), Stored::call::<SetStoreState>(), Stored::call::<Revoke>()];
     type Context<'a> = &'a mut Txn;
 
     fn check(&self, system: &System) -> Result<(), String> {
         let map = system.map();
-        check!(map.check_successor(map).is_ok(), "its map of version {} is not sound", map.version);
+        check!(map.is_sound(), "its map of version {} is not sound", map.version);
         Ok(())
     }
 }
@@ -89,15 +85,6 @@ fn require_safe(change: &SetStoreState, store: &Store, map: &ClusterMap) -> Resu
         }
         StoreState::Removed if replicas > 0 => Err(MapRefusal::NotDrained { store, replicas }),
         _ => Ok(()),
-    }
-}
-
-impl Run<Cluster> for Abandon {
-    fn run(self, _: &mut Cluster, txn: &mut Txn) -> Result<(), Refusal> {
-        txn.require_kind(PartitionKind::Map)?;
-        let map = txn.map().abandon(&self.stores, &self.partitions)?;
-        txn.commit_map(map);
-        Ok(())
     }
 }
 

@@ -48,8 +48,6 @@ impl Files {
             ("read locks", self.names.read_locks().len()),
             ("parked transactions", self.parked.len()),
             ("lock requests", self.lock_requests.len()),
-            ("moved directories", self.moved.len()),
-            ("put-off purges", self.put_off_purges.len()),
             // The root is never deleted.
             ("read-locked directories", self.read_locked.iter().filter(|row| row.0 != Inode::ROOT).count()),
             ("spreads", self.spreads.iter().filter(|row| row.0 != Inode::ROOT).count()),

@@ -10,21 +10,24 @@
 //! - `messages` and `sharing` move rows between partitions.
 //! - `transaction` plans, parks and applies.
 //! - `procedures` and `directory_times` are the service as clients call it, and [`Namespace`] as other services do.
+//! - `repair` makes the names one tree again after an unsafe recovery.
 
 mod directory_times;
 mod invariants;
 mod messages;
 mod namespace;
 mod procedures;
+mod repair;
 mod sharing;
 mod tables;
 mod transaction;
 
 pub use messages::FileMessage;
 pub use namespace::{Attempt, Inputs, Namespace, Unapplied};
+pub use repair::RepairMessage;
 pub use tables::*;
 
-use tablestack_engine::{Occasion, Service, Stored, System, Txn};
+use tablestack_engine::{Handle, Occasion, Sender, Service, Stored, System, Txn};
 use tablestack_protocol::files::{DateDirectory, GetDirectoryTimes, List, Transact};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::FILES;
@@ -39,20 +42,17 @@ impl Service for Files {
         Stored::call::<DateDirectory>(),
         Stored::read::<GetDirectoryTimes>(),
         Stored::message::<FileMessage>(),
+        Stored::message::<RepairMessage>(),
     ];
     type Context<'a> = &'a mut Txn;
 
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
         match occasion {
-            Occasion::Loss => self.begin_recount(txn),
-            Occasion::PeerLoss(partition) => {
-                self.refuse_calls_with_blocks_on(txn, partition);
-                self.answer_recount(txn, partition);
-            }
+            Occasion::Repair(phase) => self.on_phase(txn, phase),
+            Occasion::FinishInRepair => self.drop_scratch(),
             Occasion::Tick => {
                 self.return_idle_loans(txn);
                 self.return_idle_read_locks(txn);
-                self.resume_purges(txn);
                 if txn.is_time_for(REVIEW_STALLS_EVERY_TICKS) {
                     self.review_stalls(txn);
                     self.review_top(txn);
@@ -60,8 +60,7 @@ impl Service for Files {
             }
             Occasion::Resume => self.resume(txn),
             Occasion::Finish => self.settle_loans(txn),
-            Occasion::Begin => self.note_losses(txn),
-            Occasion::Upgraded { .. } | Occasion::Elected { .. } => {}
+            Occasion::Begin | Occasion::Upgraded { .. } | Occasion::Elected { .. } => {}
         }
     }
 
@@ -76,6 +75,15 @@ impl Service for Files {
 
     fn census(&self) -> Vec<(&'static str, usize)> {
         self.count_rows()
+    }
+}
+
+impl Handle<Files> for FileMessage {
+    fn handle(self, files: &mut Files, txn: &mut Txn, from: Sender) {
+        match txn.repair.is_under_way() {
+            true => files.salvage(txn, from.partition, self),
+            false => files.on_message(txn, from.partition, self),
+        }
     }
 }
 

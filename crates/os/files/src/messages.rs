@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_engine::Message;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{Mark, Node, Spread};
+use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::FILES;
-use tablestack_protocol::{Inode, PartitionId, Time};
+use tablestack_protocol::{Inode, PartitionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FileMessage {
@@ -59,8 +59,7 @@ pub enum FileMessage {
     Purge(Inode),
     /// The next step of a purge, which a partition sends to itself.
     ContinuePurge(Inode),
-    /// Answers an unsafe recovery: the sender has given back all that it had borrowed from the receiver.
-    Recounted,
+    Unused,
 
     /// The name that the receiver has asked for waits for a partition that seems down.
     HeldUp {
@@ -76,26 +75,9 @@ pub enum FileMessage {
     SecondHand {
         key: Key,
         node: Node,
-        /// Of how many unsafe recoveries of the name's home the sender has heard. Each ends the loans from before it.
-        losses_heard: u64,
     },
     RecallSecondHand(Key),
     ReturnSecondHand(Key),
-
-    /// An unsafe recovery has brought back a name at its directory's maker, and the receiver has become its home since.
-    HandOver(Key, Node),
-
-    /// Like `Recounted`, which it replaces in format 9, and says which unsafe recovery it answers.
-    RecountedAfter {
-        losses_heard: u64,
-        /// The sender has had one too, and still waits for the answer to that.
-        wants_answer: bool,
-    },
-
-    /// Tells a directory's maker when it was first moved.
-    Moved(Inode, Time),
-    /// That directory has been purged.
-    ForgetMove(Inode),
 }
 
 impl FileMessage {
@@ -105,21 +87,6 @@ impl FileMessage {
             FileMessage::Lend { key, exclusive: true, node }
             | FileMessage::Prepared { key, node, .. }
             | FileMessage::Return(key, node) => Some((key, node?)),
-            FileMessage::HandOver(key, node) => Some((key, node)),
-            _ => None,
-        }
-    }
-
-    /// The directory and the time of its move, if that node is of one that has been moved.
-    pub(crate) fn moved_directory(&self) -> Option<(Inode, Time)> {
-        match self {
-            FileMessage::Lend { exclusive: true, node: Some(node), .. }
-            | FileMessage::Prepared { node: Some(node), .. }
-            | FileMessage::Return(_, Some(node))
-            | FileMessage::HandOver(_, node) => match node.mark {
-                Mark::Moved(at) => Some((node.inode, at)),
-                _ => None,
-            },
             _ => None,
         }
     }

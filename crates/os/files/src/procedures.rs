@@ -13,7 +13,7 @@ use tablestack_protocol::files::{FileMisuse, FileOp, List, Listing, Node, Transa
 use tablestack_protocol::limits::{LIGHT_WEIGHT, PAGE_ROWS, PARKED_CHANGES_WEIGHT, PARKED_LOOKUPS_WEIGHT};
 use tablestack_protocol::procedure::CallId;
 use tablestack_protocol::procedures::weight_of_ops;
-use tablestack_protocol::{PartitionId, Refusal, ensure};
+use tablestack_protocol::{Refusal, ensure};
 
 const CALL_EXPIRES_AFTER: Duration = Duration::from_secs(10);
 /// A call that has linked an upload cannot be made anew. So it stays for as long as its caller could learn its answer.
@@ -57,20 +57,17 @@ impl Files {
         txn.answer::<Transact>(id, is_lookup, answer);
     }
 
-    /// A bulk partition has had an unsafe recovery. A parked call must not replace a file by one that lacks blocks.
-    pub(crate) fn refuse_calls_with_blocks_on(&mut self, txn: &mut Txn, bulk: PartitionId) {
-        let is_there =
-            |content: &Content| matches!(content, Content::Large(it) if it.stripes.contains(&bulk));
-        let harmed = self.calls_that(|_, _, ops| ops.iter().filter_map(FileOp::content).any(is_there));
-        self.refuse_calls(txn, harmed, Refusal::UploadExpired);
+    /// After an unsafe recovery no parked call may take effect, since its content may have lost bytes.
+    pub(crate) fn refuse_all_calls(&mut self, txn: &mut Txn) {
+        self.refuse_calls(txn, self.calls_that(|_, _, ops| has_upload(ops)), Refusal::UploadExpired);
+        self.refuse_calls(txn, self.calls_that(|_, _, _| true), Refusal::Expired);
     }
 
     /// Refuses the calls that have waited long for a partition that seems down. A caller that still waits makes its call
     /// anew. So what was given up takes no room, and does not take effect much later.
     pub(crate) fn expire_calls(&mut self, txn: &mut Txn) {
         let expired = self.calls_that(|timestamp, parked, ops| {
-            let has_upload = ops.iter().any(|op| matches!(op.content(), Some(Content::Large(_))));
-            let patience = if has_upload { UPLOAD_EXPIRES_AFTER } else { CALL_EXPIRES_AFTER };
+            let patience = if has_upload(ops) { UPLOAD_EXPIRES_AFTER } else { CALL_EXPIRES_AFTER };
             txn.now().since(timestamp.parked_at) > patience && self.waits_for_outage(txn, timestamp, parked)
         });
         let unanswered = self.names.loans().iter().filter(|(_, loan)| loan.held().is_none());
@@ -129,6 +126,10 @@ impl Files {
     }
 }
 
+fn has_upload(ops: &[FileOp<Content>]) -> bool {
+    ops.iter().any(|op| matches!(op.content(), Some(Content::Large(_))))
+}
+
 fn only_look<C>(ops: &[FileOp<C>]) -> bool {
     ops.iter().all(FileOp::only_looks)
 }
@@ -140,7 +141,6 @@ fn has_room_for_lookup(parked: ParkedCalls, weight: usize) -> bool {
 
 impl Query<Files> for List {
     fn answer(&self, files: &Files, system: &System) -> Result<Listing, Refusal> {
-        ensure(!files.may_have_spread(self.directory), Refusal::Busy)?;
         let limit = (self.limit as usize).clamp(1, PAGE_ROWS);
         let after = Key { directory: self.directory, name: self.after.clone().unwrap_or_default() };
         let here = in_directory(files.names.entries(), &after).map(|(key, node)| (key, Some(node)));

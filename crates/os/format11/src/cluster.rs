@@ -10,7 +10,8 @@ use crate::protocol::limits::{MAX_PART_BYTES, MAX_REVOKED, MAX_STORES};
 use crate::protocol::membership::MapRefusal;
 use crate::protocol::procedure::ServiceId;
 use crate::protocol::procedures::CLUSTER;
-use crate::protocol::{NodeId, Refusal, ensure};
+use crate::protocol::{NodeId, PartitionId, Refusal, ensure};
+use crate::wire::limits::MAX_UNSAFE_RECOVERIES;
 
 #[derive(Clone, Default)]
 pub struct Cluster;
@@ -89,10 +90,44 @@ fn require_safe(change: &SetStoreState, store: &Store, map: &ClusterMap) -> Resu
 impl Run<Cluster> for Abandon {
     fn run(self, _: &mut Cluster, txn: &mut Txn) -> Result<(), Refusal> {
         txn.require_kind(PartitionKind::Map)?;
-        let map = txn.map().abandon(&self.stores, &self.partitions)?;
+        let map = abandon(txn.map(), &self.stores, &self.partitions)?;
         txn.commit_map(map);
         Ok(())
     }
+}
+
+/// The map after an unsafe recovery of `partitions` that gives up `stores`.
+fn abandon(
+    before: &ClusterMap,
+    stores: &[NodeId],
+    partitions: &[PartitionId],
+) -> Result<ClusterMap, MapRefusal> {
+    const CONFIGURATIONS_SKIPPED: u64 = 1 << 24;
+    const UNSAFE_RECOVERY: u64 = 1 << 44;
+    let mut map = ClusterMap { version: before.version.saturating_add(UNSAFE_RECOVERY), ..before.clone() };
+    for &node in stores {
+        map.stores.get_mut(&node).ok_or(MapRefusal::NoSuchStore(node))?.state = StoreState::Removed;
+    }
+    for &id in partitions {
+        let partition = map.partitions.get_mut(&id).ok_or(MapRefusal::NoSuchPartition(id))?;
+        if partition.unsafe_recoveries >= MAX_UNSAFE_RECOVERIES {
+            return Err(MapRefusal::TooManyUnsafeRecoveries(id));
+        }
+        let voters = partition.replicas.len();
+        partition.replicas.retain(|node| !stores.contains(node));
+        if partition.replicas.is_empty() {
+            return Err(MapRefusal::NoReplicaLeft(id));
+        }
+        if partition.replicas.len() < voters {
+            partition.moving = None;
+        }
+        partition.excused.clear();
+        partition.configuration += CONFIGURATIONS_SKIPPED;
+        partition.unsafe_recoveries += 1;
+        partition.settled = false;
+        partition.accepts_loss = true;
+    }
+    Ok(map)
 }
 
 impl Run<Cluster> for Revoke {

@@ -19,7 +19,7 @@ pub mod protocol;
 pub mod scheduler;
 pub mod wire;
 
-pub use partition::{Os, Partition};
+pub use partition::{LossAdmitted, Os, Partition};
 
 use tablestack_engine::streams::RawMessage;
 

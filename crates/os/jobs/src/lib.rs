@@ -23,6 +23,7 @@ use tablestack_protocol::jobs::{
 };
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::JOBS;
+use tablestack_protocol::repair::Phase;
 use tablestack_protocol::{Refusal, ensure};
 
 const JOBS_A_PAGE: usize = 256;
@@ -47,18 +48,19 @@ impl Service for Jobs {
     ];
     type Context<'a> = &'a mut Txn;
 
-    /// After any partition's unsafe recovery, the running jobs are cancelled. If they ran on, they would wait for
-    /// messages that are gone, and count others twice.
+    /// After an unsafe recovery, the running jobs are cancelled. If they ran on, they would wait for messages that are
+    /// gone, and count others twice.
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
         match occasion {
-            Occasion::Loss if txn.is_kind(txn.here(), PartitionKind::Map) => {
+            Occasion::Repair(Phase::End)
+                if txn.repair.follows_loss() && txn.is_kind(txn.here(), PartitionKind::Map) =>
+            {
                 // It may have forgotten earlier unsafe recoveries too, and the numbers that followed those.
                 let all = txn.header().unsafe_recoveries;
                 let skips = all.saturating_sub(std::mem::replace(&mut self.skips, all));
                 self.newest.0 = self.newest.0.saturating_add(skips.saturating_mul(JOBS_SKIPPED));
                 self.cancel_all_after_loss(txn);
             }
-            Occasion::PeerLoss(_) => self.cancel_all_after_loss(txn),
             Occasion::Tick => self.mark_lost_submitters(txn),
             Occasion::Upgraded { .. } => self.watch_all_submitters(txn),
             _ => {}

@@ -2,14 +2,14 @@
 //!
 //! A partition message cannot be refused. So a full mailbox takes it, and asks its sender to hold back later ones.
 
-use crate::tables::{Mail, Mailbox};
+use crate::tables::Mail;
 use serde::{Deserialize, Serialize};
 use tablestack_engine::{self as engine, Handle, Sender, Txn};
+use tablestack_protocol::Name;
 use tablestack_protocol::limits::MAILBOX_MESSAGES;
 use tablestack_protocol::mail::Message;
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::MAIL;
-use tablestack_protocol::{Name, PartitionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum MailMessage {
@@ -39,25 +39,6 @@ impl Handle<Mail> for MailMessage {
             }
             MailMessage::Crowded(name) => _ = mail.crowded.insert(name, ()),
             MailMessage::Cleared(name) => _ = mail.crowded.remove(&name),
-        }
-    }
-}
-
-impl Mail {
-    /// After an unsafe recovery, either side may have forgotten that a mailbox was full, or that it has room again. So
-    /// nobody holds back any more between here and the partitions that `which` picks, until the next message finds it full.
-    pub(crate) fn reset_backpressure(&mut self, txn: &mut Txn, which: impl Fn(PartitionId) -> bool) {
-        let theirs = self.crowded.iter().filter(|(name, _)| which(txn.map().home_of(name)));
-        for name in theirs.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            self.crowded.remove(&name);
-        }
-        let ours = self.mailboxes.iter().filter(|(_, mailbox)| !mailbox.holding_back.is_empty());
-        for name in ours.map(|(name, _)| name.clone()).collect::<Vec<_>>() {
-            let Some(Mailbox { holding_back, .. }) = self.mailboxes.get_mut(&name) else { continue };
-            for &sender in holding_back.iter().filter(|&&it| which(it)) {
-                txn.send(sender, &MailMessage::Cleared(name.clone()));
-            }
-            holding_back.retain(|&it| !which(it));
         }
     }
 }

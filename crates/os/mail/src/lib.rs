@@ -4,12 +4,13 @@
 //! local transaction. What it sends goes by the streams, which keep its order. A task's own messages are the
 //! scheduler's, which keeps them with the task.
 //!
-//! From the bottom up: `tables`, `delivery` between partitions, the clients' `procedures`, and the [`Post`] through
-//! which other services send.
+//! From the bottom up: `tables`, `delivery` between partitions, the clients' `procedures`, the [`Post`] through
+//! which other services send, and the `repair` after an unsafe recovery.
 
 mod delivery;
 mod post;
 mod procedures;
+mod repair;
 mod tables;
 
 pub use delivery::MailMessage;
@@ -29,17 +30,13 @@ impl Service for Mail {
         Stored::call::<RemoveMailbox>(),
         Stored::read::<Receive>(),
         Stored::message::<MailMessage>(),
+        Stored::message::<repair::Scan>(),
     ];
     type Context<'a> = &'a mut Txn;
 
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
-        match occasion {
-            Occasion::Loss => {
-                self.skip_versions(txn.serials_skipped());
-                self.reset_backpressure(txn, |_| true);
-            }
-            Occasion::PeerLoss(peer) => self.reset_backpressure(txn, |it| it == peer),
-            _ => {}
+        if let Occasion::Repair(phase) = occasion {
+            self.on_phase(txn, phase);
         }
     }
 

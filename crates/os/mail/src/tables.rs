@@ -45,18 +45,6 @@ impl Mailbox {
 }
 
 impl Mail {
-    /// After an unsafe recovery, a receiver may hold a delivery of messages that were undone. Its step must not consume
-    /// those that take their places, so every mailbox gets a version that none has had.
-    pub(crate) fn skip_versions(&mut self, unused: u64) {
-        self.first_version = self.first_version.max(unused);
-        let names: Vec<Name> = self.mailboxes.iter().map(|(name, _)| name.clone()).collect();
-        for name in &names {
-            if let Some(mailbox) = self.mailboxes.get_mut(name) {
-                mailbox.version = mailbox.version.max(unused);
-            }
-        }
-    }
-
     /// A mailbox exists from its first use. It numbers its messages itself, since senders' names are used again.
     pub(crate) fn append(&mut self, name: &Name, message: Message) -> &mut Mailbox {
         let new = || Mailbox { version: self.first_version, ..Mailbox::default() };

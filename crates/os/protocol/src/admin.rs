@@ -1,8 +1,8 @@
 //! The calls by which an operator changes the cluster. All go to the map partition.
 
+use crate::NodeId;
 use crate::cluster::{Store, StoreState};
 use crate::roles::Credential;
-use crate::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 use tablestack_wire::refusals;
 
@@ -15,15 +15,6 @@ pub struct AddStore(pub Store);
 pub struct SetStoreState {
     pub store: NodeId,
     pub state: StoreState,
-}
-
-/// Unsafe recovery. Gives up `stores` for good, and has `partitions` go on with the replicas that are left. It is for
-/// partitions that have lost their majority, with those stores or with their logs. **What only the lost replicas had is
-/// lost.**
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Abandon {
-    pub stores: Vec<NodeId>,
-    pub partitions: Vec<PartitionId>,
 }
 
 /// Revokes a credential for good. It goes into the map, so every store comes to know, and remembers.

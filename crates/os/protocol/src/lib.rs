@@ -38,5 +38,5 @@ pub use path::Path;
 pub use tablestack_wire::{
     Clock, Epoch, FORMAT_VERSION, Format, Limit, Misuse, Name, NodeId, PartitionId, Refusal, Since, Stamp,
     Time, UploadId, builtin, cluster, codec, content, cost, ensure, excuses, frames, histogram, membership,
-    placement, procedure, refusal, refusals, roles, streams,
+    placement, procedure, refusal, refusals, repair, roles, streams,
 };

@@ -22,6 +22,7 @@ mod health;
 mod invariants;
 mod messages;
 mod procedures;
+mod repair;
 mod service;
 mod tables;
 mod tasks;

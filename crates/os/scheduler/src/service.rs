@@ -22,7 +22,7 @@ use tablestack_protocol::procedures::SCHEDULER;
 use tablestack_protocol::programs::ReadLog;
 use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::tasks::{ExplainTask, ListTasks, ListWorkers, Submit};
-use tablestack_protocol::{JobId, LeaseId, PartitionId, SessionId};
+use tablestack_protocol::{JobId, LeaseId, SessionId};
 use tablestack_tables::warm::Group;
 
 impl Service for Scheduler {
@@ -47,6 +47,7 @@ impl Service for Scheduler {
         Stored::message::<SchedulerMessage>(),
         Stored::message::<PartOrder>(),
         Stored::message::<TurnMessage>(),
+        Stored::message::<crate::repair::Count>(),
     ];
     type Context<'a> = Context<'a>;
 
@@ -57,24 +58,14 @@ impl Service for Scheduler {
                 self.allow_for_election(cx.txn.ticks(), last_term, cx.txn.header().interregnum);
                 self.expire_sessions(cx);
             }
-            Occasion::Loss => {
-                self.end_all_sessions(cx);
-                self.stop_unfinished_parts(cx);
-                self.forget_turns(cx.txn, |_| true);
-            }
-            Occasion::PeerLoss(peer) => {
-                self.forget_turns(cx.txn, |partition| partition == peer);
-                if peer == PartitionId::MAP {
-                    self.report_all_again();
-                }
-            }
+            Occasion::Repair(phase) => self.on_phase(cx, phase),
             Occasion::Begin => {
                 self.activity.note(cx.txn.now(), self.parts.values());
                 if cx.txn.has_ticked() {
                     self.close_drained_sessions(cx.txn);
                 }
             }
-            Occasion::Upgraded { .. } => {}
+            Occasion::FinishInRepair | Occasion::Upgraded { .. } => {}
             Occasion::Tick => {
                 self.expire_sessions(cx);
                 self.free_slots_of_stuck_commits(cx.txn);

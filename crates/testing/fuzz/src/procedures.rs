@@ -4,7 +4,7 @@ use crate::decoders::{Decoder, of};
 use serde::Deserialize;
 use tablestack_engine::Listed;
 use tablestack_kernel::OS;
-use tablestack_protocol::admin::{Abandon, AddStore, Revoke, SetStoreState};
+use tablestack_protocol::admin::{AddStore, Revoke, SetStoreState};
 use tablestack_protocol::builtin::AwaitAnswer;
 use tablestack_protocol::cluster::{AnnounceUnsureSave, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
 use tablestack_protocol::content::{BeginUpload, IsLive, LocateBlocks, PutBlock, TouchUploads};
@@ -56,7 +56,7 @@ macro_rules! any_of {
 any_of!(Call:
     Exchange, Deliver, Trim, Submit, OpenJob, PinBlocks, SealJob, StopJob, RetryJob, RemoveJob, Transact,
     BeginUpload, TouchUploads, PutBlock, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
-    Abandon, TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
+    TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
     HoldUnsureSaves, TouchJob, SetLocks, DateDirectory
 );
 any_of!(Read:

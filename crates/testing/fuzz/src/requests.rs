@@ -7,10 +7,9 @@ use crate::asks::Client;
 use crate::choices::Choices;
 use crate::invent::{Style, invent};
 use crate::lone::Lone;
-use tablestack_protocol::cluster::ClusterMap;
 use tablestack_protocol::limits::LEASE_TICKS;
 
-use tablestack_protocol::frames::{Ask, Request};
+use tablestack_protocol::frames::Request;
 use tablestack_replica::{Config, ConnectionId};
 
 const TICKS_TO_LEAD: u64 = 20;
@@ -45,31 +44,10 @@ fn send(
             store.request(ConnectionId(u64::MAX), request);
             return Some(());
         }
-        1 if client.style.bias("imposes", 4) == 0 => {
-            Ask::Impose(altered(store.replica_thread.map(), choices, client.style)?.into())
-        }
-        2..8 => client.read(choices, &databases)?.1,
+        1..8 => client.read(choices, &databases)?.1,
         _ => client.call(choices, &databases, store.replica_thread.time())?.1,
     };
 
     store.ask(connection, ask);
     Some(())
-}
-
-/// A newer map with one made-up part. One that is made up altogether is never taken for this cluster's.
-fn altered(map: &ClusterMap, choices: &mut Choices, style: Style) -> Option<ClusterMap> {
-    let mut map = ClusterMap { version: map.version + 1, ..map.clone() };
-    let known = |field: &str| if field == "replicas" { vec![1] } else { Vec::new() };
-    match choices.below(3) {
-        0 => _ = map.stores.insert(invent(choices, style, &known)?, invent(choices, style, &known)?),
-        1 => _ = map.partitions.insert(invent(choices, style, &known)?, invent(choices, style, &known)?),
-        _ => {
-            map = ClusterMap {
-                stores: map.stores,
-                partitions: map.partitions,
-                ..invent(choices, style, &known)?
-            }
-        }
-    }
-    Some(map)
 }

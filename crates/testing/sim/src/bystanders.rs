@@ -49,6 +49,8 @@ pub async fn story(sim: &Arc<Sim>) {
         for number in 0..THREES {
             delete(client, name("deleted", number).as_str()).await;
             delete(client, name("from", number).as_str()).await;
+            // As `rm -r` does on a mount. It would empty a directory that had kept both its names.
+            delete(client, inside("here", number).as_str()).await;
             delete(client, name("here", number).as_str()).await;
         }
         sleep(DELIBERATION).await;

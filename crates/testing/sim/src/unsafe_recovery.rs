@@ -2,23 +2,25 @@
 //!
 //! Saved data is lost here on purpose, so the usual promises are not checked across the loss. What is
 //! left is checked: nothing panics or hangs, the kernels' invariants hold, no loan is left over, all
-//! that is there can be deleted, and new jobs give right results.
+//! that is there can be deleted and is then freed, and new jobs give right results.
+//!
+//! The repair is interrupted at random moments, by crashes and by further unsafe recoveries.
 
-use crate::promise::PROGRESS;
-use crate::sim::{Sim, os};
+use crate::promise::{FILES, PROGRESS};
+use crate::sim::Sim;
 use crate::workers::Workers;
 use crate::{Climate, RECOVERY, Scenario, workloads};
 use rand::Rng;
 use rand::seq::SliceRandom;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_files::{Key, Loan};
-use tablestack_protocol::admin::Abandon;
 use tablestack_protocol::cluster::ReplicaRole;
-use tablestack_protocol::{Inode, NodeId, PartitionId};
+use tablestack_protocol::repair::Phase;
+use tablestack_protocol::roles::{Credential, Role};
+use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_sim_core::chance::a_while;
 use tablestack_sim_core::record::{count, ensure, violate};
-use tablestack_sim_core::world::{Disk, Endpoint, Store, World};
+use tablestack_sim_core::world::{Disk, Endpoint, Store};
 use tokio::time::{sleep, timeout};
 
 /// Longer than a lease, as any operator is.
@@ -57,6 +59,7 @@ pub async fn story(sim: &Arc<Sim>) {
         }
         workloads::delete_everything(sim).await;
         workloads::run_one_job(sim).await;
+        workloads::delete_everything(sim).await;
     };
     if timeout(RECOVERY, recovery).await.is_err() {
         return violate(PROGRESS, crate::checks::describe_stall(&sim.world()));
@@ -64,34 +67,9 @@ pub async fn story(sim: &Arc<Sim>) {
     sleep(LOANS_END).await;
     let world = sim.world();
     for database in world.databases() {
-        let (files, partition) = (&os(database).files, database.here());
-        let lent = files.lent.iter().filter(
-            |(key, lent)| !matches!(lent.holders[..], [holder] if stands(&world, key, partition, holder)),
-        );
-        let loans =
-            files.names.loans().iter().filter(|(key, loan)| !stands(&world, key, loan.lender, partition));
-        let left = [lent.count(), loans.count(), files.parked.len()];
-        ensure!(PROGRESS, left == [0; 3], "partition {partition} has {left:?} lent, loans and parked");
-        let read_locks = files.names.read_locks().len()
-            + files.read_locked.iter().map(|row| row.1.readers.len()).sum::<usize>();
-        ensure!(
-            PROGRESS,
-            read_locks == 0,
-            "partition {partition} holds or has given {read_locks} read locks"
-        );
+        let left = Vec::from_iter(database.census().into_iter().filter(|&(_, rows)| rows > 0));
+        ensure!(PROGRESS, left.is_empty(), "partition {} is left with {left:?}", database.here());
     }
-}
-
-/// Whether both sides agree on a standing loan: the name of a directory at the top, shared with its maker alone.
-fn stands(world: &World, key: &Key, home: PartitionId, holder: PartitionId) -> bool {
-    let files = |partition| world.databases().find(|it| it.here() == partition).map(|it| &os(it).files);
-    let (Some(at_home), Some(at_holder)) = (files(home), files(holder)) else { return false };
-    let node = at_home.names.entries().get(key);
-    let held = at_holder.names.loans().get(key).and_then(Loan::held);
-    key.directory == Inode::ROOT
-        && node.is_some_and(|node| node.is_directory() && node.inode.maker() == holder)
-        && held.is_some_and(|held| !held.exclusive && held.recalled.is_none() && held.node.as_ref() == node)
-        && at_home.lent.get(key).is_some_and(|lent| lent.holders[..] == [holder] && lent.requests.is_empty())
 }
 
 /// The survivors are cut off first, so that they lack the last entries.
@@ -138,39 +116,61 @@ async fn await_votes(sim: &Sim) {
     }
 }
 
-pub async fn recover(sim: &Arc<Sim>, stores: Vec<NodeId>, cut: &[(Endpoint, Endpoint)]) {
-    let client = sim.connect(sim.new_process(), RECOVERY).await;
-    let living = {
-        let world = sim.world();
-        world
-            .stores
-            .values()
-            .filter_map(|store| Some(store.replica_thread()?.map().clone()))
-            .max_by_key(|it| it.version)
-    };
-    let Some(map) = living else { return };
-    let stuck = map.partitions.iter().filter(|(_, it)| !it.can_commit_with(|node| !stores.contains(&node)));
-    if stuck.clone().any(|(_, partition)| !partition.excused.is_empty()) {
-        count("unsafe recovery: beside an excuse");
-    }
-    let mut abandon = Abandon { partitions: stuck.map(|(&id, _)| id).collect(), stores };
+/// Makes an unsafe recovery, and returns when the repair is over.
+pub async fn recover(sim: &Arc<Sim>, mut stores: Vec<NodeId>, cut: &[(Endpoint, Endpoint)]) {
     sim.world().replicas.begin_again();
     if sim.scenario.undone {
         let mut world = sim.world();
         world.network.mend(cut);
-        for node in abandon.stores.drain(..) {
+        for node in stores.drain(..) {
             world.store(node).disk = Disk::default();
             world.restart(node);
         }
     }
-    if abandon.partitions.contains(&PartitionId::MAP) {
-        count("unsafe recovery: the map partition too");
-        let recovered =
-            map.abandon(&abandon.stores, &abandon.partitions).expect("every partition has a survivor");
-        let (_, store) = recovered.members().next().expect("there is a survivor");
-        client.impose(&store.address, recovered.clone()).await.expect("the survivors are well");
-    } else {
-        count("unsafe recovery: other partitions only");
-        client.call(PartitionId::MAP, abandon).await.expect("the map partition is well");
+    let (random, survivors) = (&mut sim.random(), impose(sim, &stores).await);
+    for _ in 0..random.random_range(0..4) {
+        let awaited = Phase::ALL[random.random_range(0..Phase::ALL.len())];
+        await_phase(sim, |phases| phases.iter().any(|&phase| phase >= Some(awaited))).await;
+        sleep(a_while(random, Duration::from_millis(200))).await;
+        if random.random_bool(0.3) {
+            count("unsafe recovery: interrupted by another");
+            impose(sim, &[]).await;
+        } else {
+            count("unsafe recovery: interrupted by a crash");
+            let node = survivors[random.random_range(0..survivors.len())];
+            sim.world().crash(node, random.random());
+            sleep(a_while(random, Duration::from_secs(2))).await;
+            sim.world().restart(node);
+        }
+    }
+    await_phase(sim, |phases| phases.iter().all(|&phase| phase == Some(Phase::Serve))).await;
+}
+
+/// Does what the first surviving store does once all consent. Returns the survivors.
+async fn impose(sim: &Sim, abandoned: &[NodeId]) -> Vec<NodeId> {
+    let newest = || {
+        let world = sim.world();
+        let maps = world.stores.values().filter_map(|store| Some(store.replica_thread()?.map().clone()));
+        maps.max_by_key(|map| map.version).expect("there is a survivor")
+    };
+    let mut map = newest().after_unsafe_recovery(abandoned, 0).expect("every partition has a survivor");
+    map.sign(Credential { role: Role::Store, number: 0 }, sim.random().random());
+    let (survivors, version) = (Vec::from_iter(map.members().map(|(node, _)| node)), map.version);
+    sim.world().impose(survivors[0], map);
+    while newest().version < version {
+        sleep(Duration::from_millis(10)).await;
+    }
+    survivors
+}
+
+/// Waits until the phases of all living replicas meet a condition.
+async fn await_phase(sim: &Sim, holds: impl Fn(&[Option<Phase>]) -> bool) {
+    loop {
+        let repairs = Vec::from_iter(sim.world().stores.values().flat_map(Store::status).map(|it| it.repair));
+        ensure!(FILES, !repairs.iter().flatten().any(|it| it.has_failed), "the repair has failed its check");
+        if !repairs.is_empty() && holds(&Vec::from_iter(repairs.iter().map(|it| it.map(|it| it.phase)))) {
+            return;
+        }
+        sleep(Duration::from_millis(20)).await;
     }
 }

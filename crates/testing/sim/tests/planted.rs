@@ -102,7 +102,7 @@ fn what_an_unsafe_recovery_has_undone_must_be_set_aside() {
 }
 
 #[test]
-fn after_an_unsafe_recovery_old_blobs_must_be_kept_and_old_uploads_ended() {
+fn after_an_unsafe_recovery_references_must_be_counted_and_old_uploads_ended() {
     for bug in [DbBug::FreeAfterLoss, DbBug::LinkAfterLoss] {
         bug.plant();
         let draw = |seed| Scenario { bystanders: true, ..Scenario::draw(seed).with_unsafe_recovery() };

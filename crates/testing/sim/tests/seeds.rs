@@ -55,6 +55,12 @@ fn partitions_work_again_after_an_unsafe_recovery_beside_excused_stores() {
     sweep(8, |scenario| scenario.with_unsafe_recovery().with_absences());
 }
 
+/// In this seed, a replica runs the repair's first entries itself and gets the last ones as deltas.
+#[test]
+fn replicas_agree_however_they_have_followed_a_repair() {
+    assert_eq!(run(&Scenario::draw(147).with_unsafe_recovery().with_absences(), false).violation, None);
+}
+
 #[test]
 fn a_disk_from_before_an_unsafe_recovery_catches_up() {
     sweep(8, Scenario::with_undone);

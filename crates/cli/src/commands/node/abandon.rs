@@ -1,15 +1,16 @@
 //! `tablestack node abandon`: the one command that can lose saved data.
 //!
-//! It works from what the living stores say, since the map partition may be among those without a
-//! majority. If it is, the new map is imposed on the stores directly.
+//! It works from what the living stores say, since the map partition may be among those without a majority. Over the
+//! network it only looks. The stores begin the recovery themselves, once each has a [`consent`] in its data folder.
 
-use super::two_names::{AGAIN, finish_moves};
-use crate::survey::{PartitionView, ReplicaView, Stuck, Survey};
-use crate::{Exit, Global, output};
+use super::consent;
+use crate::survey::{PartitionView, RepairState, ReplicaView, Stuck, Survey};
+use crate::{Exit, Global, OrExit, output};
+use std::path::PathBuf;
 use std::time::Instant;
-use tablestack_protocol::admin::Abandon;
-use tablestack_protocol::cluster::{Store, StoreState};
-use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_protocol::NodeId;
+use tablestack_protocol::cluster::Store;
+use tablestack_protocol::repair::Consent;
 
 const RISKS: &str = "\
 This can lose data that was acknowledged as saved, and nobody can tell how much.
@@ -19,77 +20,95 @@ This can lose data that was acknowledged as saved, and nobody can tell how much.
   - Every running job is cancelled. Remove it and submit it again. A job that had only just
     finished may lack results or files; verify it.
   - Files that were changed in that time may be missing, be back as they were, or fail to read.
-    One that was moved may have both names, or neither. Uploads that are under way fail.
-  - A directory with both names is one directory. Delete no file until this command has succeeded,
-    and run it again if it fails or is interrupted.
+    A file that was moved may have both names, or neither. Uploads that are under way fail.
+  - A directory that was moved keeps one name. One that has lost its name becomes /lost+found-*.
   - Mail to named mailboxes from that time may be missing, lack its body, or be delivered a
     second time.
-  - What was saved before now may never give its disk back, even when it is deleted.
   - The abandoned stores can never come back. If they still run somewhere, cut off, they go on
     as a cluster of their own, and all that is written there is lost too. Stop them first.
 If they can be started again, try that first. It loses nothing if most of each partition's
 folders are intact, and the others may then be empty. But if an old copy has to make up that
 majority, it can lose as much as this does, and perhaps without a word.";
 
-const REPEATED: &str = "\
-No partition is stuck, so none is recovered. What may be left of an earlier unsafe recovery is
-its last step: a moved directory that has both its names loses the older, and keeps its files.";
+const NOTHING_STUCK: &str = "\
+No partition is stuck, so nothing that is saved would be lost. The cluster would still cancel
+every running job, end all uploads, and refuse all clients until it has been repaired.";
+
+const NEEDS_FOLDER: &str = "\
+nothing was changed: an unsafe recovery cannot be started over the network. Run this command on the \
+machine of each surviving store, and add `--data FOLDER` with that store's data folder. If stores share \
+a machine, as after `tablestack up --dir D`, repeat the flag: `--data D/store-1 --data D/store-2`";
 
 #[derive(clap::Args)]
 pub struct Args {
     /// By name, such as store-4, or by number. Name none if stores have only lost their logs
     #[arg(value_name = "STORE", value_parser = crate::bootstrap::store_number)]
     pub stores: Vec<NodeId>,
+    /// The data folder of a surviving store that runs on this machine. Repeat it for each such store
+    #[arg(long, value_name = "FOLDER")]
+    pub data: Vec<PathBuf>,
     /// Do it. Without this, it only says what would happen
     #[arg(long)]
     pub accept_data_loss: bool,
 }
 
 pub async fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    check_folders(&args, &global.access()?.cluster)?;
     let survey = await_starts(global).await?;
-    let unconfirmed = || Exit::Usage.because("nothing was changed; to go ahead, add --accept-data-loss");
-    if is_repeated(&survey, &args.stores) {
-        eprintln!("{REPEATED}");
-        if !args.accept_data_loss {
-            return Err(unconfirmed());
+    let is_stuck = survey.partitions.iter().any(|partition| partition.stuck.is_some());
+    let stores = Vec::from_iter(args.stores.iter().copied().filter(|&node| !survey.map.is_removed(node)));
+    match survey.repair.as_ref().map(|repair| repair.state) {
+        _ if is_stuck || !stores.is_empty() => begin(&args, &stores, &survey, global).await?,
+        Some(RepairState::Running) => eprintln!("The recovery has begun already."),
+        Some(RepairState::Done) if !args.stores.is_empty() => {
+            eprintln!("Those stores are abandoned already.")
         }
-        finish_moves(&global.client().await?, global).await?;
-        return report(global, &[], "No directory has two names.");
+        _ => begin(&args, &stores, &survey, global).await?,
     }
-    let abandon = plan(&survey, args.stores)?;
-    let mut map = survey.map.abandon(&abandon.stores, &abandon.partitions)?;
-    describe(&survey, &abandon);
-    if !args.accept_data_loss {
-        return Err(unconfirmed());
-    }
-    let client = global.client().await?;
-    if abandon.partitions.contains(&PartitionId::MAP) {
-        map.sign(global.access()?.credential()?, client.random());
-        for (_, store) in map.members() {
-            client.impose(&store.address, map.clone()).await?;
-        }
-    } else {
-        client.call(PartitionId::MAP, abandon.clone()).await?;
-    }
-    await_leaders(global, &abandon.partitions).await?;
-    finish_moves(&client, global).await?;
-    let done = "The partitions serve again. They regain their replicas as soon as there are stores for them.";
-    report(global, &abandon.partitions, done)
-}
-
-fn report(global: &Global, recovered: &[PartitionId], words: &str) -> anyhow::Result<()> {
+    let repair = consent::follow_repair(global).await?;
     if global.json {
-        return output::json(&serde_json::json!({ "recovered": recovered }));
+        let stuck = survey.partitions.iter().filter(|partition| partition.stuck.is_some());
+        let recovered = Vec::from_iter(stuck.map(|partition| partition.partition_id));
+        return output::json(&serde_json::json!({ "recovered": recovered, "repair": repair }));
     }
-    output::line(words)
+    repair.to_string().lines().try_for_each(output::line)
 }
 
-/// Whether the recovery that is asked for has been made, so that at most its last step is left.
-fn is_repeated(survey: &Survey, stores: &[NodeId]) -> bool {
-    let is_removed = |node| survey.map.stores.get(node).is_some_and(|it| it.state == StoreState::Removed);
-    survey.map.partitions.values().any(|partition| partition.unsafe_recoveries > 0)
-        && survey.partitions.iter().all(|partition| partition.stuck.is_none())
-        && stores.iter().all(is_removed)
+fn check_folders(args: &Args, cluster: &str) -> anyhow::Result<()> {
+    if args.accept_data_loss && args.data.is_empty() {
+        return Err(Exit::Usage.because(NEEDS_FOLDER));
+    }
+    for folder in &args.data {
+        let node = tablestack_store::owner_of(folder, cluster).or_exit(Exit::Usage)?;
+        if args.stores.contains(&node) {
+            let (folder, store) = (folder.display(), Store::name_of(node));
+            return Err(Exit::Usage.because(format!(
+                "{folder} belongs to {store}, which is to be abandoned; --data is for the surviving stores"
+            )));
+        }
+    }
+    Ok(())
+}
+
+async fn begin(args: &Args, stores: &[NodeId], survey: &Survey, global: &Global) -> anyhow::Result<()> {
+    let stuck = plan(survey, stores)?;
+    survey
+        .map
+        .after_unsafe_recovery(stores, survey.partitions.iter().map(|it| it.term).max().unwrap_or(0))?;
+    describe(&stuck);
+    if !args.accept_data_loss {
+        return Err(Exit::Usage.because(
+            "nothing was changed; to go ahead, run this on the machine of each surviving store, with \
+             `--data FOLDER --accept-data-loss`",
+        ));
+    }
+    let after_recovery = survey.map.last_unsafe_recovery();
+    consent::give(
+        global,
+        &args.data,
+        &Consent { abandoned: stores.iter().copied().collect(), after_recovery },
+    )
+    .await
 }
 
 /// A store answers before it has opened all its replicas. A plan made then would leave out partitions that are stuck.
@@ -112,7 +131,8 @@ async fn await_starts(global: &Global) -> anyhow::Result<Survey> {
     }
 }
 
-fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
+/// Returns the partitions that are stuck, unless the recovery would lose more than it must.
+fn plan<'a>(survey: &'a Survey, stores: &[NodeId]) -> anyhow::Result<Vec<&'a PartitionView>> {
     if survey.partitions.is_empty() {
         return Err(Exit::Unavailable.because(survey.summary()));
     }
@@ -129,10 +149,10 @@ fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
         None => false,
     });
     let stuck: Vec<_> = stuck.collect();
-    if stuck.is_empty() && stores.is_empty() {
+    if stuck.is_empty() && stores.is_empty() && survey.map.last_unsafe_recovery() == 0 {
         return Err(Exit::Usage.because("no partition has lost its logs; name the stores to give up"));
     }
-    if stuck.is_empty() {
+    if stuck.is_empty() && !stores.is_empty() {
         return Err(
             Exit::Usage.because("no partition is waiting for those stores; `node remove` loses nothing")
         );
@@ -160,35 +180,19 @@ fn plan(survey: &Survey, stores: Vec<NodeId>) -> anyhow::Result<Abandon> {
             )));
         }
     }
-    Ok(Abandon { stores, partitions: stuck.iter().map(|partition| partition.partition_id).collect() })
+    Ok(stuck)
 }
 
-fn describe(survey: &Survey, abandon: &Abandon) {
+fn describe(stuck: &[&PartitionView]) {
+    if stuck.is_empty() {
+        return eprintln!("{NOTHING_STUCK}");
+    }
     eprintln!("These partitions are stuck, and would go on with what is left:");
-    for partition in survey.partitions.iter().filter(|it| abandon.partitions.contains(&it.partition_id)) {
+    for partition in stuck {
         let left = partition.replicas.iter().filter(|replica| replica.role != "learner");
         let left = left.filter_map(|it| Some(format!("{} (at entry {})", it.node, it.committed?)));
         let left = left.collect::<Vec<_>>().join(", ");
         eprintln!("  partition {} ({}): {left}", partition.partition_id, partition.kind);
     }
     eprintln!("\n{RISKS}\n");
-}
-
-async fn await_leaders(global: &Global, recovered: &[PartitionId]) -> anyhow::Result<()> {
-    let started = Instant::now();
-    loop {
-        let survey = Survey::take(&global.access()?, global.timeout).await?;
-        let leads = |id: &PartitionId| {
-            survey.partitions.iter().any(|it| it.partition_id == *id && it.leader.is_some())
-        };
-        if recovered.iter().all(leads) {
-            return Ok(());
-        }
-        if started.elapsed() > global.timeout {
-            return Err(
-                Exit::Unavailable.because(format!("the map has changed, but {}\n{AGAIN}", survey.summary()))
-            );
-        }
-        tokio::time::sleep(super::POLL).await;
-    }
 }

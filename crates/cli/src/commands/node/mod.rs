@@ -1,7 +1,7 @@
 //! `tablestack node`
 
 mod abandon;
-mod two_names;
+mod consent;
 
 use crate::bootstrap::store_number;
 use crate::survey::{Survey, explaining};
@@ -39,7 +39,7 @@ pub enum Verb {
     },
     /// Wait until every partition has all its replicas on stores that are up, and none is moving
     Settle,
-    /// Unsafe recovery: give up dead stores or lost logs, so that partitions that lost their majority with them go on
+    /// Unsafe recovery: give up dead stores or lost logs, and repair the cluster. Run it on each surviving store's machine
     Abandon(abandon::Args),
 }
 

@@ -56,7 +56,6 @@ fn requests() -> Vec<(&'static str, Ask)> {
         ("Stat", transact(vec![stat()])),
         ("Fetch", Ask::Fetch { partition: NOWHERE, extents: Vec::new() }),
         ("Status", Ask::Status { known_map: 0 }),
-        ("Impose", Ask::Impose(Default::default())),
     ];
     procedures.chain(others).collect()
 }

@@ -3,8 +3,7 @@
 use super::{Line, block_on};
 use crate::driving::FOR_EVER;
 use crate::harness::{Cluster, DEADLINE, Outcome, STORES, eventually, files_under};
-use futures::future::pending;
-use futures::{FutureExt, poll};
+use futures::poll;
 use serde_json::json;
 use std::fs;
 use std::io::Cursor;
@@ -16,11 +15,8 @@ use tablestack_client::verify::{Leniency, verify};
 use tablestack_jobfile::expected::Expected;
 use tablestack_net::{ConnectError, Gate, Role, Service};
 use tablestack_protocol::admin::Revoke;
-use tablestack_protocol::cluster::StoreStatus;
-use tablestack_protocol::frames::Ask;
-use tablestack_protocol::{PartitionId, Refusal, codec};
+use tablestack_protocol::{PartitionId, Refusal};
 use tablestack_sql::client::Client;
-use tokio::time::{sleep, timeout};
 
 #[test]
 fn revoking_ends_live_connections_and_outlasts_a_restart_and_a_wipe() {
@@ -116,27 +112,9 @@ fn the_stores_credential_is_replaced_one_store_at_a_time() {
     assert_eq!(cluster.session().query("select state from tasks"), "done");
 }
 
-/// A store that shut out its peers would never hear that the admin is revoked, even with a new folder.
+/// The store has missed her revocation and reaches no other store, so it lets her in.
 #[test]
-fn no_imposed_map_revokes_a_store() {
-    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
-    let (admin, peer) = (cluster.issue(Role::Admin, "mallory"), cluster.issue(Role::Store, "peer"));
-    block_on(async {
-        let mut line = Line::open(&admin, Service::Requests).await.unwrap();
-        let status = line.ask(Ask::Status { known_map: 0 }).await.unwrap();
-        let mut map = codec::decode::<StoreStatus>(&status).unwrap().map;
-        map.version += 1 << 30;
-        let mut forged = map.clone();
-        forged.revoked.insert(peer.credential().unwrap());
-        assert!(line.ask(Ask::Impose(forged.into())).await.is_err());
-        line.ask(Ask::Impose(map.into())).await.unwrap();
-        Line::open(&peer, Service::Replication).await.unwrap();
-    });
-}
-
-/// She makes it a cluster of its own first, and then revokes by an ordinary call.
-#[test]
-fn a_store_on_which_a_revoked_admin_revokes_the_stores_stops_and_returns_with_a_new_folder() {
+fn a_revoked_admin_cannot_make_a_store_a_cluster_of_its_own() {
     let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
     let mallory = cluster.issue(Role::Admin, "mallory");
     let stores = StoreFile::load(cluster.path("store.toml").as_ref()).unwrap().access;
@@ -149,27 +127,20 @@ fn a_store_on_which_a_revoked_admin_revokes_the_stores_stops_and_returns_with_a_
     cluster.kill(&STORES[..2]);
     let mut third = cluster.start_store_on(3, "store-3");
     let abandon = ["node", "abandon", "store-1", "store-2", "--accept-data-loss"];
-    eventually("it serves alone", || cluster.run_as("mallory", &abandon).code == Some(0));
-    block_on(async {
-        let client = tablestack::global::connect(&mallory, DEADLINE).await.unwrap();
-        let admin = cluster.access("access.toml").credential().unwrap();
-        client.call(PartitionId::MAP, Revoke(admin)).await.unwrap();
-        let last = client.call(PartitionId::MAP, Revoke(stores.credential().unwrap()));
-        let has_stopped = async {
-            while third.0.try_wait().unwrap().is_none() {
-                sleep(Duration::from_millis(50)).await;
-            }
-        };
-        // The answer may never come.
-        let both = async {
-            tokio::select! { _ = last.then(|_| pending::<()>()) => {}, () = has_stopped => {} }
-        };
-        timeout(DEADLINE, both).await.expect("it stops");
+    eventually("she is let in", || {
+        cluster.run_as("mallory", &abandon[..4]).stderr.contains("This can lose data")
     });
-    Outcome::of(&mut cluster.store_on(3, "store-3"), &[]).fails(2, "credential has been revoked");
+    cluster.run_as("mallory", &abandon).fails(2, "cannot be started over the network");
+    block_on(async {
+        let client = tablestack::global::connect(&mallory, Duration::from_secs(3)).await.unwrap();
+        client.call(PartitionId::MAP, Revoke(stores.credential().unwrap())).await.unwrap_err();
+    });
 
-    fs::remove_dir_all(cluster.path("store-3")).unwrap();
-    cluster.heal();
+    let _others = [1, 2].map(|node| cluster.start_store_on(node, &format!("store-{node}")));
+    cluster.await_health();
+    assert!(third.0.try_wait().unwrap().is_none());
+    assert_eq!(cluster.session().query("select count(distinct node) from replicas"), "3");
+    eventually("she is shut out", || cluster.run_as("mallory", &["status"]).stderr.contains("revoked"));
     assert_eq!(cluster.get("/file"), b"saved");
 }
 

@@ -3,10 +3,12 @@
 use super::Line;
 use crate::harness::{Cluster, eventually};
 use tablestack_net::{ConnectError, Connector, Role};
+use tablestack_protocol::admin::Revoke;
 use tablestack_protocol::cluster::StoreStatus;
 use tablestack_protocol::frames::Ask;
 use tablestack_protocol::limits::MAX_OBSERVER_TUNNELS;
-use tablestack_protocol::{NodeId, Refusal, codec};
+use tablestack_protocol::procedure::Invocation;
+use tablestack_protocol::{NodeId, PartitionId, Refusal, codec};
 
 #[test]
 fn tunnels_lead_only_to_other_stores_lend_no_rights_and_are_bounded_and_revoked() {
@@ -24,8 +26,11 @@ fn tunnels_lead_only_to_other_stores_lend_no_rights_and_are_bounded_and_revoked(
     let status = runtime.block_on(lines[0].ask(Ask::Status { known_map: 0 })).unwrap();
     let status: StoreStatus = codec::decode(&status).unwrap();
     assert_eq!(status.node, NodeId(2));
-    let imposed = runtime.block_on(lines[0].ask(Ask::Impose(status.map.into())));
-    assert!(matches!(imposed, Err(Refusal::Forbidden { .. })));
+    let invocation = Invocation::new(None, &Revoke(honest.credential().unwrap()));
+    let (partition, (proof, blob)) = (PartitionId::MAP, Default::default());
+    let revoked =
+        runtime.block_on(lines[0].ask(Ask::Call { partition, can_wait: false, proof, invocation, blob }));
+    assert!(matches!(revoked, Err(Refusal::Forbidden { .. })));
 
     assert!(matches!(open(&rogue, 3), Err(ConnectError::Refused(Refusal::Full(_)))));
     assert!(open(&honest, 3).is_ok());

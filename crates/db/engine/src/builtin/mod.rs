@@ -1,11 +1,12 @@
 //! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
 
-mod counts;
+mod references;
 mod step;
 mod uploads;
 
 use crate::dedup::MARK_EVERY_TICKS;
 use crate::txn::SystemMessage;
+use crate::txn::repair::Reference;
 use crate::{Handle, Occasion, Query, Run, Sender, Service, Stored, System, Txn};
 use tablestack_wire::builtin::{AwaitAnswer, BUILTIN};
 use tablestack_wire::cluster::{
@@ -14,8 +15,8 @@ use tablestack_wire::cluster::{
 use tablestack_wire::content::{BeginUpload, IsLive, LocateBlocks, PutBlock, TouchUploads};
 use tablestack_wire::limits::KEPT_ANSWER_BYTES;
 use tablestack_wire::membership::TendMap;
-use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::{Answer, ServiceId};
+use tablestack_wire::repair::Phase;
 use tablestack_wire::streams::{Deliver, Trim};
 use tablestack_wire::{Epoch, Refusal, ensure};
 
@@ -42,6 +43,8 @@ impl Service for Builtin {
         Stored::read::<LocateBlocks>(),
         Stored::read::<IsLive>(),
         Stored::message::<SystemMessage>(),
+        Stored::message::<Reference>(),
+        Stored::message::<references::Scan>(),
     ];
     type Context<'a> = &'a mut Txn;
 
@@ -50,22 +53,10 @@ impl Service for Builtin {
             Occasion::Tick => {
                 uploads::review(txn);
                 review_answers(txn);
-                txn.system.content.free_what_was_put_off();
             }
             // Before the first election there is no history that could have been undone.
             Occasion::Elected { last_term: 1.. } => step::on_election(txn),
-            Occasion::Loss => {
-                uploads::on_loss(txn);
-                if txn.is_kind(txn.here(), PartitionKind::Work) {
-                    counts::on_loss(txn);
-                }
-                txn.system.streams.out_of_step = false;
-            }
-            Occasion::PeerLoss(_) if Bug::LinkAfterLoss.is_planted() => {}
-            Occasion::PeerLoss(peer) => {
-                uploads::drop_those(txn, |upload| upload.stripes.contains(&peer));
-                counts::on_peer_loss(txn, peer);
-            }
+            Occasion::Repair(phase) => references::on_phase(txn, phase),
             _ => {}
         }
     }
@@ -81,12 +72,24 @@ fn review_answers(txn: &mut Txn) {
 
 impl Handle<Builtin> for SystemMessage {
     fn handle(self, _: &mut Builtin, txn: &mut Txn, from: Sender) {
-        let content = &mut txn.system.content;
+        let (content, is_repairing) = (&mut txn.system.content, txn.system.repair.is_under_way());
         match self {
+            // The reference may have come back. The repair frees whatever no row refers to.
+            SystemMessage::FreeExtent(_)
+            | SystemMessage::UploadFreed(_)
+            | SystemMessage::RepeatUploadFreed(..)
+            | SystemMessage::UploadFreedAgain(_)
+            | SystemMessage::UploadDoubted(..)
+            | SystemMessage::UploadAbandoned(..)
+                if is_repairing => {}
             SystemMessage::FreeExtent(address) => content.free_extent(address),
             SystemMessage::UploadLinked(upload) => _ = content.unlinked.remove(&upload),
-            SystemMessage::UploadFreed(upload) => content.free_blocks(upload),
-            SystemMessage::RepeatUploadFreed(upload, stripes) => txn.free_upload(upload, &stripes),
+            SystemMessage::UploadFreed(upload) => content.release_upload(upload),
+            SystemMessage::RepeatUploadFreed(upload, stripes) => {
+                stripes.into_iter().for_each(|to| txn.send(to, &SystemMessage::UploadFreedAgain(upload)))
+            }
+            SystemMessage::UploadFreedAgain(upload) if content.shared_uploads.contains(&upload) => {}
+            SystemMessage::UploadFreedAgain(upload) => content.free_blocks(upload),
             SystemMessage::UploadDoubted(upload, _) if content.uploads.contains(&upload) => {}
             SystemMessage::UploadDoubted(upload, asked_at) => {
                 txn.send(from.partition, &SystemMessage::UploadAbandoned(upload, asked_at))
@@ -94,22 +97,9 @@ impl Handle<Builtin> for SystemMessage {
             SystemMessage::UploadAbandoned(upload, asked_at) => uploads::on_abandoned(txn, upload, asked_at),
             SystemMessage::Map(map) => txn.system.map = map,
             SystemMessage::Full => txn.on_full(from.partition),
-            SystemMessage::Miscounted(at) => txn.distrust_counts(at),
-            SystemMessage::Greeting => {}
+            SystemMessage::Greeting | SystemMessage::Unused8 | SystemMessage::Unused10 => {}
             SystemMessage::AskIfInStep(at) => txn.send(from.partition, &SystemMessage::InStep(at)),
             SystemMessage::InStep(at) => txn.system.streams.in_step_at = at,
-            SystemMessage::LossHeard(number) if number < txn.header().unsafe_recoveries => {}
-            SystemMessage::LossHeard(_) => {
-                txn.system.streams.unaware.remove(&from.partition);
-                counts::end_doubt_if_answered(txn);
-            }
-            SystemMessage::AskIfLossHeard(number) => {
-                txn.send(from.partition, &SystemMessage::NothingMoreHeard(number))
-            }
-            SystemMessage::NothingMoreHeard(number) => counts::give_up_on_answer(txn, from.partition, number),
-            SystemMessage::LastSent(last) => counts::on_last_sent(txn, from.partition, last),
-            SystemMessage::CountsDoubted(of, recovery) => counts::on_doubt(txn, of, recovery),
-            SystemMessage::CountsChecked(of, recovery) => txn.system.content.end_doubt(of, recovery),
         }
     }
 }
@@ -118,10 +108,17 @@ impl Run<Builtin> for Deliver {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u64, Refusal> {
         let from = self.from;
         ensure(!txn.streams.out_of_step, Refusal::OutOfStep)?;
-        let Some((batches, next)) = txn.system.streams.accept(self) else {
+        let expects_gaps = txn.repair.phase() == Some(Phase::End) && txn.repair.follows_loss();
+        let heard_before = txn.streams.last_recovery_of(from);
+        let Some((batches, next)) = txn.system.streams.accept(self, expects_gaps) else {
             step::on_gap(txn, from);
             return Err(Refusal::OutOfStep);
         };
+        // No message from after an unsafe recovery is handled by a partition that still serves.
+        let heard = txn.streams.last_recovery_of(from);
+        if heard > heard_before {
+            txn.ask_for_repair(heard);
+        }
         txn.arrived = Some((from, batches));
         Ok(next)
     }

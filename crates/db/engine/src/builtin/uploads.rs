@@ -8,7 +8,7 @@
 //! Any writer can put a block under any id, also one that is yet to be given out, or has been freed. So an answer counts
 //! only if no block has come since the question, and no reader is shown blocks that may have come after the link.
 //!
-//! An unsafe recovery of either partition ends the upload, since blocks that were acknowledged may be gone.
+//! An unsafe recovery ends the upload, since blocks that were acknowledged may be gone.
 
 use super::Builtin;
 use crate::content::Upload;
@@ -29,7 +29,7 @@ impl Run<Builtin> for BeginUpload {
         let is_bulk = |&stripe: &_| txn.is_kind(stripe, PartitionKind::Bulk);
         ensure(self.stripes.iter().all(is_bulk), Misuse::WrongPartition(PartitionKind::Bulk))?;
 
-        let serial = txn.content.uploads_begun.max(txn.serials_skipped()) + 1;
+        let serial = txn.content.uploads_begun + 1;
         let upload = UploadId::new(txn.here(), serial);
         let row = Upload { stripes: self.stripes, touched: txn.ticks() };
         txn.system.content.uploads_begun = serial;
@@ -95,25 +95,13 @@ pub(super) fn on_abandoned(txn: &mut Txn, upload: UploadId, asked_at: Time) {
     }
 }
 
-/// The partition has had an unsafe recovery. An upload that was begun here may have been linked or abandoned in the lost
-/// time. One whose blocks are here may have been linked, and asking about it would free them.
-pub(super) fn on_loss(txn: &mut Txn) {
-    drop_those(txn, |_| true);
-    txn.system.content.unlinked = Default::default();
-}
-
-/// Ends the uploads that were begun here and that `which` picks, so that they cannot be linked.
-pub(super) fn drop_those(txn: &mut Txn, which: impl Fn(&Upload) -> bool) {
-    let picked = txn.content.uploads.iter().filter(|(_, row)| which(row));
-    for upload in picked.map(|&(upload, _)| upload).collect::<Vec<_>>() {
-        txn.system.content.uploads.remove(&upload);
-    }
-}
-
 /// Drops the uploads that were begun here and have fallen idle, and asks about those whose blocks are here.
 pub(super) fn review(txn: &mut Txn) {
     let ticks = txn.ticks();
-    drop_those(txn, |upload| ticks - upload.touched > UPLOAD_TICKS);
+    let idle = txn.content.uploads.iter().filter(|(_, row)| ticks - row.touched > UPLOAD_TICKS);
+    for upload in idle.map(|&(upload, _)| upload).collect::<Vec<_>>() {
+        txn.system.content.uploads.remove(&upload);
+    }
     let now = txn.now();
     let is_doubtful = |&&(upload, asked): &&(UploadId, _)| {
         now.since(asked) > DOUBT_EVERY && !txn.is_stalled(upload.maker())

@@ -7,14 +7,17 @@ use super::Database;
 use crate::NextCalls;
 use crate::service::Decoded;
 use tablestack_wire::content::Extent;
+use tablestack_wire::membership::TendMap;
 use tablestack_wire::planted::Bug;
-use tablestack_wire::procedure::{Answer, CallId, Opened, ProcedureId};
+use tablestack_wire::procedure::{Answer, CallId, Opened, Procedure, ProcedureId};
 use tablestack_wire::roles::Credential;
+use tablestack_wire::streams::{Deliver, Trim};
 use tablestack_wire::{Misuse, Refusal, ensure};
 
 /// A group ends with the call that brings it to so many calls or bytes.
 const CALLS_A_GROUP: usize = 24;
 const BYTES_A_GROUP: usize = 16 << 10;
+const NEEDED_BY_REPAIR: [ProcedureId; 3] = [Deliver::SIGNATURE.id, Trim::SIGNATURE.id, TendMap::SIGNATURE.id];
 
 /// All of a call but its arguments.
 struct Head {
@@ -93,6 +96,7 @@ impl Database {
 
     fn run_call(&mut self, Head { id, caller, procedure, blob }: Head, arguments: Decoded) -> Answer {
         let service = self.application.service(procedure.service)?;
+        ensure(!self.repair.is_under_way() || NEEDED_BY_REPAIR.contains(&procedure), Refusal::Repairing)?;
         let is_unsure = id.is_some_and(CallId::is_unsure);
         let id = id.map(CallId::first);
         if let Some(answer) = id.and_then(|id| self.earlier_answer(id)) {
@@ -114,8 +118,8 @@ impl Database {
             self.remember(id, is_lookup, &answer);
         }
         if let Some((partition, batches)) = self.txn.arrived.take() {
+            self.begin_wanted_repair();
             batches.iter().for_each(|batch| self.receive_batch(partition, batch));
-            batches.last().into_iter().for_each(|last| self.txn.system.streams.note_last(partition, last));
         }
         answer
     }

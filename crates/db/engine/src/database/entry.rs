@@ -5,13 +5,11 @@
 //! run again sends and saves the very bytes that it did the first time.
 
 use super::Database;
+use super::phases::PhaseMessage;
 use crate::streams::{Fragment, Messages, RawMessage};
-use crate::txn::SystemMessage;
-use crate::{Header, Message, Occasion, OrBroken, Sender, Translation, invariant};
-use serde::{Deserialize, Serialize};
+use crate::{Header, Occasion, OrBroken, Sender, Translation, invariant};
 use tablestack_tables::Persist;
-use tablestack_wire::builtin::BUILTIN;
-use tablestack_wire::procedure::{ServiceId, Subscriber};
+use tablestack_wire::procedure::Subscriber;
 use tablestack_wire::streams::Batch;
 use tablestack_wire::{Format, PartitionId, Stamp};
 
@@ -19,15 +17,6 @@ use tablestack_wire::{Format, PartitionId, Stamp};
 const EFFORT_A_FRAGMENT: usize = 256;
 /// The cache is warmed for so many messages at a time.
 const MESSAGES_A_GROUP: usize = 48;
-
-/// The sender has had its so-manyth unsafe recovery, and may have lost its last entries.
-#[derive(Serialize, Deserialize)]
-struct LossAdmitted(u32);
-
-impl Message for LossAdmitted {
-    const TO: ServiceId = BUILTIN;
-    const NUMBER: u8 = 2;
-}
 
 impl Database {
     pub fn begin(&mut self, header: Header) {
@@ -58,32 +47,36 @@ impl Database {
         if header.format > before.format {
             self.tell(Occasion::Upgraded { from: before.format });
         }
+        if header.unsafe_recoveries > before.unsafe_recoveries {
+            let subject = format!("partition {}", self.here());
+            self.txn.log_event("unsafe_recovery", subject, "it may have lost its last entries");
+            self.txn.system.streams.out_of_step = false;
+            self.txn.ask_for_repair(header.unsafe_recoveries);
+        }
+        self.begin_wanted_repair();
         if header.term != before.term {
             let leader = self.map().stores.get(&header.leader).map(|store| store.name.clone());
             self.txn.log_event("election", leader.unwrap_or_default(), format!("term {}", header.term));
             self.tell(Occasion::Elected { last_term: before.term });
         }
-        if header.unsafe_recoveries > before.unsafe_recoveries {
-            self.admit_loss();
-        }
         if header.ticks > 0 {
             self.txn.system.all_ticks += u64::from(header.ticks);
             self.txn.forget_fullness();
         }
-        self.txn.announce_fullness(before.held);
-        self.tell(Occasion::Begin);
+        if !self.repair.is_under_way() {
+            self.txn.announce_fullness(before.held);
+            self.tell(Occasion::Begin);
+        }
     }
 
     fn close_entry(&mut self) -> Vec<(Subscriber, u64)> {
-        if self.has_ticked() {
-            self.tell(Occasion::Tick);
-        }
-        self.tell(Occasion::Resume);
-        while self.deliver_own_batch() {
-            self.tell(Occasion::Resume);
-        }
-        for service in self.application.services.iter().rev() {
-            service.on(self.tables.as_mut(), &mut self.txn, Occasion::Finish);
+        while self.repair.is_under_way() && self.deliver_own_batch() {}
+        if self.repair.is_under_way() {
+            self.txn.system.repair.findings.rows += self.txn.effort as u64;
+            self.tell(Occasion::FinishInRepair);
+            self.report_if_idle();
+        } else {
+            self.finish_work();
         }
         for rule in invariant::take_reports() {
             self.txn.system.broken_invariants += 1;
@@ -99,7 +92,20 @@ impl Database {
         notices
     }
 
-    fn tell(&mut self, occasion: Occasion) {
+    fn finish_work(&mut self) {
+        if self.has_ticked() {
+            self.tell(Occasion::Tick);
+        }
+        self.tell(Occasion::Resume);
+        while self.deliver_own_batch() {
+            self.tell(Occasion::Resume);
+        }
+        for service in self.application.services.iter().rev() {
+            service.on(self.tables.as_mut(), &mut self.txn, Occasion::Finish);
+        }
+    }
+
+    pub(super) fn tell(&mut self, occasion: Occasion) {
         for service in &self.application.services {
             service.on(self.tables.as_mut(), &mut self.txn, occasion);
         }
@@ -109,7 +115,8 @@ impl Database {
     /// whether it handled anything.
     fn deliver_own_batch(&mut self) -> bool {
         let (here, now) = (self.here(), self.now());
-        let batch = self.txn.has_budget().then(|| self.txn.system.streams.take_own(here, now));
+        let may_go_on = self.txn.has_budget() && !self.is_throttled();
+        let batch = may_go_on.then(|| self.txn.system.streams.take_own(here, now));
         let Some((number, batch)) = batch.flatten() else { return false };
         let mut messages = Messages::of(&batch);
         for position in 0.. {
@@ -161,40 +168,14 @@ impl Database {
             for Translation { id, bytes } in translations {
                 self.receive(from, RawMessage { id, format: Format::CURRENT, bytes: &bytes });
             }
-        } else if let Some(LossAdmitted(number)) = message.decode() {
-            self.hear_of_loss(from.partition, number);
+        } else if let Some(message) = message.decode::<PhaseMessage>() {
+            self.on_phase_message(from.partition, message);
         } else if let Some(service) =
             self.application.service(message.id.service).ok().or_broken("a message is for a service")
         {
+            self.txn.system.repair.has_worked |= self.repair.is_under_way();
             service.handle(self.tables.as_mut(), &mut self.txn, from, message);
         }
-    }
-
-    /// The confirmation comes behind what the peer is told again, since it may end a doubt about the counts of references.
-    fn hear_of_loss(&mut self, peer: PartitionId, number: u32) {
-        self.tell(Occasion::PeerLoss(peer));
-        self.txn.send(peer, &SystemMessage::LossHeard(number));
-    }
-
-    /// Goes on after an unsafe recovery. The partition cannot know what it has lost, and other partitions have acted on
-    /// some of it. That cannot be repaired, but it must not hang the cluster or pass for a correct result.
-    ///
-    /// Streams skip to numbers that were never used, so no new batch is taken for a repeat. The partition also stops
-    /// waiting for the batches that it has lost and their senders have dropped. The rest is up to each service.
-    fn admit_loss(&mut self) {
-        let others: Vec<_> = self.other_partitions().collect();
-        let unsafe_recoveries = self.header().unsafe_recoveries;
-        self.txn.log_event(
-            "unsafe_recovery",
-            format!("partition {}", self.here()),
-            "it may have lost its last entries",
-        );
-        for &to in &others {
-            self.txn.system.streams.outboxes.entry(to).or_default().skip_ahead(unsafe_recoveries);
-            self.txn.system.streams.unaware.insert(to, ());
-        }
-        self.tell(Occasion::Loss);
-        others.iter().for_each(|&to| self.txn.send(to, &LossAdmitted(unsafe_recoveries)));
     }
 
     #[inline]

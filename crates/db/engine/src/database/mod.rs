@@ -3,6 +3,7 @@
 mod calls;
 mod entry;
 mod frozen;
+mod phases;
 
 use crate::application::Reader;
 use crate::{Application, Frozen, Recall, System, Txn};
@@ -81,6 +82,7 @@ impl Database {
 
     pub fn read(&self, PreparedRead(read): &PreparedRead) -> Answer {
         ensure(!self.awaits_upgrade(), Refusal::Busy)?;
+        ensure(!self.repair.is_under_way(), Refusal::Repairing)?;
         read(self.tables.as_ref(), self)
     }
 
@@ -103,7 +105,8 @@ impl Database {
 
     /// Whether work was left over for a later entry.
     pub fn has_chores(&self) -> bool {
-        self.awaits_upgrade() || self.streams.outboxes.get(&self.here()).is_some_and(|own| !own.is_empty())
+        let has_own_messages = self.streams.outboxes.get(&self.here()).is_some_and(|own| !own.is_empty());
+        self.awaits_upgrade() || has_own_messages && !self.is_throttled()
     }
 
     /// Whether each tick needs an entry of its own.
@@ -126,7 +129,8 @@ impl Database {
 
     /// Reads every row, and describes the first broken invariant.
     pub fn check(&self) -> Result<(), String> {
-        let mut services = self.application.services.iter();
+        // The services' invariants hold again once a repair is over.
+        let mut services = self.application.services.iter().filter(|_| !self.repair.is_under_way());
         let checked = services.try_for_each(|service| service.check(self.tables.as_ref(), self));
         checked.and_then(|()| self.txn.check()).map_err(|what| format!("partition {}: {what}", self.here()))
     }

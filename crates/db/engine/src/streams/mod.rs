@@ -17,7 +17,7 @@ mod message;
 mod outbox;
 
 pub use message::{Fragment, Message, Messages, RawMessage, Sender, append};
-pub use outbox::{BatchId, Outbox};
+pub use outbox::Outbox;
 
 use bytes::Bytes;
 use outbox::SKIP_BITS;
@@ -36,20 +36,16 @@ pub struct Streams {
     /// The number of the next batch that is wanted from each partition.
     #[table(name = "inbound_streams", key(sender), value(next_batch))]
     pub received: Tree<PartitionId, u64>,
-    /// The last batch that has been handled from each partition.
-    #[table(name = "last_received_batches", key(sender))]
-    pub(crate) last_received: Tree<PartitionId, BatchId>,
-    /// Whether an entry has run in a format that notes the last batches.
-    pub(crate) notes_last_batches: bool,
     /// The partitions that have said that one of their stores is full, and the tick until which that holds.
     #[table(name = "full_partitions", key(full_partition), value(until_tick))]
     pub(crate) full_until: Tree<PartitionId, u64>,
     /// The fragments of partition messages whose last fragment has yet to arrive.
     #[table(key(sender, number), secret(bytes))]
     pub fragments: Tree<(PartitionId, u32), Bytes>,
-    /// The partitions that have yet to confirm that they have heard of this one's unsafe recovery. Their streams may have gaps.
-    #[table(name = "unaware_partitions", key(sender))]
-    pub(crate) unaware: Tree<PartitionId, ()>,
+    /// During a repair: the batch that was wanted from each partition when its stream last skipped numbers.
+    #[since(12)]
+    #[table(name = "skipped_streams", key(sender), value(next_batch))]
+    pub(crate) skipped_from: Tree<PartitionId, u64>,
     /// Whether the partition has found that it is out of step with others. It then serves nothing.
     pub out_of_step: bool,
     /// The last time at which it is known to have been in step with the map partition.
@@ -66,7 +62,6 @@ impl Streams {
 
     /// Moves all that this entry has sent into the outboxes.
     pub(crate) fn pack(&mut self, at: Time) {
-        self.notes_last_batches = true;
         for (to, batches) in std::mem::take(&mut self.unsent) {
             self.push(to, batches, at);
         }
@@ -93,15 +88,15 @@ impl Streams {
 
     /// Counts a delivery's new batches as received, and returns them with the number that is wanted next. `None` means
     /// that the sender no longer has the one that is wanted, and that no unsafe recovery explains that.
-    pub(crate) fn accept(&mut self, mut delivery: Deliver) -> Option<(Vec<Batch>, u64)> {
+    pub(crate) fn accept(&mut self, mut delivery: Deliver, expects_gaps: bool) -> Option<(Vec<Batch>, u64)> {
         let Deliver { from, after, first, .. } = delivery;
         let mut next = self.received.get(&from).copied().unwrap_or(0);
-        let follows_loss = self.unaware.contains(&from) || first >> SKIP_BITS > next >> SKIP_BITS;
+        let follows_loss = expects_gaps || first >> SKIP_BITS > next >> SKIP_BITS;
         if (after..first).contains(&next) {
             if !follows_loss {
                 return None;
             }
-            next = first;
+            self.skipped_from.insert(from, std::mem::replace(&mut next, first));
             // If a fragmented message was arriving, its other fragments are among the lost batches.
             self.take_fragments(from);
         }
@@ -111,13 +106,6 @@ impl Streams {
         next += delivery.batches.len() as u64;
         self.received.insert(from, next);
         Some((delivery.batches, next))
-    }
-
-    /// The batches that were last [accepted](Self::accept) have been handled, and this was the last of them.
-    pub(crate) fn note_last(&mut self, from: PartitionId, batch: &Batch) {
-        if let Some(&after_last) = self.received.get(&from) {
-            self.last_received.insert(from, BatchId { after_last, last_at: batch.at });
-        }
     }
 
     /// Keeps a fragment. After the last, it returns the whole message.
@@ -141,6 +129,11 @@ impl Streams {
         joined
     }
 
+    /// Whether every message that the partition has sent is known to have been handled.
+    pub fn is_drained(&self) -> bool {
+        self.unsent.is_empty() && self.outboxes.values().all(Outbox::is_empty)
+    }
+
     /// Whether a partition has said lately that one of its stores is full.
     pub fn is_full(&self, partition: PartitionId) -> bool {
         self.full_until.contains(&partition)
@@ -157,9 +150,9 @@ impl Streams {
         backed_up.chain(self.full_until.iter().map(|&(full, _)| full)).collect()
     }
 
-    /// Of how many unsafe recoveries of another partition this one has heard.
-    pub fn losses_heard(&self, of: PartitionId) -> u64 {
-        self.received.get(&of).map_or(0, |next| next >> SKIP_BITS)
+    /// The number of the last unsafe recovery that shows in the stream from another partition.
+    pub(crate) fn last_recovery_of(&self, sender: PartitionId) -> u32 {
+        self.received.get(&sender).map_or(0, |next| (next >> SKIP_BITS) as u32)
     }
 
     pub(crate) fn silence(&self, to: PartitionId, now: Time) -> Duration {

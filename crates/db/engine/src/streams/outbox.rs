@@ -1,8 +1,6 @@
 //! The batches for one partition that are not known to have been delivered.
 
-use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::Time;
 use tablestack_wire::planted::Bug;
@@ -10,19 +8,10 @@ use tablestack_wire::streams::Batch;
 
 /// An outbox of this size holds back the work that would add messages to it.
 const CONGESTED_BYTES: u64 = 16 << 20;
-/// The bits of a batch's number above these count its sender's unsafe recoveries.
+/// The bits of a batch's number above these hold the number of the last unsafe recovery.
 pub(super) const SKIP_BITS: u32 = 44;
 /// A gap that no receiver can be beyond, and that is too short for an unsafe recovery's.
 const GAP: u64 = 1 << (SKIP_BITS - 2);
-
-/// The number after a batch's, and its time. Two histories may use one number, but not at one time.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Row)]
-pub struct BatchId {
-    /// The number after the batch's own.
-    pub after_last: u64,
-    /// When it was sent.
-    pub last_at: Time,
-}
 
 /// The outbox to each partition, the partition's own included.
 #[derive(Clone, Default, Tables)]
@@ -35,8 +24,6 @@ pub struct Outbox {
     next_batch: u64,
     /// The size of its batches.
     bytes: u64,
-    #[column(flatten)]
-    pub(crate) last_sent: BatchId,
 }
 
 impl Outbox {
@@ -94,7 +81,6 @@ impl Outbox {
 
     pub(super) fn push(&mut self, batch: Batch) {
         self.bytes += batch.messages.len() as u64;
-        self.last_sent = BatchId { after_last: self.next_batch + 1, last_at: batch.at };
         self.batches.insert(self.next_batch, batch);
         self.next_batch += 1;
     }

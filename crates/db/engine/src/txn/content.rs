@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tablestack_wire::content::{Address, Content, Extent, NewContent, Striped};
 use tablestack_wire::limits::BLOCK_BYTES;
 use tablestack_wire::planted::Bug;
-use tablestack_wire::{Misuse, PartitionId, Refusal, Time, UploadId, ensure};
+use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, ensure};
 
 impl Txn {
     /// Takes one reference for each content that `convert` passes to the [`Adoption`], or none at all.
@@ -34,7 +34,8 @@ impl Txn {
         for content in contents {
             match content.borrow() {
                 Content::Empty => {}
-                _ if Bug::SkipFree.is_planted() => {}
+                // The repair frees whatever no row refers to.
+                _ if self.repair.is_under_way() || Bug::SkipFree.is_planted() => {}
                 Content::Small { partition, extent } => {
                     self.send(*partition, &SystemMessage::FreeExtent(extent.address));
                 }
@@ -43,23 +44,13 @@ impl Txn {
         }
     }
 
-    /// Keeps the blobs that are here, since a work partition had an unsafe recovery `at` that time. A reference that has
-    /// come back can travel, and be dropped anywhere. So each partition passes the news on, ahead of all that it sends
-    /// afterwards.
-    pub(crate) fn distrust_counts(&mut self, at: Time) {
-        self.system.content.keep_for_good();
-        if at > self.content.miscounted_at {
-            self.system.content.miscounted_at = at;
-            for to in self.other_partitions().collect::<Vec<_>>() {
-                self.send(to, &SystemMessage::Miscounted(at));
-            }
-        }
-    }
-
     /// News from any partition but the upload's maker can overtake the link, which would then keep a block that had
     /// come late. So the maker repeats the news, behind the link.
-    pub(crate) fn free_upload(&mut self, upload: UploadId, stripes: &[PartitionId]) {
-        stripes.iter().for_each(|&stripe| self.send(stripe, &SystemMessage::UploadFreed(upload)));
+    fn free_upload(&mut self, upload: UploadId, stripes: &[PartitionId]) {
+        // A partition that is listed twice has still counted one reference.
+        for &stripe in BTreeSet::from_iter(stripes) {
+            self.send(stripe, &SystemMessage::UploadFreed(upload));
+        }
         if upload.maker() != self.here() {
             self.send(upload.maker(), &SystemMessage::RepeatUploadFreed(upload, stripes.to_vec()));
         }

@@ -3,9 +3,9 @@
 mod content;
 mod fullness;
 mod map;
+pub(crate) mod repair;
 
 use crate::events::Event;
-use crate::streams::BatchId;
 use crate::{Message, System};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -33,6 +33,8 @@ pub struct Txn {
     pub(crate) blob: Option<Extent>,
     /// The batches that the running call has brought from another partition.
     pub(crate) arrived: Option<(PartitionId, Vec<Batch>)>,
+    /// The unsafe recovery whose repair is to begin before any further message is handled.
+    pub(crate) wanted_repair: Option<u32>,
     /// Who is to get a push after this entry, and from where.
     pub(crate) notices: Vec<(Subscriber, u64)>,
     /// The rows that this entry's messages have worked through.
@@ -58,25 +60,15 @@ pub enum SystemMessage {
     Map(Arc<ClusterMap>),
     /// One of the sender's stores has no room for more.
     Full,
-    /// A work partition had an unsafe recovery at this time, so some references may be counted too seldom.
-    Miscounted(Time),
+    Unused8,
     /// It only uses the stream, which shows whether the two partitions are in step.
     Greeting,
-    /// The sender has heard of the receiver's so-manyth unsafe recovery. All that the receiver has lost came before this.
-    LossHeard(u32),
+    Unused10,
     /// A greeting to the map partition, sent at this time, that is answered.
     AskIfInStep(Time),
     InStep(Time),
-    /// The last batch that the sender remembers having sent, before the unsafe recovery that it has just had.
-    LastSent(BatchId),
-    /// This work partition has had its so-manyth unsafe recovery, which may have spoilt the counts of references.
-    CountsDoubted(PartitionId, u32),
-    /// It has not, unless a `Miscounted` has come before this.
-    CountsChecked(PartitionId, u32),
-    /// The sender still awaits the confirmation of its so-manyth unsafe recovery, and the receiver has had one too.
-    AskIfLossHeard(u32),
-    /// Answers that. If no `LossHeard` has come before this, none will.
-    NothingMoreHeard(u32),
+    /// Repeats an `UploadFreed`, and drops no further reference.
+    UploadFreedAgain(UploadId),
 }
 
 impl Message for SystemMessage {

@@ -43,7 +43,7 @@ fn a_store_that_is_left_alone_believes_its_own() {
     let mut clock = start(NODES[0], TODAY);
     clock.review(&map(), NODES[0], START);
     assert_eq!(clock.stamp(START).time, Time::default());
-    clock.review(&map().abandon(&NODES[1..], &[]).unwrap(), NODES[0], START);
+    clock.review(&map().after_unsafe_recovery(&NODES[1..], 0).unwrap(), NODES[0], START);
     assert_eq!(clock.stamp(START).time, TODAY);
 }
 

@@ -14,6 +14,7 @@ use tablestack_wire::NodeId;
 use tablestack_wire::cluster::History;
 use tablestack_wire::history::TERMS_A_RECOVERY;
 use tablestack_wire::planted::Bug;
+use tablestack_wire::repair::Progress;
 
 impl Replica {
     pub(super) fn lives(&self) -> &Lives {
@@ -62,6 +63,19 @@ impl Replica {
         (self.recovery, self.matched) = (Recovery::recovering(), Position::default());
         cx.end_incarnation(self.partition);
         self.begin_life(cx);
+    }
+
+    /// Whether the map tells of an unsafe recovery of which no applied entry knows yet.
+    fn awaits_repair(&self) -> bool {
+        self.database.header().unsafe_recoveries < self.members().unsafe_recoveries
+    }
+
+    pub fn is_repairing(&self) -> bool {
+        self.awaits_repair() || self.database.repair.is_under_way()
+    }
+
+    pub(super) fn repair(&self) -> Option<Progress> {
+        if self.awaits_repair() { Some(Progress::default()) } else { self.database.repair.progress() }
     }
 
     /// Goes on to the terms of the partition's last unsafe recovery.

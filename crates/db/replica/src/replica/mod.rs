@@ -253,6 +253,7 @@ impl Replica {
             alerts: self.leader.as_ref().map_or_else(Vec::new, |_| self.database.alerts()),
             behind: self.leader.as_ref().map_or_else(Vec::new, |leader| leader.followers.behind()),
             gaps: Gaps::default(),
+            repair: self.repair(),
         }
     }
 

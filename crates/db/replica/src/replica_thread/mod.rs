@@ -124,10 +124,6 @@ impl ReplicaThread {
             Ask::Read { partition, read, wait_ms } => cost
                 .and_then(|_| self.leader_for(partition, from))
                 .and_then(|(cx, leader)| leader.reads.take(cx, asker, &read, wait_ms, reservation)),
-            Ask::Impose(map) => self.cx.map.check_successor(&map).map(|()| {
-                self.gossip.offer(&mut self.cx, &Arc::new(*map));
-                self.cx.answer(asker, Ok(Default::default()));
-            }),
             Ask::Confirm { partition } => self.leader(partition).map(|(cx, leader)| {
                 leader.confirmed.insert(from);
                 cx.answer(asker, Ok(Default::default()));
@@ -456,6 +452,9 @@ impl ReplicaThread {
         };
         if replica.leader.is_some() && (is_alarmed || replica.database.streams.out_of_step) {
             return Err(Refusal::OutOfStep);
+        }
+        if replica.leader.is_some() && replica.is_repairing() {
+            return Err(Refusal::Repairing);
         }
         let refusal = replica.not_leader();
         Ok((&mut self.cx, replica.leader.as_mut().ok_or(refusal)?))

@@ -88,6 +88,7 @@ mod tests {
         let status = |&node: &NodeId| {
             let replica = ReplicaStatus {
                 revived: false,
+                repair: None,
                 partition: PARTITION,
                 role: if node == voters[0] { ReplicaRole::Leader } else { ReplicaRole::Follower },
                 incomplete: false,
@@ -113,6 +114,8 @@ mod tests {
                     short_of,
                     disk_bytes,
                     ailment,
+                    consent: None,
+                    uptime: Default::default(),
                 }),
             )
         };

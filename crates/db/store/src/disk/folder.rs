@@ -168,6 +168,11 @@ impl Folder {
         Ok((read::<Identity>(&path.join(IDENTITY))?.map(|identity| identity.node), read(&path.join(MAP))?))
     }
 
+    /// The cluster and the store that a folder belongs to.
+    pub fn owner(path: &Path) -> Result<Option<(String, NodeId)>> {
+        Ok(atomic_file::read(&path.join(IDENTITY))?.map(|found: Identity| (found.cluster, found.node)))
+    }
+
     /// A folder without a map has heard of none but `bootstrap`. If it has files of a partition that `bootstrap` does
     /// not give it, its map has been lost.
     pub fn read_map(&self, bootstrap: &ClusterMap, node: NodeId) -> Result<Option<ClusterMap>> {

@@ -34,6 +34,7 @@ use tablestack_engine::Database;
 use tablestack_net::Gate;
 use tablestack_wire::cluster::{Ailment, ClusterMap, PartitionKind, ReplicaStatus, Resource};
 use tablestack_wire::histogram::Histogram;
+use tablestack_wire::repair::Consent;
 use tablestack_wire::{PartitionId, Stamp};
 use tokio::runtime::Handle;
 use tunnels::Tunnels;
@@ -58,6 +59,8 @@ pub struct Node {
     /// The size of the disk, less the reserve.
     pub disk_bytes: Mutex<Option<u64>>,
     pub is_stopping: AtomicBool,
+    pub started_at: Instant,
+    pub consent: Mutex<Option<Consent>>,
     replica_thread_of: BTreeMap<PartitionId, usize>,
     stop: mpsc::SyncSender<Result<()>>,
 }
@@ -113,6 +116,8 @@ impl Node {
             short_of: Mutex::default(),
             disk_bytes: Mutex::default(),
             is_stopping: false.into(),
+            started_at: Instant::now(),
+            consent: Mutex::default(),
             admission: Admission::new(settings.memory_limit),
             maps,
             runtime,

@@ -79,7 +79,7 @@ impl Client {
         loop {
             self.outbox.room().await;
             let bytes = reader.next_len().await?;
-            let (mut request, _room) = match bytes {
+            let (request, _room) = match bytes {
                 ..=SMALL_BYTES => (self.receive(reader).await?, None),
                 _ if bytes > largest => return Err(FrameError::TooLarge(bytes)),
                 _ => Box::pin(self.receive_large(reader, bytes, budget)).await?,
@@ -96,10 +96,6 @@ impl Client {
                     self.pass_on(partition, request, cost, bytes).await;
                 }
                 Ask::Confirm { partition } => self.pass_on(partition, request, cost, bytes).await,
-                Ask::Impose(ref mut map) => {
-                    map.sign(self.peer, 0);
-                    self.pass_on(PartitionId::MAP, request, cost, bytes).await;
-                }
                 Ask::Fetch { partition, extents } => self.fetcher.fetch(request.id, partition, extents).await,
                 Ask::Status { known_map } => self.outbox.send(&status(&self.node, request.id, known_map)),
             }
@@ -204,6 +200,8 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
         short_of,
         disk_bytes: *node.disk_bytes.lock(),
         ailment: node.ailment(),
+        consent: node.consent.lock().clone(),
+        uptime: node.started_at.elapsed(),
     };
     Response { stamp, tell: Tell::Answer { id, answer: Ok(codec::encode(&status)) } }
 }

@@ -77,13 +77,11 @@ impl Files {
         {
             return;
         }
-        let node = self.names.entries().get(&key).filter(|_| !self.may_have_spread(key.directory));
-        let Some(node) = node.cloned() else { return };
+        let Some(node) = self.names.entries().get(&key).cloned() else { return };
         // A reader that seems down is left out, since nobody could change the name until it came back.
         let can_use_it = |&reader: &PartitionId| {
             reader != txn.here()
                 && lent.is_none_or(|lent| !lent.holders.contains(&reader))
-                && !self.recounting.contains(&reader)
                 && !txn.is_stalled(reader)
         };
         for reader in readers.iter().copied().filter(can_use_it).collect::<Vec<_>>() {

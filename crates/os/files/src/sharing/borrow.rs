@@ -40,12 +40,11 @@ impl Files {
         exclusive: bool,
         node: Option<Node>,
     ) {
-        let is_awaited = !self.recounting.contains(&lender);
         let is_welcome = match self.names.loans().get(&key) {
             Some(loan) => loan.lender == lender && loan.held().is_none(),
             None => self.home(&key) == lender,
         };
-        if is_awaited && is_welcome {
+        if is_welcome {
             let state = LoanState::Held(Held {
                 exclusive,
                 node,
@@ -55,9 +54,8 @@ impl Files {
             });
             self.names.write_loan(&key, Some(Loan { lender, state }));
             self.touched.push(key);
-        } else if is_awaited || exclusive && node.is_some() {
-            // The loan goes straight back. Either it was not expected from this lender, or it is from before a recount
-            // and carries the only copy of the row.
+        } else {
+            // The loan was not expected from this lender, so it goes straight back.
             txn.send(lender, &FileMessage::Return(key, node.filter(|_| exclusive)));
         }
     }
@@ -102,9 +100,7 @@ impl Files {
         }
         if let Some(demand) = demand {
             self.names.write_loan(key, Some(Loan { lender, state: LoanState::Asked(demand) }));
-            if !self.recounting.contains(&lender) {
-                txn.send(lender, &FileMessage::Borrow(key.clone(), demand));
-            }
+            txn.send(lender, &FileMessage::Borrow(key.clone(), demand));
         }
     }
 
@@ -155,7 +151,7 @@ impl Files {
         can_go
     }
 
-    pub(super) fn end_loan(&mut self, txn: &mut Txn, key: &Key) {
+    pub(crate) fn end_loan(&mut self, txn: &mut Txn, key: &Key) {
         if let Some(Loan { lender, state: LoanState::Held(held) }) = self.names.write_loan(key, None) {
             txn.send(lender, &FileMessage::Return(key.clone(), held.node.filter(|_| held.exclusive)));
         }

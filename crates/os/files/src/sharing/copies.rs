@@ -30,8 +30,7 @@ impl Files {
     pub(crate) fn on_look_up(&mut self, txn: &mut Txn, reader: PartitionId, key: Key, asker: Asker) {
         let directory = key.directory;
         let file = self.names.entries().get(&key).and_then(|node| Some((node.inode, node.content.clone()?)));
-        let is_sure = !self.recounting.contains(&reader) && !self.may_have_spread(directory);
-        let file = file.filter(|_| is_sure && self.read_lock(txn, directory, reader));
+        let file = file.filter(|_| self.read_lock(txn, directory, reader));
         if file.is_none() {
             // Without a copy the reader would ask for a loan next. Acting on that request now saves two hops.
             let need = if self.is_likely_consumed(&key) { Need::Write } else { Need::Read };
@@ -80,7 +79,7 @@ impl Files {
         }
     }
 
-    /// Stops waiting for all lookups. After a [recount](super::recount), some answers may never come.
+    /// Stops waiting for all lookups. A repair has dropped their answers.
     pub(crate) fn stop_all_looking(&mut self) {
         let looking = self.parked.iter().filter(|(_, parked)| parked.looking > 0);
         looking

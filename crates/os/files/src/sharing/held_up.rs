@@ -74,10 +74,8 @@ impl Files {
     }
 
     pub(crate) fn on_held_up(&mut self, home: PartitionId, key: Key, name_exists: bool) {
-        if !self.recounting.contains(&home) {
-            self.held_up.insert(key.clone(), HeldUp { home, name_exists });
-            self.unsettled.push(key);
-        }
+        self.held_up.insert(key.clone(), HeldUp { home, name_exists });
+        self.unsettled.push(key);
     }
 
     pub(crate) fn on_no_longer_held_up(&mut self, key: Key) {
@@ -95,17 +93,5 @@ impl Files {
         }
         let requests = self.lock_requests_on(key);
         Demand::of(requests.filter(|(_, request)| !request.need.is_exclusive(held_up.name_exists)))
-    }
-
-    /// Starts afresh with the partitions that `which` picks, in a [recount](super::recount).
-    pub(super) fn forget_what_is_held_up(&mut self, txn: &mut Txn, which: impl Fn(PartitionId) -> bool) {
-        let heard = self.held_up.iter().filter(|(_, held_up)| which(held_up.home));
-        for key in heard.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            self.on_no_longer_held_up(key);
-        }
-        let told = self.held_up_askers.iter().filter(|((_, asker), _)| which(*asker));
-        for (key, asker) in told.map(|(row, _)| row.clone()).collect::<Vec<_>>() {
-            self.tell_no_longer_held_up(txn, key, asker);
-        }
     }
 }

@@ -24,8 +24,7 @@ impl Files {
     /// The intent for a name, unless the name must be borrowed.
     pub(crate) fn intent_for(&self, here: PartitionId, key: &Key) -> Option<Intent> {
         let home = self.home(key);
-        let is_possible =
-            home != here && !self.recounting.contains(&home) && !self.names.loans().contains(key);
+        let is_possible = home != here && !self.names.loans().contains(key);
         is_possible.then(|| Intent { key: key.clone(), home, state: IntentState::Asked })
     }
 
@@ -37,7 +36,7 @@ impl Files {
         need: Need,
         asker: Asker,
     ) {
-        if self.recounting.contains(&coordinator) || self.redirect_borrower(txn, coordinator, &key) {
+        if self.redirect_borrower(txn, coordinator, &key) {
             return txn.send(coordinator, &FileMessage::Denied(asker));
         }
         let node = self.names.entries().get(&key);
@@ -65,12 +64,11 @@ impl Files {
         key: Key,
         node: Option<Node>,
     ) {
-        let is_awaited = !self.recounting.contains(&home);
-        if let Some(intent) = self.asked_intent(asker).filter(|_| is_awaited) {
+        if let Some(intent) = self.asked_intent(asker) {
             intent.state = IntentState::Held(node);
             self.answered.push(asker.timestamp);
-        } else if is_awaited || node.is_some() {
-            // Either the commit has been given up, or the answer is from before a recount and has the only copy.
+        } else {
+            // The commit has been given up.
             txn.send(home, &FileMessage::Return(key, node));
         }
     }
@@ -113,9 +111,13 @@ impl Files {
         }
     }
 
-    /// The message is late if the intent was written off in a recount.
     pub(crate) fn on_keep_as_loan(&mut self, coordinator: PartitionId, key: Key) {
-        let Some(lent) = self.lent.get_mut(&key).filter(|lent| lent.holders.contains(&coordinator)) else {
+        let Some(lent) = self
+            .lent
+            .get_mut(&key)
+            .filter(|lent| lent.holders.contains(&coordinator))
+            .or_broken("an intent is on record at its home")
+        else {
             return;
         };
         lent.is_intent = false;
@@ -132,16 +134,6 @@ impl Files {
     pub(crate) fn intended_node(&mut self, timestamp: TxnTimestamp, key: &Key) -> Option<&mut Option<Node>> {
         let intent = self.parked.get_mut(&timestamp)?.intents.iter_mut().find(|intent| intent.key == *key)?;
         if let IntentState::Held(node) = &mut intent.state { Some(node) } else { None }
-    }
-
-    /// Gives up the intents at the homes that `which` picks, in a [recount](super::recount).
-    pub(crate) fn give_up_intents(&mut self, txn: &mut Txn, which: impl Fn(PartitionId) -> bool) {
-        let preparing = self.parked.iter().filter(|(_, parked)| !parked.intents.is_empty());
-        for timestamp in preparing.map(|row| row.0).collect::<Vec<_>>() {
-            let intents = self.parked.get_mut(&timestamp).into_iter().flat_map(|parked| &mut parked.intents);
-            intents.filter(|intent| which(intent.home)).for_each(|intent| release(txn, intent));
-            self.answered.push(timestamp);
-        }
     }
 }
 

@@ -8,7 +8,7 @@
 //! There is one exception. While a recall of the row or of a read lock waits for a holder that seems down, no writer can
 //! have the row anyway. Readers then *overtake*, and are recalled in their turn once that holder is heard again.
 
-use super::purge::{destroy, may_have_two_names};
+use super::purge::destroy;
 use crate::messages::FileMessage;
 use crate::tables::{Demand, Files, Key, Lent, Need, TxnTimestamp};
 use tablestack_engine::{OrBroken, System, Txn};
@@ -33,11 +33,11 @@ impl Files {
 
     /// Whether anybody holds or awaits a name that is at home here.
     pub(super) fn is_contested(&self, key: &Key) -> bool {
-        self.lent.contains(key) || self.demand(key).is_some() || self.may_have_spread(key.directory)
+        self.lent.contains(key) || self.demand(key).is_some()
     }
 
     pub(crate) fn on_borrow(&mut self, txn: &mut Txn, borrower: PartitionId, key: Key, demand: Demand) {
-        if self.recounting.contains(&borrower) || self.redirect_borrower(txn, borrower, &key) {
+        if self.redirect_borrower(txn, borrower, &key) {
             return;
         }
         // The common case: nobody else wants the row, so there are no requests to rank.
@@ -60,16 +60,8 @@ impl Files {
     }
 
     pub(crate) fn on_return(&mut self, txn: &mut Txn, borrower: PartitionId, key: Key, node: Option<Node>) {
-        let Some(lent) = self.lent.get_mut(&key).filter(|lent| lent.holders.contains(&borrower)) else {
-            return self.salvage(borrower, key, node);
-        };
-        // Only an unsafe recovery has a node come back for a shared loan. It is the later one if that recovery was here, and
-        // even then must not replace what has been lent since. Nor does it end such a loan, which is not the one it went with.
-        let may_replace =
-            lent.exclusive || lent.holders.iter().all(|holder| self.recounting.contains(holder));
-        if node.is_some() && !may_replace {
-            return;
-        }
+        let lent = self.lent.get_mut(&key).filter(|lent| lent.holders.contains(&borrower));
+        let Some(lent) = lent else { return };
         lent.holders.retain(|holder| *holder != borrower);
         lent.exclusive = false;
         lent.is_intent = false;
@@ -90,21 +82,7 @@ impl Files {
         }
     }
 
-    /// Takes back a name that is not on record as lent to `borrower`, as happens after an unsafe recovery, unless others
-    /// are using it. If both sides have the row, the one that had no unsafe recovery has the later copy.
-    fn salvage(&mut self, borrower: PartitionId, key: Key, node: Option<Node>) {
-        let is_free = self.lent.get(&key).is_none_or(|lent| lent.holders.is_empty() && !lent.purged);
-        let is_later = self.recounting.contains(&borrower) || !self.names.entries().contains(&key);
-        if node.is_some() && is_free && is_later {
-            self.names.write(&key, node);
-            self.touched.push(key);
-        }
-    }
-
     pub(crate) fn settle_lending(&mut self, txn: &mut Txn, key: &Key, own: Option<Demand>) {
-        if self.may_have_spread(key.directory) {
-            return;
-        }
         if self
             .lent
             .get(key)
@@ -187,9 +165,6 @@ impl Files {
         lent.holders.push(borrower);
         lent.exclusive = exclusive;
         lent.recalled = None;
-        if exclusive && may_have_two_names(txn) {
-            lent.purged = false;
-        }
         let (directory, is_new_name) = (key.directory, exclusive && node.is_none());
         if exclusive && node.is_some() {
             self.names.write(&key, None);

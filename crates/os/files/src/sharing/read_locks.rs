@@ -27,11 +27,9 @@ impl Files {
     }
 
     pub(crate) fn on_read_lock(&mut self, home: PartitionId, directory: Inode, ticks: u64) {
-        if !self.recounting.contains(&home) {
-            self.read_locks_received += 1;
-            let lock = ReadLock { serial: self.read_locks_received, used: ticks };
-            self.names.write_read_lock(directory, home, Some(lock));
-        }
+        self.read_locks_received += 1;
+        let lock = ReadLock { serial: self.read_locks_received, used: ticks };
+        self.names.write_read_lock(directory, home, Some(lock));
     }
 
     /// A return is late if the directory has been purged.
@@ -108,22 +106,6 @@ impl Files {
     pub(crate) fn forget_read_lock(&mut self, directory: Inode) {
         if let Some(read_locked) = self.read_locked.remove(&directory) {
             self.wake_behind_read_lock(directory, read_locked.broken);
-        }
-    }
-
-    /// Drops the read locks from the homes that `which` picks, without telling them. In a [recount](super::recount),
-    /// the homes write those locks off.
-    pub(crate) fn drop_read_locks(&mut self, which: impl Fn(PartitionId) -> bool) {
-        let read_locks = self.names.read_locks().iter().map(|row| row.0).filter(|&(_, home)| which(home));
-        for (directory, home) in read_locks.collect::<Vec<_>>() {
-            self.names.write_read_lock(directory, home, None);
-        }
-    }
-
-    pub(crate) fn write_off_read_locks(&mut self, reader: PartitionId) {
-        let held = self.read_locked.iter().filter(|(_, read_locked)| read_locked.readers.contains(&reader));
-        for directory in held.map(|row| row.0).collect::<Vec<_>>() {
-            self.on_read_lock_return(reader, directory);
         }
     }
 }

@@ -11,7 +11,6 @@
 use crate::messages::FileMessage;
 use crate::tables::{Files, Key, in_directory};
 use smol_str::ToSmolStr;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_engine::Txn;
 use tablestack_protocol::cluster::PartitionKind;
@@ -43,7 +42,7 @@ impl Files {
         }
     }
 
-    /// The answer is late if the directory has been purged, or the roll call was given up in a recount.
+    /// The answer is late if the directory has been purged.
     pub(crate) fn on_present(&mut self, txn: &mut Txn, from: PartitionId, directory: Inode) {
         let Some(awaited) = self.roll_calls.get_mut(&directory) else { return };
         awaited.retain(|&other| other != from);
@@ -69,31 +68,7 @@ impl Files {
         names.take(limit).map(|key| stable_hash(&key.name) as u32).collect()
     }
 
-    /// The other partition has had an unsafe recovery, and may have forgotten that a directory of either has spread.
-    pub(crate) fn repeat_spreads(&self, txn: &mut Txn, recovered: PartitionId) {
-        for (directory, spread) in self.spreads.iter() {
-            if [txn.here(), recovered].contains(&directory.maker()) {
-                txn.send(recovered, &FileMessage::Spread(*directory, spread.clone()));
-            }
-        }
-    }
-
-    /// Another partition knows that a directory which was made here has spread. If that is forgotten here, and
-    /// was not [asked for](super::forgotten_spreads), the directory spreads again, and the names that are here now stay too.
-    fn recall_spread(&mut self, txn: &mut Txn, directory: Inode, spread: Arc<Spread>) {
-        // Outside a recount, the sender may only have forgotten that the directory is gone.
-        let may_exist = directory == Inode::ROOT || self.visits.contains(&directory);
-        if self.may_have_spread(directory) {
-            self.recalled_spreads.insert(directory, spread);
-        } else if !self.spreads.contains(&directory) && may_exist {
-            let in_use = self.hashes_in_use(directory, usize::MAX);
-            let staying: BTreeSet<u32> = spread.staying.iter().copied().chain(in_use).collect();
-            self.spread(txn, directory, Vec::from_iter(staying));
-            self.touch_lock_requests_in(directory);
-        }
-    }
-
-    pub(super) fn spread(&mut self, txn: &mut Txn, directory: Inode, mut staying: Vec<u32>) {
+    fn spread(&mut self, txn: &mut Txn, directory: Inode, mut staying: Vec<u32>) {
         staying.sort_unstable();
         let spread = Arc::new(Spread { over: txn.map().of_kind(PartitionKind::Work).collect(), staying });
         let here = txn.here();
@@ -122,10 +97,7 @@ impl Files {
         true
     }
 
-    pub(crate) fn on_spread(&mut self, txn: &mut Txn, directory: Inode, spread: Arc<Spread>) {
-        if directory.maker() == txn.here() {
-            return self.recall_spread(txn, directory, spread);
-        }
+    pub(crate) fn on_spread(&mut self, directory: Inode, spread: Arc<Spread>) {
         let misdirected = in_directory(self.names.loans(), &Key::first_in(directory))
             .filter(|(key, loan)| loan.held().is_none() && loan.lender != spread.home(directory, &key.name));
         for key in misdirected.map(|(key, _)| key.clone()).collect::<Vec<_>>() {

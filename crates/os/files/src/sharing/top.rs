@@ -6,7 +6,6 @@
 //!
 //! A partition that cannot reach the name's home asks around, and the maker gives it a *second-hand* copy. The home knows
 //! nothing of that. So the maker neither changes the name nor returns its loan until it has all those copies back.
-//! Only a [recount](super::recount) cannot wait for that. Each reader then gives up its copies as it hears of the loss.
 
 use crate::messages::FileMessage;
 use crate::tables::{Files, Held, Key, Loan, LockRequest, Need, SecondHand, TxnTimestamp, in_directory};
@@ -84,12 +83,7 @@ impl Files {
             self.unsettled.extend(in_root.filter(|row| row.1.waiting).map(|((key, _), _)| key.clone()));
         }
 
-        self.return_second_hand_of(txn, |txn, home| !txn.is_stalled(home));
-    }
-
-    /// Returns the second-hand copies of names at the homes that `which` picks.
-    pub(super) fn return_second_hand_of(&mut self, txn: &mut Txn, which: impl Fn(&Txn, PartitionId) -> bool) {
-        let picked = self.names.second_hand().iter().filter(|(key, _)| which(txn, self.home(key)));
+        let picked = self.names.second_hand().iter().filter(|(key, _)| !txn.is_stalled(self.home(key)));
         for (key, maker) in picked.map(|(key, copy)| (key.clone(), copy.maker)).collect::<Vec<_>>() {
             self.return_second_hand(txn, maker, key);
         }
@@ -101,27 +95,13 @@ impl Files {
         let Some(Held { node: Some(node), exclusive, .. }) = held else { return };
         let is_changing = *exclusive && self.demand(&key).is_some_and(|demand| demand.need == Need::Write);
         let row = (key.clone(), reader);
-        if !is_changing && !self.recounting.contains(&reader) && !self.passed_on.contains(&row) {
-            let losses_heard = txn.streams.losses_heard(self.home(&key));
-            txn.send(reader, &FileMessage::SecondHand { key, node: node.clone(), losses_heard });
+        if !is_changing && !self.passed_on.contains(&row) {
+            txn.send(reader, &FileMessage::SecondHand { key, node: node.clone() });
             self.passed_on.insert(row, false);
         }
     }
 
-    pub(super) fn on_second_hand(
-        &mut self,
-        txn: &mut Txn,
-        maker: PartitionId,
-        key: Key,
-        node: Node,
-        losses_heard: u64,
-    ) {
-        if self.recounting.contains(&maker) {
-            return;
-        }
-        if losses_heard < txn.streams.losses_heard(self.home(&key)) {
-            return txn.send(maker, &FileMessage::ReturnSecondHand(key));
-        }
+    pub(super) fn on_second_hand(&mut self, txn: &mut Txn, maker: PartitionId, key: Key, node: Node) {
         // Another partition's directory had this name before.
         if let Some(before) = self.names.write_second_hand(&key, Some(SecondHand { maker, node })) {
             txn.send(before.maker, &FileMessage::ReturnSecondHand(key.clone()));
@@ -134,9 +114,7 @@ impl Files {
         let out: Vec<_> = self.second_hand_readers(key).collect();
         for &(reader, _) in out.iter().filter(|&&(_, is_recalled)| !is_recalled) {
             self.passed_on.insert((key.clone(), reader), true);
-            if !self.recounting.contains(&reader) {
-                txn.send(reader, &FileMessage::RecallSecondHand(key.clone()));
-            }
+            txn.send(reader, &FileMessage::RecallSecondHand(key.clone()));
         }
         !out.is_empty()
     }
@@ -152,17 +130,5 @@ impl Files {
     pub(super) fn on_second_hand_return(&mut self, reader: PartitionId, key: Key) {
         self.passed_on.remove(&(key.clone(), reader));
         self.touched.push(key);
-    }
-
-    /// Drops the copies that came from the partitions that `which` picks, and writes off those that went there, in a [recount](super::recount).
-    pub(super) fn forget_second_hand(&mut self, which: impl Fn(PartitionId) -> bool) {
-        let held = self.names.second_hand().iter().filter(|(_, copy)| which(copy.maker));
-        for key in held.map(|(key, _)| key.clone()).collect::<Vec<_>>() {
-            self.names.write_second_hand(&key, None);
-        }
-        let out = self.passed_on.iter().filter(|((_, reader), _)| which(*reader));
-        for (key, reader) in out.map(|(row, _)| row.clone()).collect::<Vec<_>>() {
-            self.on_second_hand_return(reader, key);
-        }
     }
 }

@@ -130,11 +130,11 @@ pub struct ReadLock {
     pub(crate) used: u64,
 }
 
-/// What is known of a directory that has been moved.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, Row)]
-pub struct Moved {
-    /// When that first happened.
-    pub at: Time,
-    /// At its maker, the other partitions that have such a row.
-    pub known_by: Vec<PartitionId>,
+/// What a repair has found out about a directory.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Row)]
+pub(crate) struct Walked {
+    /// When the directory was moved to its newest name. The start of 1970 means that it was never moved.
+    pub last_moved_at: Time,
+    /// Whether the walk from the root has reached the directory.
+    pub is_reached: bool,
 }

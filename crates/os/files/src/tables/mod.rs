@@ -9,19 +9,18 @@ mod waiting;
 
 pub(crate) use key::take_distinct;
 pub use key::{Demand, Key, Need, TxnTimestamp, in_directory};
-pub(crate) use loans::IDLE_DIRECTORY_TICKS;
-pub use loans::{Held, HeldUp, Lent, Loan, LoanState, Moved, ReadLock, Readers, SecondHand};
+pub use loans::{Held, HeldUp, Lent, Loan, LoanState, ReadLock, Readers, SecondHand};
+pub(crate) use loans::{IDLE_DIRECTORY_TICKS, Walked};
 pub use names::Names;
 pub(crate) use path_cache::{PathCache, ReadSet};
 pub(crate) use waiting::ParkedCalls;
 pub use waiting::{Asker, FileCopy, Input, Intent, IntentState, LockRequest, Parked, Purpose, Woken};
 
 use recent::Recent;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_protocol::files::{DirectoryTimes, Node, Spread};
 use tablestack_protocol::planted::Bug;
-use tablestack_protocol::{Inode, PartitionId, Time};
+use tablestack_protocol::{Inode, PartitionId};
 use tablestack_tables::{Tables, Tree};
 
 /// The file service's counters.
@@ -61,33 +60,20 @@ pub struct Files {
     /// The partitions to which the partition has given second-hand copies, and whether it has recalled those.
     #[table(name = "passed_on_names", key(.., reader), value(recalled))]
     pub passed_on: Tree<(Key, PartitionId), bool>,
-    /// The directories that have been moved, and that the partition has made, moved or had the name of since.
-    #[table(name = "moved_directories", key(directory))]
-    pub moved: Tree<Inode, Moved>,
-    /// The deleted directories whose purge waits until it is known what an unsafe recovery has lost.
-    #[table(key(directory), value(asked_at))]
-    pub put_off_purges: Tree<Inode, Time>,
-    /// When the latest loss that the partition has heard of was found, of those on which others had acted.
-    pub(crate) loss_noted: Time,
-    /// The serial number of its latest inode then. No directory up to that one is ever purged.
-    pub(crate) spared_through: u64,
-    /// How many unsafe recoveries had raised a doubt when the partition last looked.
-    pub(crate) doubts_noted: u64,
-    /// The serial number of its latest inode then. While there is a doubt, no directory up to that one is purged.
-    pub(crate) put_off_through: u64,
     /// The times of the directories that the partition made, if a mount has been asked for them.
     #[table(key(directory))]
     #[since(12)]
     pub directory_times: Tree<Inode, DirectoryTimes>,
+    /// During a repair: the partition's directories that have a name anywhere, and others' that the walk has reached.
+    #[since(12)]
+    #[table(name = "walked_directories", key(directory))]
+    pub(crate) walked: Tree<Inode, Walked>,
+    /// During a repair: the names that the walk has set aside, because their directories have newer ones.
+    #[since(12)]
+    #[table(key(..), value(inode))]
+    pub(crate) older_names: Tree<Key, Inode>,
     #[column(flatten)]
     pub(crate) parked_calls: ParkedCalls,
-    /// The partitions whose answer is awaited after an unsafe recovery.
-    pub(crate) recounting: BTreeSet<PartitionId>,
-    /// Those of them that may know of a spread which the partition has forgotten.
-    pub(crate) asked_for_spreads: BTreeSet<PartitionId>,
-    /// The forgotten spreads that it has been told of, until all have answered.
-    #[table(key(directory))]
-    pub(crate) recalled_spreads: Tree<Inode, Arc<Spread>>,
     /// The serial number of the partition's latest inode.
     pub(crate) inodes_made: u64,
     /// How often a transaction has had to wait for names.
@@ -121,11 +107,6 @@ pub(crate) struct AtHand<'a> {
 }
 
 impl Files {
-    /// Whether a directory that this partition made is still there.
-    pub(crate) fn knows(&self, directory: Inode) -> bool {
-        directory == Inode::ROOT || self.spreads.contains(&directory) || self.visits.contains(&directory)
-    }
-
     pub fn home(&self, key: &Key) -> PartitionId {
         match self.spreads.get(&key.directory) {
             Some(spread) => spread.home(key.directory, &key.name),
@@ -133,9 +114,9 @@ impl Files {
         }
     }
 
-    /// Whether a directory whose names seem to be at home here may have spread in the time that was lost.
-    pub(crate) fn may_have_spread(&self, directory: Inode) -> bool {
-        !self.asked_for_spreads.is_empty() && !self.spreads.contains(&directory)
+    /// Whether a directory exists, if it was made here or has spread.
+    pub(crate) fn knows(&self, directory: Inode) -> bool {
+        directory == Inode::ROOT || self.spreads.contains(&directory) || self.visits.contains(&directory)
     }
 
     /// The nodes of other homes' names, of which this partition has the only copy.
@@ -160,7 +141,7 @@ impl Files {
     pub(crate) fn at_hand(&self, here: PartitionId, key: &Key, need: Need) -> Option<AtHand<'_>> {
         let (row, writable) = if self.home(key) == here {
             let lent = self.lent.get(key).filter(|lent| !lent.holders.is_empty());
-            if lent.is_some_and(|lent| lent.exclusive) || self.may_have_spread(key.directory) {
+            if lent.is_some_and(|lent| lent.exclusive) {
                 return None;
             }
             let node = self.names.entries().get(key);

@@ -139,8 +139,9 @@ impl Names {
         &self.cache
     }
 
-    /// Names have ceased to be at hand, though no row has changed.
-    pub(crate) fn empty_cache(&mut self) {
+    /// Drops all read locks and second-hand copies, without telling anybody.
+    pub(crate) fn drop_copies(&mut self) {
+        (self.read_locks, self.second_hand) = Default::default();
         self.cache = self.cache.clone();
     }
 

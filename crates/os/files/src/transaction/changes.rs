@@ -17,7 +17,6 @@ pub(crate) struct Changes {
     pub(super) deleted: Vec<Node>,
     pub(super) inodes_made: u64,
     pub(super) directories_made: SmallVec<[Inode; 2]>,
-    pub(super) directories_moved: Vec<Inode>,
     pub(super) loans_used: SmallVec<[Key; 2]>,
     pub(super) answers: Vec<Option<Node>>,
     pub(super) read_set: ReadSet,
@@ -95,9 +94,6 @@ impl Files {
         self.inodes_made = changes.inodes_made;
         for directory in changes.directories_made {
             self.visits.insert(directory, 0);
-        }
-        for directory in changes.directories_moved {
-            self.note_move(txn, directory, txn.now());
         }
         for (key, node) in changes.rows.list {
             if let Some(intended) = changes.prepared_for.and_then(|it| self.intended_node(it, &key)) {

@@ -33,21 +33,28 @@ pub struct Storage {
     /// The serial number of the partition's latest upload.
     pub(crate) uploads_begun: u64,
     /// The time of the latest unsafe recovery of a work partition that the partition has heard of.
+    #[dropped]
     pub(crate) miscounted_at: Time,
     /// The last blob that it had then. No blob up to that one is ever freed.
+    #[dropped]
     pub(crate) kept_through: Option<Address>,
     /// The work partitions whose unsafe recoveries have put the counts of references in doubt.
     #[table]
+    #[dropped]
     pub(crate) doubts: Tree<PartitionId, Doubt>,
     /// While there is a doubt: the last blob that it concerns.
+    #[dropped]
     pub(crate) doubted_through: Option<Address>,
     /// When the partition last heard of a new doubt.
+    #[dropped]
     pub(crate) doubted_at: Time,
     /// The blobs whose frees wait for the end of the doubt.
     #[table]
+    #[dropped]
     pub(crate) put_off_blobs: Tree<Address, u32>,
     /// The uploads whose frees wait likewise.
     #[table]
+    #[dropped]
     pub(crate) put_off_uploads: Tree<UploadId, ()>,
 }
 

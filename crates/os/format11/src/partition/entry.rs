@@ -16,7 +16,7 @@ const EFFORT_A_FRAGMENT: usize = 256;
 
 /// The sender has had its so-manyth unsafe recovery, and may have lost its last entries.
 #[derive(Serialize, Deserialize)]
-struct LossAdmitted(u32);
+pub struct LossAdmitted(u32);
 
 impl Message for LossAdmitted {
     const TO: ServiceId = BUILTIN;

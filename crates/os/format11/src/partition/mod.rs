@@ -3,6 +3,7 @@
 mod entry;
 mod services;
 
+pub use entry::LossAdmitted;
 pub use services::{Os, Partition};
 
 use std::sync::Arc;

@@ -1,8 +1,7 @@
 //! A task's commit changes names of another partition by intents, and borrows only what is contested.
 
 use crate::puppet::{DONE, Puppet};
-use crate::scenario::{Call, JOB, Kernel, Scenario, write};
-use tablestack_engine::Header;
+use crate::scenario::{JOB, Kernel, Scenario, write};
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
@@ -114,8 +113,7 @@ fn an_unsafe_recovery_at_any_step_loses_no_node_and_leaves_nobody_waiting() {
         for (from, to) in [(WRITER, HOME), (HOME, WRITER)].into_iter().cycle().take(hops) {
             scenario.deliver(from, to);
         }
-        scenario.entry_with(recovered, Header { unsafe_recoveries: 1, ..Header::default() }, None::<Call>);
-        scenario.drain(ALL);
+        scenario.recover(recovered, scenario.databases[recovered].clone(), 1);
         let left = names(scenario);
         assert!(left == ["d", "old"] || left == ["d", "moved"], "{left:?} after {hops} hops");
         assert!(scenario.databases.iter().all(|database| database.os().files.parked.is_empty()));

@@ -1,6 +1,7 @@
 //! A partition that has lost its last entries harms nothing that the others have.
 
 use crate::scenario::{Call, JOB, Kernel, MAP, Scenario};
+use crate::two_names::rename;
 use std::collections::BTreeSet;
 use tablestack_engine::{Database, Header};
 use tablestack_kernel::OS;
@@ -28,13 +29,6 @@ impl Scenario {
         scenario.databases = map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect();
         scenario.blob_bytes = 1;
         scenario
-    }
-
-    /// The partition goes back to `earlier`, by its so-manyth unsafe recovery.
-    pub fn recover(&mut self, at: usize, earlier: Database, unsafe_recoveries: u32) {
-        let header = Header { unsafe_recoveries, ticks: 0, ..*earlier.header() };
-        self.databases[at] = earlier;
-        self.entry_with(at, header, None::<Call>);
     }
 
     /// Runs a transaction, and has the names that it borrowed go home.
@@ -134,10 +128,9 @@ fn deleting_a_file_whose_bytes_were_lost_frees_no_other_blob() {
 }
 
 #[test]
-fn a_file_that_is_deleted_twice_frees_no_neighbour_though_the_free_overtakes_the_news() {
+fn a_file_that_is_deleted_twice_frees_no_neighbour() {
     let mut scenario = Scenario::with_bulk();
     scenario.transact(OTHER, [write("/kept", SMALL), write("/twice", SMALL)], &ALL);
-    // Or the home would use neither name until it had heard from all others.
     scenario.spread_root();
     let earlier = scenario.databases[HOME].clone();
     scenario.transact(HOME, [delete("/twice")], &ALL);
@@ -173,19 +166,31 @@ fn a_large_file_whose_link_the_bulk_partition_has_lost_keeps_its_blocks() {
 }
 
 #[test]
-fn a_bulk_partition_that_has_lost_the_news_of_miscounted_references_hears_it_again() {
-    let mut scenario = Scenario::with_bulk();
-    let (_, content) = scenario.upload(HOME);
-    scenario.link(HOME, content).unwrap();
-    let unaware = scenario.databases[BULK].clone();
-    let earlier = scenario.databases[HOME].clone();
-    scenario.transact(OTHER, [write("/lost", NewContent::Empty)], &ALL);
-    for (at, earlier) in [(HOME, earlier), (BULK, unaware)] {
-        scenario.recover(at, earlier, 1);
-        scenario.drain(&ALL);
+fn a_file_that_has_both_its_names_keeps_its_bytes_until_both_are_deleted() {
+    for (name, deleter) in [("small", HOME), ("large", HOME), ("large", THIRD)] {
+        let mut scenario = Scenario::with_old_files();
+        scenario.transact(THIRD, [make("/third/file")], &ALL);
+        let (earlier, old, new) =
+            (scenario.databases[HOME].clone(), format!("/{name}"), format!("/third/{name}"));
+        scenario.transact(HOME, [rename(&old, &new)], &ALL);
+        scenario.recover(HOME, earlier, 1);
+        scenario.transact(deleter, [delete(&old)], &ALL);
+        assert_eq!(scenario.tick_all(), 2);
+        scenario.transact(deleter, [delete(&new)], &ALL);
+        assert_eq!(scenario.tick_all(), 1);
     }
-    scenario.transact(HOME, [delete("/large")], &ALL);
-    assert_eq!(scenario.blobs(BULK), 1);
+}
+
+#[test]
+fn bytes_without_a_name_are_freed_and_names_without_bytes_are_reported() {
+    let mut scenario = Scenario::with_old_files();
+    let earlier = scenario.databases[HOME].clone();
+    scenario.transact(HOME, [delete("/small"), delete("/large")], &ALL);
+    let (_, content) = scenario.upload(OTHER);
+    scenario.transact(OTHER, [write("/lost", SMALL), write("/lost too", content)], &ALL);
+    scenario.recover(HOME, earlier, 1);
+    let findings = scenario.findings();
+    assert_eq!((scenario.tick_all(), findings.bytes_freed, findings.broken_references), (0, 2, 2));
 }
 
 #[test]
@@ -197,7 +202,7 @@ fn an_upload_is_ended_by_the_loss_of_either_of_its_partitions() {
         let earlier = if recovered == BULK { without_block } else { scenario.databases[HOME].clone() };
         scenario.recover(recovered, earlier, 1);
         let told = scenario.call(BULK, PutBlock { upload, block: 1, checksum: 0 }).unwrap();
-        assert_eq!(codec::decode::<u32>(&told).unwrap(), u32::from(recovered == BULK));
+        assert_eq!(codec::decode::<u32>(&told).unwrap(), 1);
         scenario.drain(&ALL);
         assert_eq!(scenario.link(HOME, content), Err(Refusal::UploadExpired));
 
@@ -270,7 +275,8 @@ fn idle_partitions_notice_if_only_some_of_them_are_restored() {
         scenario.restart();
         assert_eq!(scenario.out_of_step(), if restored == ALL { &[][..] } else { &ALL }, "{restored:?}");
 
-        ALL.into_iter().for_each(|at| scenario.recover(at, scenario.databases[at].clone(), 1));
+        scenario.begin_recovery(1);
+        scenario.repair();
         assert_eq!(scenario.out_of_step(), []);
         scenario.transact(OTHER, [write("/new", SMALL)], &ALL);
 
@@ -325,8 +331,9 @@ fn a_maker_that_has_lost_a_spread_makes_no_name_that_another_home_has() {
         let kept = Vec::from_iter(rows.map(|(key, node)| (key.name.clone(), node.inode)));
         assert!(!kept.is_empty());
 
-        // Only the last to answer knows of the spread.
-        [HOME, THIRD].into_iter().for_each(|at| scenario.recover(at, earlier[at].clone(), 1));
+        // Only OTHER still knows of the spread.
+        scenario.databases[THIRD] = earlier[THIRD].clone();
+        scenario.recover(HOME, earlier[HOME].clone(), 1);
         for op in twelve("name", make) {
             let _ = scenario.call(asker, Transact { ops: vec![op] });
             scenario.drain(&[HOME, THIRD]);
@@ -377,12 +384,15 @@ impl Scenario {
 }
 
 #[test]
-fn old_files_give_their_disk_back_if_no_other_partition_has_acted_on_the_lost_time() {
+fn old_files_give_their_disk_back_whether_or_not_others_have_acted_on_the_lost_time() {
     for recovered in [&[HOME][..], &ALL] {
         let mut scenario = Scenario::with_old_files();
         let earlier = scenario.databases.clone();
+        scenario.transact(THIRD, [make("/lost")], &ALL);
         scenario.call(HOME, Transact { ops: vec![delete("/small")] }).unwrap();
-        recovered.iter().for_each(|&at| scenario.recover(at, earlier[at].clone(), 1));
+        recovered.iter().for_each(|&at| scenario.databases[at] = earlier[at].clone());
+        scenario.begin_recovery(1);
+        scenario.repair();
         scenario.transact(HOME, [delete("/small"), delete("/large")], &ALL);
         assert_eq!(scenario.tick_all(), 0);
     }
@@ -406,7 +416,6 @@ fn a_loan_that_comes_back_from_the_past_replaces_no_later_file() {
     assert_eq!(scenario.inodes("file"), later, "THIRD still reads the later one");
 }
 
-/// OTHER gives back one loan that it remembers, and one that it has not asked for, while HOME offers it a standing one.
 #[test]
 fn a_loan_that_comes_back_from_the_past_ends_no_later_one() {
     let mut scenario = Scenario::with_bulk();
@@ -419,9 +428,7 @@ fn a_loan_that_comes_back_from_the_past_ends_no_later_one() {
         assert!(scenario.deliver_one(HOME, OTHER) || scenario.deliver_one(OTHER, HOME));
     }
     scenario.recover(OTHER, earlier, 1);
-    while scenario.deliver_one(OTHER, HOME) {}
-    let mut talk = || scenario.deliver_one(HOME, OTHER) | scenario.deliver_one(OTHER, HOME);
-    assert!((0..100).any(|_| !talk()), "they talk for ever");
+    assert_eq!(scenario.paths(), ["/top/file"]);
 }
 
 impl Scenario {
@@ -449,62 +456,13 @@ fn a_directory_that_was_deleted_in_the_lost_time_is_empty_for_all() {
     assert_eq!([HOME, OTHER, THIRD].map(|at| scenario.sees(at, "/back/file")), [false; 3]);
 }
 
-/// THIRD finds that it has acted on HOME's lost time, and loses that finding before anybody has heard of it.
 #[test]
-fn a_second_unsafe_recovery_ends_no_doubt_whose_answer_was_lost() {
+fn a_borrowed_name_replaces_the_older_file_that_its_home_has_gone_back_to() {
     let mut scenario = Scenario::with_bulk();
-    scenario.transact(OTHER, [write("/kept", SMALL), write("/twice", SMALL)], &ALL);
-    scenario.transact(THIRD, [make("/third/file")], &ALL);
-    let _parked = scenario.call(HOME, Transact { ops: vec![delete("/third/file")] });
-    scenario.drain(&ALL);
+    scenario.transact(HOME, [make("/file")], &ALL);
     let earlier = scenario.databases[HOME].clone();
-    let (from, to) = ("/twice".parse().unwrap(), "/third/file".parse().unwrap());
-    scenario.call(HOME, Transact { ops: vec![FileOp::Rename { from, to, replace: false }] }).unwrap();
-    scenario.transact(HOME, [], &[HOME]);
-    while scenario.deliver_one(HOME, THIRD) {}
-    let unaware = scenario.databases[THIRD].clone();
+    let _parked = scenario.call(OTHER, Transact { ops: vec![delete("/file"), make("/file")] });
+    scenario.drain(&ALL);
     scenario.recover(HOME, earlier, 1);
-    while scenario.deliver_one(HOME, THIRD) {}
-    scenario.recover(THIRD, unaware, 1);
-    scenario.drain(&ALL);
-
-    scenario.recover(HOME, scenario.databases[HOME].clone(), 2);
-    scenario.transact(HOME, [delete("/twice"), delete("/third/file")], &ALL);
-    assert_eq!(scenario.tick_all(), 1);
-}
-
-/// THIRD loses HOME's question before its answer has left.
-#[test]
-fn a_doubt_whose_answer_was_lost_ends_and_keeps_no_later_file() {
-    let mut scenario = Scenario::with_bulk();
-    scenario.transact(OTHER, [write("/other/old", SMALL)], &ALL);
-    let unaware = scenario.databases[THIRD].clone();
-    scenario.recover(HOME, scenario.databases[HOME].clone(), 1);
-    while scenario.deliver_one(HOME, THIRD) {}
-    scenario.recover(THIRD, unaware, 1);
-    scenario.drain(&ALL);
-
-    scenario.transact(OTHER, [write("/other/later", SMALL)], &ALL);
-    scenario.recover(THIRD, scenario.databases[THIRD].clone(), 2);
-    scenario.drain(&ALL);
-    scenario.transact(OTHER, [delete("/other/old"), delete("/other/later")], &ALL);
-    assert_eq!(scenario.tick_all(), 1);
-    assert!(scenario.databases.iter().all(|database| !database.content.is_in_doubt()));
-}
-
-#[test]
-fn a_free_waits_until_all_have_said_whether_they_have_acted_on_the_lost_time() {
-    for (has_acted, left) in [(false, 0), (true, 2)] {
-        let mut scenario = Scenario::with_old_files();
-        scenario.spread_root();
-        let earlier = scenario.databases[HOME].clone();
-        if has_acted {
-            scenario.transact(THIRD, [make("/small")], &ALL);
-        }
-        scenario.recover(HOME, earlier, 1);
-        scenario.transact(HOME, [delete("/small"), delete("/large")], &[MAP, HOME, OTHER, BULK]);
-        assert_eq!(scenario.tick_all(), 2);
-        scenario.drain(&ALL);
-        assert_eq!(scenario.tick_all(), left);
-    }
+    assert_eq!(scenario.inodes("file")[0].1.maker(), PartitionId(OTHER as u16));
 }

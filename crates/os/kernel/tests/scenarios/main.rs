@@ -23,7 +23,7 @@ mod outages;
 mod priorities;
 mod proofs;
 mod puppet;
-mod recount;
+mod repairs;
 mod reserves;
 mod resting_readers;
 mod restores;

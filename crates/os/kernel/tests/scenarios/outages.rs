@@ -688,36 +688,10 @@ fn no_second_hand_copy_is_used_by_a_partition_that_has_heard_of_an_unsafe_recove
         scenario.call(HERE, copy).unwrap();
         assert!(scenario.databases[HERE].os().files.names.second_hand().is_empty());
 
-        wait(scenario, ALL, 2);
+        scenario.repair();
         ask(scenario, ALL, ROOT, rename("/top", "/moved")).unwrap();
         assert!(ask(scenario, ALL, HERE, stat("/top")).unwrap_err().is(FileError::NotFound("/top".into())));
         assert!(scenario.databases[MAKER].os().files.passed_on.is_empty());
-    }
-}
-
-#[test]
-fn no_loan_outlasts_a_second_unsafe_recovery_that_crosses_the_answer_to_the_first() {
-    for has_home_recovered in [false, true] {
-        let scenario = &mut Scenario::new(3);
-        ask(scenario, ALL, MAKER, write("/top/f", false)).unwrap();
-        wait(scenario, ALL, 10);
-        if has_home_recovered {
-            scenario.recover(ROOT, scenario.databases[ROOT].clone(), 1);
-            scenario.drain(&[MAP, ROOT, HERE]);
-        }
-        scenario.recover(MAKER, scenario.databases[MAKER].clone(), 1);
-        scenario.deliver(MAKER, ROOT);
-        let answer = scenario.delivery(ROOT, MAKER);
-        scenario.recover(MAKER, scenario.databases[MAKER].clone(), 2);
-        scenario.call(MAKER, answer).unwrap();
-        scenario.deliver(MAKER, ROOT);
-        scenario.deliver(ROOT, MAKER);
-
-        let moving = Transact { ops: vec![rename("/top", "/moved")] };
-        scenario.entry(ROOT, [Call::from(scenario.delivery(MAKER, ROOT)), moving.into()]);
-        scenario.settle(ALL);
-        ask(scenario, ALL, HERE, stat("/moved/f")).unwrap();
-        assert!(ask(scenario, ALL, MAKER, stat("/top")).unwrap_err().is(FileError::NotFound("/top".into())));
     }
 }
 

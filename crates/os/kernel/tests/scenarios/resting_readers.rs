@@ -200,6 +200,7 @@ fn they_go_on_after_an_unsafe_recovery_of_the_partition_that_has_their_bytes() {
         let (readers, ..) = &mut Readers::at_rest(why);
         readers.wait(3);
         readers.scenario.recover(KEEPER, readers.scenario.databases[KEEPER].clone(), 1);
+        readers.worker.come_back(&mut readers.scenario);
         readers.mend();
         assert_ne!(readers.state(), JobState::Running);
     }

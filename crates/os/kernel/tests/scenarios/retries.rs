@@ -148,8 +148,7 @@ fn the_parts_of_a_retry_that_the_map_partition_has_lost_are_stopped() {
     let earlier = scenario.databases[MAP].clone();
     scenario.call(MAP, RetryJob { job: JOB }).unwrap();
     scenario.drain(&[MAP, 1]);
-    scenario.databases[MAP] = earlier;
-    scenario.entry_with(MAP, Header { unsafe_recoveries: 1, ..Header::default() }, None::<Call>);
+    scenario.recover(MAP, earlier, 1);
     for _ in 0..3 {
         scenario.drain(&[MAP, 1]);
         scenario.entry_with(1, Header { ticks: 2, ..Header::default() }, None::<Call>);

@@ -1,6 +1,7 @@
 //! Clients move and delete files and directories at the top, while partitions take turns at being down, and some go back by
 //! unsafe recoveries. Each file shares its blob with a bystander, which must keep its bytes. In the end all must agree on
-//! every name, and deleting one at the top must leave the others as they are.
+//! every name, and deleting one at the top must leave the others as they are, and free its rows. Recoveries also come
+//! in the middle of repairs.
 
 use crate::scenario::{Call, Kernel, Scenario};
 use rand::rngs::SmallRng;
@@ -14,11 +15,12 @@ use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::limits::TICK;
 use tablestack_protocol::procedure::{Answer, CallId};
 use tablestack_protocol::streams::Trim;
-use tablestack_protocol::{PartitionId, Path, Refusal, Time, codec};
+use tablestack_protocol::{Inode, PartitionId, Path, Refusal, Time, codec};
 
 const SEEDS: u64 = 200;
 const STEPS: usize = 2000;
 const ALL: [usize; 4] = [1, 2, 3, 4];
+const WITH_MAP: [usize; 5] = [0, 1, 2, 3, 4];
 const TOPS: [&str; 4] = ["/a", "/b", "/c", "/d"];
 const BELOW: [&str; 5] = ["", "/x", "/y", "/z", "/w"];
 const SMALL: NewContent = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
@@ -30,7 +32,9 @@ struct Shuffle {
     waiting: Vec<(usize, CallId, FileOp)>,
     /// For each partition, the states to which it may go back.
     earlier: Vec<Vec<Database>>,
-    recoveries: [u32; 5],
+    recoveries: u32,
+    /// If not, no directory may be lost.
+    deletes_directories: bool,
     /// How many there must be, once all are written.
     blobs: Option<usize>,
 }
@@ -50,7 +54,7 @@ impl Shuffle {
         match self.random.random_range(0..12) {
             0 => FileOp::MakeDirectory { path, existing_ok: false },
             1..5 => FileOp::Rename { from: path, to: self.path(), replace: false },
-            5 => FileOp::Delete { path, recursive: self.random.random_bool(0.3) },
+            5 => FileOp::Delete { path, recursive: self.deletes_directories && self.random.random_bool(0.3) },
             _ => FileOp::Stat { path },
         }
     }
@@ -83,6 +87,9 @@ impl Shuffle {
 
     /// Returns whether there was a batch.
     fn deliver_one(&mut self, from: usize, to: usize) -> bool {
+        if self.scenario.databases[from].has_chores() {
+            self.scenario.entry(from, None::<Call>);
+        }
         let mut delivery = self.scenario.delivery(from, to);
         delivery.batches.truncate(1);
         if from == to || delivery.batches.is_empty() {
@@ -95,32 +102,35 @@ impl Shuffle {
         true
     }
 
-    fn recover(&mut self, at: usize) {
-        let back = *[1, 1, 1, 2, 3, 10, 40].choose(&mut self.random).unwrap();
-        let kept = self.earlier[at].len().saturating_sub(back) + 1;
-        self.earlier[at].truncate(kept);
-        self.recoveries[at] += 1;
-        self.now = self.now.after(TICK);
-        let earlier = self.earlier[at].last().unwrap().clone();
-        let mut header = Header { unsafe_recoveries: self.recoveries[at], ticks: 0, ..*earlier.header() };
-        header.stamp.time = self.now;
-        self.scenario.databases[at] = earlier;
-        self.scenario.entry_with(at, header, None::<Call>);
-        self.look(at);
+    /// Some partitions go back in time. Mostly the repair then gets as far as some phase, or to its end.
+    fn recover(&mut self) {
+        for at in WITH_MAP {
+            if self.random.random_bool(0.4) {
+                let back = *[1, 1, 1, 2, 3, 10, 40].choose(&mut self.random).unwrap();
+                let kept = self.earlier[at].len().saturating_sub(back) + 1;
+                self.earlier[at].truncate(kept);
+                self.scenario.databases[at] = self.earlier[at].last().unwrap().clone();
+            }
+        }
+        self.recoveries += 1;
+        self.scenario.begin_recovery(self.recoveries);
+        self.pass(&WITH_MAP, 1);
+        for _ in 0..self.random.random_range(0..8000) {
+            let [from, to] = [(); 2].map(|()| *WITH_MAP.choose(&mut self.random).unwrap());
+            if self.deliver_one(from, to) && self.random.random_bool(0.02) {
+                self.earlier[to].push(self.scenario.databases[to].clone());
+            }
+        }
     }
 
-    /// Partitions are recovered `together` and once, or else each now and then.
-    fn storm(&mut self, together: bool) {
+    /// There is one unsafe recovery if `once` says so, and otherwise one now and then.
+    fn storm(&mut self, once: bool) {
         let (mut up, mut cut) = (ALL.to_vec(), (0, 0));
         self.earlier = self.scenario.databases.iter().map(|it| vec![it.clone()]).collect();
         let when = self.random.random_range(0..STEPS);
         for step in 0..STEPS {
-            if together && step == when {
-                for at in ALL {
-                    if self.random.random_bool(0.5) {
-                        self.recover(at);
-                    }
-                }
+            if once && step == when {
+                self.recover();
             }
             let at = *up.choose(&mut self.random).unwrap();
             match self.random.random_range(0..300) {
@@ -140,7 +150,7 @@ impl Shuffle {
                     }
                     self.look(at);
                 }
-                50 if !together && self.random.random_bool(0.5) => self.recover(at),
+                50 if !once && self.random.random_bool(0.5) => self.recover(),
                 51..100 => self.earlier[at].push(self.scenario.databases[at].clone()),
                 _ => {
                     let to = *up.choose(&mut self.random).unwrap();
@@ -208,12 +218,13 @@ fn run(seed: u64) {
         now: Time(0),
         waiting: Vec::new(),
         earlier: Vec::new(),
-        recoveries: [0; 5],
+        recoveries: 0,
+        deletes_directories: seed.is_multiple_of(3),
         blobs: None,
     };
     shuffle.scenario.blob_bytes = 1;
     for (top, at) in TOPS.into_iter().zip(ALL) {
-        for below in ["/x", "/y"] {
+        for below in ["/x", "/y", "/untouched"] {
             let write = |name: String| FileOp::Write { path: path(&name), content: SMALL, replace: false };
             let ops = vec![write(format!("{top}{below}")), write(format!("/kept{top}{below}"))];
             shuffle.answer(at, ops).unwrap();
@@ -222,7 +233,15 @@ fn run(seed: u64) {
     shuffle.heal(30);
     shuffle.blobs = Some(shuffle.blobs());
     shuffle.storm(seed.is_multiple_of(4));
+    if shuffle.recoveries > 0 {
+        shuffle.scenario.repair();
+    }
     shuffle.heal(10);
+    let untouched = shuffle.scenario.paths().into_iter().filter(|path| path.ends_with("/untouched"));
+    assert!(
+        shuffle.deletes_directories || untouched.count() == 2 * TOPS.len(),
+        "a directory is lost or doubled"
+    );
     shuffle.compare();
     for (top, at) in TOPS.into_iter().zip(ALL) {
         let others = shuffle.below_other_tops(top, at);
@@ -242,6 +261,15 @@ fn run(seed: u64) {
     }
     shuffle.heal(10);
     assert_eq!(shuffle.names(), names, "a new directory is not purged");
+
+    shuffle.blobs = None;
+    let names =
+        shuffle.scenario.databases.iter().flat_map(|database| database.os().files.names.entries().iter());
+    let tops =
+        names.filter(|(key, _)| key.directory == Inode::ROOT).map(|(key, _)| path(&format!("/{}", key.name)));
+    let deletions = tops.map(|path| FileOp::Delete { path, recursive: true }).collect();
+    shuffle.answer(1, deletions).unwrap();
+    shuffle.scenario.assert_empty();
 }
 
 #[test]

@@ -1,14 +1,13 @@
 use super::CLUSTER;
-use crate::admin::{Abandon, AddStore, Revoke, SetStoreState};
-use crate::cost::{Class, Tally};
+use crate::NodeId;
+use crate::admin::{AddStore, Revoke, SetStoreState};
+use crate::cost::Class;
 use crate::procedure::Call;
-use crate::{NodeId, Refusal};
 
 tablestack_wire::procedures! {
     service CLUSTER;
     0: AddStore -> NodeId, needs Administer to "change the cluster";
     1: SetStoreState -> (), needs Administer to "change the cluster";
-    2: Abandon -> (), needs Administer to "change the cluster";
     3: Revoke -> (), needs Administer to "change the cluster";
 }
 
@@ -23,18 +22,6 @@ impl Call for AddStore {
 impl Call for SetStoreState {
     fn class(&self) -> Class {
         Class::Vital
-    }
-}
-
-impl Call for Abandon {
-    const IDEMPOTENT: bool = true;
-
-    fn class(&self) -> Class {
-        Class::Vital
-    }
-
-    fn tally(&self) -> Result<Tally, Refusal> {
-        Ok(Tally::rows(self.stores.len() + self.partitions.len()))
     }
 }
 

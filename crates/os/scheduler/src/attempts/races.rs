@@ -224,25 +224,11 @@ impl Scheduler {
         awaited.into_iter().for_each(|other| txn.send(other, &SchedulerMessage::Probe));
     }
 
-    /// Starts afresh with the partitions that `which` picks, after an unsafe recovery there or here.
-    pub(crate) fn forget_turns(&mut self, txn: &mut Txn, which: impl Fn(PartitionId) -> bool) {
-        let is_forgotten = |txn: &Txn, path: &Name| which(txn.map().home_of(path));
-        let before = self.file_turns.clone();
-        for (path, ()) in before.guarded.iter().filter(|(path, ())| is_forgotten(txn, path)) {
-            self.file_turns.guarded.remove(path);
+    /// After an unsafe recovery, all partitions start afresh with the turns.
+    pub(crate) fn forget_turns(&mut self, txn: &mut Txn) {
+        for &((job, number), _) in self.file_turns.awaited.clone().iter() {
+            self.stop_awaiting(txn, job, number);
         }
-        for &((job, number), ref path) in before.awaited.iter() {
-            if is_forgotten(txn, path) {
-                self.stop_awaiting(txn, job, number);
-            }
-        }
-        for (key @ (path, serial), _) in before.queues.iter().rev().filter(|row| which(row.1.task_partition))
-        {
-            let has_turn = self.file_turns.queue(path).next().is_some_and(|(first, _)| first == *serial);
-            self.file_turns.queues.remove(key);
-            if has_turn {
-                self.file_turns.grant_next(txn, path.clone());
-            }
-        }
+        (self.file_turns.guarded, self.file_turns.queues) = Default::default();
     }
 }

@@ -11,6 +11,7 @@ use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::frames::{Ask, Request};
 use tablestack_protocol::mail::{Body, Inbox, Receive, SendMail};
 use tablestack_protocol::procedure::{Answer, Call, CallId, Invocation, Procedure};
+use tablestack_protocol::repair::Phase;
 use tablestack_protocol::roles::Role;
 use tablestack_protocol::{NodeId, PartitionId, Refusal, SessionId};
 use tablestack_replica::{ConnectionId, Weighed};
@@ -92,6 +93,18 @@ impl Cluster {
             NewContent::InBlob { offset: 0, len: bytes.len() as u32, checksum: codec::checksum(bytes) };
         let write = FileOp::Write { path: path.parse().unwrap(), content, replace: true };
         self.call(node, HOME, Transact { ops: vec![write] }, bytes)
+    }
+
+    /// Waits until all partitions serve again after an unsafe recovery.
+    #[track_caller]
+    pub fn await_repair(&mut self) {
+        self.run_until(|cluster| {
+            cluster.newest_map().partitions.iter().all(|(&id, partition)| {
+                let mut replicas = cluster.statuses(id).into_values();
+                partition.unsafe_recoveries > 0
+                    && replicas.any(|it| it.repair.is_some_and(|repair| repair.phase == Phase::Serve))
+            })
+        });
     }
 
     /// All the words, from whoever leads.

@@ -114,9 +114,9 @@ fn diverged_replicas_go_on_by_themselves_only_after_an_unsafe_recovery() {
         let words = cluster.words();
         cluster.kill(A);
         watch(&mut cluster, 10.0);
-        let all = Vec::from_iter(cluster.map.partitions.keys().copied());
-        let map = Arc::new(cluster.newest_map().abandon(&[A], &all).unwrap());
+        let map = Arc::new(cluster.newest_map().after_unsafe_recovery(&[A], 0).unwrap());
         [B, C].into_iter().for_each(|node| cluster.carry_out(node, Effect::KeepMap(map.clone())));
+        cluster.await_repair();
         assert_eq!(cluster.words(), words);
     });
 }

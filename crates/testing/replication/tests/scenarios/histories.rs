@@ -5,10 +5,9 @@ use crate::{A, B, C, D, E, HOME};
 use std::mem;
 use tablestack_protocol::admin::Revoke;
 use tablestack_protocol::cluster::{ReplicaRole, StoreState};
-use tablestack_protocol::frames::Ask;
 use tablestack_protocol::roles::{Credential, Role};
 use tablestack_protocol::{NodeId, PartitionId};
-use tablestack_replica::Config;
+use tablestack_replica::{Config, Effect};
 
 const ADMIN: Credential = Credential { role: Role::Admin, number: 1 };
 
@@ -30,15 +29,15 @@ impl Cluster {
         });
     }
 
-    /// Has all partitions go on with what they have. Returns once each has a leader that has committed something.
+    /// Has all partitions go on with what they have. Returns once they serve again.
     fn accept_all_loss(&mut self, at: NodeId, nonce: u64) {
-        let all = Vec::from_iter(self.map.partitions.keys().copied());
-        let mut map = self.newest_map().abandon(&[], &all).unwrap();
+        let mut map = self.newest_map().after_unsafe_recovery(&[], 0).unwrap();
         map.sign(ADMIN, nonce);
-        self.ask(at, Ask::Impose(map.into()));
+        self.carry_out(at, Effect::KeepMap(map.into()));
         self.run_until(|cluster| {
             !cluster.newest_map().impositions.is_empty() && cluster.newest_map().is_at_rest()
         });
+        self.await_repair();
     }
 
     /// The words, once all replicas vote and have the same tables.
@@ -181,7 +180,7 @@ fn a_map_that_a_revoked_admin_imposes_on_an_empty_store_goes_no_further() {
     forged.sign(ADMIN, 0);
 
     cluster.restart_from(C, Disks::new());
-    cluster.ask(C, Ask::Impose(forged.into()));
+    cluster.carry_out(C, Effect::KeepMap(forged.into()));
     cluster.run(seconds(10.0));
     assert_eq!(Vec::from_iter(cluster.superseded.clone()), [C]);
     assert_eq!(cluster.words(), ["kept"]);

@@ -5,7 +5,7 @@ use crate::disk::Disk;
 use crate::{A, B, C, D, E, HOME};
 use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::ReplicaRole::{Follower, Recovering};
-use tablestack_protocol::frames::Ask;
+use tablestack_replica::Effect;
 
 fn lose_log(disk: &mut Disk) {
     (disk.state, disk.entries) = Default::default();
@@ -45,8 +45,8 @@ impl Cluster {
     }
 
     fn accept_loss(&mut self) {
-        let map = self.newest_map().abandon(&[], &[HOME]);
-        self.ask(A, Ask::Impose(Box::new(map.unwrap())));
+        let map = self.newest_map().after_unsafe_recovery(&[], 0);
+        self.carry_out(A, Effect::KeepMap(map.unwrap().into()));
     }
 }
 
@@ -65,6 +65,7 @@ fn a_majority_that_has_lost_its_logs_waits_until_the_loss_is_accepted() {
 
             let has_old = [A, B, C].iter().any(|&node| cluster.disk(node, HOME).checkpoint.is_some());
             cluster.accept_loss();
+            cluster.await_repair();
             assert_eq!(cluster.words(), Vec::from_iter(has_old.then_some("old")));
             cluster.converge();
         }
@@ -163,15 +164,15 @@ fn an_unsafe_recovery_goes_on_from_the_best_log_though_most_that_are_left_lack_i
         cluster.heal();
         cluster.stays_without_leader();
 
-        let partitions = Vec::from_iter(cluster.newest_map().partitions.keys().copied());
-        let map = cluster.newest_map().abandon(&[A, B], &partitions).unwrap();
+        let map = cluster.newest_map().after_unsafe_recovery(&[A, B], 0).unwrap();
         cluster.isolate(C);
         for node in [C, D, E] {
-            cluster.ask(node, Ask::Impose(Box::new(map.clone())));
+            cluster.carry_out(node, Effect::KeepMap(map.clone().into()));
         }
         cluster.run(seconds(5.0));
         cluster.heal();
         cluster.run(seconds(3.0));
+        cluster.await_repair();
         assert_eq!(cluster.words(), ["on A, B and C"]);
     }
 }

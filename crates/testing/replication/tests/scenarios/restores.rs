@@ -9,6 +9,7 @@ use tablestack_protocol::cluster::{self, ClusterMap, ReplicaRole, StoreState};
 use tablestack_protocol::frames::Ask;
 use tablestack_protocol::roles::{Credential, Role};
 use tablestack_protocol::{NodeId, PartitionId, Refusal};
+use tablestack_replica::Effect;
 
 const INITIAL: [NodeId; 3] = [A, B, C];
 
@@ -86,8 +87,10 @@ fn stores_that_have_gone_on_from_a_backup_stop_when_a_later_store_is_back() {
         assert!(cluster.set_aside.contains(&(C, HOME)), "what it has saved since is not deleted");
 
         cluster.kill(D);
-        let all = Vec::from_iter(cluster.map.partitions.keys().copied());
-        cluster.ask(A, Ask::Impose(cluster.newest_map().abandon(&[D], &all).unwrap().into()));
+        cluster.carry_out(
+            A,
+            Effect::KeepMap(cluster.newest_map().after_unsafe_recovery(&[D], 0).unwrap().into()),
+        );
         cluster.run(seconds(5.0));
         assert_eq!(cluster.words(), ["backup", "since"]);
     }

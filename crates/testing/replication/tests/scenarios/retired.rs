@@ -7,6 +7,7 @@ use tablestack_protocol::admin::{AddStore, SetStoreState};
 use tablestack_protocol::cluster::{self, ClusterMap, ReplicaRole, StoreState};
 use tablestack_protocol::frames::Ask;
 use tablestack_protocol::{NodeId, Refusal};
+use tablestack_replica::Effect;
 
 const F: NodeId = NodeId(6);
 const RETIRED: [NodeId; 3] = [A, B, C];
@@ -118,8 +119,10 @@ fn while_a_store_of_their_map_is_silent_they_serve_only_a_client_that_has_looked
 fn a_copy_from_just_after_an_unsafe_recovery_does_not_vote_alone_once_there_are_others_again() {
     let mut cluster = Cluster::of(3);
     [B, C].into_iter().for_each(|node| cluster.kill(node));
-    let all = Vec::from_iter(cluster.map.partitions.keys().copied());
-    cluster.ask(A, Ask::Impose(cluster.newest_map().abandon(&[B, C], &all).unwrap().into()));
+    cluster.carry_out(
+        A,
+        Effect::KeepMap(cluster.newest_map().after_unsafe_recovery(&[B, C], 0).unwrap().into()),
+    );
     cluster.run_until(|cluster| cluster.newest_map().is_removed(B) && cluster.newest_map().is_at_rest());
     let image = (cluster.copy_disks(A), cluster.store(A).map.clone());
     for node in [D, E] {

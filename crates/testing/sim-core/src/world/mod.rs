@@ -233,6 +233,10 @@ impl World {
             store.restart(&mut self.network);
         }
     }
+
+    pub fn impose(&mut self, node: NodeId, map: ClusterMap) {
+        self.stores[&node].impose(&mut self.network, map);
+    }
 }
 
 /// A panic has been recorded already, and must not be followed by more while the run unwinds.

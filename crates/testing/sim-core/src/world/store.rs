@@ -272,7 +272,7 @@ impl Store {
                 }
                 return incarnation.replica_thread.request(now, from, weighed);
             }
-            Ask::Impose(_) | Ask::Confirm { .. } => {
+            Ask::Confirm { .. } => {
                 return incarnation.replica_thread.request(now, from, weighed);
             }
             Ask::Fetch { partition, .. }
@@ -296,6 +296,8 @@ impl Store {
                     short_of: None,
                     disk_bytes: Some(self.disk_bytes),
                     ailment: None,
+                    consent: None,
+                    uptime: Default::default(),
                 };
                 Ok(codec::encode(&status))
             }
@@ -430,6 +432,11 @@ impl Store {
     }
 
     /// Begins work that takes up to so many fsyncs, and returns how long it will be.
+    /// Has the store begin an unsafe recovery with this map, as an operator on its machine does.
+    pub(super) fn impose(&self, network: &mut Network, map: ClusterMap) {
+        self.begin(network, 2, Chore::KeepMap(map.into()));
+    }
+
     fn begin(&self, network: &mut Network, syncs: u64, chore: Chore) -> Duration {
         let time = Duration::from_millis(network.random.random_range(0..=syncs * self.wear.sync_ms));
         if let Some(incarnation) = &self.incarnation {

@@ -61,7 +61,7 @@ fn a_folder_that_an_unsafe_recovery_has_left_alone_is_not_set_aside() {
     let (folder, bootstrap) = (Folder::lock(path.path()).unwrap(), map(3, 1));
     let claim = || folder.claim("bank", "ours", NodeId(1), Layout::new(&bootstrap, 1), true);
     claim().unwrap();
-    let alone = bootstrap.abandon(&[NodeId(2), NodeId(3)], &[PartitionId(1)]).unwrap();
+    let alone = bootstrap.after_unsafe_recovery(&[NodeId(2), NodeId(3)], 0).unwrap();
     folder.write_map(&alone, NodeId(1)).unwrap();
     fs::create_dir_all(folder.log(0)).unwrap();
     flip_byte(&path.path().join("identity"), 10);

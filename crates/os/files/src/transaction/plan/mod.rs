@@ -245,13 +245,9 @@ impl<'a, 'p> Plan<'a, 'p> {
         }
         let (target, _) = self.vacate(to, replace && !node.is_directory())?;
         if node.is_directory() {
-            self.changes.directories_moved.push(node.inode);
-            node.mark = match node.mark {
-                // Of two names that an unsafe recovery leaves, the later then has the later time, whatever the clocks say.
-                Mark::Moved(at) => Mark::Moved(self.system.now().max(Time(at.0 + 1))),
-                kept @ Mark::Watch(_) => kept,
-                _ => Mark::Moved(self.system.now()),
-            };
+            // Of two names that an unsafe recovery leaves, the later has the later time, whatever the clocks say.
+            let before = if let Mark::Moved(at) = node.mark { at } else { Time::default() };
+            node.mark = Mark::Moved(self.system.now().max(Time(before.0 + 1)));
         }
         if self.writer.is_none() {
             // A task's move is not dated, since that would enlarge the row of every file that a task publishes.

@@ -37,8 +37,10 @@ pub struct Streams {
     pub received: Tree<PartitionId, u64>,
     /// The last batch that has been handled from each partition.
     #[table]
+    #[dropped]
     pub(crate) last_received: Tree<PartitionId, BatchId>,
     /// Whether an entry has run in a format that notes the last batches.
+    #[dropped]
     pub(crate) notes_last_batches: bool,
     /// The partitions that have said that one of their stores is full, and the tick until which that holds.
     #[table]
@@ -48,7 +50,8 @@ pub struct Streams {
     pub fragments: Tree<(PartitionId, u32), Bytes>,
     /// The partitions that have yet to confirm that they have heard of this one's unsafe recovery. Their streams may have gaps.
     #[table]
-    pub(crate) unaware: Tree<PartitionId, ()>,
+    #[dropped]
+    pub unaware: Tree<PartitionId, ()>,
     /// Whether the partition has found that it is out of step with others. It then serves nothing.
     pub out_of_step: bool,
     /// The last time at which it is known to have been in step with the map partition.

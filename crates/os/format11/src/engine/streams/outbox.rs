@@ -32,6 +32,7 @@ pub struct Outbox {
     next_batch: u64,
     /// The size of its batches.
     bytes: u64,
+    #[dropped]
     pub(crate) last_sent: BatchId,
 }
 

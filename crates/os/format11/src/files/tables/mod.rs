@@ -61,25 +61,34 @@ pub struct Files {
     pub passed_on: Tree<(Key, PartitionId), bool>,
     /// The directories that have been moved, and that the partition has made, moved or had the name of since.
     #[table]
+    #[dropped]
     pub moved: Tree<Inode, Moved>,
     /// The deleted directories whose purge waits until it is known what an unsafe recovery has lost.
     #[table]
+    #[dropped]
     pub put_off_purges: Tree<Inode, Time>,
     /// When the latest loss that the partition has heard of was found, of those on which others had acted.
+    #[dropped]
     pub(crate) loss_noted: Time,
     /// The serial number of its latest inode then. No directory up to that one is ever purged.
+    #[dropped]
     pub(crate) spared_through: u64,
     /// How many unsafe recoveries had raised a doubt when the partition last looked.
+    #[dropped]
     pub(crate) doubts_noted: u64,
     /// The serial number of its latest inode then. While there is a doubt, no directory up to that one is purged.
+    #[dropped]
     pub(crate) put_off_through: u64,
     pub(crate) parked_calls: ParkedCalls,
     /// The partitions whose answer is awaited after an unsafe recovery.
+    #[dropped]
     pub(crate) recounting: BTreeSet<PartitionId>,
     /// Those of them that may know of a spread which the partition has forgotten.
+    #[dropped]
     pub(crate) asked_for_spreads: BTreeSet<PartitionId>,
     /// The forgotten spreads that it has been told of, until all have answered.
     #[table]
+    #[dropped]
     pub(crate) recalled_spreads: Tree<Inode, Arc<Spread>>,
     /// The serial number of the partition's latest inode.
     pub(crate) inodes_made: u64,

@@ -1,0 +1,135 @@
+//! Counting the references to stored bytes anew, in a [repair](crate::repair). This is mark and sweep.
+//!
+//! The counts are set to zero, the services [count](Txn::count) what their rows hold, and whatever is still at zero is
+//! freed. Small values are counted in their own rows, so they need no more memory. A large value takes one small row on
+//! each of its bulk partitions, until the sweep.
+
+use super::Builtin;
+use crate::repair::{ROWS_A_STEP, step_of};
+use crate::txn::repair::Reference;
+use crate::{Handle, Message, Sender, System, Txn};
+use serde::{Deserialize, Serialize};
+use tablestack_wire::UploadId;
+use tablestack_wire::builtin::BUILTIN;
+use tablestack_wire::cluster::PartitionKind;
+use tablestack_wire::content::Address;
+use tablestack_wire::planted::Bug;
+use tablestack_wire::procedure::ServiceId;
+use tablestack_wire::repair::Phase;
+
+const RESET: Phase = Phase::Mend(0);
+
+/// The next step of a scan, which a partition sends to itself. The phase says what the scan does.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Scan {
+    Blobs(Address),
+    Uploads(UploadId),
+}
+
+impl Message for Scan {
+    const TO: ServiceId = BUILTIN;
+    const NUMBER: u8 = 5;
+}
+
+pub(super) fn on_phase(txn: &mut Txn, phase: Phase) {
+    let is_bulk = txn.is_kind(txn.here(), PartitionKind::Bulk);
+    let System { content, repair, .. } = &mut txn.system;
+    match phase {
+        Phase::End => {
+            content.uploads_begun = repair.leap(content.uploads_begun);
+            // Blocks that were acknowledged may be gone, so no upload from before may be linked.
+            if !Bug::LinkAfterLoss.is_planted() {
+                content.uploads = Default::default();
+            }
+        }
+        RESET if is_bulk => (content.unlinked, content.shared_uploads) = Default::default(),
+        Phase::Free | Phase::Check if is_bulk => txn.send(txn.here(), &Scan::Uploads(UploadId::default())),
+        RESET | Phase::Free | Phase::Check => txn.send(txn.here(), &Scan::Blobs(Address::default())),
+        _ => {}
+    }
+}
+
+impl Handle<Builtin> for Reference {
+    fn handle(self, _: &mut Builtin, txn: &mut Txn, _: Sender) {
+        let System { content, repair, .. } = &mut txn.system;
+        if repair.phase() != Some(Phase::Count) {
+            return;
+        }
+        let (count, is_whole) = match self {
+            Reference::Small(extent) => {
+                let is_there = content.extent_at(extent.address) == Some(extent);
+                let row = content.blobs.get_mut(&extent.address).filter(|_| is_there);
+                (row.map(|row| &mut row.references), is_there)
+            }
+            Reference::Large { upload, blocks } => {
+                let found = content.blocks_of(upload, 0).count() as u64;
+                (
+                    (found > 0).then(|| content.shared_uploads.get_or_insert_with(&upload, || 0)),
+                    found >= blocks,
+                )
+            }
+        };
+        repair.findings.broken_references += u64::from(!is_whole);
+        match count.filter(|count| **count == 0 || !Bug::FreeAfterLoss.is_planted()) {
+            Some(count) => *count += 1,
+            // The check will find no row for this reference.
+            None => txn.credit(1),
+        }
+    }
+}
+
+impl Handle<Builtin> for Scan {
+    fn handle(self, _: &mut Builtin, txn: &mut Txn, _: Sender) {
+        let Some(phase @ (RESET | Phase::Free | Phase::Check)) = txn.repair.phase() else { return };
+        let next = match self {
+            Scan::Blobs(from) => scan_blobs(txn, phase, from).map(Scan::Blobs),
+            Scan::Uploads(from) => scan_uploads(txn, phase, from).map(Scan::Uploads),
+        };
+        next.iter().for_each(|next| txn.send(txn.here(), next));
+    }
+}
+
+fn scan_blobs(txn: &mut Txn, phase: Phase, from: Address) -> Option<Address> {
+    let (rows, next) = step_of(txn.content.blobs.iter_from(&from));
+    txn.spend(rows.len());
+    for (address, mut blob) in rows {
+        match (phase, blob.references) {
+            (RESET, _) => {
+                blob.references = 0;
+                txn.system.content.blobs.insert(address, blob);
+            }
+            (Phase::Free, 0) => {
+                txn.system.content.blobs.remove(&address);
+                txn.findings().bytes_freed += u64::from(blob.len);
+            }
+            (Phase::Check, references) => {
+                txn.verify(references > 0);
+                txn.credit(references.into());
+            }
+            _ => {}
+        }
+    }
+    next
+}
+
+fn scan_uploads(txn: &mut Txn, phase: Phase, mut from: UploadId) -> Option<UploadId> {
+    let mut rows = 0;
+    while rows < ROWS_A_STEP {
+        let &((upload, _), _) = txn.content.blocks.iter_from(&(from, 0)).next()?;
+        let sizes = txn.content.blocks_of(upload, 0).map(|(_, extent)| u64::from(extent.len));
+        let (blocks, bytes) = sizes.fold((0, 0), |(blocks, bytes), size| (blocks + 1, bytes + size));
+        match (phase, txn.content.shared_uploads.get(&upload).copied()) {
+            (Phase::Free, None) => {
+                txn.system.content.free_blocks(upload);
+                txn.findings().bytes_freed += bytes;
+            }
+            (Phase::Free, Some(1)) => _ = txn.system.content.shared_uploads.remove(&upload),
+            (Phase::Check, references) => txn.credit(references.unwrap_or(1).into()),
+            _ => {}
+        }
+        txn.spend(blocks);
+        rows += blocks;
+        from = UploadId(upload.0.checked_add(1)?);
+    }
+    Some(from)
+}

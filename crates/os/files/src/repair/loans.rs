@@ -1,0 +1,58 @@
+//! Ending all sharing as a repair begins, and taking it up again afterwards.
+//!
+//! Every partition forgets what it has lent, and gives back what it has borrowed. A name whose only copy was lost is
+//! gone. A name whose last change was lost is back as it was.
+
+use crate::messages::FileMessage;
+use crate::tables::{Files, Key};
+use tablestack_engine::Txn;
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::files::Node;
+use tablestack_protocol::planted::Bug;
+
+impl Files {
+    pub(super) fn end_sharing(&mut self, txn: &mut Txn) {
+        self.refuse_all_calls(txn);
+        self.inodes_made = txn.repair.leap(self.inodes_made);
+        if !Bug::SkipRecount.is_planted() {
+            self.lent = Default::default();
+        }
+        (self.read_locked, self.roll_calls, self.passed_on) = Default::default();
+        (self.held_up, self.held_up_askers) = Default::default();
+        (self.walked, self.older_names) = Default::default();
+        self.names.drop_copies();
+    }
+
+    /// Takes a message from before the repair, or a loan that comes back. Only names and deletions still matter.
+    pub(crate) fn salvage(&mut self, txn: &mut Txn, from: PartitionId, message: FileMessage) {
+        match message {
+            FileMessage::Return(key, Some(node)) => self.take_back(txn, from, key, node),
+            // The repair frees the directory's rows, but must not take it for one that has lost its name.
+            FileMessage::Purge(directory) => self.begin_purge(txn, directory),
+            other => {
+                if let Some((key, node)) = other.into_moving_node() {
+                    txn.send(from, &FileMessage::Return(key, Some(node)));
+                }
+            }
+        }
+    }
+
+    /// If the name is here too, one of the two partitions has gone back in time. The other has the later copy.
+    fn take_back(&mut self, txn: &Txn, borrower: PartitionId, key: Key, node: Node) {
+        if !txn.repair.is_ahead_of(borrower) || !self.names.entries().contains(&key) {
+            self.names.write(&key, Some(node));
+        }
+    }
+
+    /// Only a replica that has run the entry itself has these lists, so they must not outlast the entry.
+    pub(crate) fn drop_scratch(&mut self) {
+        (self.touched, self.unsettled, self.woken, self.answered) = Default::default();
+    }
+
+    /// Tasks may still wait for their inputs, if no job was cancelled. Their requests were dropped, so they ask again.
+    pub(super) fn resume_sharing(&mut self) {
+        self.walked = Default::default();
+        self.touched = self.lock_requests.iter().map(|((key, _), _)| key.clone()).collect();
+        self.stop_all_looking();
+    }
+}

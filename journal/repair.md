@@ -1,0 +1,47 @@
+# Repair first, then serve
+
+**Problem.** After [an unsafe recovery](forcing.md), partitions served while they sorted out what they had lost. Every message could cross the news of a loss, so each bug got a protocol of its own:
+a recount of loans, doubts about reference counts, a record of moves, forgotten spreads, and a last walk by SQL from the command. Three known issues were left. A directory could keep two names.
+Bytes from before a loss were never freed. And a revoked admin could start a recovery on a store that was cut off.
+
+## Options
+
+These rest on reasoning, except where a number is given.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| Who starts it? | A file in each survivor's data folder. The store keeps the consent in memory for 10 s, and the command renews it | *An offline edit of each folder*: the survivors must end with one map, bit for bit. *A consent on disk, then a call*: whoever calls first chooses the map, and a backup brings the consent back. *The last command makes the map*: commands that run in parallel would make two histories |
+| Which partitions are recovered? | All, under one number | *Only the stuck ones*: the others would serve until they heard, and the consents would have to agree on a list |
+| What of messages in flight? | They are delivered, and only names, mail and deletions are kept | *Reset the streams*: that loses saved mail and names between partitions that lost nothing |
+| When is a phase over? | After a wave of polls in which nobody has worked | *A barrier for each level of the tree*: a tree can be thousands deep, and a wave takes a tick or two |
+| Which of two names stays? | The first that the walk accepts, with older names tried last | *Always the newer*: after two moves the newer name can lie inside the directory, and the sweep would then free it all |
+| A directory with no name? | `/lost+found-INODE` | *Free it*: one lost move would destroy a tree that was saved long before |
+| A file with two names? | Both stay, and both are counted | *Keep one*: that needs a row for every file, on stores that may be full |
+| A cluster that an earlier release recovered? | It is repaired at its first start in format 12, and cancels no job | *Keep the old guards until an operator repairs it*: two names would stay by default, and so would the code |
+| A failed check? | The cluster stays closed | *Warn and serve*: the next deletion might free another file's bytes |
+
+**Numbers leap from where they are.** A recovery used to raise serial numbers to a fixed multiple of 2^36, and Raft terms to one of 2^20. A counter beyond that did not move at all.
+Now a serial also rises by at least 2^35, and the recovery's number is chosen from the highest term.
+
+**Memory.** Small values are counted in their own rows. The walk adds one row for each directory, and the count one for each large value on each bulk partition.
+A partition takes no step while 256 KiB wait in its outboxes.
+
+**Old clusters.** Format 11's rows about losses are dropped at the upgrade, and so are its messages about them. A partition that knows of any recovery asks for a repair instead.
+If the upgrade has interrupted a recovery, that repair cancels jobs like any other.
+
+## What went wrong
+
+The simulator found replicas that differed, in 1 seed of the first 900 (147, with `--absences`). The file service keeps lists that last for one entry, and the repair skipped the step that empties them.
+Emptying them when the repair ends was not enough: a replica that got that entry as a delta kept its old lists, and later lent a name that the others had not. Each entry of a repair therefore ends with `Occasion::FinishInRepair`.
+
+A new invariant, that a name which comes back was lent, fired before a planted bug could give a wrong result. That hid whether the check of results works, so the invariant was left out.
+
+## Measured
+
+One run of a test build on a busy machine, with two stores in `/dev/shm`. A build of format 11 had recovered the cluster, and 40 MiB and 20,000 files had then been deleted. 100,000 files were left, each in its own directory.
+
+| run | time | result |
+| --- | --- | --- |
+| The first start in format 12, until a listing was answered | 6.5 s | Blob logs fell from 92 to 10 MiB, and names from 243,008 to 203,008 |
+| `node abandon` on stores that were over their memory limit and refused writes | 5.2 s | One store's peak memory rose from 164 to 167 MiB |
+| The same, with both stores killed three times during the repair | not timed | `verify` passed, and deleting everything left no name and no blob |
