@@ -21,6 +21,7 @@ use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::growing::{ConstantId, NamedTask};
 use tablestack_protocol::jobs::{self, JobRefusal};
 use tablestack_protocol::path::Paths;
+use tablestack_protocol::resources;
 use tablestack_protocol::tasks::Work;
 
 /// What a task asks of the scheduler.
@@ -30,14 +31,23 @@ pub struct Needs {
     priority: i8,
     retries: u32,
     reads: Paths,
+    of_worker: resources::Needs,
 }
 
 #[pymethods]
 impl Needs {
+    /// `of_worker` is a JSON object with the memory, resources and labels, as in a job file.
     #[new]
-    fn new(slots: u32, priority: i8, retries: u32, reads: Vec<PyBackedStr>) -> PyResult<Needs> {
+    fn new(
+        slots: u32,
+        priority: i8,
+        retries: u32,
+        reads: Vec<PyBackedStr>,
+        of_worker: &str,
+    ) -> PyResult<Needs> {
         reads.iter().try_for_each(|read| path(read).map(drop))?;
-        Ok(Needs { slots, priority, retries, reads: reads.iter().map(|read| &**read).collect() })
+        let of_worker = tablestack_jobfile::parse_needs(of_worker).map_err(PyValueError::new_err)?;
+        Ok(Needs { slots, priority, retries, of_worker, reads: reads.iter().map(|read| &**read).collect() })
     }
 }
 
@@ -66,7 +76,7 @@ impl Needs {
             after,
             reads,
             work: Encoded::new(&work),
-            needs: Default::default(),
+            needs: self.of_worker.clone(),
         };
         task.check().map_err(|refusal| refusal.raise())?;
         Ok(task)

@@ -9,6 +9,7 @@ mod errors;
 mod files;
 mod job;
 mod mail;
+mod meter;
 mod runtime;
 mod worker;
 

@@ -2,6 +2,7 @@
 
 use crate::errors::{Raise, path};
 use crate::job::{Needs, What};
+use crate::meter::Meter;
 use bytes::Bytes;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use pyo3::exceptions::PyValueError;
@@ -20,6 +21,7 @@ use tablestack_protocol::limits::{self, MAX_ID_BYTES};
 
 #[pyclass(module = "tablestack._native")]
 pub struct Worker {
+    meter: Meter,
     reader: BufReader<UnixStream>,
     writer: BufWriter<UnixStream>,
     /// How many bytes of a file are yet to be poured.
@@ -71,8 +73,12 @@ impl Worker {
     #[new]
     fn new() -> io::Result<Worker> {
         let socket = || io::stdin().as_fd().try_clone_to_owned().map(UnixStream::from);
-        let mut worker =
-            Worker { reader: BufReader::new(socket()?), writer: BufWriter::new(socket()?), owed: 0 };
+        let mut worker = Worker {
+            reader: BufReader::new(socket()?),
+            writer: BufWriter::new(socket()?),
+            owed: 0,
+            meter: Meter::default(),
+        };
         worker.tell(&ToWorker::Hello { version: INTERPRETER_VERSION })?;
         // A worker of another version may send nothing until it has heard this.
         worker.writer.flush()?;
@@ -172,14 +178,21 @@ impl Worker {
         handles_sigterm: bool,
     ) -> io::Result<()> {
         let sequel = if is_spent { Sequel::IsSpent } else { Sequel::Stays };
-        self.tell(&ToWorker::End { error, size: value.len() as u64, sequel, handles_sigterm })?;
+        let usage = self.meter.lap();
+        self.tell(&ToWorker::End { error, size: value.len() as u64, sequel, handles_sigterm, usage })?;
         self.pour(value)
     }
 
     /// The caller must exit next. Its keeper then judges it like any program.
     fn end_by_exit(&mut self, value: &[u8]) -> io::Result<()> {
-        let size = value.len() as u64;
-        self.tell(&ToWorker::End { error: None, size, sequel: Sequel::Exits, handles_sigterm: false })?;
+        let (size, usage) = (value.len() as u64, self.meter.lap());
+        self.tell(&ToWorker::End {
+            error: None,
+            size,
+            sequel: Sequel::Exits,
+            handles_sigterm: false,
+            usage,
+        })?;
         self.pour(value)?;
         self.writer.flush()
     }

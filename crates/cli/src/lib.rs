@@ -7,6 +7,7 @@ pub mod bootstrap;
 mod catalog;
 pub mod commands;
 mod ctrl_c;
+mod equipment;
 mod escape;
 pub mod exit;
 pub mod global;

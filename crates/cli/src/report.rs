@@ -3,7 +3,10 @@
 use crate::{Exit, Global, escape, output};
 use indicatif::{HumanBytes, HumanCount, HumanDuration, ProgressBar, ProgressStyle};
 use serde::Serialize;
+use std::collections::HashSet;
+use std::convert::Infallible;
 use std::fmt;
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::jobs::{Job, JobState};
@@ -12,6 +15,7 @@ use tablestack_protocol::{Name, Time};
 
 /// The most failed tasks that a report names.
 const FAILURES_NAMED: usize = 10;
+const MISFIT_CHECK_EVERY: Duration = Duration::from_secs(2);
 
 /// Scripts rely on the names of these fields.
 #[derive(Clone, Debug, Serialize)]
@@ -234,17 +238,39 @@ fn lost_submitter(job: &str) -> String {
 }
 
 /// A progress bar on standard error, if that is a terminal. It is wiped when dropped.
-pub struct JobBar(ProgressBar);
+pub struct JobBar {
+    bar: ProgressBar,
+    /// A ready task that no worker could run.
+    misfit: Mutex<Option<Name>>,
+}
 
 impl JobBar {
     pub fn new(job: &str) -> JobBar {
         let template = "{prefix} {wide_bar} {msg}";
         let style = ProgressStyle::with_template(template).unwrap_or_else(|_| ProgressStyle::default_bar());
-        JobBar(ProgressBar::no_length().with_style(style).with_prefix(escape::one_line(job)))
+        JobBar {
+            bar: ProgressBar::no_length().with_style(style).with_prefix(escape::one_line(job)),
+            misfit: Mutex::default(),
+        }
+    }
+
+    /// Looks now and then for a task that no worker could run, and says why, also where there is no terminal.
+    async fn watch_for_misfits(&self, client: &Client, job: &Job) -> Infallible {
+        let mut said = HashSet::new();
+        loop {
+            tokio::time::sleep(MISFIT_CHECK_EVERY).await;
+            let Ok(found) = client.jobs().misfit(job).await else { continue };
+            if let Some((task, why)) = found.as_ref().filter(|(_, why)| said.insert(why.clone())) {
+                let task = escape::one_line(task);
+                self.bar
+                    .suspend(|| output::remark(format!("task {task} waits for a worker that fits: {why}")));
+            }
+            *self.misfit.lock().unwrap_or_else(PoisonError::into_inner) = found.map(|(task, _)| task);
+        }
     }
 
     pub fn show(&self, job: &Job) {
-        let (bar, expected, ended) = (&self.0, job.expected_tasks(), job.progress.ended());
+        let (bar, expected, ended) = (&self.bar, job.expected_tasks(), job.progress.ended());
         let (all, is_first) = (expected.unwrap_or(job.progress.tasks), bar.length().is_none());
         bar.update(|state| {
             state.set_len(all);
@@ -267,13 +293,16 @@ impl JobBar {
         if job.progress.failed > 0 {
             message += &format!("  {} failed", HumanCount(job.progress.failed));
         }
+        if let Some(task) = &*self.misfit.lock().unwrap_or_else(PoisonError::into_inner) {
+            message += &format!("  {} fits no worker", escape::one_line(task));
+        }
         bar.set_message(message);
     }
 }
 
 impl Drop for JobBar {
     fn drop(&mut self) {
-        self.0.finish_and_clear();
+        self.bar.finish_and_clear();
     }
 }
 
@@ -285,10 +314,14 @@ pub async fn wait(client: &Client, job: &Job) -> anyhow::Result<JobReport> {
         state = job.state;
         bar.show(job);
         if !std::mem::replace(&mut was_lost, job.submitter_lost) && job.submitter_lost {
-            bar.0.suspend(|| output::remark(format!("warning: {}", lost_submitter(&job.name))));
+            bar.bar.suspend(|| output::remark(format!("warning: {}", lost_submitter(&job.name))));
         }
     };
-    let settled = match client.jobs().wait(job, show).await {
+    let settled = tokio::select! {
+        settled = client.jobs().wait(job, show) => settled,
+        never = bar.watch_for_misfits(client, job) => match never {},
+    };
+    let settled = match settled {
         Err(error) if error.is_unavailable() && matches!(state, JobState::Cancelled | JobState::Invalid) => {
             let stopped = format!("job {} is {state}, but not all its partitions may have heard", job.name);
             return Err(anyhow::Error::new(error).context(stopped));

@@ -16,8 +16,9 @@ use tablestack_protocol::jobs::{
 };
 use tablestack_protocol::programs::{Printed, ReadLog};
 use tablestack_protocol::tasks::{
-    ExplainTask, Explanation, ListTasks, ListWorkers, Obstacle, TaskFilter, TaskPage, TaskReport, Workforce,
+    ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskReport,
 };
+use tablestack_protocol::workforce::{ListDemanding, ListWorkers, Workforce};
 use tablestack_protocol::{JobId, Name, PartitionId, Refusal, TaskRef, refusals};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -210,12 +211,28 @@ impl<'a> Jobs<'a> {
         Ok(found.into_iter().flatten().take(limit).collect())
     }
 
+    /// The kinds of workers that the cluster has. This needs every work partition.
+    pub async fn workforce(self) -> Result<Workforce> {
+        let work: Vec<_> = self.0.map().of_kind(PartitionKind::Work).collect();
+        let sightings = try_join_all(work.into_iter().map(|at| self.0.read(at, ListWorkers))).await?;
+        Ok(Workforce::of(sightings.into_iter().flatten()))
+    }
+
+    /// Names a ready task of the job that no worker could run, and says why.
+    pub async fn misfit(self, job: &Job) -> Result<Option<(Name, String)>> {
+        let ask = |&partition| self.0.read(partition, ListDemanding { job: job.id });
+        let tasks = try_join_all(job.partitions.iter().map(ask)).await?.concat();
+        if tasks.is_empty() {
+            return Ok(None);
+        }
+        let workforce = self.workforce().await?;
+        Ok(tasks.into_iter().find_map(|task| Some((task.id, workforce.misfit(task.slots, &task.needs)?))))
+    }
+
     pub async fn explain(self, job: &Job, task: &str) -> Result<Explained> {
         let (partition, mut explanation) = self.locate(job, task).await?;
         if let Some(obstacle @ Obstacle::Workers) = &mut explanation.obstacle {
-            let work: Vec<_> = self.0.map().of_kind(PartitionKind::Work).collect();
-            let sightings = try_join_all(work.into_iter().map(|at| self.0.read(at, ListWorkers))).await?;
-            *obstacle = Workforce::of(sightings.into_iter().flatten()).obstacle(explanation.task.slots);
+            *obstacle = self.workforce().await?.obstacle(explanation.task.slots, &explanation.needs);
         }
         let mut blocked_by = Vec::new();
         if let Some(Obstacle::Prerequisites { .. }) = explanation.obstacle {

@@ -114,7 +114,7 @@ fn check_outputs_apart(outputs: &[(String, Path)]) -> Result<(), String> {
 }
 
 /// An object in which no name repeats. Left to itself, serde would keep the last.
-struct Named<T>(BTreeMap<String, T>);
+pub(crate) struct Named<T>(pub BTreeMap<String, T>);
 
 impl<T> Default for Named<T> {
     fn default() -> Self {

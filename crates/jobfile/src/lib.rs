@@ -22,6 +22,7 @@ mod json;
 mod line;
 mod lookahead;
 mod names;
+mod needs;
 mod placement;
 pub mod plan;
 mod reach;
@@ -30,6 +31,7 @@ pub mod threads;
 
 pub use exec::parse_exec;
 pub use flaw::{Error, Flaw, Problem};
+pub use needs::{parse_needs, require_known};
 pub use source::BLOCK_LINES;
 
 use block::Block;

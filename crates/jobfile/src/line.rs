@@ -1,7 +1,8 @@
 //! One line of a job file. Parsing is strict: what is not understood is refused, never ignored.
 
-use crate::exec::Exec;
+use crate::exec::{Exec, Named};
 use crate::json::{Object, Whole, or_default};
+use crate::needs::NeedsFields;
 use crate::source::check_length;
 use serde::Deserialize;
 use serde::de::{self, Deserializer, IgnoredAny, MapAccess, Visitor};
@@ -9,6 +10,7 @@ use std::borrow::Cow;
 use std::fmt;
 use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::path::Paths;
+use tablestack_protocol::resources::Needs;
 use tablestack_protocol::tasks::{Outputs, Work};
 use tablestack_protocol::{Name, Path};
 
@@ -18,6 +20,7 @@ pub(crate) struct Definition {
     pub slots: u32,
     pub priority: i8,
     pub retries: u32,
+    pub needs: Needs,
     pub reads: Paths,
     pub work: Work,
 }
@@ -50,6 +53,10 @@ struct Fields<'a> {
     slots: Option<Whole<u32>>,
     priority: Option<Whole<i64>>,
     retries: Option<Whole<u32>>,
+    memory_mb: Option<Whole<u32>>,
+    max_memory_mb: Option<Whole<u32>>,
+    resources: Option<Named<Whole<u32>>>,
+    labels: Option<Vec<Name>>,
     sim: Option<Object<Sim<'a>>>,
     collect: Option<Object<Collect<'a>>>,
     exec: Option<Box<Object<Exec>>>,
@@ -156,11 +163,13 @@ impl<'a> Fields<'a> {
             None if collects => (Work::Collect { outputs }, reads()),
             None => (Work::Sim { sleep_ms: sim.sleep_ms.unwrap_or_default().0, outputs }, reads()),
         };
+        let Fields { memory_mb, max_memory_mb, resources, labels, .. } = self;
         let definition = Definition {
             id: Name::new(&self.id.0),
             slots,
             priority: priority as i8,
             retries: self.retries.unwrap_or_default().0,
+            needs: NeedsFields { memory_mb, max_memory_mb, resources, labels }.into_needs()?,
             reads,
             work,
         };

@@ -8,11 +8,14 @@ use crate::block::Block;
 use crate::flaw::{Error, Flaw, Problem};
 use crate::graph::Graph;
 use crate::lookahead::{Held, Lookahead};
+use crate::needs::require_known;
 use crate::placement::{Placement, Position, TaskAddress};
 use crate::source::{self, Text};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::io::{self, Read};
 use std::mem;
+use tablestack_protocol::Name;
 use tablestack_protocol::codec::{self, Encoded};
 use tablestack_protocol::jobs::{Advice, BlockHash};
 use tablestack_protocol::limits::{CALL_BYTES, MAX_TASK_NUMBER};
@@ -47,9 +50,20 @@ pub struct Parsed {
     pub hash: BlockHash,
     pub bytes: usize,
     block: Block<NewTask>,
+    has_needs: bool,
 }
 
 impl Parsed {
+    /// Finds the first task that needs a resource which is not among those that are `known`.
+    pub fn check_resources(&self, known: &BTreeSet<Name>) -> Result<(), Flaw> {
+        self.block.tasks.iter().zip(&self.block.payloads).take_while(|_| self.has_needs).try_for_each(
+            |(ties, task)| {
+                require_known(&task.spec.needs, known)
+                    .map_err(|why| Flaw::new(ties.line, &task.id, Problem::BadLine(why)))
+            },
+        )
+    }
+
     pub fn tasks(&self) -> u32 {
         self.block.tasks.len() as u32
     }
@@ -76,7 +90,8 @@ fn prepare(text: &Text) -> Parsed {
         ends.push(works.len());
         let (priority, retries, in_steps) =
             (task.priority, task.retries, matches!(task.work, Work::Collect { .. }));
-        let spec = Spec { priority, retries, in_steps, reads: task.reads, ..Spec::default() };
+        let spec =
+            Spec { priority, retries, in_steps, reads: task.reads, needs: task.needs, ..Spec::default() };
         NewTask { number: 0, id: task.id, slots: task.slots, spec }
     });
     block.drop_misleading_groups();
@@ -84,7 +99,8 @@ fn prepare(text: &Text) -> Parsed {
     for (task, end) in block.payloads.iter_mut().zip(ends) {
         task.spec.work = Encoded::from_bytes(works.slice(mem::replace(&mut start, end)..end));
     }
-    Parsed { hash: text.hash(), bytes: text.len(), block }
+    let has_needs = block.payloads.iter().any(|task| !task.spec.needs.is_empty());
+    Parsed { hash: text.hash(), bytes: text.len(), block, has_needs }
 }
 
 /// Plans a whole file, and spares nobody.
@@ -176,7 +192,9 @@ impl Planner {
     }
 
     fn put(&mut self, position: Position, task: NewTask) {
-        self.room(position, TASK_BYTES + task.id.len() + task.spec.list_bytes()).tasks.push(task);
+        self.room(position, TASK_BYTES + task.id.len() + task.spec.list_bytes() + task.spec.needs.bytes())
+            .tasks
+            .push(task);
     }
 
     /// A call for this partition, with room for `bytes` more.

@@ -15,12 +15,15 @@
 //! - `keeper` is the keeper's side.
 //! - `reaper` does the duties of a keeper that is killed or stopped, and `warden` ends its program if the worker cannot.
 //! - `remains` kills the processes that a program has left behind, and `litter` removes its files.
+//! - `machine` finds the memory and the GPUs that there are, and `cgroups` the cgroup that the worker may divide.
 //! - `secrets` finds the files that programs must not read.
 
 mod cache;
+mod cgroups;
 mod files;
 mod keeper;
 mod litter;
+mod machine;
 mod pool;
 mod printout;
 mod reaper;
@@ -33,6 +36,7 @@ mod warden;
 
 pub use keeper::keep;
 pub use litter::empty_folder;
+pub use machine::{allowed_memory, find_gpus};
 pub use pool::{Keepers, SettingsError};
 pub use warden::ward;
 
@@ -50,6 +54,8 @@ pub struct Settings {
     /// Files and folders that are secrets too.
     pub hidden: Vec<PathBuf>,
     pub confinement: Confinement,
+    /// A cgroup of version 2, in which each program that has a limit on its memory gets its own.
+    pub cgroup: Option<PathBuf>,
 }
 
 /// How programs are kept from the secrets.

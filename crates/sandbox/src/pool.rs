@@ -10,7 +10,7 @@ use crate::supply::Supply;
 use crate::talk::{self, Request};
 use crate::timer::{self, Timer};
 use crate::warden::Warden;
-use crate::{Confinement, Settings};
+use crate::{Confinement, Settings, cgroups};
 use async_trait::async_trait;
 use bytes::Bytes;
 use nix::unistd::{self, User};
@@ -58,6 +58,8 @@ pub enum SettingsError {
     NoSuchUser(String),
     #[error("only a worker that runs as root can run programs as another user")]
     NotRoot,
+    #[error("cannot use the --cgroup, which must be of version 2, with no other process in it: {0}")]
+    Cgroup(io::Error),
     #[error("cannot prepare to run programs: {0}")]
     System(#[from] io::Error),
 }
@@ -90,6 +92,7 @@ impl Keepers {
         {
             *path = path::absolute(&path)?;
         }
+        settings.cgroup = cgroups::prepare(settings.cgroup.as_deref()).map_err(SettingsError::Cgroup)?;
         let is_ours = |name: &OsString| name.as_encoded_bytes().starts_with(b"TABLESTACK_");
         let mut environment: Vec<_> = env::vars_os().filter(|(name, _)| !is_ours(name)).collect();
         let mut user_id = None;

@@ -3,6 +3,7 @@
 use crate::Worker;
 use crate::interpreters::{Interpreters, Python};
 use crate::memory::{Budget, Cache};
+use crate::outfit::{Gpus, Outfit};
 use crate::sandbox::Sandboxes;
 use crate::turns::Turns;
 use std::num::NonZeroU32;
@@ -10,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::resources::Needs;
 use tablestack_protocol::{JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber};
 
 #[derive(Clone)]
@@ -18,6 +20,8 @@ pub struct Settings {
     pub node: Name,
     /// The slots of each worker.
     pub slots: u32,
+    /// What each worker has beside slots, by its index. A worker beyond the end has nothing.
+    pub outfits: Vec<Outfit>,
     /// The size of the cache of inputs, which other tasks may read too.
     pub cache_bytes: usize,
     /// The memory for large inputs and outputs while they are transferred.
@@ -39,6 +43,7 @@ impl Settings {
         Settings {
             node: node.into(),
             slots,
+            outfits: Vec::new(),
             cache_bytes,
             buffer_bytes,
             drain: Duration::from_secs(5),
@@ -70,6 +75,8 @@ pub struct Lease {
     pub id: Name,
     pub attempt: u32,
     pub slots: u32,
+    pub needs: Needs,
+    pub gpus: Gpus,
 }
 
 pub struct Host {

@@ -21,6 +21,7 @@ use tablestack_protocol::interpreter::{
     INTERPRETER_VERSION, MAX_MESSAGE_FRAME, Sequel, ToInterpreter, ToWorker, frame,
 };
 use tablestack_protocol::programs::Command;
+use tablestack_protocol::resources::Usage;
 use tablestack_protocol::{JobId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::time::timeout;
@@ -53,8 +54,9 @@ pub(crate) struct Interpreters {
 
 /// A job. Its key tells it from one that had the same id before a restore.
 type Job = (JobId, Option<JobKey>);
-/// The job and the slots of the tasks that an interpreter serves. Libraries choose their thread counts only once.
-type Owner = (Job, u32);
+/// The job, the slots and the [grants](Attempt::grants) of the tasks that an interpreter serves. Libraries choose their
+/// thread counts and their GPUs only once.
+type Owner = (Job, u32, Vec<(String, String)>);
 
 /// Dropping it ends its process.
 pub(crate) struct Interpreter {
@@ -64,6 +66,10 @@ pub(crate) struct Interpreter {
     /// Is cleared as it is given a task.
     pub printout: Box<dyn Printout>,
     has_greeted: bool,
+    /// Whether an earlier task has run in it, and may have left memory in use.
+    is_reused: bool,
+    /// What it has used, once it has ended with its first task.
+    pub lifetime_usage: Option<Usage>,
     ended: Owned<Result<Ended, SandboxError>>,
     watchdog: Arc<dyn Watchdog>,
 }
@@ -82,8 +88,9 @@ impl Interpreters {
     ) -> Result<Interpreter, AttemptError> {
         let task = frame(task);
         let job = (attempt.assignment.job, attempt.assignment.values.as_ref().map(|access| access.key));
-        let owner = (job, attempt.assignment.slots);
-        while let Some(mut interpreter) = self.take_idle(owner) {
+        let owner = (job, attempt.assignment.slots, attempt.grants());
+        let must_be_fresh = attempt.assignment.attempt > 1 && attempt.assignment.needs.amounts.memory_mb > 0;
+        while !must_be_fresh && let Some(mut interpreter) = self.take_idle(&owner) {
             if interpreter.secrets.have_changed() {
                 continue;
             }
@@ -102,7 +109,7 @@ impl Interpreters {
     pub fn give_back(&self, interpreter: Interpreter) {
         let most = IDLE_AT_LEAST.max(IDLE_FOR_EACH * self.python.interpreters.get() as usize);
         let mut idle = self.idle();
-        idle.push(interpreter);
+        idle.push(Interpreter { is_reused: true, ..interpreter });
         let surplus = (idle.len() > most).then(|| idle.remove(0));
         drop((idle, surplus));
     }
@@ -113,9 +120,9 @@ impl Interpreters {
         self.idle().iter().for_each(|interpreter| _ = interpreter.watchdog.set(deadline));
     }
 
-    fn take_idle(&self, owner: Owner) -> Option<Interpreter> {
+    fn take_idle(&self, owner: &Owner) -> Option<Interpreter> {
         let mut idle = self.idle();
-        idle.iter().rposition(|interpreter| interpreter.owner == owner).map(|position| idle.remove(position))
+        idle.iter().rposition(|interpreter| interpreter.owner == *owner).map(|position| idle.remove(position))
     }
 
     fn idle(&self) -> MutexGuard<'_, Vec<Interpreter>> {
@@ -125,17 +132,28 @@ impl Interpreters {
     async fn start(&self, sandboxes: &dyn Sandboxes, owner: Owner) -> Result<Interpreter, AttemptError> {
         let program = &self.python.program;
         let argv = [program, "-m", "tablestack.interpreter"].map(String::from).into();
-        let env = vec![(SLOTS_VARIABLE.into(), owner.1.to_string())];
+        let mut env = vec![(SLOTS_VARIABLE.into(), owner.1.to_string())];
+        env.extend_from_slice(&owner.2);
         let Resident { line, printout, ended, watchdog, secrets } =
             sandboxes.start_resident(Command { argv, env, ..Command::default() }).await?;
         let line = BufReader::new(line);
-        let mut interpreter =
-            Interpreter { owner, secrets, line, printout, has_greeted: false, ended, watchdog };
+        let mut interpreter = Interpreter {
+            owner,
+            secrets,
+            line,
+            printout,
+            has_greeted: false,
+            is_reused: false,
+            lifetime_usage: None,
+            ended,
+            watchdog,
+        };
         let why = match interpreter.hear().await {
             Ok(ToWorker::Hello { version: INTERPRETER_VERSION }) => {
                 return Ok(Interpreter { has_greeted: true, ..interpreter });
             }
             Ok(_) => "its package tablestack is of another version".into(),
+            Err(killed @ AttemptError::Blamed(Blame::Memory, _)) => return Err(killed),
             Err(AttemptError::Failed(why) | AttemptError::Blamed(_, why)) => why,
             Err(hindered) => return Err(hindered),
         };
@@ -155,7 +173,7 @@ impl Interpreter {
     /// Waits for an interpreter that has said that it exits, and for the processes that its task has left.
     pub async fn await_exit(&mut self) -> Result<(), AttemptError> {
         let left = match timeout(LONGEST_EXIT, &mut self.ended).await {
-            Ok(ended) => match ended? {
+            Ok(ended) => match ended.inspect(|ended| self.note_end(ended))? {
                 Ended { leftovers: Some(Unfinished::Running(processes)), .. } => processes,
                 Ended { leftovers: Some(Unfinished::Failed(exit)), .. } => {
                     return Err(AttemptError::Failed(format!("the function left a process that {exit}")));
@@ -220,7 +238,21 @@ impl Interpreter {
         }
     }
 
-    fn death(&self, Ended { exit, stderr, .. }: Ended) -> AttemptError {
+    fn note_end(&mut self, ended: &Ended) {
+        self.lifetime_usage = (!self.is_reused).then_some(ended.usage);
+    }
+
+    fn death(&mut self, ended: Ended) -> AttemptError {
+        self.note_end(&ended);
+        let Ended { exit, stderr, .. } = ended;
+        if let Exit::OutOfMemory { .. } = exit {
+            return match self.is_reused {
+                true => AttemptError::Hindered(
+                    "its interpreter ran out of memory, perhaps because of earlier tasks".into(),
+                ),
+                false => AttemptError::Blamed(Blame::Memory, format!("the interpreter {exit}")),
+            };
+        }
         let [_, of_task] = self.printout.so_far();
         let words = if self.has_greeted { of_task } else { stderr }.kept;
         let words = words.trim_ascii_end();

@@ -20,6 +20,7 @@ mod interpreters;
 mod kinds;
 mod ledger;
 mod memory;
+mod outfit;
 mod piece;
 mod relay;
 mod running;
@@ -32,4 +33,5 @@ mod worker;
 
 pub use host::{Host, Lease, Observer, Settings};
 pub use interpreters::Python;
+pub use outfit::{Gpus, Outfit};
 pub use worker::Worker;

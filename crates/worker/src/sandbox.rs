@@ -11,6 +11,7 @@ use tablestack_client::task::Owned;
 use tablestack_protocol::Time;
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::programs::Command;
+use tablestack_protocol::resources::Usage;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// Tells a program its slots. A sandbox derives the program's thread counts from this variable of its command.
@@ -19,6 +20,10 @@ pub const SLOTS_VARIABLE: &str = "TABLESTACK_SLOTS";
 pub const LARGE_INPUTS: usize = 64;
 /// The most files and folders in one input or output.
 pub const FOLDER_ITEMS: usize = 200_000;
+/// Tells a program its memory. A sandbox kills a program that passes this variable of its command.
+pub const MEMORY_VARIABLE: &str = "TABLESTACK_MEMORY_MB";
+/// Each lists a program's GPUs, with commas between them.
+pub const GPU_VARIABLES: [&str; 2] = ["CUDA_VISIBLE_DEVICES", "TABLESTACK_GPUS"];
 /// How long the processes that a program leaves may run on, if it has no time limit.
 pub const LEFTOVER_WAIT: Duration = Duration::from_secs(60);
 /// When all of a worker's processes are told to stop, the last may hear of it this much later than the first.
@@ -135,6 +140,7 @@ pub struct Ended {
     pub lacked_room: bool,
     /// Whether one of its processes was seen to handle SIGTERM, and so could have turned that signal into an exit code.
     pub handled_sigterm: bool,
+    pub usage: Usage,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -151,6 +157,11 @@ pub enum Exit {
     Signal(u8),
     /// It was killed at its time limit.
     TimedOut,
+    /// It was killed for passing its memory.
+    OutOfMemory {
+        limit_mb: u64,
+        used_mb: u64,
+    },
 }
 
 impl fmt::Display for Exit {
@@ -159,6 +170,10 @@ impl fmt::Display for Exit {
             Exit::Code(code) => write!(f, "exited with code {code}"),
             Exit::Signal(signal) => write!(f, "was killed by signal {signal}"),
             Exit::TimedOut => write!(f, "timed out"),
+            Exit::OutOfMemory { limit_mb, used_mb } => write!(
+                f,
+                "was killed for passing its {limit_mb} MB of memory, at {used_mb} MB; raise `memory_mb` or `max_memory_mb`"
+            ),
         }
     }
 }

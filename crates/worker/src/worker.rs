@@ -5,6 +5,7 @@ use crate::attempt::{Attempt, Ending, Workshop};
 use crate::exchanges::{Exchanges, RENEWAL_PATIENCE};
 use crate::host::{Host, Lease};
 use crate::ledger::{Dispatch, Identity, Ledger};
+use crate::outfit::Gpus;
 use crate::piece::Piece;
 use crate::running::Running;
 use crate::scout::scout;
@@ -65,11 +66,18 @@ impl Worker {
     ) -> Worker {
         let (client, pushes) = client.sibling_with_pushes();
         let (reporter, reports) = mpsc::channel(REPORT_QUEUE);
-        let identity = Identity { node: host.settings.node.clone(), index, slots: host.settings.slots };
+        let outfit = host.settings.outfits.get(index).cloned().unwrap_or_default();
+        let identity = Identity {
+            node: host.settings.node.clone(),
+            index,
+            slots: host.settings.slots,
+            equipment: outfit.equipment,
+        };
         let workshop = Workshop {
             host,
             client: client.with_timeout(TASK_PATIENCE),
             reporter,
+            gpus: outfit.gpus,
             watchdogs: Default::default(),
         };
         Worker {
@@ -202,8 +210,8 @@ impl Worker {
 
     fn start_waiting(&mut self, now: Instant) {
         let (workshop, index) = (&self.workshop, self.index);
-        self.ledger.start_waiting(now, |partition, session_proof, assignment| {
-            start(workshop, &mut self.sleepers, index, partition, session_proof, assignment)
+        self.ledger.start_waiting(now, |partition, session_proof, assignment, gpus| {
+            start(workshop, &mut self.sleepers, index, partition, session_proof, assignment, gpus)
         });
     }
 
@@ -282,16 +290,28 @@ fn start(
     partition: PartitionId,
     session_proof: SessionProof,
     assignment: Assignment,
+    gpus: Gpus,
 ) -> Running {
     let session = session_proof.session;
     let observed = workshop.host.settings.observer.clone().map(|observer| {
         let Assignment { lease_id, job, task, ref id, attempt, slots, .. } = assignment;
-        let lease =
-            Lease { worker_index, partition, session, lease_id, job, task, id: id.clone(), attempt, slots };
+        let lease = Lease {
+            worker_index,
+            partition,
+            session,
+            lease_id,
+            job,
+            task,
+            id: id.clone(),
+            attempt,
+            slots,
+            needs: assignment.needs.clone(),
+            gpus,
+        };
         Box::new((observer, lease))
     });
     Running::start(
-        Attempt::new(workshop.clone(), partition, session_proof, assignment),
+        Attempt::new(workshop.clone(), partition, session_proof, assignment, gpus),
         observed,
         workshop,
         sleepers,

@@ -8,6 +8,7 @@ one wait for it, and is replaced by its value.
 from __future__ import annotations
 
 import json
+import operator
 import pickle
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
@@ -72,16 +73,27 @@ class Options:
         retries: int = 0,
         reads: Iterable[str] = (),
         leftovers: Leftovers = "wait",
+        memory_mb: int | None = None,
+        max_memory_mb: int | None = None,
+        resources: Mapping[str, int] | None = None,
+        labels: Iterable[str] = (),
     ) -> None:
         if leftovers not in ("wait", "kill"):
             raise ValueError(f'`leftovers` is "wait" or "kill", and not {leftovers!r}')
         if isinstance(reads, str):
             raise TypeError("`reads` is a list of paths")
+        if isinstance(labels, str):
+            raise TypeError("`labels` is a list of names")
         if id is not None and _MADE_UP_END.search(id):
             raise ValueError(f"{id!r} ends in // and a number, as only the ids that are made up may")
         self.id, self.after, self.reads = id, list(after), list(reads)
         self.leftovers = leftovers
-        self.needs = _native.Needs(slots, priority, retries, self.reads)
+        of_worker = "{}"
+        if memory_mb is not None or max_memory_mb is not None or resources or labels:
+            memory = {"memory_mb": memory_mb, "max_memory_mb": max_memory_mb}
+            fields = {**memory, "resources": dict(resources or {}), "labels": list(labels)}
+            of_worker = json.dumps(fields, default=operator.index)
+        self.needs = _native.Needs(slots, priority, retries, self.reads, of_worker)
 
 
 DEFAULTS = Options()

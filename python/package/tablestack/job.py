@@ -153,6 +153,10 @@ class Job(Submitter, concurrent.futures.Executor):
         retries: int = 0,
         reads: Iterable[str] = (),
         leftovers: Leftovers = "wait",
+        memory_mb: int | None = None,
+        max_memory_mb: int | None = None,
+        resources: Mapping[str, int] | None = None,
+        labels: Iterable[str] = (),
     ) -> Submitter:
         """Use it as `job.options(retries=2).submit(...)`.
 
@@ -160,7 +164,8 @@ class Job(Submitter, concurrent.futures.Executor):
         `after` adds tasks to wait for. `reads` lists the files that the task may open.
         The rest are as in a job file.
         """
-        return Submitter(self, Options(id, after, slots, priority, retries, reads, leftovers))
+        needs = (memory_mb, max_memory_mb, resources, labels)
+        return Submitter(self, Options(id, after, slots, priority, retries, reads, leftovers, *needs))
 
     def future(self, id: str | TaskId) -> Future[Any]:
         """The future of any of the job's tasks, whoever added it or is yet to."""

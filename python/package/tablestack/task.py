@@ -159,9 +159,14 @@ class Task(Spawner):
         retries: int = 0,
         reads: Iterable[str] = (),
         leftovers: Leftovers = "wait",
+        memory_mb: int | None = None,
+        max_memory_mb: int | None = None,
+        resources: Mapping[str, int] | None = None,
+        labels: Iterable[str] = (),
     ) -> Spawner:
         """Like `Job.options`."""
-        return Spawner(self, Options(id, after, slots, priority, retries, reads, leftovers))
+        needs = (memory_mb, max_memory_mb, resources, labels)
+        return Spawner(self, Options(id, after, slots, priority, retries, reads, leftovers, *needs))
 
     def open(self, path: str) -> IO[bytes]:
         """Opens one of the task's `reads`. If that is replaced before the task ends, the task runs again."""

@@ -5,7 +5,7 @@
 use super::{run, submit};
 use crate::global::seconds;
 use crate::input::{Input, Source};
-use crate::{Exit, Global, OrExit, list, output};
+use crate::{Exit, Global, OrExit, equipment, list, output};
 use serde_json::{Map, Value, json};
 use std::collections::HashSet;
 use std::io::{self, BufWriter, Write};
@@ -14,6 +14,7 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::time::Duration;
 use tablestack_jobfile::threads;
+use tablestack_protocol::Name;
 use tablestack_protocol::limits::MAX_ID_BYTES;
 
 /// Run a command, or an array of them, as a job
@@ -43,6 +44,18 @@ pub struct Args {
     /// The slots of each task
     #[arg(long, default_value = "1")]
     slots: NonZeroU32,
+    /// The memory of each task, such as 500M or 8G. A task that passes it is killed
+    #[arg(long, value_name = "SIZE", value_parser = equipment::megabytes)]
+    memory: Option<u32>,
+    /// Repeat a task that passes its memory with twice as much, up to this size. That uses no retry
+    #[arg(long, value_name = "SIZE", value_parser = equipment::megabytes, requires = "memory")]
+    max_memory: Option<u32>,
+    /// Something that each task needs a count of, such as gpu=1
+    #[arg(long, value_name = "NAME=COUNT", value_parser = equipment::resource)]
+    resource: Vec<(Name, u32)>,
+    /// A label that each task's worker must have
+    #[arg(long, value_name = "NAME", value_parser = equipment::label)]
+    label: Vec<Name>,
     /// Further attempts after a task fails
     #[arg(long, default_value = "0")]
     retries: u32,
@@ -84,6 +97,7 @@ impl Array {
 type Items = Box<dyn Iterator<Item = (String, Option<String>)> + Send>;
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    equipment::distinct(&args.resource).or_exit(Exit::Usage)?;
     let items = args.items()?;
     if args.print {
         return Ok(args.write(items, output::JobFile::default())?);
@@ -152,7 +166,17 @@ impl Args {
         if let Some(leftovers) = &self.leftovers {
             exec["leftovers"] = leftovers.as_str().into();
         }
-        json!({"id": id, "slots": self.slots, "retries": self.retries, "exec": exec})
+        let mut task = json!({"id": id, "slots": self.slots, "retries": self.retries, "exec": exec});
+        for (field, size) in [("memory_mb", self.memory), ("max_memory_mb", self.max_memory)] {
+            size.into_iter().for_each(|size| task[field] = size.into());
+        }
+        for (name, count) in &self.resource {
+            task["resources"][name.as_str()] = (*count).into();
+        }
+        if !self.label.is_empty() {
+            task["labels"] = json!(self.label);
+        }
+        task
     }
 }
 

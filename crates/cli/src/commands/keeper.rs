@@ -39,6 +39,10 @@ pub struct Programs {
     /// Hide nothing from programs, not even the credentials. Setuid programs, such as sudo, then work
     #[arg(long, conflicts_with_all = ["run_as", "hide"])]
     trust_programs: bool,
+    /// A cgroup in which the kernel is to limit programs' memory. Without one, a watchdog does
+    /// [default: the worker's own, if systemd has delegated it]
+    #[arg(long, value_name = "FOLDER", conflicts_with = "run_as")]
+    cgroup: Option<PathBuf>,
     /// How many programs this process runs at a time. Other slots hold those that are next, which suits
     /// commands of a few milliseconds [default: one for each slot]
     #[arg(long = "programs", env = "TABLESTACK_PROGRAMS", value_name = "COUNT")]
@@ -86,8 +90,12 @@ impl Programs {
             hidden.extend(access_paths.iter().filter_map(|path| issuer::folder_to_hide(path)));
         }
         let scratch = self.scratch.clone().unwrap_or_else(env::temp_dir);
+        let cgroup = self.cgroup.clone();
         let cache_bytes = self.disk_cache.map(|mib| u64::from(mib) << 20);
-        Keepers::new(&["keeper"], Settings { scratch, cache_bytes, access_paths, hidden, confinement })
-            .or_exit(Exit::Usage)
+        Keepers::new(
+            &["keeper"],
+            Settings { scratch, cache_bytes, access_paths, hidden, confinement, cgroup },
+        )
+        .or_exit(Exit::Usage)
     }
 }

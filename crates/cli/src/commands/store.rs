@@ -234,11 +234,14 @@ impl Tuning {
 }
 
 /// Parses a number of bytes, with an optional K, M, G or T for a power of 1,024.
-fn size(text: &str) -> Result<u64, String> {
-    let unit = text.trim_start_matches(|letter: char| letter.is_ascii_digit());
-    let number = text[..text.len() - unit.len()].parse::<u64>().ok();
+pub fn size(text: &str) -> Result<u64, String> {
+    let unit = text.trim_start_matches(|letter: char| letter.is_ascii_digit() || letter == '.');
+    let number = text[..text.len() - unit.len()].parse::<f64>().ok();
     let unit = unit.to_ascii_uppercase();
     let power = ["", "K", "M", "G", "T"].iter().position(|&name| name == unit.trim_end_matches(['I', 'B']));
-    let bytes = number.zip(power).and_then(|(number, power)| number.checked_mul(1 << (10 * power)));
-    bytes.ok_or_else(|| "expected a size such as 512M or 8G".into())
+    let bytes = number.zip(power).map(|(number, power)| number * 1024f64.powi(power as i32));
+    bytes
+        .filter(|&bytes| bytes < u64::MAX as f64)
+        .map(|bytes| bytes as u64)
+        .ok_or_else(|| "expected a size such as 512M or 8G".into())
 }

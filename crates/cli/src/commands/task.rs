@@ -109,7 +109,7 @@ fn explain(job: &str, task: &str, global: &Global) -> anyhow::Result<()> {
 
 impl Report {
     fn new(job: Name, Explained { partition, explanation, blocked_by }: Explained) -> Report {
-        let Explanation { task, worker, obstacle } = explanation;
+        let Explanation { task, worker, obstacle, .. } = explanation;
         Report {
             job,
             id: task.id,
@@ -170,6 +170,7 @@ fn describe(obstacle: &Obstacle, slots: u32) -> String {
         Obstacle::TooWide { .. } => {
             format!("a worker with {}; none so wide has been found", counted(slots, "slot"))
         }
+        Obstacle::Unequipped(ref lack) => format!("a worker that fits; {lack}"),
         Obstacle::AnotherWorker => "a slot on another worker than those on which it has failed".into(),
         Obstacle::SoundWorker(SetAside { ref worker, ref why }) => {
             format!("a sound worker; {worker} is set aside: {why}")

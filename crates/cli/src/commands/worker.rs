@@ -4,6 +4,7 @@
 //! connections never wake another thread.
 
 use super::keeper::Programs;
+use crate::equipment::{EquipmentFlags, Machine};
 use crate::global::{connect, seconds};
 use crate::{Exit, Global, OrExit};
 use anyhow::anyhow;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use std::{io, thread};
 use tablestack_client::{Client, Error};
 use tablestack_net::Right;
-use tablestack_worker::{Host, Settings};
+use tablestack_worker::{Host, Outfit, Settings};
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, oneshot};
@@ -38,6 +39,11 @@ pub struct Args {
     /// The slots of each worker
     #[arg(long, default_value = "64")]
     pub slots: NonZeroU32,
+    #[command(flatten)]
+    pub equipment: EquipmentFlags,
+    /// How many workers of other processes share this machine: those before this process's, and those after
+    #[arg(long, hide = true, num_args = 2)]
+    pub neighbours: Vec<u32>,
     /// Threads that its workers are divided among [default: one for each core, if there are 64 slots for each]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
@@ -55,6 +61,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let outfits = args.outfits().or_exit(Exit::Usage)?;
     let keepers = Arc::new(args.programs.keepers(global)?);
     // This thread only waits for signals, and a machine may have hundreds of these processes.
     let outcome = one_thread()?.block_on(async {
@@ -66,7 +73,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             client = wait_for_cluster(global) => client?,
             () = told_to_stop() => return Ok(()),
         };
-        let settings = Settings { sandboxes: Some(keepers.clone()), ..args.settings() };
+        let settings = Settings { sandboxes: Some(keepers.clone()), outfits, ..args.settings() };
         tracing::info!(node = %settings.node, workers = args.workers, slots = args.slots, "working");
         let host = Host::new(client, settings);
 
@@ -106,6 +113,12 @@ async fn supervise(
 }
 
 impl Args {
+    fn outfits(&self) -> anyhow::Result<Vec<Outfit>> {
+        let [before, after] = [0, 1].map(|side| self.neighbours.get(side).map_or(0, |&count| count as usize));
+        let end = before + self.workers.get();
+        self.equipment.outfits(&Machine::find(), before..end, end + after)
+    }
+
     fn settings(&self) -> Settings {
         let machine = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         Settings {

@@ -271,11 +271,16 @@ fn worker(folder: &Path, shape: &Shape, number: u32, workers: u32) -> Node {
     let name = format!("worker-{number}");
     let naming = ["worker", "--cluster", &text(folder, WORKER_FILE), "--name", &name].map(String::from);
     let threads = threads_for(workers as usize * shape.slots as usize, shape.crews().count());
-    let arguments = vec![
+    let before: u32 = shape.crews().take(number as usize - 1).sum();
+    let mut arguments = vec![
         format!("--workers={workers}"),
         format!("--slots={}", shape.slots),
         format!("--threads={threads}"),
+        "--neighbours".into(),
+        before.to_string(),
+        (shape.workers - before - workers).to_string(),
     ];
+    arguments.extend(shape.equipment.arguments());
     Node { is_small: workers == 1, ..Node::new(folder, name, Role::Worker, naming, arguments) }
 }
 

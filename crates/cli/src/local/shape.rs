@@ -2,6 +2,7 @@
 
 use crate::bootstrap::Partitioning;
 use crate::commands::store::Tuning;
+use crate::equipment::EquipmentFlags;
 use crate::output::counted;
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
@@ -22,6 +23,9 @@ pub struct Shape {
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     pub worker_processes: Option<u32>,
     #[command(flatten)]
+    #[serde(default)]
+    pub equipment: EquipmentFlags,
+    #[command(flatten)]
     pub partitioning: Partitioning,
     #[command(flatten)]
     pub tuning: Tuning,
@@ -29,8 +33,8 @@ pub struct Shape {
 
 impl Default for Shape {
     fn default() -> Shape {
-        let (partitioning, tuning) = Default::default();
-        Shape { stores: 3, workers: 4, slots: 64, worker_processes: None, partitioning, tuning }
+        let (equipment, partitioning, tuning) = Default::default();
+        Shape { stores: 3, workers: 4, slots: 64, worker_processes: None, equipment, partitioning, tuning }
     }
 }
 

@@ -43,6 +43,7 @@ use tablestack_protocol::PartitionId;
 use tablestack_protocol::jobs::{
     GetJob, Job, JobRefusal, JobState, OpenJob, SealJob, Spared, StopJob, TOUCH_JOB_EVERY, TouchJob,
 };
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, sleep_until};
 use window::Window;
@@ -146,7 +147,14 @@ impl<'a> Submission<'a> {
         let (tell_behind, behind) = watch::channel(Spared::new());
         let stages = try_join3(
             Pinner::new(self.client, job, file_bytes, behind, Room::new(self.pace)).run(blocks, pinned),
-            run(placing::place(Planner::new(job, &self.job.partitions), to_place, placed).boxed()),
+            run(placing::place(
+                Handle::current(),
+                self.takes_tasks().then(|| self.client.clone()),
+                Planner::new(job, &self.job.partitions),
+                to_place,
+                placed,
+            )
+            .boxed()),
             self.send_blocks(to_send, tell_behind),
         );
         let outcome = tokio::select! {

@@ -2,23 +2,39 @@
 
 use super::Halt;
 use super::pinning::Pinned;
+use crate::Client;
+use std::collections::BTreeSet;
 use tablestack_jobfile::plan::{Placed, Planner};
+use tablestack_protocol::Name;
+use tablestack_protocol::resources::GPU;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 /// So many blocks are checked before any of them is sent, if they are at hand. So a small invalid job starts nothing.
 const CHECKED_TOGETHER: usize = 8;
 
-/// Returns the number of tasks in the file.
+/// Returns the number of tasks in the file. With a `client`, a resource that no worker has is a flaw.
 pub(super) async fn place(
+    runtime: Handle,
+    client: Option<Client>,
     mut planner: Planner,
     mut pinned: mpsc::UnboundedReceiver<Pinned>,
     placed: mpsc::Sender<Placed>,
 ) -> Result<u64, Halt> {
     let (mut batch, mut ready, mut tasks) = (Vec::new(), Vec::new(), None);
+    let mut known = BTreeSet::from([Name::new_static(GPU)]);
     while tasks.is_none() && pinned.recv_many(&mut batch, CHECKED_TOGETHER).await > 0 {
         for next in batch.drain(..) {
             match next {
-                Pinned::Block(block, advice, _ahead) => ready.extend(planner.add(*block, &advice)?),
+                Pinned::Block(block, advice, _ahead) => {
+                    if let Some(client) = client.as_ref().filter(|_| block.check_resources(&known).is_err()) {
+                        let client = client.clone();
+                        let workforce = runtime.spawn(async move { client.jobs().workforce().await });
+                        known.extend(workforce.await.map_err(|_| Halt::Stopped)??.resources().cloned());
+                        block.check_resources(&known)?;
+                    }
+                    ready.extend(planner.add(*block, &advice)?)
+                }
                 Pinned::EndOfFile => tasks = Some(planner.finish()?),
             }
         }

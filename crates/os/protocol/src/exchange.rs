@@ -154,6 +154,8 @@ pub enum Blame {
     Unclear,
     /// No program could have run there.
     Worker,
+    /// The task was killed for passing its memory.
+    Memory,
 }
 
 impl Outcome {
@@ -294,5 +296,7 @@ refusals! {
         EffectAnswers,
         #[error("the task has no such section")]
         NoSuchSection,
+        #[error("a worker cannot lend more memory or resources than it has")]
+        TooMuchLent,
     }
 }

@@ -9,12 +9,13 @@
 
 use crate::growing::{ConstantId, NamedTask, ValueName};
 use crate::limits::MAX_NAMED_TASK_BYTES;
+use crate::resources::Usage;
 use crate::{Name, Path, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// Raise this whenever these messages change.
-pub const INTERPRETER_VERSION: u32 = 4;
+pub const INTERPRETER_VERSION: u32 = 5;
 /// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
 pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
 
@@ -86,6 +87,7 @@ pub enum ToWorker {
         sequel: Sequel,
         /// If so, the function may have returned early because its machine is stopping.
         handles_sigterm: bool,
+        usage: Usage,
     },
 }
 

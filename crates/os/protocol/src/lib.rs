@@ -8,7 +8,7 @@
 //!
 //! - [`limits`], [`ids`], [`path`], [`planted`], [`resources`] and `workers` are the words that services share.
 //! - [`admin`], [`files`], [`jobs`], [`locks`], [`programs`], [`mail`] and [`tasks`] each have one subject.
-//! - [`command_line`], [`growing`] and [`interpreter`] build on tasks.
+//! - [`command_line`], [`growing`], [`interpreter`] and [`workforce`] build on tasks.
 //! - [`exchange`] is how a worker and a partition talk, and [`sections`] cuts up what is too long for that.
 //! - [`procedures`] numbers them all.
 
@@ -32,6 +32,7 @@ pub mod resources;
 pub mod sections;
 pub mod tasks;
 mod workers;
+pub mod workforce;
 
 pub use ids::{Inode, JobId, LeaseId, SessionId, TaskNumber, TaskRef, WorkerId};
 pub use path::Path;

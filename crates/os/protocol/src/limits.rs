@@ -45,6 +45,11 @@ pub const LOG_BYTES: usize = 256 << 10;
 pub const LOG_END_BYTES: usize = 1 << 10;
 /// How much of a program's command line is shown, and kept once it is done.
 pub const COMMAND_LINE_BYTES: usize = 4 << 10;
+/// How many of a task's latest attempts have rows in `attempts`, and how much of each one's error.
+pub const ATTEMPTS_KEPT: u32 = 100;
+pub const ATTEMPT_ERROR_BYTES: usize = 1 << 10;
+/// The GPUs of one worker.
+pub const MAX_GPUS: u32 = 64;
 /// The resources of one task or worker. It may have as many labels.
 pub const MAX_RESOURCE_NAMES: usize = 32;
 /// Tasks of one job on one partition.

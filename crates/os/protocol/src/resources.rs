@@ -107,6 +107,8 @@ pub struct Needs(Option<Arc<Demand>>);
 static NO_DEMAND: Demand = Demand { amounts: Amounts::NONE, labels: BTreeSet::new(), max_memory_mb: 0 };
 
 impl Needs {
+    pub const NONE: &Needs = &Needs(None);
+
     pub fn is_empty(&self) -> bool {
         self.0.is_none()
     }

@@ -5,11 +5,10 @@ use crate::path::Paths;
 use crate::programs::Program;
 use crate::resources::Needs;
 use crate::workers::{SetAside, Worker};
-use crate::{JobId, Name, PartitionId, Path, SessionId, Since, TaskNumber, TaskRef, Time, WorkerId};
+use crate::{JobId, Name, PartitionId, Path, Since, TaskNumber, TaskRef, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::cmp::Reverse;
 use tablestack_schema::Row;
 use tablestack_wire::refusals;
 
@@ -233,6 +232,7 @@ pub struct ExplainTask {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Explanation {
     pub task: TaskReport,
+    pub needs: Needs,
     pub worker: Option<Worker>,
     pub obstacle: Option<Obstacle>,
 }
@@ -246,8 +246,9 @@ pub enum Obstacle {
     },
     /// It is ready, and waits its turn for slots.
     Slots,
-    /// It is ready, and is wide or some worker is set aside. A partition knows only the workers that have come to it, and
-    /// not what has become of them. So it leaves the choice between `Slots`, `TooWide` and `SoundWorker` to a [`Workforce`].
+    /// It is ready, and is wide or has needs, or some worker is set aside. A partition knows only the workers that have come to it, and
+    /// not what has become of them. So it leaves the choice between `Slots`, `TooWide`, `Unequipped` and
+    /// `SoundWorker` to a [`Workforce`](crate::workforce::Workforce).
     Workers,
     /// No worker is this wide.
     TooWide {
@@ -271,53 +272,8 @@ pub enum Obstacle {
     Outage(PartitionId),
     /// Something that it reads is on this partition, whose stores that answer have no good copy.
     Stranded(PartitionId),
-}
-
-/// Reads what a work partition knows of the workers that have come to it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListWorkers;
-
-/// A worker's latest stay at one partition. Of all partitions' sightings, that of the latest stay is true.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Sighting {
-    pub session: SessionId,
-    pub slots: u32,
-    /// Whether it is there, or has just been sent on.
-    pub is_active: bool,
-    pub set_aside: Option<SetAside>,
-}
-
-/// The widest of the cluster's active workers.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Workforce {
-    widest_sound: u32,
-    widest_set_aside: Option<(u32, SetAside)>,
-}
-
-impl Workforce {
-    /// Takes the sightings of all work partitions.
-    pub fn of(sightings: impl IntoIterator<Item = Sighting>) -> Workforce {
-        let mut sightings = Vec::from_iter(sightings);
-        sightings.sort_by_key(|it| (it.session.worker, Reverse(it.session.stay)));
-        sightings.dedup_by_key(|it| it.session.worker);
-        sightings.retain(|it| it.is_active);
-        let sound = sightings.iter().filter(|it| it.set_aside.is_none());
-        let widest_sound = sound.map(|it| it.slots).max().unwrap_or(0);
-        let set_aside = sightings.into_iter().filter_map(|it| Some((it.slots, it.set_aside?)));
-        Workforce { widest_sound, widest_set_aside: set_aside.max_by_key(|&(slots, _)| slots) }
-    }
-
-    /// Why a ready task of this width has no slots.
-    pub fn obstacle(&self, width: u32) -> Obstacle {
-        match &self.widest_set_aside {
-            _ if self.widest_sound >= width => Obstacle::Slots,
-            Some((slots, set_aside)) if *slots >= width => Obstacle::SoundWorker(set_aside.clone()),
-            _ if width <= 1 => Obstacle::Slots,
-            widest => Obstacle::TooWide {
-                widest_worker: self.widest_sound.max(widest.as_ref().map_or(0, |&(slots, _)| slots)),
-            },
-        }
-    }
+    /// No worker has the memory, resources or labels that it needs. This says what is lacking.
+    Unequipped(String),
 }
 
 refusals! {

@@ -92,7 +92,7 @@ impl PartMut<'_> {
         match failure.blame {
             Blame::Unclear => in_a_row.is_some(),
             // Some jobs' tasks all fail once, wherever they run.
-            Blame::Task => in_a_row == Some(FAILURES_IN_A_ROW) && self.has_passed_at_once,
+            Blame::Memory | Blame::Task => in_a_row == Some(FAILURES_IN_A_ROW) && self.has_passed_at_once,
             Blame::Worker => false,
         }
     }

@@ -4,6 +4,7 @@ use crate::tables::{Part, Pending, Scheduler, Task, WorkerRow};
 use std::collections::BTreeMap;
 use tablestack_engine::check;
 use tablestack_protocol::exchange::Worker;
+use tablestack_protocol::resources::Amounts;
 use tablestack_protocol::tasks::{Obstacle, TaskState};
 use tablestack_protocol::{JobId, TaskNumber};
 use tablestack_tables::Shared;
@@ -59,6 +60,10 @@ impl Scheduler {
             let held = session.lent - session.released;
             check!(busy == session.busy, "{id:?} counts {} busy slots, and leases {busy}", session.busy);
             check!(u64::from(busy) <= held && held <= session.capacity.into(), "{id:?} is over its slots");
+            let needed =
+                session.leases.iter().fold(Amounts::NONE, |sum, lease| sum.plus(&lease.needs.amounts));
+            check!(needed == session.busy_amounts, "{id:?} miscounts its busy memory or resources");
+            check!(session.lent_amounts.covers(&needed), "{id:?} is over its memory or resources");
             for lease in &session.leases {
                 let state = if lease.is_reserved { TaskState::Reserved } else { TaskState::Running };
                 check!(

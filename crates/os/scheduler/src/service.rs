@@ -21,7 +21,8 @@ use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::SCHEDULER;
 use tablestack_protocol::programs::ReadLog;
 use tablestack_protocol::sections::ReadSection;
-use tablestack_protocol::tasks::{ExplainTask, ListTasks, ListWorkers, Submit};
+use tablestack_protocol::tasks::{ExplainTask, ListTasks, Submit};
+use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
 use tablestack_protocol::{JobId, LeaseId, SessionId};
 use tablestack_tables::warm::Group;
 
@@ -43,6 +44,7 @@ impl Service for Scheduler {
         Stored::read::<FindEnding>(),
         Stored::read::<AwaitRound>(),
         Stored::read::<ListWorkers>(),
+        Stored::read::<ListDemanding>(),
         Stored::Message { number: <TaskMail as engine::Message>::NUMBER, handle: on_task_mail },
         Stored::message::<SchedulerMessage>(),
         Stored::message::<PartOrder>(),

@@ -14,7 +14,7 @@ mod scheduler;
 mod services;
 
 use files::{contents, locks, namespace, parked};
-use scheduler::{activity, dependencies, drain, ids, logs, tasks, workers, workforce};
+use scheduler::{activity, attempts, dependencies, drain, ids, logs, tasks, workers, workforce};
 use tablestack_kernel::OS;
 use tablestack_sql::Catalog;
 use tablestack_sql::view::transit::Sent;
@@ -33,6 +33,7 @@ pub fn catalog() -> Catalog {
         .question::<arriving::WouldBeNew>()
         .question::<ids::FindTask>()
         .question::<ids::IdsOf>()
+        .view(&attempts::ATTEMPTS)
         .view(&logs::LOGS)
         .view(&dependencies::DEPENDENCIES)
         .question::<dependencies::ForeignDependants>()

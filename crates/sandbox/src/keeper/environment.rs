@@ -4,7 +4,7 @@ use std::env;
 use std::ffi::OsStr;
 use std::path::Path;
 use tablestack_protocol::programs::Command;
-use tablestack_worker::sandbox::SLOTS_VARIABLE;
+use tablestack_worker::sandbox::{MEMORY_VARIABLE, SLOTS_VARIABLE};
 
 /// Most libraries fall back on this variable when their own is not set.
 const THREADS: &str = "OMP_NUM_THREADS";
@@ -34,4 +34,10 @@ pub fn defaults<'a>(command: &'a Command, temporary: &'a Path) -> Vec<(&'static 
     let folders = ["TMP", "TEMP"].into_iter().filter(|name| is_set(name)).chain(["TMPDIR"]);
     let folders = folders.map(|name| (name, temporary.as_os_str()));
     unless_set.into_iter().map(|(name, value)| (name, value.as_ref())).chain(folders).collect()
+}
+
+/// The bytes that the command's program may have.
+pub fn memory_limit(command: &Command) -> Option<u64> {
+    let (_, megabytes) = command.env.iter().rfind(|(name, _)| name == MEMORY_VARIABLE)?;
+    Some(u64::from(megabytes.parse::<u32>().ok()?) << 20)
 }

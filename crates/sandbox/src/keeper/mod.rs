@@ -1,10 +1,12 @@
 //! The keeper's process. It has one thread, which does as the worker asks until that hangs up.
 
 mod alarms;
+mod cage;
 mod capture;
 mod confine;
 mod environment;
 mod folder;
+mod gauge;
 mod inputs;
 mod listing;
 mod measures;
@@ -143,7 +145,7 @@ impl Keeper {
         covers: Option<Covers>,
         timer: OwnedFd,
     ) -> Result<Keeper, SandboxError> {
-        let watch = Watch::new(timer).map_err(cannot("watch for signals"))?;
+        let watch = Watch::new(timer, settings.cgroup.clone()).map_err(cannot("watch for signals"))?;
         let folders = Folders::within(home).map_err(no_folder(&settings.scratch))?;
         let inputs = Inputs::new(cache, covers.is_some());
         Ok(Keeper { folders, inputs, covers, watch, measures: Measures::default(), listing: None })

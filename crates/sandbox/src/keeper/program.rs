@@ -1,8 +1,10 @@
 //! One program, from its start until none of its processes is left.
 
 use super::alarms::{Alarms, SNOOZE};
+use super::cage::{self, Cage};
 use super::capture::Capture;
 use super::folder::{Folders, is_full};
+use super::gauge::Gauge;
 use super::{Line, cannot, environment, tree};
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
@@ -13,6 +15,7 @@ use std::io::{self, Read};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::{self, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
@@ -32,12 +35,19 @@ pub struct Watch {
     /// Is readable while the program's lease may have ended.
     timer: OwnedFd,
     alarms: Alarms,
+    cgroup: Option<PathBuf>,
     buffer: Vec<u8>,
 }
 
 /// A program that has been started.
 struct Running {
+    child: process::Child,
     program: Pid,
+    gauge: Gauge,
+    /// The bytes that it had when it was seen to have passed its memory.
+    excess: Option<u64>,
+    /// The most bytes that one of its processes had.
+    largest: u64,
     streams: [Stream; 2],
     began: Instant,
     /// Whether one of its processes has been seen to handle SIGTERM.
@@ -52,10 +62,11 @@ struct Stream {
 }
 
 impl Watch {
-    pub fn new(timer: OwnedFd) -> io::Result<Watch> {
+    pub fn new(timer: OwnedFd, cgroup: Option<PathBuf>) -> io::Result<Watch> {
+        cgroup.iter().for_each(|parent| cage::clear_orphans(parent));
         let (deaths, handler) = UnixStream::pair()?;
         signal_hook::low_level::pipe::register(signal_hook::consts::SIGCHLD, handler)?;
-        Ok(Watch { deaths, timer, alarms: Alarms::new()?, buffer: vec![0; PIPE_BYTES] })
+        Ok(Watch { deaths, timer, alarms: Alarms::new()?, cgroup, buffer: vec![0; PIPE_BYTES] })
     }
 
     pub fn run(
@@ -69,13 +80,23 @@ impl Watch {
             return Err(SandboxError::Interrupted);
         }
         self.alarms.snooze();
-        let mut running = Running::from(start(&command, input, folders)?);
+        let limit = environment::memory_limit(&command);
+        let cage = limit.and(self.cgroup.as_deref()).and_then(|parent| Cage::enter(parent).ok());
+        let child = start(&command, input, folders);
+        let is_caged = cage.as_ref().zip(limit).is_some_and(|(cage, limit)| cage.lock(limit).is_ok());
+        let mut running = Running::new(child?, Gauge::start(limit.filter(|_| !is_caged)));
         let end = self.await_end(&command, &mut running, folders, line);
         tree::kill(running.program);
         // The warden may have killed a part of the tree, and what is left tells nothing.
         let end = if self.has_expired() { Err(SandboxError::Interrupted) } else { end };
         self.alarms.switch_off();
-        let (exit, leftovers) = end?;
+        let excess = running.excess.or(limit.filter(|_| cage.is_some_and(|cage| cage.has_killed())));
+        let out_of_memory = |(limit, used): (u64, u64)| Exit::OutOfMemory {
+            limit_mb: limit >> 20,
+            used_mb: used.div_ceil(1 << 20),
+        };
+        let (exit, leftovers) = limit.zip(excess).map_or(end?, |sizes| (out_of_memory(sizes), None));
+        let usage = running.gauge.finish(running.largest.max(excess.unwrap_or(0)));
         // A signal that is on its way to all the worker's processes kills the keeper here, before it reports the exit.
         let wait = signal_wait(running.began.elapsed(), running.handles_sigterm);
         if !wait.is_zero() {
@@ -85,7 +106,15 @@ impl Watch {
         let folder = folders.working();
         let has_failed = exit != Exit::Code(0) || leftovers.is_some();
         let lacked_room = has_failed && (is_full(&folder) || !folder.exists());
-        Ok(Ended { exit, leftovers, stdout, stderr, lacked_room, handled_sigterm: running.handles_sigterm })
+        Ok(Ended {
+            exit,
+            leftovers,
+            stdout,
+            stderr,
+            lacked_room,
+            usage,
+            handled_sigterm: running.handles_sigterm,
+        })
     }
 
     fn has_expired(&self) -> bool {
@@ -100,16 +129,17 @@ impl Watch {
         folders: &Folders,
         line: &Line,
     ) -> Result<(Exit, Option<Unfinished>), SandboxError> {
-        let (program, limit) =
-            (running.program, command.timeout.and_then(|it| running.began.checked_add(it)));
+        let limit = command.timeout.and_then(|it| running.began.checked_add(it));
         let mut orphans = tree::Orphans::default();
-        let exit = self.follow(running, limit, line, || orphans.reap(program))?.unwrap_or(Exit::TimedOut);
+        let reaped = self.follow(running, limit, line, |program| orphans.reap(program))?;
+        let (exit, largest) = reaped.unwrap_or((Exit::TimedOut, 0));
+        running.largest = largest;
         if exit != Exit::Code(0) || command.leftovers == Leftovers::Kill {
             return Ok((exit, None));
         }
         let limit = if command.timeout.is_some() { limit } else { Some(Instant::now() + LEFTOVER_WAIT) };
         if !orphans.have_ended()
-            && self.follow(running, limit, line, || orphans.have_ended().then_some(()))?.is_none()
+            && self.follow(running, limit, line, |_| orphans.have_ended().then_some(()))?.is_none()
         {
             return Ok((exit, Some(Unfinished::Running(tree::names()))));
         }
@@ -118,16 +148,17 @@ impl Watch {
     }
 
     /// Reads what the processes print, and calls `on_death` whenever a child has ended, until that returns something.
-    /// Returns `None` at the deadline.
+    /// Returns `None` at the deadline, or when the processes have passed their memory.
     fn follow<T>(
         &mut self,
         running: &mut Running,
         deadline: Option<Instant>,
         line: &Line,
-        mut on_death: impl FnMut() -> Option<T>,
+        mut on_death: impl FnMut(&mut process::Child) -> Option<T>,
     ) -> Result<Option<T>, SandboxError> {
         loop {
-            let until = deadline.into_iter().chain(running.next_inspection).min();
+            let until =
+                deadline.into_iter().chain(running.next_inspection).chain([running.gauge.next_sample]).min();
             let [hung_up, expired, died, printed @ ..] =
                 self.wait(line, &running.streams, until).map_err(cannot("wait"))?;
             self.alarms.snooze();
@@ -136,14 +167,15 @@ impl Watch {
             }
             if died {
                 let _ = self.deaths.read(&mut self.buffer);
-                if let Some(end) = on_death() {
+                if let Some(end) = on_death(&mut running.child) {
                     return Ok(Some(end));
                 }
             }
             if hung_up || expired {
                 return Err(SandboxError::Interrupted);
             }
-            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+            running.excess = running.gauge.sample_if_due();
+            if running.excess.is_some() || deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 return Ok(None);
             }
             running.inspect_if_due();
@@ -170,8 +202,8 @@ impl Watch {
     }
 }
 
-impl From<process::Child> for Running {
-    fn from(mut child: process::Child) -> Running {
+impl Running {
+    fn new(mut child: process::Child, gauge: Gauge) -> Running {
         let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
         let began = Instant::now();
         Running {
@@ -180,11 +212,13 @@ impl From<process::Child> for Running {
             began,
             handles_sigterm: false,
             next_inspection: Some(began + FIRST_INSPECTION),
+            child,
+            gauge,
+            excess: None,
+            largest: 0,
         }
     }
-}
 
-impl Running {
     fn inspect_if_due(&mut self) {
         let now = Instant::now();
         if self.next_inspection.is_some_and(|due| due <= now) {

@@ -6,9 +6,14 @@
 use crate::remains::{descendants, kill_all, living};
 use nix::sys::signal::{Signal, killpg};
 use nix::unistd::Pid;
-use rustix::process::{WaitOptions, WaitStatus, wait};
+use rustix::process::{WaitId, WaitIdOptions, WaitOptions, WaitStatus, wait, waitid};
+use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::process::ExitStatusExt;
+use std::path::Path;
+use std::process::{Child, ExitStatus};
 use tablestack_worker::sandbox::Exit;
+use wait4::{ResUse, Wait4};
 
 /// How many leftover processes an error names.
 const NAMED: usize = 4;
@@ -28,11 +33,19 @@ pub struct Orphans {
 }
 
 impl Orphans {
-    /// Reaps the children that have ended. Returns the exit of `program`, if it is among them.
-    pub fn reap(&mut self, program: Pid) -> Option<Exit> {
+    /// Reaps the children that have ended. If the program is among them, this returns its exit, and the most bytes that it
+    /// or a child that it waited for has had.
+    pub fn reap(&mut self, program: &mut Child) -> Option<(Exit, u64)> {
+        let id = rustix::process::Pid::from_child(program);
+        let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+        if let Ok(Some(_)) = waitid(WaitId::Pid(id), only_look) {
+            let ResUse { status, rusage } = program.wait4().ok()?;
+            return Some((exit_of(status.into_raw())?, rusage.maxrss));
+        }
         while let Ok(Some((child, status))) = wait(WaitOptions::NOHANG) {
-            if child.as_raw_pid() == program.as_raw() {
-                return exit_of(status);
+            // The program may have ended since the look above.
+            if child == id {
+                return Some((exit_of(status.as_raw())?, 0));
             }
             self.note(status);
         }
@@ -50,7 +63,7 @@ impl Orphans {
     }
 
     fn note(&mut self, status: WaitStatus) {
-        match exit_of(status) {
+        match exit_of(status.as_raw()) {
             exit @ Some(Exit::Signal(signal)) if CRASHES.iter().any(|&it| it as u8 == signal) => {
                 self.crash = exit
             }
@@ -60,9 +73,10 @@ impl Orphans {
     }
 }
 
-fn exit_of(status: WaitStatus) -> Option<Exit> {
-    let signal = status.terminating_signal().map(|signal| Exit::Signal(signal as u8));
-    signal.or(status.exit_status().map(|code| Exit::Code(code as u8)))
+fn exit_of(wait_status: i32) -> Option<Exit> {
+    let status = ExitStatus::from_raw(wait_status);
+    let signal = status.signal().map(|signal| Exit::Signal(signal as u8));
+    signal.or(status.code().map(|code| Exit::Code(code as u8)))
 }
 
 pub fn kill(program: Pid) {
@@ -88,6 +102,26 @@ pub fn names() -> String {
         0 => names.join(", "),
         more => format!("{} and {more} more", names.join(", ")),
     }
+}
+
+/// The ids of all the processes. Each thread has its own list of children.
+pub fn processes() -> BTreeSet<u32> {
+    if !Path::new("/proc/thread-self/children").exists() {
+        return descendants(Pid::this(), &living().collect::<Vec<_>>())
+            .iter()
+            .map(|id| id.as_raw() as u32)
+            .collect();
+    }
+    let (mut found, mut unseen) = (BTreeSet::new(), vec![std::process::id()]);
+    while let Some(id) = unseen.pop() {
+        for thread in fs::read_dir(format!("/proc/{id}/task")).into_iter().flatten().flatten() {
+            let list = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
+            unseen.extend(
+                list.split_whitespace().flat_map(str::parse::<u32>).filter(|&child| found.insert(child)),
+            );
+        }
+    }
+    found
 }
 
 /// Whether any process has a handler for SIGTERM.

@@ -21,7 +21,8 @@ use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
 use tablestack_protocol::programs::ReadLog;
 use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::streams::{Deliver, Trim};
-use tablestack_protocol::tasks::{ExplainTask, ListTasks, ListWorkers, Submit};
+use tablestack_protocol::tasks::{ExplainTask, ListTasks, Submit};
+use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
 
 macro_rules! any_of {
     ($list:ident: $($name:ident),+) => {
@@ -62,7 +63,7 @@ any_of!(Call:
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,
     LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
-    IsLive, FindConflict, GetDirectoryTimes
+    ListDemanding, IsLive, FindConflict, GetDirectoryTimes
 );
 
 impl Call {

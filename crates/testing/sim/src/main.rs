@@ -55,6 +55,9 @@ struct Arguments {
     /// Makes half of the jobs backlogs of very uneven tasks, which fill the workers' reserves
     #[arg(long)]
     uneven: bool,
+    /// Gives workers memory, GPUs and labels, which the tasks of half of the jobs need
+    #[arg(long)]
+    needs: bool,
     /// Adds tasks that are too large for one call or partition message, and runaways that the stores have no room for
     #[arg(long, conflicts_with_all = ["heavy", "unsafe_recovery", "overload"])]
     giants: bool,
@@ -106,6 +109,7 @@ fn main() -> ExitCode {
         races,
         gathering,
         uneven,
+        needs,
         giants,
         old_disks,
         retired,
@@ -130,6 +134,7 @@ fn main() -> ExitCode {
     let draw = |seed| if duels { draw(seed).with_duels() } else { draw(seed) };
     let draw = |seed| if races { draw(seed).with_races() } else { draw(seed) };
     let draw = |seed| if uneven { draw(seed).with_uneven() } else { draw(seed) };
+    let draw = |seed| if needs { draw(seed).with_needs() } else { draw(seed) };
     let draw = |seed| if absences { draw(seed).with_absences() } else { draw(seed) };
     let draw = |seed| if old_disks { draw(seed).with_old_disks() } else { draw(seed) };
     let draw = |seed| if retired { draw(seed).with_retired() } else { draw(seed) };

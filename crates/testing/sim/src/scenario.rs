@@ -5,6 +5,7 @@ use crate::workloads::giants;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::time::Duration;
+use tablestack_protocol::resources::{Amounts, Equipment, GPU};
 use tablestack_replica::Config;
 use tablestack_sim_core::chance::pick;
 use tablestack_sim_core::{Climate, Fault, LONGEST_FAULT, Setup, draw_config, faults};
@@ -53,6 +54,8 @@ pub struct Scenario {
     pub races: bool,
     /// Whether half of the jobs are backlogs of tasks of very uneven length, width and priority.
     pub uneven: bool,
+    /// Whether workers have memory, GPUs and labels, which the tasks of half of the jobs need.
+    pub needs: bool,
     /// Whether some tasks are too large for a call, a partition message, or the little room that the stores then have.
     pub giants: bool,
     /// Whether disks also go back as far as their bootstrap, and stores are bootstrapped again.
@@ -86,6 +89,7 @@ impl Scenario {
             duels: false,
             races: false,
             uneven: false,
+            needs: false,
             giants: false,
             old_disks: false,
             retired: false,
@@ -153,6 +157,20 @@ impl Scenario {
     /// Leaders let calls gather nearly all the time.
     pub fn with_gathering(self) -> Scenario {
         Scenario { config: Config { crowd: 1, gather_bytes: 16, ..self.config }, ..self }
+    }
+
+    pub fn with_needs(self) -> Scenario {
+        Scenario { needs: true, submitters: self.submitters.max(1), ..self }
+    }
+
+    /// What each worker of a process has. Only the first process has GPUs, and only the last has a label.
+    pub(crate) fn equipment(&self, process: usize) -> Equipment {
+        if !self.needs {
+            return Equipment::default();
+        }
+        let resources = (process == 0).then(|| (GPU.into(), 2)).into_iter().collect();
+        let labels = (process + 1 == self.workers.len()).then(|| "last".into()).into_iter().collect();
+        Equipment { amounts: Amounts { memory_mb: 1000 * (1 + process as u32), resources }, labels }
     }
 
     pub fn with_uneven(self) -> Scenario {
@@ -229,6 +247,7 @@ impl Scenario {
             (self.races, " --races"),
             (self.config.crowd == 1, " --gathering"),
             (self.uneven, " --uneven"),
+            (self.needs, " --needs"),
             (self.giants, " --giants"),
             (self.absences, " --absences"),
             (self.old_disks, " --old-disks"),

@@ -12,7 +12,7 @@ use tablestack_protocol::{Name, SessionId};
 use tablestack_sim_core::chance::pick;
 use tablestack_sim_core::world::{Endpoint, lock};
 use tablestack_sim_core::{Climate, faults};
-use tablestack_worker::{Host, Settings};
+use tablestack_worker::{Host, Outfit, Settings};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
@@ -98,10 +98,12 @@ impl Workers {
         let (sim, leases, place) = (self.sim.clone(), self.leases.clone(), self.sim.new_process());
         let (count, slots) = sim.scenario.workers[number];
         let ((pauses, mut paused), (leave, told)) = (mpsc::unbounded_channel(), oneshot::channel());
+        let equipment = sim.scenario.equipment(number);
         let settings = Settings {
             cache_bytes: pick(&mut sim.random(), &[0, 4 << 10, 64 << 20]),
             buffer_bytes: pick(&mut sim.random(), &[1 << 20, 64 << 20]),
-            observer: Some(leases.observer(place, slots)),
+            observer: Some(leases.observer(place, slots, equipment.clone())),
+            outfits: vec![Outfit { equipment, gpus: None }; count],
             ..Settings::new(&host_name(number), slots)
         };
         let task = Owned::spawn(async move {

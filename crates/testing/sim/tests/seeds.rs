@@ -103,6 +103,11 @@ fn reserves_keep_every_promise_for_very_uneven_tasks() {
 }
 
 #[test]
+fn memory_and_gpus_add_up_like_slots() {
+    sweep(16, Scenario::with_needs);
+}
+
+#[test]
 fn what_is_too_large_is_split_or_fails_alone() {
     sweep(8, Scenario::with_giants);
 }

@@ -6,6 +6,7 @@ use crate::piece::Piece;
 use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::SessionId;
+use tablestack_protocol::resources::Usage;
 use tokio::time::sleep;
 
 pub struct Ending {
@@ -15,6 +16,7 @@ pub struct Ending {
     pub(super) stopwatch: Option<Stopwatch>,
     /// The least time that the work is to take.
     pub(super) length: Duration,
+    pub(super) usage: Option<Box<Usage>>,
 }
 
 impl Ending {
@@ -28,6 +30,7 @@ impl Ending {
             *stopwatch = Stopwatch::start(client);
             worked = stopwatch.read(client);
         }
+        worked.usage = self.usage.as_deref().copied();
         self.piece.report.worked = Some(worked);
         self.length.saturating_sub(Duration::from_micros(worked.micros))
     }

@@ -17,8 +17,9 @@ pub use inputs::Reader;
 
 use crate::host::Host;
 use crate::kinds;
+use crate::outfit::Gpus;
 use crate::piece::Piece;
-use crate::sandbox::{Sandbox, SandboxError, Watchdog};
+use crate::sandbox::{GPU_VARIABLES, MEMORY_VARIABLE, Sandbox, SandboxError, Watchdog};
 use crate::watchdogs::Watchdogs;
 use effects::Draft;
 use futures::FutureExt;
@@ -34,6 +35,7 @@ use tablestack_protocol::exchange::{
     Assignment, Blame, LeaseProof, Outcome, Probation, SessionProof, Unanswered,
 };
 use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::resources::Usage;
 use tablestack_protocol::{LeaseId, PartitionId, Refusal, SessionId};
 use tokio::sync::mpsc;
 
@@ -53,6 +55,8 @@ pub struct Workshop {
     pub client: Client,
     pub reporter: mpsc::Sender<(SessionId, Piece)>,
     pub watchdogs: Watchdogs,
+    /// As in [`Outfit`](crate::Outfit).
+    pub gpus: Option<Vec<String>>,
 }
 
 /// The programs of one attempt, for whoever stops that attempt.
@@ -80,6 +84,9 @@ pub struct Attempt {
     workshop: Arc<Workshop>,
     partition: PartitionId,
     session_proof: SessionProof,
+    gpus: Gpus,
+    /// Boxed, since most attempts are not measured.
+    usage: Option<Box<Usage>>,
     draft: Draft,
     /// Set once the work has begun.
     stopwatch: Option<Stopwatch>,
@@ -140,12 +147,15 @@ impl Attempt {
         partition: PartitionId,
         session_proof: SessionProof,
         assignment: Assignment,
+        gpus: Gpus,
     ) -> Attempt {
         Attempt {
             assignment,
             workshop,
             partition,
             session_proof,
+            gpus,
+            usage: None,
             draft: Draft::default(),
             stopwatch: None,
             length: Duration::ZERO,
@@ -167,6 +177,22 @@ impl Attempt {
     /// Notes that the task's own work begins now.
     pub fn begin_work(&mut self) {
         self.stopwatch = Some(Stopwatch::start(&self.workshop.client));
+    }
+
+    pub fn note_usage(&mut self, usage: Usage) {
+        self.usage = Some(Box::new(usage));
+    }
+
+    /// The variables that tell a program or an interpreter its memory and its GPUs.
+    pub fn grants(&self) -> Vec<(String, String)> {
+        let memory_mb = self.assignment.needs.amounts.memory_mb;
+        let mut variables =
+            Vec::from_iter((memory_mb > 0).then(|| (MEMORY_VARIABLE.into(), memory_mb.to_string())));
+        if let Some(all) = &self.workshop.gpus {
+            let own = Vec::from_iter(self.gpus.positions().filter_map(|at| all.get(at).cloned())).join(",");
+            variables.extend(GPU_VARIABLES.map(|name| (name.into(), own.clone())));
+        }
+        variables
     }
 
     /// Has the attempt keep its slots until its work has taken this long, if it is done sooner.
@@ -258,7 +284,13 @@ impl Attempt {
             }
         };
         let piece = self.draft.finish(self.assignment.lease_id, outcome.abridged());
-        Ending { session: self.session_proof.session, piece, stopwatch: self.stopwatch, length: self.length }
+        Ending {
+            session: self.session_proof.session,
+            piece,
+            stopwatch: self.stopwatch,
+            length: self.length,
+            usage: self.usage,
+        }
     }
 }
 

@@ -54,15 +54,18 @@ async fn execute(
         ("TABLESTACK_ATTEMPT".into(), task.attempt.to_string()),
         (SLOTS_VARIABLE.into(), task.slots.to_string()),
     ]);
+    command.env.extend(attempt.grants());
     let (name, limit) = (command.argv.first().cloned().unwrap_or_default(), command.timeout);
     attempt.watch_program(sandbox.watchdog())?;
     attempt.begin_work();
     let ended = sandbox.run(command).await;
     attempt.release_program();
     let ended = ended?;
+    attempt.note_usage(ended.usage);
     let (exit_code, when) = match ended.exit {
         Exit::Code(code) => (code, String::new()),
         Exit::Signal(signal) => (signal.saturating_add(128), String::new()),
+        Exit::OutOfMemory { .. } => (128 + SIGKILL, String::new()),
         Exit::TimedOut => (128 + SIGKILL, format!(" after {} s", limit.unwrap_or_default().as_secs_f64())),
     };
     let failure = match &ended.leftovers {

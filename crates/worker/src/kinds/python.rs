@@ -17,7 +17,11 @@ use tablestack_protocol::growing::ValueName;
 use tablestack_protocol::interpreter::{Sequel, ToInterpreter, ToWorker};
 use tablestack_protocol::limits::{BLOCK_BYTES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::mail::Receiver;
+use tablestack_protocol::resources::{GPU, Needs, Usage};
 use tokio::time::Instant;
+
+/// An interpreter stays warm after a task that has asked for memory only if the task used no more than this.
+const WARM_BYTES: u64 = 256 << 20;
 
 pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptError> {
     let host = attempt.host();
@@ -30,7 +34,9 @@ pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptE
     let task = ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes };
     let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task).await?;
     attempt.begin_work();
-    let (outcome, sequel) = serve(attempt, &mut interpreter).await?;
+    let served = serve(attempt, &mut interpreter).await;
+    interpreter.lifetime_usage.into_iter().for_each(|usage| attempt.note_usage(usage));
+    let (outcome, sequel) = served?;
     if sequel != Sequel::Stays {
         interpreter.end().await;
         attempt.release_program();
@@ -49,7 +55,9 @@ async fn serve(
     let began = Instant::now();
     loop {
         match interpreter.hear().await {
-            Ok(ToWorker::End { error, size, sequel, handles_sigterm }) => {
+            Ok(ToWorker::End { error, size, sequel, handles_sigterm, usage }) => {
+                attempt.note_usage(usage);
+                let must_go = sequel == Sequel::Stays && may_hold_on(&attempt.assignment.needs, usage);
                 let (has_raised, wait) = (error.is_some(), signal_wait(began.elapsed(), handles_sigterm));
                 let outcome = end(attempt, interpreter, error, size).await?;
                 let settled = match sequel {
@@ -58,16 +66,21 @@ async fn serve(
                     Sequel::Stays | Sequel::IsSpent => Box::pin(interpreter.outlast(wait, sequel)).await,
                 };
                 keep_log(attempt, interpreter, has_raised || settled.is_err());
-                return settled.map(|()| (outcome, sequel));
+                return settled.map(|()| (outcome, if must_go { Sequel::IsSpent } else { sequel }));
             }
             Ok(request) => Box::pin(fulfil(attempt, interpreter, request)).await?,
-            Err(death @ AttemptError::Failed(_)) => {
+            Err(death @ (AttemptError::Failed(_) | AttemptError::Blamed(Blame::Memory, _))) => {
                 keep_log(attempt, interpreter, true);
                 return Err(death);
             }
             Err(error) => return Err(error),
         }
     }
+}
+
+/// Whether an idle interpreter could keep what its task has held, and what the next task will be given.
+fn may_hold_on(needs: &Needs, usage: Usage) -> bool {
+    needs.amounts.count(GPU) > 0 || needs.amounts.memory_mb > 0 && usage.peak_memory_bytes > WARM_BYTES
 }
 
 fn keep_log(attempt: &mut Attempt, interpreter: &Interpreter, has_failed: bool) {

@@ -12,6 +12,7 @@ const LAST_BYTES: usize = 1 << 10;
 
 pub fn of_program(ended: &Ended) -> Blame {
     match ended.exit {
+        Exit::OutOfMemory { .. } => Blame::Memory,
         Exit::Code(0) => Blame::Task,
         Exit::Code(code) if SHELL_CODES.contains(&code) => Blame::Unclear,
         _ if ended.lacked_room => Blame::Unclear,

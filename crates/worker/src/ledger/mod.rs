@@ -6,7 +6,7 @@
 //! A task starts only when enough of the worker's slots are free in fact, and until then waits in the worker's *reserve*.
 //! The worker asks for a reserve that fits its [pace], and returns the tasks that wait too long.
 //!
-//! Two rules keep a worker from being over its slots in the cluster's tables:
+//! Two rules keep a worker from being over its slots in the cluster's tables. They hold for its memory and resources too.
 //!
 //! 1. A slot is lent again only once the partition that had it has said that it is released.
 //! 2. When a partition cannot be reached in time, the worker *fences* that session: it stops its tasks. Once they have
@@ -28,6 +28,7 @@ mod tests;
 
 pub use session::Dispatch;
 
+use crate::outfit::Gpus;
 use crate::piece::Piece;
 use pace::Pace;
 use rand::rngs::SmallRng;
@@ -38,6 +39,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 use tablestack_protocol::exchange::{Assignment, Assignments, Opening, SessionProof, Worker, WorkerKey};
 use tablestack_protocol::planted::Bug;
+use tablestack_protocol::resources::{Equipment, GPU};
 use tablestack_protocol::{Inode, Name, PartitionId, SessionId, Time};
 use tokio::time::Instant;
 
@@ -56,6 +58,7 @@ pub struct Identity {
     pub node: Name,
     pub index: usize,
     pub slots: u32,
+    pub equipment: Equipment,
 }
 
 /// A running task, which stops when it is dropped.
@@ -236,13 +239,16 @@ impl<T: Task> Ledger<T> {
     pub fn start_waiting(
         &mut self,
         now: Instant,
-        mut start: impl FnMut(PartitionId, SessionProof, Assignment) -> T,
+        mut start: impl FnMut(PartitionId, SessionProof, Assignment, Gpus) -> T,
     ) {
         while let Some(position) = self.next_to_start() {
+            let count =
+                self.sessions[position].next_waiting().map_or(0, |next| next.needs.amounts.count(GPU));
+            let gpus = Gpus::first_free(count, self.sessions.iter().flat_map(Session::taken_gpus));
             let session = &mut self.sessions[position];
             let partition = session.partition;
             let proof = SessionProof { session: session.id, key: session.key };
-            session.start_next(now, |assignment| start(partition, proof, assignment));
+            session.start_next(now, gpus, |assignment| start(partition, proof, assignment, gpus));
         }
     }
 
@@ -263,7 +269,11 @@ impl<T: Task> Ledger<T> {
         if position < earlier.len() {
             free = free.min(for_earlier.saturating_sub(earlier.iter().map(Session::busy).sum()));
         }
-        (u64::from(next.slots) <= free || Bug::StartWithoutSlots.is_planted()).then_some(position)
+        let needed =
+            || self.sessions.iter().fold(next.needs.amounts.clone(), |sum, it| sum.plus(&it.busy_amounts));
+        let has_amounts = next.needs.is_empty() || self.identity.equipment.amounts.covers(&needed());
+        (u64::from(next.slots) <= free && has_amounts || Bug::StartWithoutSlots.is_planted())
+            .then_some(position)
     }
 
     pub fn report(&mut self, session: SessionId, piece: Piece, now: Instant) {
@@ -353,6 +363,7 @@ impl<T: Task> Ledger<T> {
         if self.may_open() {
             self.open(now, time());
         }
+        self.lend_amounts(now);
         for position in 0..self.sessions.len() {
             if self.to_lend(position) > 0 {
                 self.sessions[position].has_news(now);
@@ -367,6 +378,15 @@ impl<T: Task> Ledger<T> {
         let reserve =
             if session.is_current() { self.pace.reserve(self.identity.slots, linger, now) } else { 0 };
         Some(session.dispatch(more, reserve, session.id != self.last_stay && has_later_stay, now))
+    }
+
+    /// The current session gets all the memory and resources that no other holds.
+    fn lend_amounts(&mut self, now: Instant) {
+        let all = self.identity.equipment.amounts.clone();
+        let left = self.sessions.iter().fold(all, |left, session| left.minus(&session.held_amounts()));
+        if let Some(current) = self.sessions.last_mut().filter(|last| last.is_current() && !left.is_empty()) {
+            current.lend_amounts(&left, now);
+        }
     }
 
     /// How many more slots to lend to a session. The current one gets all that are left when each earlier one has as many
@@ -414,7 +434,7 @@ impl<T: Task> Ledger<T> {
             name: self.name(),
             node: self.identity.node.clone(),
             slots: self.identity.slots,
-            equipment: Default::default(),
+            equipment: self.identity.equipment.clone(),
         };
         let mut session =
             Session::new(self.last_stay, self.key, self.destination, Opening { worker, at }, now);

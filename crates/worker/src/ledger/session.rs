@@ -2,9 +2,11 @@
 
 use super::Task;
 use super::reserve::Reserve;
+use crate::outfit::Gpus;
 use crate::piece::{self, Piece, Receipt};
 use bytes::Bytes;
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 use std::time::Duration;
 use tablestack_client::content::batch_len;
 use tablestack_protocol::exchange::{
@@ -12,6 +14,7 @@ use tablestack_protocol::exchange::{
 };
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
 use tablestack_protocol::planted::Bug;
+use tablestack_protocol::resources::{Amounts, Needs};
 use tablestack_protocol::{LeaseId, PartitionId, SessionId, codec};
 use tokio::time::Instant;
 
@@ -32,6 +35,8 @@ pub struct Session<T> {
     opening: Option<Opening>,
     lent: u64,
     released: u64,
+    lent_amounts: Amounts,
+    released_amounts: Amounts,
     /// The count of renewals in the partition's latest answer. It is sent back with each exchange, so that a
     /// partition that has been rolled back can tell.
     renewals: u64,
@@ -45,6 +50,8 @@ pub struct Session<T> {
     running: BTreeMap<LeaseId, Started<T>>,
     /// The slots that the running tasks occupy.
     busy: u32,
+    /// The memory and resources that they need.
+    pub busy_amounts: Amounts,
     unsent: VecDeque<Piece>,
 
     sent_on: bool,
@@ -70,6 +77,8 @@ pub struct Session<T> {
 struct Started<T> {
     task: T,
     slots: u32,
+    needs: Needs,
+    gpus: Gpus,
     at: Instant,
 }
 
@@ -112,6 +121,8 @@ impl<T: Task> Session<T> {
             opening: Some(opening),
             lent: 0,
             released: 0,
+            lent_amounts: Amounts::NONE,
+            released_amounts: Amounts::NONE,
             renewals: 0,
             heard: 0,
             issued: 0,
@@ -119,6 +130,7 @@ impl<T: Task> Session<T> {
             reserve: Reserve::default(),
             running: BTreeMap::new(),
             busy: 0,
+            busy_amounts: Amounts::NONE,
             unsent: VecDeque::new(),
             sent_on: false,
             leaving: false,
@@ -171,11 +183,27 @@ impl<T: Task> Session<T> {
 
     /// The slots that a task of this session does or could yet occupy.
     pub fn held(&self) -> u64 {
-        if self.written_off || (self.fenced && self.running.is_empty()) {
-            self.busy()
-        } else {
-            self.lent.saturating_sub(self.released)
-        }
+        if self.is_given_up() { self.busy() } else { self.lent.saturating_sub(self.released) }
+    }
+
+    /// The same of memory and resources.
+    pub fn held_amounts(&self) -> Amounts {
+        let lent = if self.is_given_up() { Amounts::NONE } else { self.lent_amounts.clone() };
+        lent.minus(&self.released_amounts).at_least(&self.busy_amounts)
+    }
+
+    /// Whether the worker has taken back what it lent, without the partition's word.
+    fn is_given_up(&self) -> bool {
+        self.written_off || (self.fenced && self.running.is_empty())
+    }
+
+    pub fn lend_amounts(&mut self, more: &Amounts, now: Instant) {
+        self.lent_amounts = more.clone().plus(&self.lent_amounts);
+        self.has_news(now);
+    }
+
+    pub fn taken_gpus(&self) -> impl Iterator<Item = Gpus> {
+        self.running.values().map(|started| started.gpus)
     }
 
     /// Whether it has slots that no task uses, or would be lent the next that come free.
@@ -256,9 +284,19 @@ impl<T: Task> Session<T> {
     }
 
     pub fn on_assignments(&mut self, assignments: Assignments, now: Instant) {
-        let Assignments { from, upto, assignments, released, drained, move_to, mut cancelled, .. } =
-            assignments;
+        let Assignments {
+            from,
+            upto,
+            assignments,
+            released,
+            released_amounts,
+            drained,
+            move_to,
+            mut cancelled,
+            ..
+        } = assignments;
         self.released = self.released.max(released);
+        self.released_amounts = released_amounts.at_least(&self.released_amounts);
         self.drained |= drained;
         self.sent_on |= move_to.is_some();
         self.issued = self.issued.max(upto);
@@ -272,6 +310,9 @@ impl<T: Task> Session<T> {
             for assignment in assignments.into_iter().filter(|assignment| assignment.lease_id >= heard) {
                 if self.fenced || cancelled.binary_search(&assignment.lease_id).is_ok() {
                     self.abandon(assignment.lease_id);
+                } else if self.written_off && !assignment.needs.is_empty() {
+                    // What it needs has been lent to a later incarnation.
+                    self.give_back(assignment.lease_id);
                 } else {
                     self.reserve.add(assignment, now);
                 }
@@ -293,10 +334,14 @@ impl<T: Task> Session<T> {
         self.reserve.first()
     }
 
-    pub fn start_next(&mut self, now: Instant, start: impl FnOnce(Assignment) -> T) {
+    pub fn start_next(&mut self, now: Instant, gpus: Gpus, start: impl FnOnce(Assignment) -> T) {
         if let Some(assignment @ Assignment { lease_id, slots, .. }) = self.reserve.take_first() {
             self.busy += slots;
-            self.running.insert(lease_id, Started { task: start(assignment), slots, at: now });
+            let needs = assignment.needs.clone();
+            if !needs.is_empty() {
+                self.busy_amounts = mem::take(&mut self.busy_amounts).plus(&needs.amounts);
+            }
+            self.running.insert(lease_id, Started { task: start(assignment), slots, needs, gpus, at: now });
         }
     }
 
@@ -321,8 +366,11 @@ impl<T: Task> Session<T> {
 
     /// Drops a lease's task, if it has one. Returns its slots, and since when it has held them.
     fn end(&mut self, lease_id: LeaseId) -> Option<(u32, Instant)> {
-        let Started { slots, at, .. } = self.running.remove(&lease_id)?;
+        let Started { slots, needs, at, .. } = self.running.remove(&lease_id)?;
         self.busy -= slots;
+        if !needs.is_empty() {
+            self.busy_amounts = mem::take(&mut self.busy_amounts).minus(&needs.amounts);
+        }
         Some((slots, at))
     }
 
@@ -392,7 +440,7 @@ impl<T: Task> Session<T> {
             resend_from: (self.heard < self.issued).then_some(self.heard),
             renewals: self.renewals,
             reports: packed.reports,
-            lent_amounts: Default::default(),
+            lent_amounts: self.lent_amounts.clone(),
         };
         Dispatch {
             partition: self.partition,
@@ -417,7 +465,7 @@ impl<T: Task> Session<T> {
             resend_from: None,
             renewals: self.renewals,
             reports: Vec::new(),
-            lent_amounts: Default::default(),
+            lent_amounts: self.lent_amounts.clone(),
         };
         (self.opening.is_none() && !self.fenced).then(|| Dispatch {
             partition: self.partition,

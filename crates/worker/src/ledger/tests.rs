@@ -50,7 +50,8 @@ impl Task for Rc<Tasks> {
 
 impl Scenario {
     fn new() -> Scenario {
-        let identity = Identity { node: "node".into(), index: 17, slots: SLOTS as u32 };
+        let identity =
+            Identity { node: "node".into(), index: 17, slots: SLOTS as u32, equipment: Default::default() };
         let ledger = Ledger::new(identity, vec![FIRST, SECOND], 1);
         Scenario { ledger, now: Instant::now(), task: Rc::default(), started: Vec::new() }
     }
@@ -94,7 +95,7 @@ impl Scenario {
     }
 
     fn start_waiting(&mut self) {
-        self.ledger.start_waiting(self.now, |_, _, assignment| {
+        self.ledger.start_waiting(self.now, |_, _, assignment, _| {
             self.started.push(assignment.lease_id);
             self.task.clone()
         });

@@ -9,6 +9,7 @@ mod leftovers;
 mod litter;
 mod panics;
 pub mod pipeline;
+mod resources;
 mod shared_inputs;
 mod stopping;
 mod trees;

@@ -58,7 +58,7 @@ fn the_tables_tell_of_a_job_in_progress() {
         ("select sum(tasks), sum(ready), sum(running), sum(done) from partition_load", "8|1|1|2"),
         ("select count(*) > 0 from streams where sent > 0", "t"),
         ("select subject, count(*) from events where kind = 'attempt_failed' group by 1", "broken|2"),
-        ("select count(*) from information_schema.columns where table_name = 'leases'", "8"),
+        ("select count(*) from information_schema.columns where table_name = 'leases'", "10"),
     ] {
         assert_eq!(session.query(query), expected, "{query}");
     }

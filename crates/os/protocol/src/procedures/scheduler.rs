@@ -9,7 +9,8 @@ use crate::mail::{Body, Message, ReadMail};
 use crate::procedure::{Call, Read};
 use crate::programs::{Log, ReadLog};
 use crate::sections::{Continuation, ReadSection};
-use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, ListWorkers, Sighting, Submit, TaskPage};
+use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, Submit, TaskPage};
+use crate::workforce::{Demanding, ListDemanding, ListWorkers, Sighting};
 use crate::{Limit, Refusal, codec, ensure, limits};
 
 tablestack_wire::procedures! {
@@ -29,6 +30,7 @@ tablestack_wire::procedures! {
     12: FindEnding -> Option<Ending>, needs Watch to "look at jobs";
     13: AwaitRound -> (), needs Watch to "look at jobs";
     14: ListWorkers -> Vec<Sighting>, needs Watch to "look at jobs";
+    15: ListDemanding -> Vec<Demanding>, needs Watch to "look at jobs";
 }
 
 impl Call for Exchange {
@@ -142,3 +144,4 @@ impl Read for ReadLog {}
 impl Read for ReadEndings {}
 impl Read for AwaitRound {}
 impl Read for ListWorkers {}
+impl Read for ListDemanding {}

@@ -163,6 +163,9 @@ impl PartMut<'_> {
                 self.run_again(cx.txn, number);
             }
         }
+        if let Some(usage) = worked.and_then(|worked| worked.usage) {
+            self.record_usage(number, usage);
+        }
         match value {
             Some(value) if value_counts => self.keep_value(cx.txn, number, value),
             value => cx.txn.free(value.and_then(Body::into_stored)),

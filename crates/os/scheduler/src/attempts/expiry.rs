@@ -7,7 +7,7 @@
 //! is forgotten, one time, the *horizon*, guards against such repeats from all forgotten workers.
 
 use crate::context::Context;
-use crate::tables::{Lease, Presence, Scheduler, Session, WorkerRow};
+use crate::tables::{AttemptOutcome, Lease, Presence, Scheduler, Session, WorkerRow};
 use crate::tasks::Loss;
 use std::time::Duration;
 use tablestack_engine::{OrBroken, System};
@@ -69,7 +69,11 @@ impl Scheduler {
             let has_reported = self.lease(id, lease_id).is_some_and(|lease| lease.finished.is_some());
             let has_ended = self.lease(id, lease_id).is_some_and(Lease::is_committing);
             let loss = Loss { last_heard, is_outage, has_reported };
-            match self.end_lease(cx, id, lease_id) {
+            let mut ended = self.end_lease(cx, id, lease_id);
+            if let Some((lease, part)) = &mut ended {
+                part.record_attempt(cx.txn, lease.task, AttemptOutcome::Lost, Some("its worker was lost"));
+            }
+            match ended {
                 Some((lease, mut part)) if lease.is_reserved => part.strand(cx.txn, lease.task),
                 // It was only waiting for names, so it is not what killed its worker.
                 Some((lease, mut part)) if has_ended => {

@@ -16,7 +16,7 @@ use tablestack_files::Inputs;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::exchange::Unanswered;
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{LeaseId, Name, PartitionId, SessionId, TaskNumber};
+use tablestack_protocol::{LeaseId, PartitionId, SessionId, TaskNumber};
 
 const RECHECK_EVERY_TICKS: u64 = 600;
 
@@ -36,10 +36,10 @@ impl Scheduler {
             return self.take_back(cx, session, lease_id);
         }
         let Some((lease, mut part)) = self.end_lease(cx, session, lease_id) else { return };
+        part.note_interruption(cx.txn, lease.task, "an input was out of reach");
         if !part.is_open() || part.tasks.edit(lease.task).is_withdrawn() {
             return part.run_again(cx.txn, lease.task);
         }
-        part.log_event(cx.txn, "attempt_repeated", lease.task, Name::new_static("an input was out of reach"));
         part.tasks.edit(lease.task).state = TaskState::Ready;
         if is_stranded {
             self.rest_reader(cx.txn, silent, &lease);

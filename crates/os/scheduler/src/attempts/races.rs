@@ -52,7 +52,7 @@ impl PartMut<'_> {
             self.file_turns.end(txn, self.job, number);
             return self.repeat_attempt(txn, number, LOST);
         };
-        self.log_event(txn, "attempt_repeated", number, Name::new_static(LOST));
+        self.note_interruption(txn, number, LOST);
         self.tasks.edit(number).state = TaskState::Ready;
         self.file_turns.ask(txn, self.job, number, path);
     }

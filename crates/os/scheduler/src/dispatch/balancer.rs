@@ -12,13 +12,14 @@
 use super::pool::Shortage;
 use super::turns::Queue;
 use crate::messages::SchedulerMessage;
-use crate::tables::{Balancer, Request, Scheduler, Session, WANT_TICKS, Want};
+use crate::tables::{Balancer, Class, Request, Scheduler, Session, WANT_TICKS, Want};
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::cluster::PartitionKind;
-use tablestack_protocol::{PartitionId, SessionId};
+use tablestack_protocol::{PartitionId, SessionId, codec};
 
 /// How many partitions are asked at a time. In a larger cluster they are asked in turn.
 const ASKED_AT_ONCE: usize = 16;
@@ -63,17 +64,25 @@ impl Balancer {
     }
 }
 
+/// A want that no worker can meet never ends, and must not hide a new want until the next tick. This changes with such a one.
+fn kinds_of(wants: &[Want]) -> Option<u32> {
+    let kind = |want: &Want| (want.width, Class::of(&want.needs).least(), want.has == 0);
+    let has_needs = wants.iter().any(|want| !want.needs.is_empty());
+    has_needs.then(|| codec::checksum(&codec::encode(&BTreeSet::from_iter(wants.iter().map(kind)))))
+}
+
 impl Scheduler {
     pub(crate) fn balance_workers(&mut self, txn: &mut Txn, shortage: &Shortage) {
         let mut wants = self.wants(txn, shortage);
         let mut requests = mem::take(&mut self.balancer.requests);
         if !requests.is_empty() {
-            let mut movable = self.movable_workers(txn, shortage);
+            let mut movable = self.movable_workers(txn, shortage, &wants);
             let unmoved = movable.len();
             let own = wants.iter().find(|want| want.has > 0);
             requests.retain(|request| {
                 let may_wait = shortage.staging && request.want.has > 0;
-                request.is_live(txn.ticks()) && (may_wait || !self.serve(txn, request, own, &mut movable))
+                request.is_live(txn.ticks())
+                    && (may_wait || !self.serve(txn, shortage, request, own, &mut movable))
             });
             if movable.len() < unmoved {
                 wants = self.wants(txn, shortage);
@@ -87,11 +96,13 @@ impl Scheduler {
         let here = txn.here();
         let balancer = &mut self.balancer;
         let lacked = wants.iter().find(|want| want.has == 0).map(|want| want.width);
+        let kinds = kinds_of(&wants);
         let told = if wants.is_empty() {
             mem::take(&mut balancer.asked)
         } else if balancer.asked.is_empty()
             || txn.has_ticked()
             || (lacked.is_some() && lacked != balancer.lacked)
+            || kinds != balancer.asked_kinds
         {
             let others = txn
                 .map()
@@ -106,21 +117,26 @@ impl Scheduler {
             Vec::new()
         };
         balancer.lacked = lacked;
+        balancer.asked_kinds = kinds;
         told.into_iter().for_each(|other| txn.send(other, &SchedulerMessage::Wants(wants.clone())));
     }
 
     /// The workers that could be sent on, emptiest first.
-    fn movable_workers(&self, system: &System, shortage: &Shortage) -> Vec<Movable> {
+    fn movable_workers(&self, system: &System, shortage: &Shortage, wants: &[Want]) -> Vec<Movable> {
         let now = system.now();
-        let narrowest = shortage.queues.iter().map(Queue::width).min();
+        let narrowest = shortage.queues.iter().filter(|queue| !queue.has_needs()).map(Queue::width).min();
         let judge = |id: SessionId, session: &Session| {
             let has_stayed = now.since(session.opened_at) >= TURN;
             // A worker can have free slots despite a backlog, if all the waiting tasks are too wide for them and other
             // workers are kept for those tasks.
             let is_left_over = has_stayed && session.on_offer() > 0 && !shortage.keeps(id);
             let is_sought = || shortage.searches.iter().any(|(_, need)| self.meets(id, need));
-            let is_of_no_use =
-                narrowest.is_none_or(|width| session.capacity < width) && session.reserved == 0;
+            let is_needed = |want: &Want| {
+                !want.needs.is_empty() && session.capacity >= want.width && self.is_equipped(id, &want.needs)
+            };
+            let is_of_no_use = narrowest.is_none_or(|width| session.capacity < width)
+                && session.reserved == 0
+                && !wants.iter().any(is_needed);
             let spare = is_left_over || is_of_no_use && !is_sought();
             let has_had_turn = session.next_lease_id > 0 && has_stayed;
             let is_kept = session.last_start < now && shortage.keeps(id);
@@ -143,6 +159,7 @@ impl Scheduler {
     fn serve(
         &mut self,
         txn: &mut Txn,
+        shortage: &Shortage,
         request @ &Request { from, ref want, .. }: &Request,
         own: Option<&Want>,
         movable: &mut Vec<Movable>,
@@ -164,10 +181,8 @@ impl Scheduler {
             }
             _ => 0,
         };
-        let suits = |worker: &Movable| match want.search() {
-            Some((_, need)) => self.meets(worker.id, need),
-            None => worker.capacity >= want.width,
-        };
+        let suits =
+            |worker: &Movable| worker.capacity >= want.width && self.serves(shortage, worker.id, want);
         let fitting =
             movable.iter().filter(|worker| worker.spare && worker.idle >= want.width && suits(worker));
         if fitting.map(|worker| u64::from(worker.idle)).sum::<u64>() >= want.slots.max(1) {

@@ -13,18 +13,18 @@
 
 use super::pool::{Dispatch, Shortage};
 use super::turns::{Queue, Turns};
-use crate::tables::{Hold, QueueKey, Scheduler};
+use crate::tables::{Hold, QueueKey, Scheduler, Session, Task};
 use tablestack_engine::{System, Txn};
-use tablestack_protocol::{JobId, TaskNumber};
+use tablestack_protocol::resources::Needs;
+use tablestack_protocol::{JobId, SessionId, TaskNumber};
 
 /// A wide task is first overdue before it has waited for this long.
 const FIRST_SPELL_ENDS_TICKS: u64 = 40;
 /// For how long slots are held for a task's inputs. Longer than that, a partition is probably down.
 const HOLD_TICKS: u64 = 20;
 
-/// How many workers are to be kept for a task of this width, whose turn came at the tick `since`.
-pub(super) fn workers_to_keep(width: u32, since: Option<u64>, ticks: u64) -> usize {
-    let waited = since.filter(|_| width > 1).map_or(0, |since| ticks - since);
+/// How many workers are to be kept for a task that has been gathering for so many ticks.
+pub(super) fn workers_to_keep(waited: u64) -> usize {
     let spell = (2 * waited / FIRST_SPELL_ENDS_TICKS).checked_ilog2().unwrap_or(0);
     let is_overdue = 4 * waited >= 3 * (FIRST_SPELL_ENDS_TICKS << spell);
     if is_overdue { 1 + (2 << spell) } else { 1 }
@@ -33,8 +33,10 @@ pub(super) fn workers_to_keep(width: u32, since: Option<u64>, ticks: u64) -> usi
 impl Shortage {
     /// How many more workers should be kept for a queue's first task, if that is overdue.
     pub(super) fn workers_lacking(&self, queue: &Queue, ticks: u64) -> usize {
-        match workers_to_keep(queue.width(), queue.claimed_at, ticks) {
+        match workers_to_keep(queue.waited(ticks)) {
             1 => 0,
+            // A task with needs gets its workers as a rival.
+            _ if queue.width() == 1 || queue.has_needs() => 0,
             wanted => {
                 let kept = self.kept.iter().map(|kept| (kept.priority, kept.width));
                 wanted.saturating_sub(kept.filter(|&it| it == (queue.priority(), queue.width())).count())
@@ -50,7 +52,7 @@ impl Scheduler {
             .claims
             .queues
             .iter()
-            .map(|&((job, priority, slots), _)| (job, QueueKey::new(priority, slots, 0)));
+            .map(|&((job, priority, slots, class), _)| (job, QueueKey::new(priority, slots, class, 0)));
         let is_void = |(job, first): &(JobId, QueueKey)| {
             let head = self.parts.get(job).and_then(|part| part.first_ready_from(*first));
             !head.is_some_and(|head| head.is_in_queue_of(first))
@@ -65,26 +67,34 @@ impl Scheduler {
     }
 
     /// Keeps the emptiest workers for a wide task whose turn has come.
-    pub(super) fn keep_workers(&mut self, txn: &Txn, dispatch: &mut Dispatch, queue: Queue) {
-        for _ in 0..workers_to_keep(queue.width(), queue.claimed_at, txn.ticks()) {
-            let emptiest = dispatch.pool.iter().position(|offer| offer.capacity >= queue.width());
+    pub(super) fn keep_workers(&mut self, txn: &Txn, dispatch: &mut Dispatch, queue: Queue, needs: &Needs) {
+        for _ in 0..workers_to_keep(queue.waited(txn.ticks())) {
+            let emptiest = dispatch.pool.iter().position(|offer| {
+                offer.capacity >= queue.width() && self.has_room(&dispatch.shortage, offer.session, needs)
+            });
             let Some(emptiest) = emptiest else { break };
             dispatch.keep(emptiest, queue.priority(), queue.width());
         }
         self.claims.make(queue.job, queue.head, txn.ticks());
     }
 
-    /// No slot is left. If the next task is wide, it makes its claim now, since the workers here may all stay busy for long.
+    /// No slot is left. If the next task is wide or has needs, it makes its claim now, since the workers here may
+    /// all stay busy for long.
     pub(super) fn claim_next_turn(&mut self, txn: &Txn, dispatch: &mut Dispatch, turns: &mut Turns) {
-        if turns.first().is_none_or(|queue| queue.width() == 1) {
+        if turns.first().is_none_or(|queue| queue.width() == 1 && !queue.has_needs()) {
             return;
         }
         let Some(widest) = self.widest_worker(txn) else { return };
-        while let Some(queue) = turns.first().filter(|queue| queue.width() > widest) {
-            dispatch.shortage.queues.push(queue);
+        while let Some(queue) = turns.first() {
+            let needs = self.needs_at(queue.job, queue.head);
+            let has_room = |(id, _): &(SessionId, Session)| self.has_room(&dispatch.shortage, *id, &needs);
+            if queue.width() <= widest && self.available_sessions(txn.ticks()).any(has_room) {
+                break;
+            }
+            self.wait_for_room(txn, dispatch, queue, &needs);
             turns.leave_out();
         }
-        if let Some(queue) = turns.first().filter(|queue| queue.width() > 1) {
+        if let Some(queue) = turns.first().filter(|queue| queue.width() > 1 || queue.has_needs()) {
             self.claims.make(queue.job, queue.head, txn.ticks());
         }
     }
@@ -108,11 +118,12 @@ impl Scheduler {
         dispatch: &mut Dispatch,
         chosen: usize,
         job: JobId,
-        QueueKey { priority, slots, number }: QueueKey,
+        place @ QueueKey { priority, slots, class, number }: QueueKey,
     ) -> bool {
         let has_fetched =
             self.task(job, number).and_then(|task| task.pending()).is_some_and(|it| it.has_fetched);
-        let is_worth_it = slots > 1 || priority.0 > dispatch.lowest_priority || has_fetched;
+        let has_gathered = class.has_needs() && self.claims.since(job, place).is_some();
+        let is_worth_it = slots > 1 || has_gathered || priority.0 > dispatch.lowest_priority || has_fetched;
         let is_stuck = || {
             let mut stuck = self.claims.holds.iter().filter(|(_, hold)| hold.until <= txn.ticks());
             stuck.any(|&((of, _), _)| of == job || !has_fetched)
@@ -122,28 +133,36 @@ impl Scheduler {
         }
         let (session, until) = (dispatch.pool[chosen].session, txn.ticks() + HOLD_TICKS);
         self.claims.holds.insert((job, number), Hold { session, priority: priority.0, slots, until });
-        self.claims.end(job, QueueKey { priority, slots, number });
+        self.claims.end(job, place);
+        self.hold_amounts(dispatch, session, job, number);
         dispatch.hold(chosen, slots);
         true
     }
 
     /// Takes out of a new pool the slots that earlier entries have held.
     pub(super) fn withhold_slots(&self, ticks: u64, dispatch: &mut Dispatch) {
-        for (_, hold) in self.claims.holds.iter().filter(|(_, hold)| ticks < hold.until) {
+        for &((job, number), hold) in self.claims.holds.iter().filter(|(_, hold)| ticks < hold.until) {
+            self.hold_amounts(dispatch, hold.session, job, number);
             if let Some(position) = dispatch.pool.iter().position(|offer| offer.session == hold.session) {
                 dispatch.hold(position, hold.slots);
             }
         }
     }
 
+    fn hold_amounts(&self, dispatch: &mut Dispatch, session: SessionId, job: JobId, number: TaskNumber) {
+        if let Some(needs) = self.task(job, number).map(Task::needs).filter(|needs| !needs.is_empty()) {
+            dispatch.shortage.earmark(session, &needs.amounts);
+        }
+    }
+
     /// A task has stopped fetching names. If slots are held for it, it goes first.
     pub(super) fn end_hold(&mut self, ticks: u64, job: JobId, number: TaskNumber) {
-        let Some(&Hold { priority, slots, until, .. }) = self.claims.holds.get(&(job, number)) else {
+        let Some(&Hold { until, .. }) = self.claims.holds.get(&(job, number)) else {
             return;
         };
         self.claims.holds.remove(&(job, number));
-        if ticks < until {
-            self.claims.make(job, QueueKey::new(priority, slots, number), ticks);
+        if let Some(task) = self.task(job, number).filter(|_| ticks < until) {
+            self.claims.make(job, QueueKey::of(number, task), ticks);
         }
     }
 }

@@ -2,12 +2,14 @@
 //!
 //! From the bottom up: `turns` says whose turn it is, and `start` starts one task. `inquiries` and `searches` look
 //! after the tasks that must avoid some nodes. `pool` has the slots on offer, and `urgent` gives some of them up to
-//! other partitions. `claims` keeps slots for tasks that cannot start at once, `reserves` leases tasks ahead of their slots,
+//! other partitions. `needs` matches tasks to memory, resources and labels.
+//! `claims` keeps slots for tasks that cannot start at once, `reserves` leases tasks ahead of their slots,
 //! and `slots` gives out all free slots. `wants` says what is still lacking, and the `balancer` asks for it.
 
 mod balancer;
 mod claims;
 mod inquiries;
+mod needs;
 mod pool;
 mod reserves;
 mod searches;

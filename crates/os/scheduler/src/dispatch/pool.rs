@@ -1,8 +1,10 @@
 //! What one entry's dispatch has to give out, and what it finds lacking.
 
 use super::turns::Queue;
-use crate::tables::{Need, Scheduler, SearchId, Session};
+use crate::tables::{Need, Request, Scheduler, SearchId, Session};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use tablestack_protocol::resources::Amounts;
 use tablestack_protocol::{PartitionId, SessionId};
 
 /// How many more tasks may be fetching their inputs than there are free slots.
@@ -20,13 +22,22 @@ pub(crate) struct Shortage {
     pub(crate) kept: Vec<Kept>,
     /// The sessions with slots that are [held](super::claims).
     pub(crate) holding: Vec<SessionId>,
+    pub(super) earmarks: BTreeMap<SessionId, Earmark>,
     /// Whether the dispatch left slots free for tasks that are fetching their inputs, while more tasks were queued.
     pub(crate) staging: bool,
 }
 
+/// The memory and resources of one session that are set aside for tasks with [needs](super::needs).
+#[derive(Default)]
+pub(super) struct Earmark {
+    pub amounts: Amounts,
+    /// Whether one of those tasks waits for more to come free.
+    pub is_gathering: bool,
+}
+
 /// A session that is kept for a wide task of this priority and width, and the slots that are free there so far.
 pub(crate) struct Kept {
-    session: SessionId,
+    pub(super) session: SessionId,
     pub(super) priority: i8,
     pub(super) width: u32,
     pub(super) free: u32,
@@ -41,6 +52,8 @@ pub(super) struct Dispatch {
     pub yielded_above: Option<(i8, bool)>,
     /// The lowest priority that wants slots, here or at another partition.
     pub lowest_priority: i8,
+    /// The [rivals](super::needs) that have had no turn since the pool was made.
+    pub rivals: Vec<Request>,
     pub congested: Vec<PartitionId>,
     pub shortage: Shortage,
 }
@@ -61,8 +74,20 @@ impl Shortage {
 }
 
 impl Dispatch {
-    pub fn new(pool: Vec<Offer>, congested: Vec<PartitionId>, lowest_priority: i8) -> Dispatch {
-        Dispatch { pool, yielded_above: None, lowest_priority, congested, shortage: Shortage::default() }
+    pub fn new(
+        pool: Vec<Offer>,
+        rivals: Vec<Request>,
+        congested: Vec<PartitionId>,
+        lowest_priority: i8,
+    ) -> Dispatch {
+        Dispatch {
+            pool,
+            yielded_above: None,
+            lowest_priority,
+            rivals,
+            congested,
+            shortage: Shortage::default(),
+        }
     }
 
     /// How many tasks may be fetching their inputs.

@@ -7,7 +7,7 @@
 //! without its consent. Reserves are filled only while no slot is free here, and other partitions have been asked for
 //! idle workers in vain.
 
-use super::pool::{Dispatch, TASKS_AN_ENTRY};
+use super::pool::{Dispatch, Offer, TASKS_AN_ENTRY};
 use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
@@ -76,6 +76,7 @@ impl Scheduler {
                 self.pool_reserves(cx.txn, dispatch, queue);
                 staging_limit = dispatch.staging_limit();
             }
+            self.yield_to_rivals(cx.txn, dispatch, queue);
             if dispatch.pool.is_empty() || u64::from(self.staging) >= staging_limit {
                 break;
             }
@@ -84,8 +85,12 @@ impl Scheduler {
                 turns.leave_out();
                 continue;
             }
-            let Some(roomiest) = dispatch.pool.iter().position(|offer| offer.capacity >= head.slots) else {
-                dispatch.shortage.queues.push(queue);
+            let needs = self.needs_at(job, head);
+            let suits = |offer: &Offer| {
+                offer.capacity >= head.slots && self.has_room(&dispatch.shortage, offer.session, &needs)
+            };
+            let Some(roomiest) = dispatch.pool.iter().position(suits) else {
+                self.wait_for_room(cx.txn, dispatch, queue, &needs);
                 turns.leave_out();
                 continue;
             };
@@ -107,6 +112,12 @@ impl Scheduler {
         dispatch.pool = self.pool(txn.ticks(), |session| session.room_in_reserve(queue.priority()));
         dispatch.pool.retain(|offer| !offer.is_trial && !dispatch.shortage.keeps(offer.session));
         dispatch.yielded_above = None;
+        dispatch.rivals = self.rivals(txn.ticks());
+        // The queues that were passed over go first, and have yet to earmark anything on these workers.
+        for earlier in Vec::from_iter(dispatch.shortage.queues.iter().copied().filter(Queue::has_needs)) {
+            let (needs, waited) = (self.needs_at(earlier.job, earlier.head), earlier.waited(txn.ticks()));
+            self.earmark(dispatch, &needs, waited, |offer| offer.capacity >= earlier.width());
+        }
         self.yield_to_urgent(txn, dispatch, queue);
     }
 }

@@ -10,7 +10,7 @@ use super::pool::{Dispatch, Offer, Shortage, TASKS_AN_ENTRY};
 use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
-use crate::tables::{Need, QueueKey, Scheduler, SearchId, Session, Until};
+use crate::tables::{Class, Need, QueueKey, Scheduler, SearchId, Session, Until};
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::{JobId, PartitionId, TaskNumber};
 
@@ -39,8 +39,8 @@ impl Scheduler {
 
         let wanted = self.balancer.requests.iter().map(|request| request.want.priority);
         let lowest_priority = turns.priorities().chain(wanted).min().unwrap_or(i8::MAX);
-        let mut dispatch =
-            Dispatch::new(self.pool(cx.txn.ticks(), Session::on_offer), congested, lowest_priority);
+        let pool = self.pool(cx.txn.ticks(), Session::on_offer);
+        let mut dispatch = Dispatch::new(pool, self.rivals(cx.txn.ticks()), congested, lowest_priority);
         self.withhold_slots(cx.txn.ticks(), &mut dispatch);
         let top_priority = turns.first().map_or(i8::MIN, |queue| queue.priority());
         let searches = self.referrals.in_turn().into_iter();
@@ -59,22 +59,25 @@ impl Scheduler {
         while turns_left > 0 && !dispatch.pool.is_empty() && u64::from(self.staging) < staging_limit {
             let Some(queue @ Queue { job, head, .. }) = turns.first() else { break };
             self.yield_to_urgent(cx.txn, dispatch, queue);
+            let needs = self.needs_at(job, head);
+            let has_room = |offer: &Offer| self.has_room(&dispatch.shortage, offer.session, &needs);
+            let fits = |offer: &Offer| offer.free >= head.slots && has_room(offer);
             if dispatch.pool.is_empty() {
                 break;
             } else if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
                 dispatch.shortage.staging = true;
                 turns.leave_out();
-            } else if let Some(fullest) = dispatch.pool.iter().rposition(|offer| offer.free >= head.slots) {
+            } else if let Some(fullest) = dispatch.pool.iter().rposition(fits) {
                 let chosen = self.choose_offer(cx.txn, job, head.number, fullest);
                 let has_slots = self.start_on(cx, dispatch, chosen, job, head);
                 turns.advance(self, has_slots);
                 turns_left -= 1;
-            } else if dispatch.pool.iter().any(|offer| offer.capacity >= head.slots) {
-                self.keep_workers(cx.txn, dispatch, queue);
+            } else if dispatch.pool.iter().any(|offer| offer.capacity >= head.slots && has_room(offer)) {
+                self.keep_workers(cx.txn, dispatch, queue, &needs);
                 dispatch.shortage.queues.push(queue);
                 turns.advance(self, true);
             } else {
-                dispatch.shortage.queues.push(queue);
+                self.wait_for_room(cx.txn, dispatch, queue, &needs);
                 turns.leave_out();
             }
         }
@@ -91,18 +94,27 @@ impl Scheduler {
     fn dispatch_search(&mut self, cx: &mut Context, dispatch: &mut Dispatch, (id, need): &(SearchId, Need)) {
         for _ in 0..TASKS_A_SEARCH {
             let Some((job, number)) = self.first_open_task(*id) else { break };
-            let suits = |offer: &Offer| self.meets(offer.session, need);
-            let fits = |offer: &Offer| offer.free >= need.slots && suits(offer);
+            let meets = |offer: &Offer| self.meets(offer.session, need);
+            let suits = |shortage: &Shortage, offer: &Offer| {
+                meets(offer) && self.has_room(shortage, offer.session, &need.needs)
+            };
+            let fits = |offer: &Offer| offer.free >= need.slots && suits(&dispatch.shortage, offer);
             let Some(fullest) = dispatch.pool.iter().rposition(fits) else {
                 let since = self.referrals.searches.get(id).and_then(|search| search.since);
-                for _ in 0..workers_to_keep(need.slots, since, cx.txn.ticks()) {
-                    let Some(emptiest) = dispatch.pool.iter().position(suits) else { break };
+                let waited = since.filter(|_| need.slots > 1).map_or(0, |since| cx.txn.ticks() - since);
+                if !dispatch.pool.iter().any(|offer| suits(&dispatch.shortage, offer)) {
+                    self.earmark(dispatch, &need.needs, waited, meets);
+                }
+                for _ in 0..workers_to_keep(waited) {
+                    let emptiest = dispatch.pool.iter().position(|offer| suits(&dispatch.shortage, offer));
+                    let Some(emptiest) = emptiest else { break };
                     dispatch.keep(emptiest, need.priority, need.slots);
                 }
                 break;
             };
             self.referrals.remove_task(*id, job, number);
-            self.start_on(cx, dispatch, fullest, job, QueueKey::new(need.priority, need.slots, number));
+            let place = QueueKey::new(need.priority, need.slots, Class::of(&need.needs), number);
+            self.start_on(cx, dispatch, fullest, job, place);
             self.referrals.note_start(*id, cx.txn.ticks());
         }
     }

@@ -77,6 +77,7 @@ impl Scheduler {
         self.leases_granted = serial;
         self.claims.end(job, place);
 
+        let needs = self.needs_at(job, place);
         let session = self.open_session_mut(id)?;
         let lease_id = session.next_lease_id;
         let lease = Lease {
@@ -84,6 +85,7 @@ impl Scheduler {
             job,
             task: number,
             slots: place.slots,
+            needs,
             is_reserved,
             is_stuck: false,
             inputs,

@@ -4,11 +4,11 @@
 //! fewest slots; within that the task that comes first in its file, which finishes what has been started before starting more.
 //! There may be thousands of jobs, or of queues in one job, so both are kept in heaps.
 
-use crate::tables::{QueueKey, Scheduler};
+use crate::tables::{Class, QueueKey, Scheduler};
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
-use std::{iter, mem};
+use std::mem;
 use tablestack_protocol::{JobId, TaskNumber};
 
 #[derive(Clone, Copy)]
@@ -27,19 +27,32 @@ impl Queue {
     pub fn width(&self) -> u32 {
         self.head.slots
     }
+
+    pub fn has_needs(&self) -> bool {
+        self.head.class.has_needs()
+    }
+
+    /// For how many ticks it has had its claim.
+    pub fn waited(&self, ticks: u64) -> u64 {
+        self.claimed_at.map_or(0, |since| ticks - since)
+    }
 }
 
 /// The first task of a queue. The greatest goes first.
-type Head = (Precedence, Reverse<TaskNumber>, u32);
+type Head = (Precedence, Reverse<TaskNumber>, u32, Class);
 /// A priority, and the tick of a claim.
 type Precedence = (i8, Option<Reverse<u64>>);
 
 fn head(place: QueueKey, claimed_at: Option<u64>) -> Head {
-    ((place.priority.0, claimed_at.map(Reverse)), Reverse(place.number), place.slots)
+    ((place.priority.0, claimed_at.map(Reverse)), Reverse(place.number), place.slots, place.class)
 }
 
-fn queue(job: JobId, ((priority, claim), Reverse(number), slots): Head) -> Queue {
-    Queue { job, head: QueueKey::new(priority, slots, number), claimed_at: claim.map(|Reverse(at)| at) }
+fn queue(job: JobId, ((priority, claim), Reverse(number), slots, class): Head) -> Queue {
+    Queue {
+        job,
+        head: QueueKey::new(priority, slots, class, number),
+        claimed_at: claim.map(|Reverse(at)| at),
+    }
 }
 
 /// A job that has a queue. The least goes first.
@@ -64,13 +77,11 @@ impl Turns {
     pub fn new(scheduler: &Scheduler, ticks: u64) -> Turns {
         let mut turns = Turns::default();
         for (&job, part) in scheduler.active.iter().filter_map(|job| Some((job, scheduler.parts.get(job)?))) {
-            let next_head =
-                |head: &QueueKey| part.first_ready_from(QueueKey { number: TaskNumber::MAX, ..*head });
-            let may_start = !part.growth.held_back && !part.has_too_many_stuck();
-            let Some(&(first, ())) = part.ready.first().filter(|_| may_start) else { continue };
-            let places = iter::successors(Some(first), next_head);
+            if part.growth.held_back || part.has_too_many_stuck() {
+                continue;
+            }
             let heads: BinaryHeap<_> =
-                places.map(|place| head(place, scheduler.claims.since(job, place))).collect();
+                part.heads().map(|place| head(place, scheduler.claims.since(job, place))).collect();
             let Some(&(precedence, ..)) = heads.peek() else { continue };
             let busy_slots =
                 part.busy_slots + part.reserved_slots + scheduler.claims.slots_held_for(job, ticks);

@@ -19,6 +19,7 @@ use tablestack_protocol::{PartitionId, SessionId};
 impl Scheduler {
     /// Takes out of the pool the workers that are wanted elsewhere for tasks that go before this `queue`.
     pub(super) fn yield_to_urgent(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, queue: Queue) {
+        self.yield_to_rivals(txn, dispatch, queue);
         let rank @ (priority, has_claim) = (queue.priority(), queue.claimed_at.is_some());
         if dispatch.yielded_above.replace(rank) == Some(rank) {
             return;

@@ -2,14 +2,17 @@
 
 use super::pool::Shortage;
 use super::turns::Queue;
-use crate::tables::{Need, QueueKey, Scheduler, SearchId, Want};
+use crate::tables::{Class, Need, QueueKey, Scheduler, SearchId, Want};
 use std::cmp::Reverse;
 use tablestack_engine::System;
+use tablestack_protocol::resources::Needs;
 
 /// So many priorities get wants of their own. The last of them stands for all lower ones too.
 const PRIORITIES_ASKED_FOR: usize = 4;
 /// The tasks of a priority that is not the lowest are counted only this far.
 const URGENT_TASKS_COUNTED: usize = 256;
+/// So many queues with needs get wants at one tick.
+const NEEDS_ASKED_FOR: usize = 16;
 
 impl Scheduler {
     pub(super) fn wants(&self, system: &System, shortage: &Shortage) -> Vec<Want> {
@@ -17,9 +20,39 @@ impl Scheduler {
         if wants.is_empty() {
             wants.extend(self.want_of_reserves(system));
         }
+        wants.extend(self.wants_of_needs(system, shortage));
         wants.extend(shortage.searches.iter().filter_map(|search| self.want_of_search(system, search)));
         wants.extend(self.want_of_overdue(system, shortage));
         wants
+    }
+
+    /// A want for each queue whose tasks have [needs](super::needs). If there are too many, half of the wants are for the
+    /// queues that go first. The other queues take turns, since those that go first may fit no worker.
+    fn wants_of_needs(&self, system: &System, shortage: &Shortage) -> Vec<Want> {
+        let ticks = system.ticks();
+        let mut queues = Vec::from_iter(shortage.queues.iter().filter(|queue| queue.has_needs()));
+        if queues.is_empty() {
+            return Vec::new();
+        }
+        let shape = |queue: &Queue| QueueKey { number: 0, ..queue.head };
+        queues.sort_by_key(|queue| (shape(queue), Reverse(queue.waited(ticks))));
+        queues.dedup_by_key(|queue| shape(queue));
+        queues.sort_by_key(|queue| Reverse((queue.priority(), queue.waited(ticks))));
+        if queues.len() > NEEDS_ASKED_FOR {
+            let others = &mut queues[NEEDS_ASKED_FOR / 2..];
+            others.rotate_left(ticks as usize * (NEEDS_ASKED_FOR / 2) % others.len());
+        }
+        let tasks = self.count_queued();
+        let want = |queue: &Queue| {
+            let (width, needs) = (queue.width(), self.needs_at(queue.job, queue.head));
+            let kept =
+                shortage.kept.iter().filter(|kept| (kept.priority, kept.width) == (queue.priority(), width));
+            let own = kept.filter(|kept| self.has_room(shortage, kept.session, &needs));
+            let gathered = own.map(|kept| kept.free).min().unwrap_or(0);
+            let want = self.want_with(system, width, tasks * u64::from(width), queue.priority(), needs);
+            Want { gathered, waited: queue.waited(ticks), ..want }
+        };
+        queues.into_iter().take(NEEDS_ASKED_FOR).map(want).collect()
     }
 
     /// Asks for more workers to keep for the first of the tasks that are [overdue](super::claims).
@@ -42,6 +75,8 @@ impl Scheduler {
             is_overdue: false,
             search: Some(Box::new(search.clone())),
             question: self.referrals.question(*id).cloned().map(Box::new),
+            needs: need.needs.clone(),
+            waited: 0,
         })
     }
 
@@ -63,7 +98,10 @@ impl Scheduler {
         }
         let widest = self.widest_worker(system);
         for fits in [true, false] {
-            let queues = shortage.queues.iter().filter(|queue| (Some(queue.width()) <= widest) == fits);
+            let queues = shortage
+                .queues
+                .iter()
+                .filter(|queue| !queue.has_needs() && (Some(queue.width()) <= widest) == fits);
             self.add_wants(system, shortage, queues.copied().collect(), &mut wants);
         }
         wants
@@ -86,9 +124,26 @@ impl Scheduler {
     }
 
     fn want(&self, system: &System, width: u32, slots: u64, priority: i8) -> Want {
-        let capacities = self.available_sessions(system.ticks()).map(|(_, session)| session.capacity);
+        self.want_with(system, width, slots, priority, Needs::default())
+    }
+
+    fn want_with(&self, system: &System, width: u32, slots: u64, priority: i8, needs: Needs) -> Want {
+        let equipped =
+            self.available_sessions(system.ticks()).filter(|(id, _)| self.is_equipped(*id, &needs));
+        let capacities = equipped.map(|(_, session)| session.capacity);
         let has = capacities.filter(|&capacity| capacity >= width).map(u64::from).sum();
-        Want { width, slots, has, priority, gathered: 0, is_overdue: false, search: None, question: None }
+        Want {
+            width,
+            slots,
+            has,
+            priority,
+            gathered: 0,
+            is_overdue: false,
+            search: None,
+            question: None,
+            needs,
+            waited: 0,
+        }
     }
 
     fn count_queued(&self) -> u64 {
@@ -96,7 +151,7 @@ impl Scheduler {
     }
 
     fn count_urgent(&self, priority: i8) -> u64 {
-        let first = QueueKey::new(priority, 0, 0);
+        let first = QueueKey::new(priority, 0, Class::default(), 0);
         let parts = self.active.iter().filter_map(|job| self.parts.get(job));
         let tasks = parts.flat_map(|part| {
             part.ready.iter_from(&first).take_while(|(place, ())| place.priority == first.priority)

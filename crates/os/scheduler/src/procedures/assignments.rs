@@ -96,7 +96,7 @@ impl Scheduler {
             messages: lease.messages,
             values: part.growth.is_in_use().then(|| Box::new(part.growth.access())),
             particulars,
-            needs: Default::default(),
+            needs: lease.needs.clone(),
         })
     }
 }
@@ -114,7 +114,7 @@ fn empty_group(id: SessionId, session: &Session, from: LeaseId) -> Assignments {
         dismissed: session.dismissed,
         cancelled: session.cancelled.clone(),
         withdrawn: session.withdrawn.clone(),
-        released_amounts: Default::default(),
+        released_amounts: session.released_amounts(),
     }
 }
 

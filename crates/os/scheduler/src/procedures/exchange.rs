@@ -22,6 +22,7 @@ impl Run<Scheduler> for Exchange {
         let id = self.session;
         ensure(!scheduler.has_forgotten(id, self.renewals), SessionRefusal::Undone)?;
         if let Some(opening) = self.opening.filter(|_| !scheduler.sessions.contains(&id)) {
+            ensure(opening.worker.equipment.amounts.covers(&self.lent_amounts), WorkerMisuse::TooMuchLent)?;
             scheduler.open_session(cx.txn, id, opening, self.lent)?;
         }
         let session = scheduler.sessions.get_mut(&id).ok_or(SessionRefusal::Closed)?;
@@ -29,6 +30,12 @@ impl Run<Scheduler> for Exchange {
             self.lent.saturating_sub(session.released) <= session.capacity.into(),
             WorkerMisuse::TooManySlots,
         )?;
+
+        if session.lent_amounts != self.lent_amounts {
+            let has = |row: &WorkerRow| row.worker.equipment.amounts.covers(&self.lent_amounts);
+            ensure(scheduler.worker_rows.get(&id.worker).is_some_and(has), WorkerMisuse::TooMuchLent)?;
+            session.lent_amounts = session.lent_amounts.clone().at_least(&self.lent_amounts);
+        }
 
         session.renew(cx.txn.ticks(), cx.txn.header().term);
         session.lent = session.lent.max(self.lent);

@@ -9,8 +9,9 @@ use tablestack_protocol::jobs::{AwaitRound, JobRefusal};
 use tablestack_protocol::limits::{LEASE_TICKS, PAGE_BYTES, PAGE_ROWS, TICK};
 use tablestack_protocol::programs::{Log, ReadLog};
 use tablestack_protocol::tasks::{
-    ExplainTask, Explanation, ListTasks, ListWorkers, Obstacle, Sighting, TaskFilter, TaskPage, TaskState,
+    ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskState,
 };
+use tablestack_protocol::workforce::{Demanding, ListDemanding, ListWorkers, Sighting};
 use tablestack_protocol::{JobId, Refusal, SessionId, TaskNumber, Time, WorkerId, ensure};
 
 /// How many rows one page looks at, whether or not they pass its filter.
@@ -54,9 +55,14 @@ impl Query<Scheduler> for ExplainTask {
     fn answer(&self, scheduler: &Scheduler, system: &System) -> Result<Option<Explanation>, Refusal> {
         let explain = |part: Cow<Part>| {
             let (number, task) = part.find(&self.id)?;
-            let task = part.report(number, task);
+            let (needs, task) = (task.needs().clone(), part.report(number, task));
             let worker = task.worker.and_then(|id| part.workers.get(&id)).cloned();
-            Some(Explanation { task, worker, obstacle: scheduler.reason_to_wait(system, self.job, number) })
+            Some(Explanation {
+                task,
+                needs,
+                worker,
+                obstacle: scheduler.reason_to_wait(system, self.job, number),
+            })
         };
         Ok(scheduler.readable_part(self.job).and_then(explain))
     }
@@ -83,6 +89,21 @@ impl Query<Scheduler> for ListWorkers {
     }
 }
 
+impl Query<Scheduler> for ListDemanding {
+    fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Vec<Demanding>, Refusal> {
+        let part = scheduler.parts.get(&self.job).and_then(|part| part.open());
+        let tasks = part.into_iter().flat_map(Part::demanding_tasks).take(PAGE_ROWS);
+        let mut bytes = 0;
+        let page = tasks.take_while(|task| {
+            bytes += (task.id.len() + task.needs().bytes()) as u64;
+            bytes <= PAGE_BYTES
+        });
+        Ok(page
+            .map(|task| Demanding { id: task.id.clone(), slots: task.slots, needs: task.needs().clone() })
+            .collect())
+    }
+}
+
 impl Scheduler {
     /// What keeps a waiting or ready task from starting.
     pub fn reason_to_wait(&self, system: &System, job: JobId, number: TaskNumber) -> Option<Obstacle> {
@@ -99,7 +120,7 @@ impl Scheduler {
         let part = self.parts.get(&job)?;
         let task = part.tasks.get(number)?;
         let pending = task.pending()?;
-        let is_queued = || part.ready.contains(&QueueKey::new(pending.spec.priority, task.slots, number));
+        let is_queued = || part.ready.contains(&QueueKey::of(number, task));
         let waits_for_room = || {
             let mut receivers = pending.spec.receivers.iter();
             receivers.any(|to| self.deferred.contains(&(Until::Room(to.partition), job, number)))
@@ -130,7 +151,10 @@ impl Scheduler {
             TaskState::Ready if stranded().is_some() => stranded().map(Obstacle::Stranded),
             TaskState::Ready if part.growth.held_back => Some(Obstacle::Congestion),
             TaskState::Ready if is_queued() && part.has_too_many_stuck() => Some(Obstacle::Names),
-            TaskState::Ready if is_queued() && (task.slots > 1 || self.knows_of_set_aside()) => {
+            TaskState::Ready
+                if is_queued()
+                    && (task.slots > 1 || !task.needs().is_empty() || self.knows_of_set_aside()) =>
+            {
                 Some(Obstacle::Workers)
             }
             TaskState::Ready if is_queued() => Some(Obstacle::Slots),
@@ -149,7 +173,9 @@ impl Scheduler {
     /// Whether the obstacle of some task of this job may be [`Obstacle::Workers`].
     pub fn may_depend_on_workers(&self, job: JobId) -> bool {
         let part = self.parts.get(&job).and_then(|part| part.open());
-        part.is_some_and(|part| part.has_wide_queued() || part.queued() > 0 && self.knows_of_set_aside())
+        part.is_some_and(|part| {
+            part.demanding_tasks().next().is_some() || part.queued() > 0 && self.knows_of_set_aside()
+        })
     }
 
     fn knows_of_set_aside(&self) -> bool {
@@ -166,6 +192,7 @@ impl Scheduler {
         let sight = |&(worker, ref row): &(WorkerId, WorkerRow)| Sighting {
             session: SessionId { worker, stay: row.stay },
             slots: row.worker.slots,
+            equipment: row.worker.equipment.clone(),
             is_active: row.presence == Presence::Active && !self.is_overdue(worker, row, now),
             set_aside: self.health.set_aside(worker).cloned(),
         };

@@ -34,8 +34,8 @@ impl PartMut<'_> {
         // A task that can get no number will never run, and neither will one that has ended.
         let number = self.growth.number(id).filter(|&number| !self.tasks.edit(number).has_ended())?;
         self.history_mut(number)?.withdrawn = true;
-        let (task, pending) = self.unfinished(number)?;
-        let place = QueueKey::new(pending.spec.priority, task.slots, number);
+        let (task, _) = self.unfinished(number)?;
+        let place = QueueKey::of(number, task);
         if task.is_leased() {
             return Some((task.worker, number));
         }

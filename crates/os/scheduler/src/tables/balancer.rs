@@ -3,7 +3,8 @@
 use super::referrals::{Need, Question, SearchId};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use tablestack_protocol::PartitionId;
+use tablestack_protocol::resources::Needs;
+use tablestack_protocol::{PartitionId, Since};
 use tablestack_tables::Row;
 
 /// A want that has not been repeated for this many ticks is void.
@@ -25,6 +26,12 @@ pub struct Want {
     pub(crate) search: Option<Box<(SearchId, Need)>>,
     /// Present while that search holds an inquiry.
     pub(crate) question: Option<Box<Question>>,
+    /// What each of the tasks needs beside slots.
+    #[serde(with = "Since::<12>")]
+    pub(crate) needs: Needs,
+    /// If they have needs: for how many ticks the first of them has had a claim.
+    #[serde(with = "Since::<12>")]
+    pub(crate) waited: u64,
 }
 
 impl Want {
@@ -41,6 +48,9 @@ pub(crate) struct Balancer {
     pub(crate) asked: Vec<PartitionId>,
     /// The width of the tasks for which it then had no worker at all.
     pub(crate) lacked: Option<u32>,
+    /// A checksum of the kinds of tasks that it then asked for, if some of them had needs.
+    #[serde(with = "Since::<12>")]
+    pub(crate) asked_kinds: Option<u32>,
     /// Where its round of the other partitions goes on.
     pub(crate) next_to_ask: usize,
     /// The last tick at which it lacked slots.
@@ -63,7 +73,9 @@ impl Request {
 
     /// Whether it is for tasks that go before those of this priority, and could run on any node.
     pub(crate) fn outranks(&self, priority: i8, has_claim: bool) -> bool {
-        (self.want.priority, self.want.is_overdue) > (priority, has_claim) && self.want.search.is_none()
+        (self.want.priority, self.want.is_overdue) > (priority, has_claim)
+            && self.want.search.is_none()
+            && self.want.needs.is_empty()
     }
 }
 

@@ -1,6 +1,6 @@
 //! The turns that have come to tasks which could not start at once. They are remembered from one entry to the next.
 
-use super::queue::QueueKey;
+use super::queue::{Class, QueueKey};
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::{JobId, SessionId, TaskNumber};
 use tablestack_tables::{Row, Tables, Tree};
@@ -8,8 +8,8 @@ use tablestack_tables::{Row, Tables, Tree};
 #[derive(Clone, Default, Tables)]
 pub struct Claims {
     /// The queues whose turn has come, and at which tick. Each goes first within its priority until it has started a task.
-    #[table(name = "claims", key(job, priority, slots), value(since))]
-    pub(crate) queues: Tree<(JobId, i8, u32), u64>,
+    #[table(name = "claims", key(job, priority, slots, class), value(since))]
+    pub(crate) queues: Tree<(JobId, i8, u32, Class), u64>,
     /// The free slots that wait for a task while it fetches the names of its inputs.
     #[table(name = "held_slots", key(job, number))]
     pub(crate) holds: Tree<(JobId, TaskNumber), Hold>,
@@ -27,8 +27,8 @@ pub(crate) struct Hold {
     pub until: u64,
 }
 
-fn key(job: JobId, place: QueueKey) -> (JobId, i8, u32) {
-    (job, place.priority.0, place.slots)
+fn key(job: JobId, place: QueueKey) -> (JobId, i8, u32, Class) {
+    (job, place.priority.0, place.slots, place.class.least())
 }
 
 impl Claims {
@@ -51,7 +51,7 @@ impl Claims {
 
     /// The width of each queue that has a claim, and the tick of that.
     pub fn widths_and_ticks(&self) -> impl Iterator<Item = (u32, u64)> {
-        self.queues.iter().map(|&((_, _, slots), since)| (slots, since))
+        self.queues.iter().map(|&((_, _, slots, _), since)| (slots, since))
     }
 
     pub(crate) fn slots_held_for(&self, job: JobId, ticks: u64) -> u64 {

@@ -3,13 +3,14 @@
 //! From the bottom up:
 //!
 //! - `bag` and `failures` lie in a `task`'s row, and `task_rows` holds those.
-//! - With `queue`, `sections`, `roster` and `growth`, they make a job's `part`. `mailbags` and `lookups` read across a
+//! - With `attempts`, `queue`, `sections`, `roster` and `growth`, they make a job's `part`. `mailbags` and `lookups` read across a
 //!   part's tables, and an `empty_part` stands in for a part without rows.
 //! - `weight`, `session`, `staged`, `stranded`, `worker_rows` and `health` are about workers and their attempts.
 //! - `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
 //! - `scheduler` gathers them all.
 
 mod activity;
+mod attempts;
 mod bag;
 mod balancer;
 mod claims;
@@ -36,6 +37,7 @@ mod weight;
 mod worker_rows;
 
 pub use activity::{Activity, Second};
+pub use attempts::{AttemptOutcome, AttemptRow};
 pub use bag::Bag;
 pub(crate) use bag::EncodedMessage;
 pub use balancer::Want;
@@ -52,7 +54,7 @@ pub(crate) use growth::Kept;
 pub(crate) use health::Standing;
 pub use health::{Health, Verdict};
 pub use part::Part;
-pub(crate) use queue::QueueKey;
+pub(crate) use queue::{Class, QueueKey};
 pub use referrals::{Evidence, Question, Referrals, SearchId};
 pub(crate) use referrals::{Inquiry, Need};
 pub use roster::Roster;

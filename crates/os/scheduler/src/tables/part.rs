@@ -1,5 +1,6 @@
 //! A job's part on one partition.
 
+use super::attempts::AttemptRow;
 use super::bag::Bag;
 use super::growth::Growth;
 use super::queue::QueueKey;
@@ -44,6 +45,10 @@ pub struct Part {
     /// The command line of each program that is done. Other tasks pay nothing for it.
     #[table(name = "task_commands", key(number), value(command))]
     pub(crate) commands: Tree<TaskNumber, String>,
+    /// Each attempt of a program or a function that has ended, and each other attempt that did not succeed.
+    #[table(name = "task_attempts", key(number, attempt))]
+    #[since(12)]
+    pub attempts: Tree<(TaskNumber, u32), AttemptRow>,
     #[tables]
     pub workers: Roster,
     /// An index of the tasks by id. An entry packs the hash of the id with the task's number.
@@ -105,11 +110,16 @@ impl Part {
         self.ready.len()
     }
 
-    /// Whether a task of more than one slot is queued. This reads a row or two for each priority.
-    pub(crate) fn has_wide_queued(&self) -> bool {
-        let after_narrow =
-            |first: &QueueKey| self.first_ready_from(QueueKey { slots: 2, number: 0, ..*first });
-        successors(self.ready.first().map(|&(first, ())| first), after_narrow).any(|key| key.slots > 1)
+    /// The first place of each of its queues.
+    pub(crate) fn heads(&self) -> impl Iterator<Item = QueueKey> {
+        let first = self.ready.first().map(|&(first, ())| first);
+        successors(first, |head| self.first_ready_from(head.end_of_queue()))
+    }
+
+    /// The largest task of each queue whose tasks do not fit every worker.
+    pub fn demanding_tasks(&self) -> impl Iterator<Item = &Task> {
+        let heads = self.heads().filter(|head| head.slots > 1 || head.class.has_needs());
+        heads.filter_map(|head| self.tasks.get(self.ready.floor(&head.end_of_queue())?.0.number))
     }
 
     pub fn running(&self) -> u32 {
@@ -208,8 +218,8 @@ impl Part {
 
     pub(crate) fn enqueue(&mut self, number: TaskNumber) {
         let task = self.tasks.edit(number);
-        if let Some(pending) = task.pending().or_broken("a task that becomes ready is not done") {
-            self.ready.insert(QueueKey::new(pending.spec.priority, task.slots, number), ());
+        if task.pending().or_broken("a task that becomes ready is not done").is_some() {
+            self.ready.insert(QueueKey::of(number, task), ());
             task.state = TaskState::Ready;
         }
     }

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use tablestack_engine::OrBroken;
 use tablestack_protocol::exchange::Worker;
-use tablestack_protocol::{JobId, Name, PartitionId, TaskNumber, codec};
+use tablestack_protocol::resources::Needs;
+use tablestack_protocol::{Format, JobId, Name, PartitionId, Since, TaskNumber, codec};
 use tablestack_tables::{Row, Tables, Tree};
 
 /// How many searches one entry looks at. They take turns.
@@ -38,6 +39,9 @@ pub(crate) struct Need {
     avoid: Vec<Name>,
     /// Whether they want a second opinion, and not a retry.
     pub(crate) is_for_opinion: bool,
+    /// What each of them needs beside slots.
+    #[serde(with = "Since::<12>")]
+    pub(crate) needs: Needs,
 }
 
 #[derive(Clone, Serialize, Deserialize, Row)]
@@ -87,16 +91,19 @@ impl Need {
             slots: task.slots,
             avoid: failed.nodes_to_avoid(),
             is_for_opinion: failed.awaits_opinion(),
+            needs: pending.spec.needs.clone(),
         })
     }
 
     fn id(&self) -> SearchId {
-        let [a, b, c, d, e, f, g, h, ..] = *blake3::hash(&codec::encode(self)).as_bytes();
+        // A search without needs has the same id in every format.
+        let format = if self.needs.is_empty() { Format(11) } else { Format::CURRENT };
+        let [a, b, c, d, e, f, g, h, ..] = *blake3::hash(&format.during(|| codec::encode(self))).as_bytes();
         u64::from_le_bytes([a, b, c, d, e, f, g, h])
     }
 
     pub fn is_met_by(&self, worker: &Worker) -> bool {
-        worker.slots >= self.slots && !self.avoids(worker)
+        worker.slots >= self.slots && worker.equipment.suits(&self.needs) && !self.avoids(worker)
     }
 
     pub fn avoids(&self, worker: &Worker) -> bool {

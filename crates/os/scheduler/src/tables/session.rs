@@ -15,7 +15,8 @@ use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome, Worked};
 use tablestack_protocol::limits::{LEASE_TICKS, MAX_RESERVE_A_SLOT, QUIET_TICKS};
 use tablestack_protocol::planted::Bug;
-use tablestack_protocol::{JobId, LeaseId, Name, PartitionId, Refusal, TaskNumber, Time};
+use tablestack_protocol::resources::{Amounts, Needs};
+use tablestack_protocol::{JobId, LeaseId, Name, PartitionId, Refusal, Since, TaskNumber, Time};
 use tablestack_schema::masked;
 use tablestack_tables::Row;
 
@@ -31,6 +32,12 @@ pub struct Session {
     pub busy: u32,
     /// The slots that its reservations will hold.
     pub reserved: u32,
+    /// All the memory and resources that the worker has ever lent to the session.
+    #[serde(with = "Since::<12>")]
+    pub lent_amounts: Amounts,
+    /// The memory and resources that its leases and its reservations hold.
+    #[serde(with = "Since::<12>")]
+    pub busy_amounts: Amounts,
     /// How many slots' worth of reservations the worker wants.
     pub reserve: u32,
     /// Its reservations, in the order in which they will get slots: by priority, and then by age.
@@ -71,6 +78,9 @@ pub struct Lease {
     pub job: JobId,
     pub task: TaskNumber,
     pub slots: u32,
+    /// Even a reservation holds the amounts that its task needs.
+    #[serde(with = "Since::<12>")]
+    pub needs: Needs,
     /// Whether it holds no slots yet.
     pub is_reserved: bool,
     /// Whether its commit has waited so long that it has given up its slots.
@@ -129,6 +139,15 @@ impl Session {
 
     pub fn free(&self) -> u32 {
         (self.lent - self.released) as u32 - self.busy
+    }
+
+    pub fn free_amounts(&self) -> Amounts {
+        self.lent_amounts.clone().minus(&self.busy_amounts)
+    }
+
+    /// A session that drains grants no lease, so this only grows.
+    pub fn released_amounts(&self) -> Amounts {
+        if self.draining { self.free_amounts() } else { Amounts::NONE }
     }
 
     /// The free slots, unless a reservation is waiting for more of them.
@@ -197,6 +216,9 @@ impl Session {
         } else {
             self.busy += lease.slots;
         }
+        if !lease.needs.is_empty() {
+            self.busy_amounts = mem::take(&mut self.busy_amounts).plus(&lease.needs.amounts);
+        }
         self.last_start = now;
         self.lease_ids.push(lease.lease_id);
         self.leases.push(lease);
@@ -208,7 +230,7 @@ impl Session {
         let lease = self.leases.swap_remove(position);
         self.cancelled.retain(|&other| other != lease_id);
         self.withdrawn.retain(|&other| other != lease_id);
-        self.uncount(lease_id, lease.slots, lease.is_reserved);
+        self.uncount(lease_id, lease.slots, &lease.needs, lease.is_reserved);
         self.release_free_slots();
         Some(lease)
     }
@@ -219,10 +241,14 @@ impl Session {
         lease.is_stuck = true;
         let (lease_id, slots, is_reserved) =
             (lease.lease_id, mem::take(&mut lease.slots), mem::take(&mut lease.is_reserved));
-        self.uncount(lease_id, slots, is_reserved);
+        let needs = mem::take(&mut lease.needs);
+        self.uncount(lease_id, slots, &needs, is_reserved);
     }
 
-    fn uncount(&mut self, lease_id: LeaseId, slots: u32, is_reserved: bool) {
+    fn uncount(&mut self, lease_id: LeaseId, slots: u32, needs: &Needs, is_reserved: bool) {
+        if !needs.is_empty() {
+            self.busy_amounts = mem::take(&mut self.busy_amounts).minus(&needs.amounts);
+        }
         if is_reserved {
             self.reservations.retain(|other| other.lease_id != lease_id);
             self.reserved -= slots;

@@ -12,6 +12,7 @@ use tablestack_files::Input;
 use tablestack_protocol::exchange::{Probation, Worked};
 use tablestack_protocol::growing::NamedTask;
 use tablestack_protocol::limits::{MAX_LOSSES, POISON_LOSSES};
+use tablestack_protocol::resources::Needs;
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
 use tablestack_protocol::{Name, TaskNumber, TaskRef, Time, WorkerId};
 use tablestack_tables::{Cell, Column, Kind, Row};
@@ -262,6 +263,11 @@ impl Task {
             Fate::Pending(pending) => pending.spec.priority,
             Fate::Done { priority, .. } => *priority,
         }
+    }
+
+    /// A task that is done has none.
+    pub fn needs(&self) -> &Needs {
+        self.pending().map_or(Needs::NONE, |pending| &pending.spec.needs)
     }
 
     pub fn retries(&self) -> u32 {

@@ -5,12 +5,13 @@
 //! to blame when no other node is left to ask, or none comes free. If another node finishes the
 //! task, that counts against the first worker's [health](crate::health).
 
-use crate::tables::{Failure, Failures, History, Kept, PartMut};
+use crate::tables::{AttemptOutcome, Failure, Failures, History, Kept, PartMut};
 use smol_str::format_smolstr;
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::limits::abridge;
 use tablestack_protocol::mail::Body;
+use tablestack_protocol::resources::Demand;
 use tablestack_protocol::{Name, TaskNumber};
 
 /// How much of each failure's error is kept, to say why its worker is set aside.
@@ -19,6 +20,12 @@ const QUOTED_BYTES: usize = 300;
 impl PartMut<'_> {
     /// The task's worker has reported that its attempt failed.
     pub(crate) fn on_failure(&mut self, txn: &mut Txn, number: TaskNumber, error: &str, blame: Blame) {
+        self.record_attempt(txn, number, AttemptOutcome::Failed, Some(error));
+        if blame == Blame::Memory && self.raise_memory(number).is_some() {
+            self.log_event(txn, "attempt_repeated", number, abridge(error).into());
+            return self.run_again(txn, number);
+        }
+        let blame = if blame == Blame::Memory { Blame::Task } else { blame };
         let Some((task, _)) = self.unfinished(number) else { return };
         let worker = task.worker;
         let started_at = task.started_at().unwrap_or(task.leased_at);
@@ -38,6 +45,19 @@ impl PartMut<'_> {
         history.error = Some(abridge(error).into());
         self.log_event(txn, "attempt_repeated", number, format_smolstr!("{node} may be to blame: {quoted}"));
         self.run_again(txn, number);
+    }
+
+    /// Doubles the memory of a task that has passed it, as far as the task allows. All of its last worker's memory is tried
+    /// before more than that, which no worker may have. `None` means that the task may have no more.
+    fn raise_memory(&mut self, number: TaskNumber) -> Option<()> {
+        let (task, _) = self.unfinished(number)?;
+        let mut demand = Demand::clone(task.needs());
+        let had = Some(demand.amounts.memory_mb).filter(|had| (1..demand.max_memory_mb).contains(had))?;
+        let whole_worker = self.workers.get(&task.worker).map(|worker| worker.equipment.amounts.memory_mb);
+        let most = whole_worker.filter(|&whole| whole > had).unwrap_or(u32::MAX).min(demand.max_memory_mb);
+        demand.amounts.memory_mb = had.saturating_mul(2).min(most);
+        self.tasks.edit(number).pending_mut()?.spec.needs = demand.into();
+        Some(())
     }
 
     /// No node is left to give a second opinion, so the task's last attempt uses a retry after all.

@@ -8,6 +8,7 @@ mod blame;
 mod graph;
 mod growth;
 mod parts;
+mod records;
 mod reruns;
 mod results;
 

@@ -12,7 +12,7 @@
 //! A task that is left in a reserve is *stranded*. That costs it nothing, but it is not reserved again. So if it did start,
 //! and killed its worker, the next such death is counted. And a wide task cannot be passed from reserve to reserve.
 
-use crate::tables::{Need, PartMut, Until};
+use crate::tables::{AttemptOutcome, Need, PartMut, Until};
 use smol_str::format_smolstr;
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::ids::stable_hash;
@@ -37,6 +37,7 @@ pub(crate) struct Loss {
 
 impl PartMut<'_> {
     pub(crate) fn fail_attempt(&mut self, txn: &mut Txn, number: TaskNumber, error: &str) {
+        self.record_attempt(txn, number, AttemptOutcome::Failed, Some(error));
         let error = Name::new(abridge(error));
         let Some(retries) = self.unfinished(number).map(|(_, pending)| pending.spec.retries) else { return };
         let Some(history) = self.history_mut(number) else { return };
@@ -99,10 +100,18 @@ impl PartMut<'_> {
 
     /// Runs a task again without using a retry, and tells the operator why.
     pub(crate) fn repeat_attempt(&mut self, txn: &mut Txn, number: TaskNumber, why: &'static str) {
-        if self.is_open() {
-            self.log_event(txn, "attempt_repeated", number, Name::new_static(why));
-        }
+        self.note_interruption(txn, number, why);
         self.run_again(txn, number);
+    }
+
+    /// Records an attempt that has had no effect, through no fault of its task's.
+    pub(crate) fn note_interruption(&mut self, txn: &mut Txn, number: TaskNumber, why: &'static str) {
+        if self.is_open() {
+            self.record_attempt(txn, number, AttemptOutcome::Interrupted, Some(why));
+            self.log_event(txn, "attempt_repeated", number, Name::new_static(why));
+        } else {
+            self.record_attempt(txn, number, AttemptOutcome::Cancelled, Some("its job was stopped"));
+        }
     }
 
     /// Runs a task of an open job again, after a while.
@@ -110,9 +119,8 @@ impl PartMut<'_> {
         let Some(history) = self.history_mut(number) else { return };
         let longest = POSTPONED_TICKS << history.postponed.min(MAX_DOUBLINGS);
         history.postponed = history.postponed.saturating_add(1);
+        self.note_interruption(txn, number, "the stores had no room for its effects");
         self.defer(txn, number, longest);
-        let why = Name::new_static("the stores had no room for its effects");
-        self.log_event(txn, "attempt_repeated", number, why);
     }
 
     pub(crate) fn run_again(&mut self, txn: &mut Txn, number: TaskNumber) {

@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::messages::{SchedulerMessage, TaskMail};
-use crate::tables::{Failures, Fate, Part, PartMut};
+use crate::tables::{AttemptOutcome, Failures, Fate, Part, PartMut};
 use bytes::Bytes;
 use std::mem;
 use tablestack_engine::{Txn, invariant};
@@ -14,7 +14,7 @@ use tablestack_protocol::files::FileOp;
 use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::mail::{Message, Outgoing, Receiver};
 use tablestack_protocol::programs::Log;
-use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::tasks::{Kind, TaskState};
 
 impl PartMut<'_> {
     /// Sends the attempt's messages, and what it adds to a growing job. Returns whether any message leaves this
@@ -74,6 +74,10 @@ impl PartMut<'_> {
         result: [u8; 32],
         is_remote: bool,
     ) {
+        let kind = self.unfinished(number).and_then(|(_, pending)| Kind::of(&pending.spec.work));
+        if matches!(kind, Some(Kind::Exec | Kind::Python)) {
+            self.record_attempt(txn, number, AttemptOutcome::Done, None);
+        }
         let part: &mut Part = self;
         let task = part.tasks.edit(number);
         let done = Fate::Done { result, priority: task.priority(), retries: task.retries() };

@@ -2,6 +2,7 @@
 //! `workers` and `activity` are views; and `drain` is a procedure.
 
 pub mod activity;
+pub mod attempts;
 pub mod dependencies;
 pub mod drain;
 pub mod ids;

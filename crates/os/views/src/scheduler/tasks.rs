@@ -10,7 +10,8 @@ use std::iter::empty;
 use std::sync::LazyLock;
 use tablestack_engine::Database;
 use tablestack_protocol::cluster::PartitionKind;
-use tablestack_protocol::tasks::{Obstacle, TaskState, Workforce};
+use tablestack_protocol::tasks::{Obstacle, TaskState};
+use tablestack_protocol::workforce::Workforce;
 use tablestack_protocol::{JobId, Name, PartitionId, TaskNumber, Time};
 use tablestack_scheduler::{Part, Session, Task};
 use tablestack_sql::view::{Keys, Piece, Size, Source, Wanted, pieces};
@@ -60,7 +61,8 @@ view! {
         result: Text = row.result()?.to_hex(),
         /// Why its last attempt failed, or why it was skipped.
         error: Text = row.task.pending()?.history.as_ref()?.error.as_ref()?,
-        /// What keeps it from starting: `tasks`, `messages`, `slots`, `a wider worker`, `another worker` than
+        /// What keeps it from starting: `tasks`, `messages`, `slots`, `a wider worker`, `a worker that fits` its memory,
+        /// resources and labels, `another worker` than
         /// those on which it has failed, `a sound worker` if all are set aside, `names` that
         /// another partition holds, `congestion` on the way to a partition that it sends to, `room` on stores
         /// that are full, `its turn on a file` that it has lost a race for, `its probation` after five deaths of its worker,
@@ -70,6 +72,8 @@ view! {
         missing_tasks: Integer = row.task.pending().map(|task| task.spec.after.saturating_sub(task.satisfied))?,
         /// How many of its messages have not arrived.
         missing_messages: Integer = row.task.pending().map(|task| task.spec.messages.saturating_sub(task.arrived))?,
+        /// The memory, resources and labels that it needs. It is null once the task is done.
+        needs: Text = Some(row.task.needs()).filter(|needs| !needs.is_empty())?.to_string(),
     }
 }
 
@@ -116,7 +120,7 @@ impl Row<'_> {
             return (self.task.state == TaskState::Waiting).then_some("its partition");
         };
         Some(match self.of.snapshot.scheduler().reason_to_wait(self.of.snapshot, self.of.job, number)? {
-            Obstacle::Workers => describe(&self.workforce.obstacle(self.task.slots)),
+            Obstacle::Workers => describe(&self.workforce.obstacle(self.task.slots, self.task.needs())),
             obstacle => describe(&obstacle),
         })
     }
@@ -136,6 +140,7 @@ fn describe(obstacle: &Obstacle) -> &'static str {
         Obstacle::Prerequisites { .. } => "tasks",
         Obstacle::Slots | Obstacle::Workers => "slots",
         Obstacle::TooWide { .. } => "a wider worker",
+        Obstacle::Unequipped(_) => "a worker that fits",
         Obstacle::AnotherWorker => "another worker",
         Obstacle::SoundWorker(_) => "a sound worker",
         Obstacle::Names => "names",

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use tablestack_engine::Database;
 use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::resources::{Amounts, Equipment, GPU};
 use tablestack_protocol::{Name, PartitionId, WorkerId};
 use tablestack_scheduler::{Lease, Presence, Task, WorkerRow};
 use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
@@ -38,6 +39,20 @@ view! {
         since: Timestamp = row.worker_row.since,
         /// Why it is set aside, if it is.
         fault: Text = row.fault.as_ref()?,
+        /// The memory that it has for tasks.
+        memory_mb: Integer = row.equipment().amounts.memory_mb,
+        /// The memory that its leases and its reservations hold, by the capacity rows.
+        busy_memory_mb: Integer = row.busy_amounts.memory_mb,
+        /// All its GPUs.
+        gpus: Integer = row.equipment().amounts.count(GPU),
+        /// The GPUs that its leases and its reservations hold, by the same rows.
+        busy_gpus: Integer = row.busy_amounts.count(GPU),
+        /// All its resources, such as `gpu=2,licence=1`.
+        resources: Text = listed(&row.equipment().amounts),
+        /// The resources that are held, in the same form.
+        busy_resources: Text = listed(&row.busy_amounts),
+        /// Its labels, with commas between them.
+        labels: Text = Vec::from_iter(row.equipment().labels.iter().map(Name::as_str)).join(","),
     }
 }
 
@@ -60,6 +75,10 @@ view! {
         committing: Boolean = row.lease.is_committing(),
         /// Where its row is.
         partition_id: Integer = row.source.here().0,
+        /// The memory that it holds.
+        memory_mb: Integer = row.lease.needs.amounts.memory_mb,
+        /// The GPUs that it holds.
+        gpus: Integer = row.lease.needs.amounts.count(GPU),
     }
 }
 
@@ -79,6 +98,10 @@ view! {
         leased_at: Timestamp = row.task()?.leased_at,
         /// Where its row is.
         partition_id: Integer = row.source.here().0,
+        /// The memory that it holds.
+        memory_mb: Integer = row.lease.needs.amounts.memory_mb,
+        /// The GPUs that it holds.
+        gpus: Integer = row.lease.needs.amounts.count(GPU),
     }
 }
 
@@ -90,13 +113,23 @@ pub struct Worker {
     pub worker_row: WorkerRow,
     busy: u32,
     reserved: u32,
+    busy_amounts: Amounts,
     overdue: bool,
     fault: Option<Name>,
 }
 
+fn listed(amounts: &Amounts) -> String {
+    Vec::from_iter(amounts.resources.iter().map(|(name, count)| format!("{name}={count}"))).join(",")
+}
+
 impl Worker {
+    fn equipment(&self) -> &Equipment {
+        &self.worker_row.worker.equipment
+    }
+
     fn add_slots_of(&mut self, earlier_stay: &Worker) {
         self.busy += earlier_stay.busy;
+        self.busy_amounts = earlier_stay.busy_amounts.clone().plus(&self.busy_amounts);
         self.reserved = self.reserved.saturating_add(earlier_stay.reserved);
     }
 
@@ -159,6 +192,7 @@ impl Question for WorkerRows {
                 worker_row: worker_row.clone(),
                 busy: sessions().map(|session| session.busy).sum(),
                 reserved: sessions().map(|session| session.reserved).fold(0, u32::saturating_add),
+                busy_amounts: sessions().fold(Amounts::NONE, |sum, session| sum.plus(&session.busy_amounts)),
                 fault: snapshot.scheduler().health.set_aside(id).map(|set_aside| set_aside.why.clone()),
                 overdue: snapshot.scheduler().is_overdue(id, worker_row, snapshot.now()),
             }

@@ -11,6 +11,7 @@ use tablestack_engine::Database;
 use tablestack_files::{FileMessage, Files, Input, Key};
 use tablestack_mail::MailMessage;
 use tablestack_protocol::files::Node;
+use tablestack_protocol::resources::Amounts;
 use tablestack_protocol::{Inode, PartitionId, WorkerId};
 use tablestack_scheduler::TaskMail;
 use tablestack_sim_core::checks::{Cut, InFlight};
@@ -19,6 +20,7 @@ use tablestack_sim_core::record::{count, ensure};
 pub fn check_cut(cut: &Cut) {
     let in_flight: Vec<_> = cut.in_flight().collect();
     check_capacity(&cut.snapshots);
+    check_amounts(&cut.snapshots);
     check_mail(cut);
     check_loans(&cut.snapshots, &in_flight);
     check_copies(&cut.snapshots);
@@ -31,6 +33,23 @@ fn check_capacity(snapshots: &[Arc<Database>]) {
         let slots = lent.entry(id.worker).or_default();
         *slots += session.lent - session.released;
         ensure!(SNAPSHOT, *slots <= session.capacity.into(), "worker {} has lent {slots} slots", id.worker);
+    }
+}
+
+fn check_amounts(snapshots: &[Arc<Database>]) {
+    let mut lent = BTreeMap::<WorkerId, Amounts>::new();
+    for scheduler in snapshots.iter().map(|snapshot| &os(snapshot).scheduler) {
+        for (id, session) in scheduler.sessions.iter() {
+            let all = lent.entry(id.worker).or_default();
+            *all = session.lent_amounts.clone().minus(&session.released_amounts()).plus(all);
+            let has = scheduler.worker_rows.get(&id.worker).map(|row| &row.worker.equipment.amounts);
+            ensure!(
+                SNAPSHOT,
+                has.is_some_and(|has| has.covers(all)),
+                "worker {} has lent {all:?}",
+                id.worker
+            );
+        }
     }
 }
 

@@ -1,13 +1,14 @@
 //! What workers really do, whatever the tables say: a task runs on one worker at a time, and each worker stays within
-//! its slots.
+//! its slots, memory and resources. No two tasks have one GPU.
 //!
 //! A paused process runs nothing, so its tasks may start elsewhere. It must stop them as it wakes.
 
 use crate::promise::{ONE_LEASE, REASSIGNMENT};
 use crate::sim::{Sim, os};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tablestack_protocol::resources::{Demand, Equipment, GPU};
 use tablestack_protocol::{SessionId, WorkerId};
 use tablestack_sim_core::record::{self, count, ensure};
 use tablestack_sim_core::world::{Endpoint, lock};
@@ -37,11 +38,17 @@ struct Watcher {
     leases: Arc<Leases>,
     place: Endpoint,
     slots: u32,
+    equipment: Equipment,
 }
 
 impl Leases {
-    pub fn observer(self: &Arc<Leases>, place: Endpoint, slots: u32) -> Arc<dyn Observer> {
-        Arc::new(Watcher { leases: self.clone(), place, slots })
+    pub fn observer(
+        self: &Arc<Leases>,
+        place: Endpoint,
+        slots: u32,
+        equipment: Equipment,
+    ) -> Arc<dyn Observer> {
+        Arc::new(Watcher { leases: self.clone(), place, slots, equipment })
     }
 
     pub fn pause(&self, place: Endpoint, time: Duration) {
@@ -64,7 +71,8 @@ impl Observer for Watcher {
         {
             count("worker: was reborn");
         }
-        let mut busy = lease.slots;
+        let (mut busy, mut demand) = (lease.slots, Demand::clone(&lease.needs));
+        let mut gpus = BTreeSet::from_iter(lease.gpus.positions());
         for other in running.iter_mut() {
             if (other.lease.job, other.lease.partition, other.lease.task)
                 == (lease.job, lease.partition, lease.task)
@@ -76,9 +84,14 @@ impl Observer for Watcher {
             }
             if (other.place, other.lease.worker_index) == (self.place, lease.worker_index) {
                 busy += other.lease.slots;
+                demand.amounts = demand.amounts.plus(&other.lease.needs.amounts);
+                gpus.extend(other.lease.gpus.positions());
             }
         }
         ensure!(ONE_LEASE, busy <= self.slots, "{lease:?} makes {busy} busy slots of {}", self.slots);
+        ensure!(ONE_LEASE, self.equipment.suits(&demand), "{lease:?} makes its worker's tasks need {demand}");
+        let distinct = gpus.range(..self.equipment.amounts.count(GPU) as usize).count() as u32;
+        ensure!(ONE_LEASE, distinct == demand.amounts.count(GPU), "{lease:?} lacks GPUs of its own");
         running.push(Running { place: self.place, lease: lease.clone(), superseded: false });
     }
 

@@ -174,6 +174,26 @@ pub fn marathon(root: String, scenario: &Scenario, random: &mut SmallRng) -> Scr
     Script::new(root, (0..2 + scenario.workers.len() as u64).map(task))
 }
 
+/// A generated or uneven job, half of whose tasks need a part of what some worker has.
+pub fn with_needs(root: String, scenario: &Scenario, random: &mut SmallRng) -> Script {
+    let Script { file, root } =
+        if random.random() { generated(scenario, random) } else { uneven(root, scenario, random) };
+    let add_needs = |mut line: Value| {
+        let process = random.random_range(0..scenario.workers.len());
+        let (has, (_, slots)) = (scenario.equipment(process), scenario.workers[process]);
+        if random.random() && line["slots"].as_u64().unwrap_or(1) <= slots.into() {
+            let most = has.amounts.memory_mb / pick(random, &[1, 8, 8]);
+            line["memory_mb"] = random.random_range(1..=most).into();
+            if random.random_ratio(1, 3) {
+                line["resources"] = json!({"gpu": random.random_range(0..=has.amounts.count("gpu"))});
+                line["labels"] = json!(has.labels);
+            }
+        }
+        line
+    };
+    Script::new(root, serde_json::Deserializer::from_slice(&file).into_iter().flatten().map(add_needs))
+}
+
 /// A backlog of short tasks, for which workers ask for reserves, with long, wide and urgent ones among them.
 pub fn uneven(root: String, scenario: &Scenario, random: &mut SmallRng) -> Script {
     let groups = pick(random, &[1, 3, 1000]);

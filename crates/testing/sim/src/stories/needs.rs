@@ -1,0 +1,98 @@
+//! Tasks with needs share the workers with others, whichever partitions they are on. The times are simulated.
+
+use super::{tell_with, with_tcp};
+use crate::Scenario;
+use crate::workers::Workers;
+use serde_json::{Value, json};
+use std::time::Duration;
+use tablestack_client::Client;
+use tablestack_client::submit::{Pace, submit};
+use tablestack_protocol::jobs::{Job, JobState};
+use tokio::time::{sleep, timeout};
+
+/// There are three workers of 16 slots, with 1,000, 2,000 and 3,000 MB. The first has two GPUs, and the last a label.
+fn tell(story: impl AsyncFn(&Client)) {
+    for work_partitions in [1, 6] {
+        let change = |scenario| Scenario { work_partitions, ..with_tcp(scenario).with_needs() };
+        tell_with(change, async |sim, client| {
+            let _workers = Workers::start(sim);
+            sleep(Duration::from_secs(2)).await;
+            story(&client).await
+        });
+    }
+}
+
+async fn start(client: &Client, name: &str, tasks: u32, line: impl Fn(u32) -> Value) -> Job {
+    let line = |number: u32| {
+        let mut line = line(number);
+        (line["id"], line["group"]) = (number.to_string().into(), number.to_string().into());
+        format!("{line}\n")
+    };
+    submit(client, name, (0..tasks).map(line).collect::<String>().as_bytes(), Pace::default()).await.unwrap()
+}
+
+async fn is_done_within(client: &Client, job: &Job, seconds: f64) {
+    let ended = timeout(Duration::from_secs(100), client.jobs().wait(job, |_| {})).await.unwrap().unwrap();
+    let took = ended.finished_at.unwrap().since(ended.submitted_at).as_secs_f64();
+    println!("{} took {took} s on {} partitions", job.name, job.partitions.len());
+    assert!(ended.state == JobState::Done && took <= seconds);
+}
+
+#[test]
+fn a_backlog_for_gpus_keeps_them_busy_and_idles_no_slot() {
+    tell(async |client| {
+        let on_gpus = |_| json!({"resources": {"gpu": 1}, "memory_mb": 400, "sim": {"sleep_ms": 1000}});
+        let on_gpus = start(client, "gpus", 24, on_gpus).await;
+        let on_cores =
+            start(client, "cores", 46 * 10, |_| json!({"memory_mb": 10, "sim": {"sleep_ms": 1000}})).await;
+        is_done_within(client, &on_cores, 12.0).await;
+        is_done_within(client, &on_gpus, 15.0).await;
+    });
+}
+
+#[test]
+fn small_tasks_do_not_starve_one_that_needs_all_of_a_worker() {
+    for all in [
+        json!({"memory_mb": 3000, "sim": {}}),
+        json!({"resources": {"gpu": 2}, "memory_mb": 1000, "slots": 16, "sim": {}}),
+    ] {
+        tell(async |client| {
+            let small = |number: u32| json!({"memory_mb": 190, "resources": {"gpu": number % 7 / 6}, "sim": {"sleep_ms": 500 + number * 37 % 500}});
+            start(client, "small", 1500, small).await;
+            start(client, "plain", 1500, |number| json!({"sim": {"sleep_ms": 500 + number * 37 % 500}}))
+                .await;
+            sleep(Duration::from_secs(3)).await;
+            is_done_within(client, &start(client, "large", 1, |_| all.clone()).await, 12.0).await;
+        });
+    }
+}
+
+#[test]
+fn tasks_that_fit_no_worker_hold_up_no_other() {
+    tell(async |client| {
+        let unfit = start(
+            client,
+            "unfit",
+            300,
+            |number| json!({"labels": [format!("l{number}")], "priority": 9, "sim": {}}),
+        )
+        .await;
+        start(client, "huge", 12, |_| json!({"memory_mb": 3001, "priority": 9, "sim": {}})).await;
+        sleep(Duration::from_secs(3)).await;
+        let link = |number: u32| json!({"after": Vec::from_iter(number.checked_sub(1).map(|it| it.to_string())), "sim": {}});
+        is_done_within(client, &start(client, "chain", 100, link).await, 4.0).await;
+        let fitting = |_| json!({"memory_mb": 3000, "labels": ["last"], "sim": {}});
+        is_done_within(client, &start(client, "fitting", 30, fitting).await, 5.0).await;
+        let (_, why) = client.jobs().misfit(&unfit).await.unwrap().unwrap();
+        assert!(why.ends_with("which no worker has"), "{why}");
+    });
+}
+
+#[test]
+fn tasks_of_many_sizes_fill_the_memory() {
+    tell(async |client| {
+        // They need 600 times 350 MB for a second, and there are 6,000 MB: 35 s at best.
+        let line = |number: u32| json!({"memory_mb": 50 + number * 91 % 600, "sim": {"sleep_ms": 500 + number * 37 % 1000}});
+        is_done_within(client, &start(client, "sizes", 600, line).await, 44.0).await;
+    });
+}
