@@ -29,7 +29,7 @@ So an unchanged table needs no conversion code, and a grown row needs no pinned 
 
 - `4637c3a` was killed with 114,490 or more of a night's 200,000 tasks done. A development build of format 12 had the cluster healthy in 2.3 s. The job ended and was verified, with its 399,989 files.
 - A cluster of format 8 ran for 15 s under `4637c3a`. Format 12 refused it for an entry in a log, and the folders' hash stayed the same. After ten minutes more, with default settings, it opened, and its job, file and mail were right.
-- `scripts/carry-over` took 306 files, 305 messages and two mailboxes' states from `7d4ea00` to `4637c3a`. Each of its steps was killed once and run again, and everything arrived equal.
+- `scripts/carry-over` took 306 files, 305 messages and two mailboxes' states from `7d4ea00` to `4637c3a`, and to format 12. Each of its steps was killed once and run again, and everything arrived equal.
   It starts a process for each file and up to three for each message, so it suits thousands of them, and not millions.
 
 **Not needing this again** is still open. We began a last checkpoint at each clean stop, with a mark in the folder, so that format 13 could demand the mark and run no old entry. It was left out, untested, for three reasons.
