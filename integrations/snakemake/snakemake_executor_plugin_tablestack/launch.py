@@ -8,6 +8,7 @@ import base64
 import json
 import os
 import shutil
+import subprocess
 import sys
 import zlib
 from pathlib import Path
@@ -81,14 +82,20 @@ def environment(orders: dict[str, Any]) -> dict[str, str]:
 def main() -> None:
     packed = "".join(value for name, value in sorted(os.environ.items()) if name.startswith(ORDERS))
     orders = json.loads(zlib.decompress(base64.b64decode(packed)))
-    if orders["updated"]:
-        began = Path(orders["copies"], "began")
-        if began.exists():
-            restore(began.parent, orders["updated"])
-        began.touch()
     Path("job").write_bytes(os.fsencode("".join(sys.argv[1:])))
     # dash would drop exported functions, such as `module`. Snakemake does not quote braces, hence +B.
-    os.execvpe("bash", ["bash", "+B", "./job"], environment(orders))
+    shell = ["bash", "+B", "./job"]
+    if not orders["updated"]:
+        os.execvpe(shell[0], shell, environment(orders))
+    began = Path(orders["copies"], "began")
+    if began.exists():
+        restore(began.parent, orders["updated"])
+    began.touch()
+    status = subprocess.call(shell, env=environment(orders))
+    if status and began.exists():
+        # The submitter may be gone. A file that Snakemake has restored has a new time, and would pass for updated.
+        restore(began.parent, orders["updated"])
+    sys.exit(status if status >= 0 else 128 - status)
 
 
 if __name__ == "__main__":

@@ -82,6 +82,14 @@ def test_an_output_in_remote_storage_is_updated_once(lab, mishap):
     assert table.read_text() == UPDATED[0]
 
 
+def test_an_update_that_fails_after_snakemake_has_gone_is_made_by_the_next_run(lab):
+    assert start_update(lab, "exit 1", "--immediate-submit", "--notemp").wait(DEADLINE) == 0
+    eventually(lambda: lab.query("select state from tasks") == [("failed",)])
+    assert (lab.work / "table").stat().st_mtime == 1000
+    assert lab.start(UPDATE % "exit 1").wait(DEADLINE) == 0
+    assert [(lab.work / name).read_text() for name in ("table", "parts/0", "new")] == UPDATED
+
+
 def test_ctrl_c_undoes_half_an_update(lab):
     snakemake = start_update(lab, "sleep 3600")
     eventually((lab.work / "once").exists)
