@@ -61,8 +61,9 @@ impl Input {
     }
 
     pub fn produce(command: &str) -> anyhow::Result<Input> {
-        let shell =
-            Command::new("bash").args(["-o", "pipefail", "-c", command]).stdout(Stdio::piped()).spawn();
+        // Otherwise only the last command of a list, loop or pipeline would count.
+        let strict = ["-o", "errexit", "-o", "pipefail", "-O", "inherit_errexit"];
+        let shell = Command::new("bash").args(strict).args(["-c", command]).stdout(Stdio::piped()).spawn();
         let mut shell = shell.context("cannot start bash, which --from needs")?;
         let output = shell.stdout.take().expect("its output is piped");
         Ok(Input { producer: Some(shell), ..Input::new(output) })

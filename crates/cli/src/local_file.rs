@@ -13,7 +13,7 @@ use tablestack_net::private;
 use tempfile::NamedTempFile;
 
 /// As many as Linux follows.
-const MOST_LINKS: usize = 40;
+pub const MOST_LINKS: usize = 40;
 const ACCESS_LIST: &str = "system.posix_acl_access";
 
 pub enum Target {

@@ -3,12 +3,13 @@
 use super::batches::{self, Item};
 use super::stored::{self, Stored};
 use super::tally::Tally;
-use crate::local_file::Target;
+use crate::local_file::{MOST_LINKS, Target};
 use anyhow::Context;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use tablestack_client::files::Unreadable;
 use tablestack_client::{Client, Error};
@@ -35,11 +36,50 @@ pub async fn get(
             None => make_folder(&local).unwrap_or_else(|error| tally.failed(&local, error)),
         }
     }
+    let (items, aliases) = split_off_aliases(folder, items);
     batches::run(client, &tally, items, get_batch).await?;
+    tally.bar.reset();
+    batches::run(client, &tally, aliases, compare_aliases).await?;
     // One sync for all new files is far quicker than one for each.
     let synced = file_systems.values().try_for_each(rustix::fs::syncfs);
     synced.with_context(|| format!("cannot write {}", folder.display()))?;
     Ok(tally)
+}
+
+/// Links can give one local file several of the tree's names. Only one is written, if possible the file's own name.
+/// The others are its aliases.
+fn split_off_aliases(folder: &std::path::Path, items: Vec<Item>) -> (Vec<Item>, Vec<Item>) {
+    let (top, mut folders) = (fs::canonicalize(folder).unwrap_or_default(), HashMap::new());
+    let mut resolved = Vec::from_iter(items.into_iter().map(|item| {
+        let real = resolve(&item.local, &mut folders).unwrap_or_else(|| item.local.clone());
+        let is_linked = real.strip_prefix(&top) != item.local.strip_prefix(folder);
+        (is_linked, real, item)
+    }));
+    resolved.sort_by_key(|(is_linked, ..)| *is_linked);
+    let (mut taken, mut written, mut aliases) = (HashSet::new(), Vec::new(), Vec::new());
+    for (_, real, item) in resolved {
+        if taken.insert(real) { written.push(item) } else { aliases.push(item) }
+    }
+    (written, aliases)
+}
+
+/// Where a path leads, even if nothing is there yet. `folders` remembers the answers for folders.
+fn resolve(local: &std::path::Path, folders: &mut HashMap<PathBuf, Option<PathBuf>>) -> Option<PathBuf> {
+    let follow = |link: &PathBuf| Some(link.parent()?.join(fs::read_link(link).ok()?));
+    let end = std::iter::successors(Some(local.to_owned()), follow).take(MOST_LINKS).last()?;
+    let folder = folders.entry(end.parent()?.into()).or_insert_with_key(|it| fs::canonicalize(it).ok());
+    Some(folder.as_ref()?.join(end.file_name()?))
+}
+
+async fn compare_aliases(client: &Client, tally: &Tally, batch: &[Item]) -> anyhow::Result<()> {
+    for file in Stored::of_batch(client, batch).await? {
+        if !file.is_unchanged(tally).await? {
+            let why =
+                "a link leads from it to another of the tree's files, whose bytes differ; remove the link";
+            tally.failed(&file.item.local, why);
+        }
+    }
+    Ok(())
 }
 
 async fn get_batch(client: &Client, tally: &Tally, batch: &[Item]) -> anyhow::Result<()> {

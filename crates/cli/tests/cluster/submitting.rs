@@ -20,6 +20,8 @@ fn a_job_from_a_command_is_whole_only_if_the_command_succeeds() {
         ("first-stage", format!("(seq 300; exit 3) | {TO_TASKS}")),
         ("fails-late", format!("seq 300 | {TO_TASKS} | gzip; exec >&-; sleep 0.2; false")),
         ("in-a-line", format!("seq 300 | {TO_TASKS}; printf '{{\"id'; false")),
+        ("in-a-loop", format!("for last in 300 oops 0; do seq $last; done | {TO_TASKS}")),
+        ("substituted", format!("ids=$(seq 300; false; true); echo \"$ids\" | {TO_TASKS}")),
         ("silent", "no-such-program".into()),
     ] {
         cluster.run(&["check", "--from", &broken]).fails(1, "--from failed");

@@ -109,3 +109,53 @@ fn what_cannot_be_copied_is_named_and_fails_the_command() {
     cluster.run(&["fs", "put", "-r", back, "/tree"]).fails(1, "/tree/other is a file in the cluster");
     assert_eq!(cluster.get("/tree/other"), b"other");
 }
+
+#[test]
+fn a_link_does_not_let_one_file_overwrite_another() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let tree = &cluster.path("tree");
+    let read = |name| fs::read_to_string(format!("{tree}/{name}")).unwrap();
+    write(tree, "run1/result", b"old");
+    symlink("run1", format!("{tree}/latest")).unwrap();
+    symlink("run1/result", format!("{tree}/best")).unwrap();
+    assert_eq!(copy(&cluster, "put", tree, "/tree"), [3, 0]);
+    fs::remove_file(format!("{tree}/run1/result")).unwrap();
+    assert_eq!(copy(&cluster, "get", "/tree", tree), [1, 2]);
+
+    for path in ["/tree/latest/result", "/tree/best"] {
+        cluster.run_with_input(&["fs", "put", "--force", "-", path], b"new").ok();
+    }
+    cluster.run(&["fs", "get", "-r", "/tree", tree]).fails(1, "remove the link").fails(1, "2 names");
+    assert_eq!(read("run1/result"), "old");
+    ["latest", "best"].iter().for_each(|link| fs::remove_file(format!("{tree}/{link}")).unwrap());
+    assert_eq!(copy(&cluster, "get", "/tree", tree), [2, 1]);
+    assert_eq!(["run1/result", "latest/result", "best"].map(read), ["old", "new", "new"]);
+}
+
+#[test]
+fn a_file_that_is_being_rewritten_is_never_saved_as_a_mixture() {
+    const END: u64 = 40 << 20;
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let tree = &cluster.path("tree");
+    write(tree, "calm", b"calm");
+    let (file, mut version) = (File::create(format!("{tree}/busy")).unwrap(), 0u64);
+    // The number at its end is never above that at its start.
+    let mut rewrite = || {
+        version += 1;
+        [0, END].iter().for_each(|at| file.write_all_at(&version.to_be_bytes(), *at).unwrap());
+    };
+    rewrite();
+    let mut put = cluster.command(&["fs", "put", "-r", tree, "/tree"]).stderr(Stdio::null()).spawn().unwrap();
+    while put.try_wait().unwrap().is_none() {
+        rewrite();
+    }
+    if put.wait().unwrap().success() {
+        let saved = cluster.get("/tree/busy");
+        assert!(saved[END as usize..] <= saved[..8]);
+    } else {
+        assert_eq!(cluster.run(&["fs", "stat", "/tree/busy"]).code, Some(1));
+    }
+    assert_eq!(cluster.get("/tree/calm"), b"calm");
+    copy(&cluster, "put", tree, "/tree");
+    assert!(cluster.get("/tree/busy") == fs::read(format!("{tree}/busy")).unwrap());
+}
