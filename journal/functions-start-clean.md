@@ -29,7 +29,7 @@ An interpreter that hides secrets has its own copy of the mounts, so a function 
 | Reseed every generator | It would break `submit(trial, default_rng(7))`, which must repeat |
 | **Branch what travels with the function, reseed modules' globals, and copy arguments** | Chosen. A branch follows from the seed and the call's number, so a seeded script repeats, and so does a retry |
 
-A generator that lies deeper in an imported module is not found. Finding it would take a walk over all objects, which cannot tell it from an argument that a module has kept.
+At first only modules' globals were searched, before each call. That [missed several ordinary cases](bugs/python-modules-repeat-random-numbers.md), so each import is followed by a search of what it has brought.
 
 ## What it costs
 

@@ -150,6 +150,11 @@ impl Job {
         self.job.grows
     }
 
+    #[getter]
+    fn may_steer(&self) -> bool {
+        self.client.jobs().may_steer(&self.job)
+    }
+
     fn add(
         &self,
         python: Python<'_>,

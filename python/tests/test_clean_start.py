@@ -55,22 +55,66 @@ def test_no_two_tasks_draw_the_same_numbers(lone, source):
     assert len(set(drawn)) == len(drawn) == 30
 
 
-@pytest.mark.parametrize("make", ["random.Random", "numpy.random.default_rng", "numpy.random.RandomState"])
-def test_interpreters_do_not_repeat_the_numbers_of_a_generator_that_a_module_seeds(
-    tmp_path, monkeypatch, make
-):
-    (tmp_path / "trials.py").write_text(
-        f"import numpy, random\nrng = {make}(1)\ndef draw(): return rng.random()"
-    )
+TRIALS = """
+import numpy, random
+random.seed(1), numpy.random.seed(1)
+class Dice(random.Random): pass
+class Model: rng = numpy.random.default_rng(1)
+plain, legacy, dice, bound = random.Random(1), numpy.random.RandomState(1), Dice(1), random.Random(1).random
+nested = {"chains": [numpy.random.default_rng(1)]}
+def draw(default=random.Random(1)):
+    generators = random, numpy.random, Model.rng, plain, legacy, dice, nested["chains"][0], default
+    return [bound(), *(it.random() for it in generators)]
+"""
+
+
+@pytest.fixture
+def job_with_trials(tmp_path, monkeypatch):
+    (tmp_path / "trials.py").write_text(TRIALS)
     monkeypatch.syspath_prepend(tmp_path)
     monkeypatch.setenv("PYTHONPATH", str(tmp_path))
     with (
         tablestack.LocalCluster(stores=1, interpreters=1, partitions=1) as cluster,
         cluster.executor() as job,
     ):
-        # Tasks of different slots get different interpreters.
-        futures = [job.options(slots=slots).submit(__import__("trials").draw) for slots in (1, 2, 1, 2)]
-        assert len({future.result() for future in futures}) == 4
+        yield job
+
+
+def test_interpreters_do_not_repeat_the_numbers_of_a_generator_that_a_module_seeds(job_with_trials):
+    def import_and_draw():
+        import trials
+
+        os.environ["ENDS"] = "the interpreter"
+        return trials.draw()
+
+    drawn = [job_with_trials.submit(import_and_draw).result() for _ in range(2)]
+    # Tasks of different slots get different interpreters.
+    for slots in (1, 2, 1, 2):
+        drawn.append(job_with_trials.options(slots=slots).submit(__import__("trials").draw).result())
+    assert [len(set(numbers)) for numbers in zip(*drawn)] == [6] * 9
+
+
+def test_a_seed_in_a_function_outlasts_its_imports(executor):
+    def draw():
+        import numpy.random
+
+        random.seed(7), numpy.random.seed(7)
+        __import__("wave")
+        return random.random(), numpy.random.random()
+
+    assert executor.submit(draw).result() == draw()
+
+
+def test_the_calls_of_one_objects_method_draw_different_numbers(executor):
+    class Model:
+        def __init__(self):
+            self.rng = numpy.random.default_rng(7)
+
+        def trial(self, _):
+            return self.rng.random()
+
+    first, second = (list(executor.map(Model().trial, range(5))) for _ in range(2))
+    assert first == second and len(set(first)) == 5 and first[0] == Model().trial(0)
 
 
 def test_a_seeded_global_generator_gives_the_same_results_in_every_run(executor):
@@ -82,7 +126,7 @@ def test_a_seeded_global_generator_gives_the_same_results_in_every_run(executor)
 @pytest.mark.parametrize("make", [random.Random, numpy.random.default_rng, numpy.random.RandomState])
 def test_a_generator_that_is_passed_is_copied_as_in_a_process_pool(executor, make):
     rng, draw = make(7), operator.methodcaller("random")
-    calls = [(draw, rng), (functools.partial(draw, rng),), (rng.random,)] * 2
+    calls = [(draw, rng), (functools.partial(draw, rng),)] * 2
     with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as pool:
         expected = [pool.submit(*call).result() for call in calls]
     assert [executor.submit(*call).result() for call in calls] == expected
@@ -105,6 +149,7 @@ def test_interpreters_hash_alike_and_have_as_many_threads_as_slots(executor):
         (lambda: os.umask(0o777), True),
         (lambda: os.chmod(".", 0o500), False),
         (tempfile.mkstemp, False),
+        (lambda: setattr(tempfile, "tempdir", "/"), False),
         (lambda: os.environ.update(SAMPLE="s1"), False),
         (lambda: os.environ.pop("PATH"), False),
         (lambda: os.putenv("SAMPLE", "s1"), False),

@@ -1,15 +1,17 @@
 """Nothing is lost in silence at the end of a program, a task or a job."""
 
 import errno
+import gzip
 import io
 import os
+import subprocess
 import sys
 import zipfile
 
 import fsspec.generic
 import numpy
 import pytest
-from helpers import program
+from helpers import notebook, program
 
 import tablestack
 from tablestack import current_task
@@ -140,6 +142,52 @@ def test_a_compressed_local_file_that_tasks_keep_open_is_whole(executor, tmp_pat
         executor.submit(record, line).result()
     with __import__(module).open(tmp_path / "log") as file:
         assert file.read() == b"abc"
+
+
+@pytest.mark.parametrize("keeper", ["global out; out", "out = sys.kept"])
+@pytest.mark.parametrize("is_local", [True, False])
+@pytest.mark.parametrize(
+    "wrap, write, unpack",
+    [
+        ("io.TextIOWrapper(file)", "write('whole')", bytes),
+        ("gzip.open(file, 'wt')", "write('whole')", gzip.decompress),
+        (
+            "zipfile.ZipFile(file, 'w')",
+            "writestr('a', 'whole')",
+            lambda it: zipfile.ZipFile(io.BytesIO(it)).read("a"),
+        ),
+    ],
+)
+def test_a_task_loses_nothing_that_a_wrapper_holds_back(
+    lone, name, tmp_path, keeper, is_local, wrap, write, unpack
+):
+    # A function that refers to another makes a cycle of their globals.
+    source = f"""
+import fsspec, gzip, io, sys, zipfile
+def wrapped(file): return {wrap}, record
+def record(path, protocol, **options):
+    {keeper} = wrapped(fsspec.filesystem(protocol, **options).open(path, "wb") if options else open(path, "wb"))[0]
+    out.{write}
+"""
+    (access_file := tmp_path / "access.toml").write_bytes(lone.access_file.read_bytes())
+    access_file.chmod(0o600)
+    path, options = tmp_path / name, {} if is_local else {"access_file": access_file}
+    with lone.executor() as executor:
+        executor.submit(notebook(source)["record"], str(path), "tablestack", **options).result()
+        assert unpack(path.read_bytes() if is_local else lone.files.cat(str(path))) == b"whole"
+
+
+@pytest.mark.parametrize("role", ["submitter", "observer"])
+def test_a_block_waits_for_a_colleagues_job_and_leaves_it_open(cluster, name, role):
+    issue = [cluster.program, "--cluster", cluster.access_file, "credentials", "issue", role, name]
+    subprocess.run(issue, check=True)
+    with tablestack.Client(cluster.access_file.with_name(f"{name}.toml")) as colleague:
+        job = cluster.executor(name)
+        colleague.attach(name).shutdown(wait=False)
+        job.options(id="late").submit(abs, -1)
+        with colleague.attach(name) as watched:
+            job.close()
+        assert watched.report().state == "done" and watched.future("late").result() == 1
 
 
 def spawn_a_failure():

@@ -15,6 +15,7 @@ use tablestack_protocol::jobs::{
     AwaitRound, GetJob, Job, JobRefusal, JobState, ListJobs, RemoveJob, RetryJob, StopJob,
 };
 use tablestack_protocol::programs::{Printed, ReadLog};
+use tablestack_protocol::roles::Right;
 use tablestack_protocol::tasks::{
     ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskReport,
 };
@@ -82,6 +83,12 @@ impl<'a> Jobs<'a> {
             found => Some(found?),
         };
         found.ok_or_else(|| Error::refused(NotFound::Job(name.into())))
+    }
+
+    /// Whether the cluster would let this client close or cancel the job.
+    pub fn may_steer(self, job: &Job) -> bool {
+        let credential = self.0.caller.credential;
+        credential.is_none_or(|it| it.role.may(Right::Submit)) && job.owner.admit(credential).is_ok()
     }
 
     async fn last(self) -> Result<Job> {

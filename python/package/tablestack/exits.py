@@ -21,9 +21,9 @@ from .errors import Error
 # What Python exits with if it cannot flush a standard stream.
 LOSS_EXIT_CODE = 120
 
-# The files that `close` would save, each with its cluster's access file unless it is local.
+# The files that `close` would save, each with its cluster's access file.
 # They are kept by id, since fsspec hashes some files by their details.
-_writers: dict[int, tuple[weakref.ref[Any], Path | None]] = {}
+_writers: dict[int, tuple[weakref.ref[Any], Path]] = {}
 # The first loss that happened where no caller could catch it.
 _loss: BaseException | None = None
 # Called at the very end of the program, after its files are saved.
@@ -62,7 +62,7 @@ def take_loss() -> BaseException | None:
     return loss
 
 
-def save_at_end(file: Any, access_file: Path | None) -> None:
+def save_at_end(file: Any, access_file: Path) -> None:
     _writers[id(file)] = weakref.ref(file, functools.partial(_writers.pop, id(file))), access_file
 
 
@@ -71,34 +71,44 @@ def forget(file: Any) -> None:
     _writers.pop(id(file), None)
 
 
+def open_files(access_file: Path | None = None) -> list[Any]:
+    """The files that are being written to one cluster, or to any."""
+    alive = [reference() for reference, its in _writers.copy().values() if access_file in (None, its)]
+    return [file for file in alive if file is not None and not file.closed]
+
+
 def save_open_files(access_file: Path | None = None) -> bool:
     """Closes the open files of one cluster, or of all. Returns whether there were any."""
-    if not _writers:
-        return False
-    alive = [reference() for reference, its in _writers.copy().values() if access_file in (None, its)]
-    files = [file for file in alive if file is not None and not file.closed]
-    wrappers = find_wrappers() if files else {}
-    met: set[int] = set()
+    return close_all(with_wrappers(open_files(access_file)))
 
-    def close(item: Any) -> None:
-        if id(item) in met:
-            return
-        met.add(id(item))
-        for wrapper in wrappers.get(id(item), []):
-            close(wrapper)
+
+def close_all(items: list[Any]) -> bool:
+    """Returns whether there were any."""
+    for item in items:
         try:
             item.close()
         except Exception as error:
             print(f"tablestack: cannot save {item!r}, which was left open", file=sys.__stderr__)
             traceback.print_exc(file=sys.__stderr__)
             note_loss(error)
-
-    for file in files:
-        close(file)
-    return bool(files)
+    return bool(items)
 
 
-def find_wrappers() -> dict[int, list[Any]]:
+def with_wrappers(files: list[Any]) -> list[Any]:
+    """The files and all that is wrapped around them, in the order in which they must be closed."""
+    wrappers = _find_wrappers() if files else {}
+    return list(_outermost_first(files, wrappers, set()))
+
+
+def _outermost_first(items: list[Any], wrappers: dict[int, list[Any]], met: set[int]) -> Iterator[Any]:
+    for item in items:
+        if id(item) not in met:
+            met.add(id(item))
+            yield from _outermost_first(wrappers.get(id(item), []), wrappers, met)
+            yield item
+
+
+def _find_wrappers() -> dict[int, list[Any]]:
     """Maps an object's id to the objects that hold it and that Python would close on collecting them.
 
     A `GzipFile`, `ZipFile` or `TextIOWrapper` keeps its last bytes until it is closed, so it must be closed before its file.

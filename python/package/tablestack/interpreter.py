@@ -168,6 +168,8 @@ class _Interpreter:
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
         self._processes = leftovers.Processes()
         self._is_spent = self._kills_leftovers = False
+        # The task's function and arguments, until its open files have been found.
+        self._in_use: object = None
 
     def serve(self) -> None:
         while (next_task := self._worker.next()) is not None:
@@ -198,7 +200,6 @@ class _Interpreter:
             # The function has forked, and only its parent may speak for it.
             self._log.flush()
             os._exit(1 if error else 0)
-        self._garbage.collect()
         try:
             self._save_what_is_open()
         except Exception as raised:
@@ -217,6 +218,7 @@ class _Interpreter:
         values = dict(zip(used, map(pickling.load_value, worker.values(list(used))))) if used else {}
         arguments = worker.constant(call.arguments) if call.is_large else call.arguments
         args, kwargs = pickling.load_arguments(arguments, values, call.argument_labels)
+        self._in_use = function, args, kwargs
         self._generators.reseed()
         task.begin((worker, id, attempt, slots, call.reads, sizes))
         value = pickling.dump_value(function(*args, **kwargs))
@@ -228,10 +230,16 @@ class _Interpreter:
 
     def _save_what_is_open(self) -> None:
         try:
-            self._local_files.flush()
+            # The collector finalizes a cycle in any order, and might close a file before what buffers for it.
+            local, _spared = self._local_files.find(), exits.with_wrappers(exits.open_files())
         finally:
-            # A module that has kept one of these files would find it closed in the next task.
-            self._is_spent |= exits.save_open_files()
+            self._in_use = None
+            self._garbage.collect()
+        # A module that has kept one of these files would find it closed in the next task.
+        self._is_spent |= exits.save_open_files()
+        try:
+            self._is_spent |= leftovers.write_out(local)
+        finally:
             loss = exits.take_loss()
         if loss is not None:
             raise Error(f"a file that the function left open cannot be saved: {loss}") from loss

@@ -247,7 +247,7 @@ class Job(Submitter, concurrent.futures.Executor):
         self._in_use -= {job for job in list(self._in_use) if job.name == self.name}
 
     def shutdown(self, wait: bool = True, *, cancel_futures: bool = False) -> None:
-        """Closes the job, and waits for its end.
+        """Closes the job, unless it is another's, and waits for its end.
 
         With `cancel_futures`, this program's tasks that have not begun are cancelled at once, and the job
         when the others have ended.
@@ -258,7 +258,7 @@ class Job(Submitter, concurrent.futures.Executor):
             return
         try:
             spared = self._withdraw_all() if cancel_futures else None
-            if spared is None:
+            if spared is None and self._native.may_steer:
                 self.close()
             if wait:
                 return self._conclude(spared)

@@ -15,6 +15,7 @@ import resource
 import signal
 import stat
 import sys
+import tempfile
 import threading
 import time
 import traceback
@@ -28,8 +29,6 @@ from .errors import Error
 # How long the threads and processes that a function leaves may go on.
 SECONDS = _native.LEFTOVER_SECONDS
 _BUFFERED = frozenset(map(id, [io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom]))
-# These modules' files are unreadable until they are closed.
-_COMPRESSORS = ("gzip", "bz2", "lzma", "zipfile", "compression.")
 
 
 def _has_threads_to_join() -> bool:
@@ -119,20 +118,26 @@ class LocalFiles:
     def __init__(self) -> None:
         self._open: weakref.WeakSet[Any] = weakref.WeakSet()
 
-    def flush(self) -> None:
-        """A compressed file needs more than that, and is left for `exits.save_open_files` to close."""
+    def find(self) -> list[Any]:
+        """The files, each after all that is wrapped around it."""
         # The objects of earlier tasks are mostly frozen, and so are not listed again.
         self._open.update([item for item in gc.get_objects() if id(type(item)) in _BUFFERED])
-        for file in list(self._open):
-            if _writes_to_disk(file):
-                file.flush()
-            else:
-                self._open.discard(file)
-        if self._open:
-            wrappers = exits.find_wrappers()
-            for file in self._open:
-                if any(type(it).__module__.startswith(_COMPRESSORS) for it in wrappers.get(id(file), [])):
-                    exits.save_at_end(file, None)
+        self._open -= [file for file in self._open if not _writes_to_disk(file)]
+        return exits.with_wrappers(list(self._open))
+
+
+def write_out(files: list[Any]) -> bool:
+    """Takes what `LocalFiles.find` gave. Returns whether it had to close them, as a compressor or an archive needs."""
+    if any(_needs_closing(it) for it in files):
+        return exits.close_all(files)
+    for file in files:
+        if id(type(file)) in _BUFFERED and _writes_to_disk(file):
+            file.flush()
+    return False
+
+
+def _needs_closing(item: Any) -> bool:
+    return id(type(item)) not in _BUFFERED and not getattr(item, "closed", False)
 
 
 def _writes_to_disk(file: Any) -> bool:
@@ -191,6 +196,8 @@ class Surroundings:
         A module may remember that it has set a variable, or made a file in `TMPDIR`. So those are never undone.
         """
         os.umask(self._umask)
+        if tempfile.tempdir not in (None, self._temporary):
+            return False
         try:
             if self._changed or self._look_of_folders() != self._look or os.listdir(self._temporary):
                 return False

@@ -11,6 +11,7 @@ from __future__ import annotations
 
 import contextlib
 import copyreg
+import functools
 import io
 import pickle
 import sys
@@ -90,13 +91,16 @@ def _branched(item: object, generators: list[object]) -> object:
 
 
 def dump_part(
-    item: object, task_of: Callable[[object], str | None] | None = None
+    item: object, task_of: Callable[[object], str | None] | None = None, *, is_function: bool = False
 ) -> tuple[bytes, list[object]]:
     """Pickles a call's function or arguments. Also returns the generators that need labels: see `randomness`."""
     pickled = (pickler := _Pickler(task_of)).dumps(item)
     if not pickler.generators:
         return pickled, []
-    (pools := _PoolsPickler(task_of)).dump(item)
+    passed = item
+    if is_function:
+        passed = (item.args, item.keywords) if isinstance(item, functools.partial) else None
+    (pools := _PoolsPickler(task_of)).dump(passed)
     carried = [
         generator for stream, generator in pickler.generators.items() if stream not in pools.generators
     ]
@@ -166,7 +170,7 @@ def forget_classes() -> None:
 
 
 def dump_function(function: Callable[..., object]) -> tuple[bytes, list[object]]:
-    pickled, generators = dump_part(function)
+    pickled, generators = dump_part(function, is_function=True)
     return _VERSION + pickled, generators
 
 

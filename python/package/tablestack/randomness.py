@@ -4,17 +4,19 @@ A function that travels by value takes along a copy of every generator in its gl
 its calls would draw the same numbers. Each call therefore gets a *label* for each such generator, and the worker derives a
 new stream from the copy's state and the label. The result depends only on the seed and on the order of the calls.
 
-A generator that a process pool would also copy, such as an argument, is *passed*. It has no label, and is left as it is.
+A generator in the data of an argument is *passed*. It has no label, and is left as it is.
 """
 
 from __future__ import annotations
 
+import gc
 import hashlib
 import importlib
 import itertools
 import os
 import random
 import sys
+import threading
 import weakref
 from collections.abc import Iterator, Sequence
 from types import ModuleType
@@ -23,6 +25,8 @@ from typing import Any
 # The generators behind `random.random` and `numpy.random.normal`, which are bound methods.
 _SHARED = [("random", "_inst"), ("numpy.random.mtrand", "_rand")]
 _SEED_BYTES = 16
+# How many references may lie between a module and a generator that counts as its own.
+_DEPTH = 6
 
 # For each stream, the label with which it came to this process, and the count of the calls that have taken it along.
 _uses: weakref.WeakKeyDictionary[object, tuple[bytes, Iterator[int]]] = weakref.WeakKeyDictionary()
@@ -47,35 +51,87 @@ def _shared(module: str, name: str) -> Any:
 
 
 class Residents:
-    """The generators that are globals of an interpreter's modules. An earlier task may have seeded one.
+    """The generators that an interpreter's modules make as they are imported. An earlier task may have seeded one.
 
-    So may the module's import, and every interpreter would then repeat the same numbers.
+    So may the import itself, and every interpreter would then repeat the same numbers.
     """
 
     def __init__(self) -> None:
-        self._searched: set[str] = set()
         self._found: dict[object, object] = {}
+        # The seed that each of the shared generators was last given, by its module's name.
+        self._seeds: dict[str, Any] = {}
+        self._thread = threading.local()
+        # Python calls this for each module that it has yet to import.
+        bootstrap: Any = sys.modules["importlib._bootstrap"]
+        self._load, bootstrap._find_and_load = bootstrap._find_and_load, self._import
 
     def reseed(self) -> None:
-        if len(sys.modules) != len(self._searched):
-            self._search()
         for generator in self._found.values():
             branch(generator, os.urandom(_SEED_BYTES))
-        # Every call pays for the shared ones, and this is several times as fast as `branch`.
-        seed = os.urandom(2 * _SEED_BYTES)
-        random.seed(int.from_bytes(seed[:_SEED_BYTES], "big"))
-        if numpy := sys.modules.get("numpy.random.mtrand"):
-            numpy.seed(memoryview(seed[_SEED_BYTES:]).cast("I").tolist())
+        for module, _ in _SHARED:
+            self._reseed_shared(module)
 
-    def _search(self) -> None:
-        modules, kinds = sys.modules.copy(), set(map(id, generator_types()))
-        for name in modules.keys() - self._searched:
-            if issubclass(type(module := modules[name]), ModuleType):
-                # `vars` would make a lazy module load.
-                for item in list(object.__getattribute__(module, "__dict__").values()):
-                    if id(type(item)) in kinds and not reference_to(item):
-                        self._found.setdefault(stream_of(item), item)
-        self._searched = set(modules)
+    def _reseed_shared(self, module: str) -> None:
+        """Every call pays for this, which is several times as fast as `branch`."""
+        if seed := getattr(sys.modules.get(module), "seed", None):
+            noise = os.urandom(_SEED_BYTES)
+            words = memoryview(noise).cast("I")
+            self._seeds[module] = int.from_bytes(noise, "big") if module == "random" else words.tolist()
+            seed(self._seeds[module])
+
+    def _is_untouched(self, module: str, name: str) -> bool:
+        """Whether the function has neither seeded a shared generator nor drawn from it."""
+        if module not in self._seeds or module not in sys.modules:
+            return True
+        shared = getattr(sys.modules[module], name)
+        fresh = type(shared)(self._seeds[module])
+        if module == "random":
+            return bool(shared.getstate() == fresh.getstate())
+        keys = [it.get_state(legacy=False)["state"].get("key") for it in (shared, fresh)]
+        return bool(sys.modules["numpy"].array_equal(*keys))
+
+    def _import(self, name: str, *rest: Any) -> Any:
+        """A function may import a module after `reseed`, so each outermost import reseeds what it has brought."""
+        if name in sys.modules:
+            return self._load(name, *rest)
+        if names := getattr(self._thread, "names", None):
+            names.append(name)
+            return self._load(name, *rest)
+        names = self._thread.names = [name]
+        try:
+            untouched = [shared for shared in _SHARED if self._is_untouched(*shared)]
+            module = self._load(name, *rest)
+            for generator in _generators_of(names):
+                if (stream := stream_of(generator)) not in self._found:
+                    self._found[stream] = generator
+                    branch(generator, os.urandom(_SEED_BYTES))
+            for shared, _ in untouched:
+                self._reseed_shared(shared)
+            return module
+        finally:
+            self._thread.names = None
+
+
+def _generators_of(names: list[str]) -> Iterator[object]:
+    """Searches these modules, with their classes, functions and objects, but no other module."""
+    modules, kinds = sys.modules.copy(), generator_types()
+    # `vars` would make a lazy module load.
+    spaces = {
+        name: object.__getattribute__(module, "__dict__")
+        for name, module in modules.items()
+        if issubclass(type(module), ModuleType)
+    }
+    met = {id(sys.modules), *map(id, modules.values()), *map(id, spaces.values())}
+    level = [spaces[name] for name in names if name in spaces]
+    for _ in range(_DEPTH):
+        parts = {id(part): part for part in gc.get_referents(*level) if gc.is_tracked(part)}
+        level = []
+        for key in parts.keys() - met:
+            if not issubclass(type(part := parts[key]), kinds):
+                level.append(part)
+            elif not reference_to(part) and not isinstance(part, random.SystemRandom):
+                yield part
+        met.update(parts)
 
 
 def _bits(generator: Any) -> Any:
