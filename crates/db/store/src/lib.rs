@@ -8,7 +8,7 @@
 //! - `node` is what all threads share, above all each replica thread's inbox.
 //! - `damage` looks for bytes that have changed on the disk, and mends them. `pressure` watches memory and disk,
 //!   `membership` keeps the map, and `unsafe_recovery` replaces it when an operator says so.
-//! - `instruments` and `queries` are what the store lends to its HTTP port and to SQL.
+//! - `instruments`, `snapshots` and `queries` are what the store lends to its HTTP port and to SQL.
 //! - `sockets` is the one port, served by an asynchronous runtime. It turns frames into replica threads' inputs.
 //! - `replica_thread` is a thread that runs several replicas and never waits for a socket or a disk, with the threads
 //!   that do its disk work.
@@ -34,6 +34,7 @@ mod removal;
 mod replica_thread;
 mod revocations;
 mod settings;
+mod snapshots;
 mod sockets;
 mod starvation;
 mod tidy;
@@ -44,8 +45,9 @@ pub use instruments::{Instruments, LeaderReadings, Readings, ReplicaReadings};
 pub use machine::machine_memory;
 pub use membership::{check_formats_in, check_joining, has_run_in, join, member_in, was_removed};
 pub use process::{bootstrap, serve};
-pub use queries::{QUERY_THREADS, Queries, Snapshots};
+pub use queries::{QUERY_THREADS, Queries};
 pub use revocations::undone_revocations;
 pub use settings::Settings;
+pub use snapshots::Snapshots;
 pub use tablestack_replica::Config;
 pub use unsafe_recovery::{give_consent, owner_of};

@@ -5,7 +5,7 @@
 //! this one ends, and the rest of the file, which may be the only copy, is still there.
 
 use super::copied::Copied;
-use super::engine_flaws;
+use super::engine_flaws::{self, DAMAGE};
 use super::serial::Salt;
 use super::spares::Spares;
 use raft_engine::env::{DefaultFileSystem as Plain, FileSystem, Handle, Permission};
@@ -13,9 +13,6 @@ use rustix::io::Errno;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
-
-/// The kind of error for a refused cut or a bad sector.
-pub const DAMAGE: io::ErrorKind = io::ErrorKind::InvalidData;
 
 pub struct EngineFiles {
     pub salt: Salt,

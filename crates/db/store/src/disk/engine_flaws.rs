@@ -1,6 +1,5 @@
 //! Damage that the log's engine does not survive. Left alone, it would end a store at every start.
 
-use super::engine_files::DAMAGE;
 use super::listing::list;
 use crate::error::{At, Result, StoreError};
 use parking_lot::Mutex;
@@ -9,6 +8,9 @@ use std::os::unix::fs::FileExt;
 use std::panic::PanicHookInfo;
 use std::path::{Path, PathBuf};
 use std::{io, thread};
+
+/// The kind of error for a refused cut or a bad sector.
+pub const DAMAGE: io::ErrorKind = io::ErrorKind::InvalidData;
 
 /// Where a file's header has its version, and after that its alignment, which is always 0.
 const VERSION_OFFSET: u64 = 53;

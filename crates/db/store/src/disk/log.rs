@@ -7,7 +7,8 @@
 //! when the disk is behind, so bytes are written twice only while it has time to spare.
 
 use super::copied::Copied;
-use super::engine_files::{DAMAGE, EngineFiles};
+use super::engine_files::EngineFiles;
+use super::engine_flaws::DAMAGE;
 use super::serial::{Salt, Serial};
 use super::spares::Spares;
 use super::{BlobLog, Span, engine_flaws};

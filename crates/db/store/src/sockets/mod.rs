@@ -13,7 +13,8 @@ pub use catch_up::send_checkpoint;
 pub use links::Links;
 
 use crate::node::{Hello, Node, Purpose};
-use crate::queries::{Queries, Snapshots};
+use crate::queries::Queries;
+use crate::snapshots::Snapshots;
 use std::io;
 use std::sync::Arc;
 use tablestack_net::{Acceptor, Budget, Connection, Lobby, Service};

@@ -5,6 +5,7 @@
 //! the parameter that comes first in PostgreSQL's [order] gets the type of its first use, and the query is planned
 //! again, because that type can change what the other parameters need.
 
+mod numbers;
 mod order;
 mod sketch;
 
@@ -13,16 +14,12 @@ use crate::error::{Error, Result};
 use crate::plan::Engine;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{self as logical, LogicalPlan};
-use datafusion::sql::sqlparser::ast::{
-    Expr, Statement, Value, Visit, VisitMut, visit_expressions, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::Statement;
+use numbers::{MARKED, number_in};
+pub use numbers::{count, for_each};
 use order::Use;
 use std::collections::BTreeMap;
-use std::ops::ControlFlow;
 use std::time::SystemTime;
-
-/// The number under which one use is told from the others. No client's parameter has it.
-const MARKED: usize = 1 << 16;
 
 /// Fills in the types that the query decides. Returns a plan that has the query's columns, and must not be run.
 pub async fn infer(engine: &Engine, query: &Statement, types: &mut [Option<Type>]) -> Result<LogicalPlan> {
@@ -92,42 +89,4 @@ fn asked_types(plan: &LogicalPlan) -> Result<BTreeMap<usize, Vec<Option<Type>>>>
 
 fn agree<T: PartialEq>(all: &[T]) -> bool {
     all.windows(2).all(|two| two[0] == two[1])
-}
-
-fn number_in(name: &str) -> Option<usize> {
-    name.strip_prefix('$')?.parse().ok().filter(|&number| number > 0)
-}
-
-/// The name of a parameter, such as `$1`.
-fn name_of(expression: &Expr) -> Option<&str> {
-    let Expr::Value(value) = expression else { return None };
-    if let Value::Placeholder(name) = &value.value { Some(name) } else { None }
-}
-
-fn number_of(expression: &Expr) -> Option<usize> {
-    number_in(name_of(expression)?)
-}
-
-/// The highest number of a parameter.
-pub fn count(syntax: &impl Visit) -> Result<usize> {
-    let mut highest = 0;
-    let visited = visit_expressions(syntax, |expression| {
-        match (name_of(expression), number_of(expression)) {
-            (_, Some(number @ ..MARKED)) => highest = highest.max(number),
-            (Some(name), _) => return ControlFlow::Break(Error::NoParameter(name.into())),
-            _ => {}
-        }
-        ControlFlow::Continue(())
-    });
-    visited.break_value().map_or(Ok(highest), Err)
-}
-
-/// Visits each use of a parameter, with the parameter's number.
-pub fn for_each(syntax: &mut impl VisitMut, mut act: impl FnMut(usize, &mut Expr)) {
-    let _ = visit_expressions_mut(syntax, |expression| {
-        if let Some(number) = number_of(expression) {
-            act(number, expression);
-        }
-        ControlFlow::<()>::Continue(())
-    });
 }

@@ -1,6 +1,6 @@
 //! The order in which PostgreSQL meets the parameters of a query, which differs from the order of the text.
 
-use super::number_of;
+use super::numbers::number_of;
 use datafusion::sql::sqlparser::ast::{Expr, LimitClause, Query, SetExpr, Spanned, Visit, Visitor};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use std::collections::HashSet;

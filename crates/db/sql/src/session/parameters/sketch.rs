@@ -1,8 +1,8 @@
 //! A sketch is a query that has been rewritten so that its plan shows what every use of a parameter asks for.
 //! It has the query's columns, but may have other rows.
 
+use super::numbers::{MARKED, for_each, number_of};
 use super::order::{Use, uses};
-use super::{MARKED, for_each, number_of};
 use crate::dialect::Type;
 use crate::dialect::headings::folded;
 use crate::error::{Error, Result};
