@@ -33,6 +33,7 @@ If the upgrade has interrupted a recovery, that repair cancels jobs like any oth
 
 The simulator found replicas that differed, in 1 seed of the first 900 (147, with `--absences`). The file service keeps lists that last for one entry, and the repair skipped the step that empties them.
 Emptying them when the repair ends was not enough: a replica that got that entry as a delta kept its old lists, and later lent a name that the others had not. Each entry of a repair therefore ends with `Occasion::FinishInRepair`.
+After that fix, seed 147 passed, and so did 400 new seeds in each of the four modes of unsafe recovery.
 
 A new invariant, that a name which comes back was lent, fired before a planted bug could give a wrong result. That hid whether the check of results works, so the invariant was left out.
 

@@ -128,6 +128,10 @@ fn delete_everything(cluster: &Cluster, expected: &Expected) {
     assert!(STORES.iter().all(|store| disk_for_content(cluster, store) > 10 << 20));
     expected.jobs.keys().for_each(|name| _ = cluster.run(&["job", "rm", name]).ok());
     expected.mail.keys().for_each(|name| _ = cluster.run(&["mail", "rm", name]).ok());
+    delete_all_files(cluster);
+}
+
+fn delete_all_files(cluster: &Cluster) {
     for top in column(cluster, "select path from directories where path like '/_%' and path not like '/%/%'")
     {
         cluster.run(&["fs", "rm", &top, "--recursive"]).ok();
@@ -193,13 +197,17 @@ fn a_cluster_that_is_still_in_format_8_is_refused_untouched() {
     assert!(folders() == before);
 }
 
-/// The recovery has left some files and directories two names, of which a repair may keep only one.
+/// The recovery has left some files two names, and has kept bytes that have no name.
 #[test]
-fn a_cluster_that_has_had_an_unsafe_recovery_keeps_every_file() {
+fn a_cluster_that_has_had_an_unsafe_recovery_is_repaired_and_keeps_every_file() {
     let cluster = Cluster::recorded("recovered");
     cluster.heal();
     let (found, before) = (read_files(&cluster, "/"), expected("recovered").files);
     assert!(found.iter().all(|(path, content)| before.get(path) == Some(content)), "{found:?}");
     assert_eq!(BTreeSet::from_iter(found.values()), BTreeSet::from_iter(before.values()));
+    assert!(cluster.status()["repair"]["bytes_freed"].as_u64() > Some(0));
+    assert_eq!(column(&cluster, "select inode from directories group by 1 having count(*) > 1"), [""; 0]);
+    delete_all_files(&cluster);
+    cluster.session().await_rows("select count(*) from sys.names", "0");
     assert_sound(&cluster);
 }
