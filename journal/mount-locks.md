@@ -22,4 +22,4 @@ to one machine, and the others get errors.
 **Observers** may change nothing, so their shared locks hold no writer back. To refuse those locks would keep them from reading SQLite and HDF5 files.
 A save under a write lock is marked instead, and an observer that has held a lock since before that save cannot open it. Listings and deletions are not checked.
 
-**What remains.** Linux never passes a lock on a directory to FUSE, so the mount can neither share nor refuse one.
+**Directories.** Linux never passes a lock on a directory to FUSE, so the mount [finds it in `/proc`](bugs/mount-directory-lock-holds-on-one-machine.md).

@@ -14,6 +14,7 @@ and shells ignore it. All choices here rest on reasoning and tests; none was tim
 | have only the same session's changes wait | chosen |
 
 A reader on another machine who learns of the exit by other means than the mount can still open the old version until the retry lands.
+A task's dependants [cannot](bugs/mount-task-done-without-its-save.md).
 
 **Which save is the later one.**
 
@@ -30,7 +31,12 @@ Appends are dated by their `close`, or a quiet logger would lose its lines to an
 The first version also failed every overtaken save. That broke "the loss of a store costs a pause, not an error". A caller that still waits is concurrent
 with the later rewrite, so its save can count as having come just before. That does not hold if the later version was made from the old bytes, as an
 append by fsspec is. So the store marks a write that follows an `Expect`, and only then, or after an append, does the caller get `ESTALE`.
-The fault trial's check of documents allows exactly that new error.
+
+**The fault trial's check of documents** had to allow that new error. A separate review found the error necessary, since the rewrite could otherwise only undo the later append,
+but found the first check too weak in three ways. A rival that had itself been refused excused the error. So did a call by fsspec, which has no such rule. And nothing demanded what
+the error is for: an unanswered rewrite could land at any time. The check has all three, and `doctored.rs` has lies for the first and the last. It cannot judge a stalled `close` that succeeds,
+because the record lacks the time of the last write; `saving.py` covers that. No trial has yet run with the stricter check.
+The two scenarios that had expected `ESTALE` after a move of the directory demand the saved bytes instead, which is stricter.
 
 **A moved directory.** A save that misses its path goes by the directory's inode (`FileOp::InDirectory`). A file that has itself been moved
 cannot be found, since there is no index from inodes to names. Its draft stays in the scratch folder, and the mount exits with 1.

@@ -178,6 +178,10 @@ impl Interpreter {
                 Ended { leftovers: Some(Unfinished::Failed(exit)), .. } => {
                     return Err(AttemptError::Failed(format!("the function left a process that {exit}")));
                 }
+                Ended { leftovers: Some(Unfinished::Unsaved), .. } => {
+                    let why = "a mount could not save what the function wrote; see that mount's log";
+                    return Err(AttemptError::Failed(why.into()));
+                }
                 Ended { exit: Exit::Code(0), .. } => return Ok(()),
                 ended => return Err(self.death(ended)),
             },

@@ -149,6 +149,8 @@ pub enum Unfinished {
     Running(String),
     /// A process crashed, or failed with its disk full.
     Failed(Exit),
+    /// A mount could not save what one of the processes wrote.
+    Unsaved,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

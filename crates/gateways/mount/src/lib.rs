@@ -30,17 +30,17 @@ use cache::Cache;
 use entries::Entries;
 use file::Backlog;
 use fuser::{Config, FileHandle, INodeNo, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
-use locks::Locks;
+use locks::{Directories, Locks};
 use parking_lot::Mutex;
 use process::Thread;
 use requests::Requests;
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use tablestack_client::Client;
-use tablestack_protocol::Time;
+use tablestack_protocol::{Inode, Time};
 use tokio::sync::RwLock;
 
 pub struct Settings {
@@ -70,9 +70,12 @@ struct Volume {
     /// Shared by the requests that are being answered.
     answering: Arc<RwLock<()>>,
     locks: Locks,
+    directories: Directories,
     /// The handles that are open for both reading and writing, each with its process and its entry.
     editors: Mutex<HashMap<FileHandle, (Thread, INodeNo)>>,
     backlog: Backlog,
+    /// The versions that the latest refused saves were to replace, each with its writer's session.
+    refusals: Mutex<VecDeque<(Inode, Thread)>>,
     notifier: OnceLock<Notifier>,
     saves: AtomicU64,
     files_opened: AtomicU64,
@@ -105,6 +108,7 @@ impl Mount {
             may_write,
             editors,
             backlog: Backlog::default(),
+            refusals: Mutex::default(),
             notifier,
             saves,
             scratch,
@@ -113,6 +117,7 @@ impl Mount {
             paths,
             answering,
             locks,
+            directories: Directories::default(),
             files_opened,
             losses,
         });

@@ -157,6 +157,9 @@ impl Volume {
         // overtaken hears of that when it closes.
         for entry in moved.iter().filter(|entry| entry.file().is_ok()) {
             unless_stale(self.lock(entry).await?.sync(thread, None).await)?;
+            if !doomed.is_empty() && moved.last().is_some_and(|newest| newest.number == entry.number) {
+                self.require_not_refused(thread, entry)?;
+            }
         }
         let is_directory = moved.iter().any(|entry| entry.file().is_err());
         let _doomed = self.prepare_to_lose(&doomed).await?;

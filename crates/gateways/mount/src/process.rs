@@ -1,6 +1,9 @@
 //! What `/proc` says about the thread that made a request. FUSE gives only the thread's number.
 
+use rustix::process::{Pid, Signal, kill_process};
+use std::ffi::OsString;
 use std::{fs, iter};
+use tablestack_protocol::programs::KEEPER_NAME;
 
 /// A thread, or a process by its first thread. One outside the mount's PID namespace has the number 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -61,9 +64,42 @@ impl Thread {
 
     /// Whether the process has a descriptor of a file whose path ends in `path`.
     pub fn has_open(self, path: &str) -> bool {
+        self.descriptors_of(path).next().is_some()
+    }
+
+    /// If Linux itself has given the process a `flock` on this directory, whether that lock is exclusive.
+    pub fn flock_on(self, path: &str, inodes: [u64; 2]) -> Option<bool> {
+        self.descriptors_of(path.trim_end_matches('/')).find_map(|descriptor| {
+            let about = self.read(&format!("fdinfo/{}", descriptor.to_str()?))?;
+            let lock = Vec::from_iter(text_field(&about, "lock:")?.split_ascii_whitespace());
+            let [_, "FLOCK", _, mode, _, file, ..] = lock[..] else { return None };
+            inodes.contains(&file.rsplit(':').next()?.parse().ok()?).then_some(mode == "WRITE")
+        })
+    }
+
+    /// The keeper of the task that the thread belongs to.
+    pub fn keeper(self) -> Option<Thread> {
+        let is_keeper = |name: String| name.trim_end().as_bytes() == KEEPER_NAME.to_bytes();
+        self.lineage().skip(1).find(|process| process.read("comm").is_some_and(is_keeper))
+    }
+
+    /// Has this keeper fail its program's attempt.
+    pub fn tell_of_lost_save(self) {
+        if let Some(Err(error)) = Pid::from_raw(self.0 as i32).map(|keeper| kill_process(keeper, Signal::URG))
+        {
+            tracing::error!(
+                "a task may pass for done without its save, since its worker cannot be told: {error}"
+            );
+        }
+    }
+
+    fn descriptors_of(self, path: &str) -> impl Iterator<Item = OsString> {
         let descriptors = fs::read_dir(format!("/proc/{}/fd", self.0)).into_iter().flatten().flatten();
-        let mut targets = descriptors.filter_map(|descriptor| fs::read_link(descriptor.path()).ok());
-        targets.any(|target| target.to_string_lossy().ends_with(path))
+        descriptors
+            .filter(move |it| {
+                fs::read_link(it.path()).is_ok_and(|target| target.to_string_lossy().ends_with(path))
+            })
+            .map(|it| it.file_name())
     }
 
     /// Whether the process has a shared, writable map of a file with one of these inode numbers. If Linux does not

@@ -280,6 +280,32 @@ fn lies_about_shared_files_are_caught() {
 }
 
 #[test]
+fn a_kept_save_may_land_late_but_not_over_a_later_change() {
+    let kept = Some(Change { how: How::Replace, paragraph: 1 });
+    let kept = What::Document { file: 0, door: Door::ImpatientMount, change: kept, answer: Answer::Unknown };
+    let late = || honest().with("save", kept.clone()).without("append").with("open", open(&[1]));
+    assert_eq!(late().without("edit").broken_promises(), []);
+    for how in [How::Replace, How::RenameOver, How::Append, How::Edit] {
+        late().with("edit", change(how, 3, Answer::Done(vec![]))).breaks(Promise::SavesAreSeen);
+    }
+}
+
+#[test]
+fn a_rewrite_yields_only_if_it_has_stalled_and_its_rival_may_have_landed() {
+    let refused = |how, paragraph| change(how, paragraph, Answer::Refused(Reason::FileChanged));
+    let stalled =
+        || honest().with("save", refused(How::Replace, 1)).lasting("save", 3).without("edit").without("open");
+    assert_eq!(stalled().broken_promises(), []);
+    stalled().with("append", refused(How::Edit, 2)).breaks(Promise::NeverAWrongAnswer);
+    stalled()
+        .with("append", change(How::Replace, 2, Answer::Done(vec![])))
+        .breaks(Promise::NeverAWrongAnswer);
+    let mut prompt = stalled();
+    prompt.event("save").began += 2 * SECOND;
+    prompt.breaks(Promise::NeverAWrongAnswer);
+}
+
+#[test]
 fn a_write_with_a_revoked_credential_is_caught() {
     honest().with("forbidden write", write(true)).breaks(Promise::RightsHold);
 }

@@ -74,6 +74,10 @@ async fn execute(
             let cause = if ended.lacked_room { " with its disk full" } else { "" };
             Some(format!("{name} left a process that {exit}{cause}{}", last_words(&ended.stderr.kept)))
         }
+        Some(Unfinished::Unsaved) => Some(format!(
+            "{name} {}, but a mount could not save what it wrote; see that mount's log",
+            ended.exit
+        )),
         None if exit_code == 0 => None,
         None => Some(format!("{name} {}{when}{}", ended.exit, last_words(&ended.stderr.kept))),
     };

@@ -12,8 +12,8 @@ import sys
 import time
 
 from saving import STALL, paused_mount, program, shell
-from scenarios import HERE, THERE, fails
-from sharing import in_child, outage, until
+from scenarios import HERE, THERE, fails, outcome
+from sharing import in_child, outage, patiently, until
 
 LEASE = 15
 
@@ -219,6 +219,44 @@ def sqlite_wal():
 
     on_both(visit)
     assert_rows(THERE, 25)
+
+
+def refused_then_moved():
+    shell("echo good > file; touch lock", HERE)
+    locks = f"fcntl.flock(os.open('{HERE}/lock', 0), fcntl.LOCK_EX)"
+    writer = program(f"{locks}; os.write(os.open('{HERE}/new', os.O_WRONLY | os.O_CREAT), b'lost')")
+    with paused_mount():
+        shell("flock lock true", THERE)
+    writer.communicate("\n")
+    fails(errno.EIO, os.rename, HERE / "new", HERE / "file")
+    assert (THERE / "file").read_text() == "good\n"
+    shell("echo better > new; mv new file", HERE)
+    assert (THERE / "file").read_text() == "better\n"
+
+
+def locked_directory():
+    (HERE / "data").mkdir()
+    step = "n=$(cat data/count); ls . data > /dev/null; echo $((n + 1)) > data/count"
+    for locked in f"flock data sh -c '{step}'", f"(flock 9; {step}) 9< .":
+        (HERE / "data/count").write_text("0")
+        script = f"for _ in $(seq 10); do {locked}; done"
+        counters = [subprocess.Popen(["bash", "-ec", script], cwd=root) for root in [HERE, THERE] * 2]
+        assert [counter.wait() for counter in counters] == [0] * 4
+        assert (THERE / "data/count").read_text() == "40\n"
+
+
+def directory_stays_locked():
+    locking = "import fcntl, os, sys; fcntl.flock(os.open('.', 0), fcntl.LOCK_EX); open('file', 'w'); print(); input()"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    rival = subprocess.Popen([sys.executable, "-uc", locking], cwd=THERE, **pipes)
+    rival.stdout.readline()
+    directory = patiently(os.open, HERE, os.O_RDONLY)
+    fcntl.flock(directory, fcntl.LOCK_EX)
+    until(lambda: outcome(os.stat, HERE / "file") == "ENOLCK")
+    rival.communicate(b"\n")
+    fails(errno.ENOLCK, os.stat, HERE / "file")
+    fcntl.flock(directory, fcntl.LOCK_UN)
+    assert patiently(os.stat, HERE / "file").st_size == 0
 
 
 if __name__ == "__main__":

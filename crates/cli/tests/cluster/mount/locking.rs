@@ -66,3 +66,18 @@ fn an_observer_waits_for_a_writer_and_holds_nobody_back() {
     guest.shell("flock file true || exit 1").fails(1, "No locks available");
     guest.shell("echo more >> file").fails(1, "Permission denied");
 }
+
+#[test]
+fn a_lock_on_a_directory_holds_across_machines() {
+    play_from("locking.py", "locked_directory", &[]);
+}
+
+#[test]
+fn a_holder_that_waits_in_vain_for_a_directory_gets_errors_until_it_lets_go() {
+    play_from("locking.py", "directory_stays_locked", &["--timeout=2"]);
+}
+
+#[test]
+fn a_file_whose_save_was_refused_replaces_no_other() {
+    play_from("locking.py", "refused_then_moved", &[]);
+}

@@ -6,6 +6,7 @@
 mod locking;
 mod saving;
 mod sharing;
+mod tasks;
 
 use crate::driving::Background;
 use crate::harness::{Cluster, Outcome, STORES, eventually, noise, report_untested};
@@ -35,7 +36,8 @@ impl Mount {
             return None;
         }
         let log = File::create(format!("{folder}.log")).unwrap();
-        let process = cluster.command(&arguments).stderr(log).spawn();
+        // Refused drafts outlive the mount, and are to go with the cluster's folder.
+        let process = cluster.command(&arguments).env("TMPDIR", cluster.path("")).stderr(log).spawn();
         let mut mount = Mount { folder, process: process.unwrap() };
         eventually("it is mounted", || {
             assert!(mount.process.try_wait().unwrap().is_none(), "the mount has failed");

@@ -16,7 +16,16 @@ fn play(name: &str, flags: &[&str]) -> Option<(Mount, Cluster)> {
 /// `flags` are for the first mount, which is returned. It goes before its cluster.
 #[track_caller]
 pub(super) fn play_from(script: &str, name: &str, flags: &[&str]) -> Option<(Mount, Cluster)> {
-    let cluster = Cluster::start(&["--workers=0", "--partitions=2"]);
+    play_on(Cluster::start(&["--workers=0", "--partitions=2"]), script, name, flags)
+}
+
+#[track_caller]
+pub(super) fn play_on(
+    cluster: Cluster,
+    script: &str,
+    name: &str,
+    flags: &[&str],
+) -> Option<(Mount, Cluster)> {
     let scratch = cluster.path("scratch");
     fs::create_dir(&scratch).unwrap();
     let here = Mount::new(&cluster, "here", &[&["--scratch", &scratch], flags].concat())?;

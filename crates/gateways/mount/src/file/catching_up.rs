@@ -4,8 +4,8 @@
 //! that takes a lock expects the newest bytes through the descriptor that it has. And a version that only appends has
 //! all the bytes of the old one, so readers can go on in it, as `tail -f` does.
 
-use super::Locked;
 use super::status::Change;
+use super::{File, Locked};
 use crate::Volume;
 use crate::cache::Version;
 use crate::draft::Draft;
@@ -40,7 +40,7 @@ impl Volume {
     }
 
     pub async fn catch_up(&self, entry: &Entry) -> Result<()> {
-        let status = &entry.file()?.status;
+        let Ok(File { status, .. }) = entry.file() else { return Ok(()) };
         if status.lock().has_failed {
             return Err(Errno::ESTALE.into());
         }

@@ -17,8 +17,47 @@ use tablestack_protocol::Time;
 
 /// So many refused drafts are left in the scratch folder. Later ones are only logged.
 const MOST_LEFT: usize = 100;
+const MOST_REFUSALS: usize = 4096;
 
 impl Volume {
+    /// Saves for a `close`. A task must not pass for done without its save, since its dependants would read the old
+    /// version. So its `close` outwaits an outage, and its keeper hears of a refusal.
+    pub async fn close(&self, entry: &Entry, caller: Caller) -> Result<()> {
+        let thread = caller.thread;
+        loop {
+            let turn = self.await_backlog(thread, Some(entry)).await;
+            let Err(failure) = self.lock(entry).await?.close(caller, turn).await else { return Ok(()) };
+            let Some(keeper) = thread.keeper().filter(|_| !thread.is_dying() && !thread.was_killed()) else {
+                return Err(failure);
+            };
+            if !failure.is_outage() {
+                // A living program may answer `ESTALE` by making its change again.
+                if !failure.is_stale() || thread.is_exiting() {
+                    keeper.tell_of_lost_save();
+                }
+                return Err(failure);
+            }
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    /// In `program > new && mv new file`, the shell goes on though the save was refused. That must not cost it `file`.
+    pub fn require_not_refused(&self, thread: Thread, entry: &Entry) -> Result<()> {
+        let version = entry.version();
+        if self.refusals.lock().iter().any(|it| it.0 == version && it.1 == thread.session()) {
+            tracing::warn!("{} may replace no other file, since its save has failed", entry.last_path());
+            return Err(Errno::EIO.into());
+        }
+        Ok(())
+    }
+
+    fn note_refusal(&self, thread: Thread, entry: &Entry) {
+        let refusal = (entry.version(), thread.session());
+        let mut refusals = self.refusals.lock();
+        refusals.push_front(refusal);
+        refusals.truncate(MOST_REFUSALS);
+    }
+
     /// Gives up a handle. If its changes are unsaved, this lasts until the cluster has taken or refused them.
     pub async fn release(&self, entry: &Entry, handle: FileHandle) -> Result<()> {
         loop {
@@ -74,7 +113,7 @@ impl Locked<'_> {
 
     /// One copy of a writer's descriptor is being closed. Somebody else may be in the middle of an append, which
     /// is left out, so that no other machine's bytes land inside it. `turn` is the outcome of the wait for the backlog.
-    pub async fn close(&mut self, caller: Caller, turn: Result<()>) -> Result<()> {
+    async fn close(&mut self, caller: Caller, turn: Result<()>) -> Result<()> {
         if self.state.writers.get(&caller.handle).is_none_or(|writer| writer.changes == Changes::Saved) {
             return Ok(());
         }
@@ -99,6 +138,7 @@ impl Locked<'_> {
             }
             Err(failure) => {
                 let errno = failure.report();
+                self.volume.note_refusal(caller.thread, self.entry);
                 self.status.lock().has_failed = true;
                 self.set_changes(caller.handle, Changes::Refused(errno));
                 return Err(errno.into());

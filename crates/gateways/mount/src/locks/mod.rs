@@ -7,8 +7,10 @@
 //! Memory cannot be shared between machines. So once a holder has a shared, writable map of the file, as SQLite has in
 //! WAL mode, the mount holds one [`LockKind::Map`] in the cluster, which keeps all other machines' locks out.
 
+mod directories;
 mod table;
 
+pub use directories::Directories;
 pub use table::{Lock, Locks};
 
 use crate::Volume;

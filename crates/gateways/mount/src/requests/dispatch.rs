@@ -19,9 +19,16 @@ impl Filesystem for Requests {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         let place = self.place(parent, name);
-        answer!(self, request, reply, |volume, _| volume.look_up(&place?).await, |entry| introduce(
-            &entry, reply
-        ))
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, thread| {
+                volume.await_directory_locks(thread).await?;
+                volume.look_up(&place?).await
+            },
+            |entry| introduce(&entry, reply)
+        )
     }
 
     fn forget(&self, _: &Request, number: INodeNo, times: u64) {
@@ -275,8 +282,19 @@ impl Filesystem for Requests {
     fn opendir(&self, request: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let entry = self.entry(number);
         let handle = FileHandle(self.directories_opened.fetch_add(1, Ordering::Relaxed));
-        answer!(self, request, reply, |volume, _| volume.require_in_place(&*entry?).await, |()| reply
-            .opened(handle, FopenFlags::empty()))
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, thread| {
+                let entry = entry?;
+                volume.await_directory_locks(thread).await?;
+                volume.require_in_place(&entry).await?;
+                volume.directories.open(handle, thread, entry);
+                Ok(())
+            },
+            |()| reply.opened(handle, FopenFlags::empty())
+        )
     }
 
     fn readdir(
@@ -316,6 +334,7 @@ impl Filesystem for Requests {
 
     fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         self.listings.lock().remove(&handle);
+        self.volume.directories.close(handle);
         reply.ok();
     }
 

@@ -128,12 +128,7 @@ async fn open(volume: &Volume, thread: Thread, entry: &Entry, flags: i32) -> Res
 
 /// A process that closes any descriptor of a file loses its `fcntl` locks on that file.
 async fn close(volume: &Arc<Volume>, entry: &Arc<Entry>, caller: Caller, owner: LockOwner) -> Result<()> {
-    let saved = if only_reads(caller.handle) {
-        Ok(())
-    } else {
-        let turn = volume.await_backlog(caller.thread, Some(entry)).await;
-        volume.lock(entry).await?.close(caller, turn).await
-    };
+    let saved = if only_reads(caller.handle) { Ok(()) } else { volume.close(entry, caller).await };
     let kept_locks = require_locks(volume, entry, caller.handle);
     let unlocked =
         volume.drop_locks(entry, |lock| lock.range.kind == LockKind::Fcntl && lock.owner == owner).await;

@@ -43,6 +43,13 @@ pub fn check(record: &[Event], findings: &mut Findings) {
             if !is_excused(event, &events) {
                 findings.add(Promise::NeverAWrongAnswer, event, format!("{:?}", event.what));
             }
+            if let Some(later) = undone_by(event, &events) {
+                findings.add(
+                    Promise::SavesAreSeen,
+                    event,
+                    format!("its late save has undone {:?}", later.what),
+                );
+            }
             history.extend(claim(*change, answer).map(|it| operation(event, *answer != Answer::Unknown, it)));
         }
         if let Some(why) = search::<Document>(&history) {
@@ -64,6 +71,26 @@ fn claim(change: Option<Change>, answer: &Answer<Vec<u64>>) -> Option<Claim> {
     })
 }
 
+/// A confirmed change that began well after this mount's rewrite had failed, and that the kept save has then replaced.
+/// The search for an order would allow that, since a call without an answer may take effect at any time.
+fn undone_by<'a>(event: &Event, all: &[&'a Event]) -> Option<&'a Event> {
+    let What::Document { door, change: Some(late), answer: Answer::Unknown, .. } = &event.what else {
+        return None;
+    };
+    if *door == Door::Fsspec || late.how != How::Replace {
+        return None;
+    }
+    all.iter().copied().filter(|later| later.began >= event.ended + LATE).find(|later| {
+        let What::Document { change: Some(change), answer: Answer::Done(_), .. } = &later.what else {
+            return false;
+        };
+        all.iter().filter(|read| read.began >= later.ended).any(|read| {
+            matches!(&read.what, What::Document { answer: Answer::Done(seen), .. }
+                if seen.contains(&late.paragraph) && !seen.contains(&change.paragraph))
+        })
+    })
+}
+
 /// Whether the documents allow this call to fail as it did, if it did.
 fn is_excused(event: &Event, all: &[&Event]) -> bool {
     let What::Document { door, change, answer, .. } = &event.what else { return true };
@@ -73,18 +100,20 @@ fn is_excused(event: &Event, all: &[&Event]) -> bool {
                 && other.began < event.ended
                 && (other.ended > event.began || *answer == Answer::Unknown) =>
         {
-            Some(rival.how)
+            Some((rival.how, matches!(answer, Answer::Done(_) | Answer::Unknown)))
         }
         _ => None,
     });
     match (answer, change.map(|change| change.how)) {
         (Answer::Done(_), _) | (Answer::Refused(Reason::NotFound), None) => true,
         (Answer::Refused(Reason::FileChanged), None | Some(How::Edit)) => rivals.next().is_some(),
-        (Answer::Refused(Reason::FileChanged), Some(How::Replace)) if event.length() >= LATE => {
-            rivals.any(|how| how != How::Replace)
+        (Answer::Refused(Reason::FileChanged), Some(How::Replace))
+            if event.length() >= LATE && *door != Door::Fsspec =>
+        {
+            rivals.any(|(how, may_have_landed)| how != How::Replace && may_have_landed)
         }
         (Answer::Refused(Reason::FileChanged), Some(How::Replace | How::Append)) => {
-            rivals.any(|how| how == How::RenameOver)
+            rivals.any(|(how, _)| how == How::RenameOver)
         }
         (Answer::Unavailable | Answer::Unknown, _) => {
             *door == Door::ImpatientMount || event.length() >= PATIENCE
