@@ -47,17 +47,18 @@ impl Connection {
         Ok(Connection { home, client, access })
     }
 
-    fn begin(&self, python: Python<'_>, name: &str) -> PyResult<Job> {
-        Ok(Job::new(self.home, &self.client, self.home.wait(python, self.client.jobs().begin(name))?))
+    fn begin(&self, python: Python<'_>, name: &str, reuse: bool) -> PyResult<Job> {
+        Ok(Job::new(self.home, &self.client, self.home.wait(python, self.client.jobs().begin(name, reuse))?))
     }
 
     fn attach(&self, python: Python<'_>, name: &str) -> PyResult<Job> {
         Ok(Job::new(self.home, &self.client, self.home.wait(python, self.client.jobs().get(name))?))
     }
 
-    fn submit_file(&self, python: Python<'_>, name: &str, file: PathBuf) -> PyResult<Job> {
+    fn submit_file(&self, python: Python<'_>, name: &str, file: PathBuf, reuse: bool) -> PyResult<Job> {
         let file = File::open(file)?;
-        let submission = self.home.wait(python, Submission::open(&self.client, name, Pace::default()))?;
+        let submission =
+            self.home.wait(python, Submission::open(&self.client, name, Pace::default(), reuse))?;
         let had_ended = submission.job().finished_at.is_some();
         let job = self.home.wait(python, submission.send(file))?;
         if had_ended {

@@ -98,16 +98,16 @@ pub struct Job {
     has_told_failure: AtomicBool,
 }
 
-/// The job's state and flaw; its tasks, and those done, failed and skipped; and its digest.
-type Report = (String, Option<String>, u64, u64, u64, u64, String);
+/// The job's state and flaw; its tasks, and those done, failed and skipped; its digest; and the tasks reused.
+type Report = (String, Option<String>, u64, u64, u64, u64, String, u64);
 /// A task's id, its state, its error, and its value: bytes, a [`LargeValue`] or `None`.
 type Ending = (String, &'static str, Option<String>, Py<PyAny>);
 /// The exit code, and what was printed on each stream.
 type Log = (u8, Vec<u8>, Vec<u8>);
 
 fn report(jobs::Job { state, flaw, progress, .. }: jobs::Job) -> Report {
-    let jobs::Progress { tasks, done, failed, skipped, digest, .. } = progress;
-    (state.to_string(), flaw, tasks, done, failed, skipped, digest.to_string())
+    let jobs::Progress { tasks, done, failed, skipped, digest, reused, .. } = progress;
+    (state.to_string(), flaw, tasks, done, failed, skipped, digest.to_string(), reused)
 }
 
 impl Job {

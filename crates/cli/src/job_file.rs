@@ -19,6 +19,20 @@ pub fn blame(error: tablestack_jobfile::Error) -> anyhow::Error {
     }
 }
 
+pub async fn open<'a>(
+    client: &'a Client,
+    name: &str,
+    pace: Pace,
+    reuses: bool,
+) -> anyhow::Result<Submission<'a>> {
+    match Submission::open(client, name, pace, reuses).await {
+        Err(error) if matches!(error.named(), Some(JobRefusal::NameInUse(_))) => {
+            Err(Exit::Usage.because(error))
+        }
+        opened => Ok(opened?),
+    }
+}
+
 /// Returns the job once it is saved, or has ended `invalid` or `cancelled`.
 pub async fn send(submission: Submission<'_>, input: Input) -> anyhow::Result<Job> {
     let name = escape::arguments(&[&submission.job().name]);
@@ -36,8 +50,14 @@ pub async fn send(submission: Submission<'_>, input: Input) -> anyhow::Result<Jo
 }
 
 /// Submits, shows progress, and returns when the job has settled.
-pub async fn run(client: &Client, name: &str, input: Input, pace: Pace) -> anyhow::Result<JobReport> {
-    let submission = Submission::open(client, name, Pace { follow_workers: true, ..pace }).await?;
+pub async fn run(
+    client: &Client,
+    name: &str,
+    input: Input,
+    pace: Pace,
+    reuses: bool,
+) -> anyhow::Result<JobReport> {
+    let submission = open(client, name, Pace { follow_workers: true, ..pace }, reuses).await?;
     let (opened, bar) = (submission.job().clone(), JobBar::new(name));
     let show_progress = async {
         // How the job ends is for the submission to say, which may yet find that its file differs.

@@ -34,6 +34,8 @@ pub struct JobReport {
     /// The tasks that it will have in all. Until it is sealed, that is an estimate, if there is one.
     pub expected_tasks: Option<u64>,
     pub done: u64,
+    /// Of those that are done, the ones that did not run.
+    pub reused: u64,
     pub failed: u64,
     pub skipped: u64,
     /// Attempts beyond each task's first.
@@ -90,6 +92,7 @@ impl JobReport {
             sealed: job.sealed.is_some(),
             expected_tasks: job.expected_tasks(),
             done: progress.done,
+            reused: progress.reused,
             failed: progress.failed,
             skipped: progress.skipped,
             reruns: progress.reruns,
@@ -190,6 +193,9 @@ impl fmt::Display for JobReport {
         match self.estimate() {
             Some(all) => write!(f, "tasks     {done} of about {} done, {saved} saved", HumanCount(all))?,
             None => write!(f, "tasks     {done} of {saved} done")?,
+        }
+        if self.reused > 0 {
+            write!(f, " ({} reused)", HumanCount(self.reused))?;
         }
         for (count, what) in [(self.failed, "failed"), (self.skipped, "skipped")] {
             if count > 0 {

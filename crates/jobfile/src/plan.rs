@@ -210,7 +210,11 @@ impl Planner {
 
 impl Chunk {
     fn new(job: JobId, partition: PartitionId, chunk: u32) -> Chunk {
-        Chunk { partition, bytes: 0, call: Submit { job, chunk, tasks: Vec::new(), edges: Vec::new() } }
+        Chunk {
+            partition,
+            bytes: 0,
+            call: Submit { job, reuses: false, chunk, tasks: Vec::new(), edges: Vec::new() },
+        }
     }
 
     /// Takes this chunk, and leaves the partition's next in its place.

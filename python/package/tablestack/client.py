@@ -52,18 +52,22 @@ class Client:
         atexit.register(self._close_at_exit)
         _open_clients.append(self)
 
-    def executor(self, name: str | None = None) -> Job:
-        """Begins a job. With a name, it outlives this program, and keeps its results until it is removed."""
-        job = self._connection.begin(f"python-{os.urandom(6).hex()}" if name is None else name)
+    def executor(self, name: str | None = None, *, reuse: bool = False) -> Job:
+        """Begins a job. With a name, it outlives this program, and keeps its results until it is removed.
+
+        With `reuse`, a program is skipped if its outputs were made from the same definition and inputs, and
+        tasks replace stale outputs. Functions always run.
+        """
+        job = self._connection.begin(f"python-{os.urandom(6).hex()}" if name is None else name, reuse)
         return Job(job, self._jobs, is_ours=True, is_named=name is not None)
 
     def attach(self, name: str) -> Job:
         """A job that exists, whoever began it."""
         return Job(self._connection.attach(name), self._jobs)
 
-    def submit_file(self, file: str | os.PathLike[str], name: str) -> Job:
-        """Submits a job file, and returns once it is saved."""
-        return Job(self._connection.submit_file(name, file), self._jobs)
+    def submit_file(self, file: str | os.PathLike[str], name: str, *, reuse: bool = False) -> Job:
+        """Submits a job file, and returns once it is saved. `reuse` is as for `executor`."""
+        return Job(self._connection.submit_file(name, file, reuse), self._jobs)
 
     def mailbox(self, name: str) -> Mailbox:
         return Mailbox(name, self._connection.mailbox(name))

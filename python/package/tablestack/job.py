@@ -38,6 +38,8 @@ class Report:
     failed: int
     skipped: int
     digest: str
+    # Of the tasks that are done, those that did not run.
+    reused: int = 0
 
 
 class Log(NamedTuple):

@@ -129,7 +129,7 @@ async fn measure(client: &Client, cluster: &LocalCluster, file: &Path, pace: Pac
     let (started, mut done_each_second) = (Instant::now(), Vec::new());
     let input = Input::open(file)?;
     let report = tokio::select! {
-        report = job_file::run(client, JOB, input, pace) => report?,
+        report = job_file::run(client, JOB, input, pace, false) => report?,
         never = keep_count(client, &mut done_each_second) => match never {},
     };
     let seconds = started.elapsed().as_secs_f64();

@@ -6,7 +6,7 @@ use crate::{Global, block_on, escape, job_file, output};
 use std::io::Write;
 use std::num::NonZeroU32;
 use tablestack_client::Client;
-use tablestack_client::submit::{Pace, Submission};
+use tablestack_client::submit::Pace;
 use tablestack_protocol::jobs::JobState;
 use tablestack_protocol::limits::MAX_ID_BYTES;
 
@@ -21,6 +21,9 @@ pub struct Args {
     /// Submit no faster than this
     #[arg(long, value_name = "TASKS_PER_S")]
     pub(super) rate: Option<NonZeroU32>,
+    /// Skip each program whose outputs were made from the same definition and inputs, and replace stale outputs
+    #[arg(long)]
+    pub(super) reuse: bool,
 }
 
 impl Args {
@@ -59,7 +62,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 pub(super) fn submit(args: &Args, input: Input, global: &Global) -> anyhow::Result<()> {
     block_on(async {
         let client = &global.client().await?;
-        let submission = Submission::open(client, &args.name(client), args.pace()).await?;
+        let submission = job_file::open(client, &args.name(client), args.pace(), args.reuse).await?;
         let opened = submission.job().clone();
         let job = job_file::send(submission, input).await?;
         let report = JobReport::new(&job, client.stamp().time).since(&opened);

@@ -29,8 +29,8 @@ use tablestack_protocol::{JobId, Name, PartitionId};
 const WINDOW: usize = 8;
 
 impl Jobs<'_> {
-    /// Makes a growing job. It is refused if the name is taken.
-    pub async fn begin(self, name: &str) -> Result<Job> {
+    /// Makes a growing job. It is refused if the name is taken. See [`Job::reuses`].
+    pub async fn begin(self, name: &str, reuses: bool) -> Result<Job> {
         self.0
             .call(
                 PartitionId::MAP,
@@ -38,6 +38,7 @@ impl Jobs<'_> {
                     name: name.into(),
                     key: JobKey(self.0.secret() as u64),
                     user: self.0.caller.user.clone(),
+                    reuses,
                 },
             )
             .await

@@ -109,7 +109,13 @@ mod tests {
     fn lane(sizes: &[usize]) -> Lane {
         let mut lane = Lane::default();
         for (chunk, &bytes) in (0..).zip(sizes) {
-            let call = Prepared::new(&Submit { job: JobId(1), chunk, tasks: Vec::new(), edges: Vec::new() });
+            let call = Prepared::new(&Submit {
+                job: JobId(1),
+                reuses: false,
+                chunk,
+                tasks: Vec::new(),
+                edges: Vec::new(),
+            });
             lane.push(Chunk { partition: PartitionId(1), call, bytes, tasks: 1 });
         }
         lane

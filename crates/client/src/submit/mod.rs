@@ -91,7 +91,7 @@ fn has_ended(error: &Error) -> bool {
 
 /// Submits a file that is in memory, parsing it on this thread. See [`Submission::send`].
 pub async fn submit(client: &Client, name: &str, file: &[u8], pace: Pace) -> Result<Job> {
-    let submission = Submission::open(client, name, pace).await?;
+    let submission = Submission::open(client, name, pace, false).await?;
     let blocks = plan::parse(file, submission.job.block_lines);
     submission.follow(stream::iter(to_the_end(blocks)), Some(file.len() as u64), |placing| placing).await
 }
@@ -109,11 +109,16 @@ fn on_its_own_thread(placing: Placing) -> Placing {
 }
 
 impl<'a> Submission<'a> {
-    /// Makes the job, or finds the one that has this name.
-    pub async fn open(client: &'a Client, name: &str, pace: Pace) -> Result<Submission<'a>> {
-        let open =
-            OpenJob { name: name.into(), block_lines: pace.block_lines(), user: client.caller.user.clone() };
-        Ok(Submission { client, job: client.call(PartitionId::MAP, open).await?, pace })
+    /// Makes the job, or finds the one that has this name. See [`Job::reuses`].
+    pub async fn open(client: &'a Client, name: &str, pace: Pace, reuses: bool) -> Result<Submission<'a>> {
+        let (block_lines, user) = (pace.block_lines(), client.caller.user.clone());
+        let job =
+            client.call(PartitionId::MAP, OpenJob { name: name.into(), block_lines, user, reuses }).await?;
+        // The report of an old job would pass for a check of its outputs.
+        if reuses && !(job.reuses && job.state == JobState::Running) {
+            return Err(Error::refused(JobRefusal::NameInUse(job.name)));
+        }
+        Ok(Submission { client, job, pace })
     }
 
     /// The job as it was when it was opened.
@@ -196,7 +201,8 @@ impl<'a> Submission<'a> {
             while placed.recv().await.is_some() {}
             return Ok(());
         }
-        let encode = |Placed { tasks, chunks }| {
+        let encode = |Placed { tasks, mut chunks }| {
+            chunks.iter_mut().for_each(|chunk| chunk.call.reuses = self.job.reuses);
             Owned::spawn(async move { (tasks, chunks.into_iter().map(Chunk::from).collect::<Vec<_>>()) })
         };
         let mut blocks =

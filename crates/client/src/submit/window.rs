@@ -99,7 +99,8 @@ impl<'a> Window<'a> {
     pub fn ask_for_backlogs(&mut self, wanted: &[PartitionId]) {
         for (&partition, lane) in &mut self.lanes {
             if wanted.contains(&partition) && lane.begin_look() {
-                let call = Submit { job: self.job, chunk: 0, tasks: Vec::new(), edges: Vec::new() };
+                let call =
+                    Submit { job: self.job, reuses: false, chunk: 0, tasks: Vec::new(), edges: Vec::new() };
                 let client = self.client.clone();
                 self.looks
                     .push(Owned::spawn(async move { (partition, client.call(partition, call).await.ok()) }));

@@ -55,6 +55,8 @@ pub struct Attempt<'a, D> {
     /// Set if its commit has been tried before.
     pub parked: Option<TxnTimestamp>,
     pub inputs: &'a Inputs,
+    /// Whether its job reuses outputs, and so replaces the stale ones.
+    pub reuses: bool,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
     pub dependants: Option<D>,
 }
@@ -108,11 +110,14 @@ impl Namespace<'_> {
         reads: impl Fn() -> R,
         ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
     ) -> Result<bool, Unapplied> {
-        let Attempt { job, task, session, lease_id, parked, inputs, dependants } = attempt;
+        let Attempt { job, task, session, lease_id, parked, inputs, reuses, dependants } = attempt;
         let inputs_stand = self.0.names.cache().holds(&inputs.read_set, txn.ticks());
         let writer = (job, TaskRef { partition: txn.here(), number: task });
         let mut changed = None;
         let planned = self.0.plan(txn, parked, Some(writer), |plan| {
+            if reuses {
+                plan.replace_stale(inputs.files.iter().map(|(inode, _)| *inode).collect());
+            }
             match inputs_stand {
                 true => plan.pass_over(inputs.files.len()),
                 false => changed = find_changed_input(plan, reads(), inputs),

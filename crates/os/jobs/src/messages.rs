@@ -15,8 +15,8 @@ use tablestack_tables::Row;
 pub enum PartOrder {
     // A batch can be older than its folder, and then lacks the owner.
     Open(JobId, #[serde(with = "Since::<9>")] Owner),
-    /// Announces a growing job, with its partitions.
-    Begin(JobId, ValueAccess, #[serde(with = "Since::<9>")] Owner),
+    /// Announces a growing job, with its partitions, and says whether it reuses.
+    Begin(JobId, ValueAccess, #[serde(with = "Since::<9>")] Owner, #[serde(with = "Since::<12>")] bool),
     Close(JobId),
     Stop(JobId, JobState),
     Retry {

@@ -23,7 +23,7 @@ impl Run<Jobs> for OpenJob {
         }
 
         let partitions = txn.map().fit_for_new_work(PartitionKind::Work);
-        let row = jobs.add(txn, self.name, self.user, partitions, Some(self.block_lines))?;
+        let row = jobs.add(txn, self.name, self.user, self.reuses, partitions, Some(self.block_lines))?;
         row.tell_parts(txn, PartOrder::Open(row.job.id, row.job.owner));
         jobs.hear_submitter(txn, row.job.id);
         Ok(row.job)
@@ -96,10 +96,10 @@ impl Run<Jobs> for BeginJob {
         let first = jobs.newest.0 as usize * MAX_HOMES % homes.len();
         homes.rotate_left(first);
         homes.truncate(MAX_HOMES);
-        let row = jobs.add(txn, self.name, self.user, homes.clone(), None)?;
+        let row = jobs.add(txn, self.name, self.user, self.reuses, homes.clone(), None)?;
         row.tell_parts(
             txn,
-            PartOrder::Begin(row.job.id, ValueAccess { homes, key: self.key }, row.job.owner),
+            PartOrder::Begin(row.job.id, ValueAccess { homes, key: self.key }, row.job.owner, self.reuses),
         );
         Ok(row.job)
     }
@@ -125,6 +125,7 @@ impl Jobs {
         txn: &Txn,
         name: Name,
         submitted_by: Option<Name>,
+        reuses: bool,
         partitions: Vec<PartitionId>,
         block_lines: Option<u32>,
     ) -> Result<JobRow, Refusal> {
@@ -145,6 +146,7 @@ impl Jobs {
             owner: Owner(txn.caller()),
             submitted_by,
             submitter_lost: false,
+            reuses,
             progress: Progress::default(),
         };
         let row = JobRow { job, blocks_pinned: 0, file_ended: false, round: 0 };

@@ -21,6 +21,7 @@ use crate::limits::MAX_ERROR_BYTES;
 use crate::mail::{Message, Outgoing};
 use crate::programs::Log;
 use crate::resources::{Amounts, Needs, Usage};
+use crate::seals::{Seal, SealedResult};
 use crate::tasks::{TaskRefs, Work};
 use crate::{JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, Time, WorkerId};
 use bytes::Bytes;
@@ -135,6 +136,8 @@ pub enum Outcome {
     Returned,
     /// Like `Abandoned`, because a partition did not answer for something that the task reads.
     CutOff(Unanswered),
+    /// Like `Done`, for a program.
+    Sealed(Box<SealedResult>),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -239,6 +242,10 @@ pub struct Assignment {
     pub particulars: Particulars,
     /// Present for a task of a growing job.
     pub values: Option<Box<ValueAccess>>,
+    /// See [`Job::reuses`](crate::jobs::Job::reuses).
+    pub reuses: bool,
+    /// The sum of the seals of the tasks that it comes after, if they have any.
+    pub lineage: Option<Box<Seal>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use crate::content::{Content, Extent, NewContent};
 use crate::ids::stable_hash;
 use crate::path::any_length;
+use crate::seals::{Imprint, Sealed};
 use crate::{Inode, JobId, Name, PartitionId, Path, Refusal, Since, TaskRef, Time, ensure, limits};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -34,6 +35,8 @@ pub enum Mark {
     Revision(Box<Revision>),
     /// This directory has been moved, last at that time.
     Moved(Time),
+    /// It is a program's output, or lies in one, and is as the program left it.
+    Sealed(Box<Sealed>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -80,13 +83,33 @@ impl Node {
         match &self.mark {
             Mark::Writer(job, task) => Some((*job, *task)),
             Mark::Revision(revision) => revision.writer,
+            Mark::Sealed(sealed) => sealed.writer,
             Mark::None | Mark::Watch(_) | Mark::Moved(_) => None,
         }
     }
 
     /// What all versions of a file have in common, and no other file has, even if it comes to have the same path.
     pub fn first_version(&self) -> Inode {
-        if let Mark::Revision(revision) = &self.mark { revision.first } else { self.inode }
+        match &self.mark {
+            Mark::Revision(revision) => revision.first,
+            Mark::Sealed(sealed) => sealed.first,
+            _ => self.inode,
+        }
+    }
+
+    pub fn sealed(&self) -> Option<&Sealed> {
+        if let Mark::Sealed(sealed) = &self.mark { Some(sealed) } else { None }
+    }
+
+    /// The latest job that has made or reused it.
+    pub fn last_job(&self) -> Option<JobId> {
+        self.sealed().map(|sealed| sealed.job).or(self.writer().map(|(job, _)| job))
+    }
+
+    /// Whether a `job` that reuses may replace it. Of two jobs that race, the later so has the last word.
+    /// A directory that was no program's output may hold anything, and is never stale.
+    pub fn is_stale_for(&self, job: JobId) -> bool {
+        (!self.is_directory() || self.sealed().is_some()) && self.last_job().is_none_or(|last| last < job)
     }
 
     pub fn signature(&self) -> Option<u64> {
@@ -213,6 +236,8 @@ pub enum FileOp<C = NewContent> {
     InDirectory(Inode),
     /// Fails from this time on. A holder of [locks](crate::locks) gives the time at which its lease expires.
     Before(Time),
+    /// Marks a file or directory as a program's output. Only a task may.
+    Seal { path: Path, imprint: Box<Imprint> },
 }
 
 /// One version of a file. A cluster that has been restored from a backup gives out inodes again, so the bytes have a part in it.
@@ -276,6 +301,7 @@ impl<C> FileOp<C> {
             | FileOp::Sign { path, .. }
             | FileOp::ExpectFile { path, .. }
             | FileOp::ExpectVersion { path, .. }
+            | FileOp::Seal { path, .. }
             | FileOp::Watch { path }
             | FileOp::DeleteWatched { path, .. } => (Some(path), None),
         };
@@ -300,6 +326,7 @@ impl<C> FileOp<C> {
             }
             FileOp::InDirectory(directory) => FileOp::InDirectory(directory),
             FileOp::Before(time) => FileOp::Before(time),
+            FileOp::Seal { path, imprint } => FileOp::Seal { path, imprint },
             FileOp::ExpectVersion { path, version } => FileOp::ExpectVersion { path, version },
             FileOp::Sign { path, signature, appends } => FileOp::Sign { path, signature, appends },
             FileOp::Watch { path } => FileOp::Watch { path },
@@ -361,6 +388,8 @@ refusals! {
         BadPath(String),
         #[error("a file has too many signatures")]
         TooManySignatures,
+        #[error("only a task can seal an output")]
+        NotATask,
     }
 }
 

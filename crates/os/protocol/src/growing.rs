@@ -26,6 +26,8 @@ pub struct BeginJob {
     pub key: JobKey,
     /// The caller's login name, if it is known.
     pub user: Option<Name>,
+    /// See [`Job::reuses`](crate::jobs::Job::reuses).
+    pub reuses: bool,
 }
 
 /// A growing job's secret, drawn at random. Only the workers that are given its tasks are told.

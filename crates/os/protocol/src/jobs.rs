@@ -20,6 +20,8 @@ pub struct OpenJob {
     pub block_lines: u32,
     /// The caller's login name, if it is known.
     pub user: Option<Name>,
+    /// See [`Job::reuses`].
+    pub reuses: bool,
 }
 
 /// Says that the job's submitter is still there. It is sent every [`TOUCH_JOB_EVERY`] until the job is sealed.
@@ -162,6 +164,9 @@ pub struct Job {
     /// Whether it waits for the rest of its file, and nobody is sending that.
     #[serde(with = "Since::<12>")]
     pub submitter_lost: bool,
+    /// Whether its programs reuse the outputs that are still right, and its tasks replace the stale ones.
+    #[serde(with = "Since::<12>")]
+    pub reuses: bool,
     /// The sum of the partitions' latest reports. It lags a little until the job has settled.
     #[column(flatten)]
     pub progress: Progress,
@@ -219,6 +224,9 @@ pub struct Progress {
     pub digest: Digest,
     /// A histogram of the microseconds from ready to started.
     pub waits: Histogram,
+    /// Done tasks that did not run, since their outputs were reused.
+    #[serde(with = "Since::<12>")]
+    pub reused: u64,
 }
 
 impl Progress {
@@ -232,6 +240,7 @@ impl Progress {
         self.failed += other.failed;
         self.skipped += other.skipped;
         self.reruns += other.reruns;
+        self.reused += other.reused;
         self.messages += other.messages;
         self.file_bytes = self.file_bytes.saturating_add(other.file_bytes);
         self.remote_messages += other.remote_messages;
@@ -284,6 +293,8 @@ refusals! {
         NotYours(Name),
         #[error("an unsafe recovery may have lost some of the job's tasks, so it cannot be retried; remove it, and submit it again")]
         MayLackTasks,
+        #[error("there is a job named {0} already, and reuse takes a new job; choose another name, or remove that job, which keeps its files")]
+        NameInUse(Name),
     }
 }
 

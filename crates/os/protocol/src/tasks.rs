@@ -17,6 +17,8 @@ use tablestack_wire::refusals;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit {
     pub job: JobId,
+    /// See [`Job::reuses`](crate::jobs::Job::reuses).
+    pub reuses: bool,
     /// Counts this job's chunks for this partition, from 0.
     pub chunk: u32,
     pub tasks: Vec<NewTask>,

@@ -10,8 +10,9 @@ use tablestack_protocol::growing::{Additions, NamedTask, ValueAccess};
 use tablestack_protocol::mail::Message;
 use tablestack_protocol::procedure::{ServiceId, Subscriber};
 use tablestack_protocol::procedures::SCHEDULER;
+use tablestack_protocol::seals::Seal;
 use tablestack_protocol::{
-    JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber, TaskRef, WorkerId, codec,
+    JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, TaskRef, WorkerId, codec,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +46,8 @@ pub enum SchedulerMessage {
     Probe,
     /// A worker could get no bytes from this partition, which is not the receiver.
     SeemsDown(PartitionId),
+    /// Like `Satisfied`, from a task that has a seal to pass on.
+    SatisfiedWithSeal { job: JobId, task: TaskNumber, seal: Seal },
 }
 
 impl engine::Message for SchedulerMessage {
@@ -56,6 +59,8 @@ impl engine::Message for SchedulerMessage {
 pub struct Share {
     pub(crate) access: ValueAccess,
     pub(crate) additions: Additions<Content>,
+    #[serde(with = "Since::<12>")]
+    pub(crate) reuses: bool,
 }
 
 impl Share {

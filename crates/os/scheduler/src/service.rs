@@ -140,6 +140,10 @@ impl Handle<Scheduler> for SchedulerMessage {
     fn handle(self, scheduler: &mut Scheduler, mut cx: Context, Sender { partition: from, at }: Sender) {
         match self {
             Self::Satisfied { job, task } => scheduler.if_open(job, |part| part.satisfy(cx.txn, task, at)),
+            Self::SatisfiedWithSeal { job, task, seal } => scheduler.if_open(job, |part| {
+                part.inherit(task, seal);
+                part.satisfy(cx.txn, task, at);
+            }),
             Self::Doomed { job, task, round, cause } => scheduler.if_open(job, |part| {
                 // The sender may have heard of a retry before this partition has, or after.
                 part.begin_round(cx.txn, round);
@@ -191,9 +195,12 @@ impl Handle<Scheduler> for PartOrder {
     fn handle(self, scheduler: &mut Scheduler, mut cx: Context, _: Sender) {
         match self {
             PartOrder::Open(job, owner) => scheduler.open_part(job, owner),
-            PartOrder::Begin(job, access, owner) => {
+            PartOrder::Begin(job, access, owner, reuses) => {
                 scheduler.open_part(job, owner);
-                scheduler.unless_freed(job, |part| part.growth.begin(access));
+                scheduler.unless_freed(job, |part| {
+                    part.growth.begin(access);
+                    part.reuses = reuses;
+                });
             }
             PartOrder::Close(job) => scheduler.unless_freed(job, |part| part.growth.tally.closed = true),
             PartOrder::Stop(job, state) => scheduler.stop_part(&mut cx, job, state),

@@ -188,9 +188,10 @@ impl Attempt {
         self.added(bytes).await
     }
 
-    pub async fn make_directory(&mut self, path: Path) -> Result<(), AttemptError> {
-        let bytes = size_of_path(&path);
-        self.draft.effects.files.push(FileOp::MakeDirectory { path, existing_ok: false });
+    /// Adds a step that has no content.
+    pub async fn add_step(&mut self, step: FileOp) -> Result<(), AttemptError> {
+        let bytes = step.paths().map(size_of_path).sum();
+        self.draft.effects.files.push(step);
         self.added(bytes).await
     }
 

@@ -15,10 +15,12 @@ use std::mem;
 use std::sync::Arc;
 use tablestack_client::content::{Blocks, batch_len};
 use tablestack_client::{Result, cipher};
+use tablestack_protocol::Path;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::{Content, Striped};
 use tablestack_protocol::encrypted::ContentKey;
 use tablestack_protocol::exchange::{Input, Particulars};
+use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
 use tablestack_protocol::limits::PAGE_ROWS;
 use tablestack_protocol::mail::{Body, Message, ReadMail};
 use tablestack_protocol::sections::ReadSection;
@@ -45,6 +47,15 @@ impl Attempt {
         }
         assignment.work = Encoded::from_bytes(work.into());
         Ok(())
+    }
+
+    /// Looks a name up on the task's own partition, which will need it for the commit anyway.
+    pub async fn look_up(&self, path: Path) -> Result<Option<Node>> {
+        let stat = Transact { ops: vec![FileOp::Stat { path }] };
+        match self.workshop.client.hasty().call(self.partition, stat).await {
+            Err(error) if matches!(error.named(), Some(FileError::NotFound(_))) => Ok(None),
+            nodes => Ok(nodes?.pop().flatten()),
+        }
     }
 
     /// All the messages that this lease consumes, in order of arrival.

@@ -2,6 +2,8 @@
 //! out. The outputs become files when the task's result is recorded. That result is a hash of them.
 
 use super::input_folders::InputFolders;
+use super::recipe::{Product, Recipe};
+use super::reuse::OldOutputs;
 use super::{program_inputs, program_outputs, symptoms};
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
@@ -20,13 +22,28 @@ pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, Att
     if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
         return Err(AttemptError::Failed("it was submitted without a good name for each file".into()));
     }
-    let folders = InputFolders::list(attempt.client(), input_folders).await?;
-    let inputs = program_inputs::files(attempt, inputs).into_iter().chain(folders.inputs()).collect();
+    let job = attempt.assignment.job;
+    let mut folders = InputFolders::list(attempt.client(), input_folders).await?;
+    let old_outputs = OldOutputs::find(attempt, &outputs).await?;
+    if attempt.assignment.reuses {
+        old_outputs.hide_in(&mut folders, job)?;
+    }
+    let inputs: Vec<_> = program_inputs::files(attempt, inputs).into_iter().chain(folders.inputs()).collect();
+    let recipe = Recipe::new(&attempt.assignment, &command, &inputs);
+    if let Some(reused) = old_outputs.reuse(attempt, &recipe).await? {
+        return Ok(Outcome::Sealed(reused.into()));
+    }
+    old_outputs.require_stale(job, inputs.iter().flat_map(program_inputs::Input::contents))?;
     let result = run_in_sandbox(attempt, command, inputs, outputs).await;
     if !matches!(result, Err(AttemptError::Hindered(_) | AttemptError::CutOff(..))) {
         folders.require_unchanged(attempt.client()).await?;
     }
-    Ok(Outcome::Done { result: result? })
+    let products = result?;
+    let sealed = recipe.conclude(&attempt.assignment.id, &products);
+    for product in &products {
+        product.seal(attempt, sealed.seal).await?;
+    }
+    Ok(Outcome::Sealed(sealed.into()))
 }
 
 async fn run_in_sandbox(
@@ -34,7 +51,7 @@ async fn run_in_sandbox(
     command: Command,
     inputs: Vec<program_inputs::Input>,
     outputs: Vec<(String, Path)>,
-) -> Result<[u8; 32], AttemptError> {
+) -> Result<Vec<Product>, AttemptError> {
     let host = attempt.host();
     let _turn = host.programs.take(attempt.assignment.slots).await;
     let mut sandbox = attempt.open_sandbox().await?;

@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 use std::mem;
 use tablestack_client::files::Entry;
 use tablestack_client::{Client, Error};
-use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, Node};
 use tablestack_protocol::{Inode, Path, Time, exchange};
 
@@ -20,13 +19,7 @@ use tablestack_protocol::{Inode, Path, Time, exchange};
 const WINDOW: usize = 16;
 
 /// All that a folder holds, by [suffix](Item::suffix).
-type Tree = BTreeMap<String, Version>;
-
-#[derive(PartialEq)]
-struct Version {
-    inode: Inode,
-    file: Option<(Content, Time)>,
-}
+pub type Tree = BTreeMap<String, Node>;
 
 pub struct InputFolders(Vec<(String, Path, Tree)>);
 
@@ -37,7 +30,7 @@ impl InputFolders {
             let (mut earlier, client) = (None, client.hasty());
             let tree = loop {
                 let tree = list(&client, &name, &path).await?;
-                if earlier.as_ref() == Some(&tree) {
+                if earlier.is_some_and(|earlier| versions(&earlier).eq(versions(&tree))) {
                     break tree;
                 }
                 earlier = Some(tree);
@@ -47,9 +40,13 @@ impl InputFolders {
         Ok(InputFolders(listed))
     }
 
+    pub fn trees(&mut self) -> impl Iterator<Item = (&Path, &mut Tree)> {
+        self.0.iter_mut().map(|(_, path, tree)| (&*path, tree))
+    }
+
     pub fn inputs(&self) -> impl Iterator<Item = Input> {
-        let item = |(suffix, version): (&String, &Version)| {
-            let (content, time) = version.file.clone().unzip();
+        let item = |(suffix, node): (&String, &Node)| {
+            let (content, time) = node.content.clone().map(|content| (content, node.created_at)).unzip();
             Item {
                 suffix: suffix.clone(),
                 file: content.map(|content| exchange::Input { content, bytes: None }),
@@ -81,6 +78,10 @@ impl InputFolders {
     }
 }
 
+fn versions(tree: &Tree) -> impl Iterator<Item = (&String, Inode, Time)> {
+    tree.iter().map(|(suffix, node)| (suffix, node.inode, node.created_at))
+}
+
 async fn list(client: &Client, name: &str, path: &Path) -> Result<Tree, AttemptError> {
     let flaw = |what: String| AttemptError::Failed(format!("`inputs` has {name:?}: {what}"));
     let blame =
@@ -89,23 +90,31 @@ async fn list(client: &Client, name: &str, path: &Path) -> Result<Tree, AttemptE
     if !top.is_directory() {
         return Err(flaw(format!("{path} is a file, so the name must not end in /")));
     }
-    let mut tree = Tree::from([(String::new(), Version { inode: top.inode, file: None })]);
-    let mut unlisted = vec![(String::new(), top.inode)];
+    let mut tree = list_within(client, path, top.inode).await?;
+    tree.insert(String::new(), top);
+    Ok(tree)
+}
+
+/// All that the directory at `path` holds, without the directory itself.
+pub async fn list_within(client: &Client, path: &Path, directory: Inode) -> Result<Tree, AttemptError> {
+    let (mut tree, mut unlisted) = (Tree::new(), vec![(String::new(), directory)]);
     while !unlisted.is_empty() {
         let list_one = |(above, inode): (String, Inode)| {
             let entries = client.files().list_directory(inode);
             entries.map_ok(move |Entry { name, node }| (format!("{above}{name}"), node)).boxed()
         };
         let mut level = stream::iter(mem::take(&mut unlisted)).flat_map_unordered(WINDOW, list_one).boxed();
-        while let Some((mut suffix, Node { inode, content, created_at, .. })) = level.try_next().await? {
-            if content.is_none() {
+        while let Some((mut suffix, node)) = level.try_next().await? {
+            if node.is_directory() {
                 suffix.push('/');
-                unlisted.push((suffix.clone(), inode));
+                unlisted.push((suffix.clone(), node.inode));
             }
-            if tree.len() > FOLDER_ITEMS {
-                return Err(flaw(format!("{path} holds more than {FOLDER_ITEMS} files and folders")));
+            if tree.len() >= FOLDER_ITEMS {
+                return Err(AttemptError::Failed(format!(
+                    "{path} holds more than {FOLDER_ITEMS} files and folders"
+                )));
             }
-            tree.insert(suffix, Version { inode, file: content.map(|content| (content, created_at)) });
+            tree.insert(suffix, node);
         }
     }
     Ok(tree)

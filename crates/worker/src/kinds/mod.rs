@@ -7,6 +7,8 @@ mod input_folders;
 mod program_inputs;
 mod program_outputs;
 mod python;
+mod recipe;
+mod reuse;
 mod sim;
 mod symptoms;
 

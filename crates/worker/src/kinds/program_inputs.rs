@@ -5,6 +5,7 @@ use crate::sandbox::{LARGE_INPUTS, LargeInput, Sandbox};
 use futures::TryStreamExt;
 use std::cmp::Reverse;
 use std::mem;
+use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{self, Particulars};
 use tablestack_protocol::{Time, codec};
 
@@ -38,16 +39,20 @@ impl Input {
     }
 
     /// Content never changes, and its address is never used again, even after a restore.
-    fn as_large(&self) -> LargeInput {
+    pub fn version(&self) -> [u8; 32] {
         let mut version = blake3::Hasher::new();
         for Item { suffix, file, time } in &self.items {
             version.update(&codec::encode(&(suffix, file.as_ref().map(|file| &file.content), time)));
         }
-        LargeInput {
-            name: self.name.clone(),
-            version: version.finalize().into(),
-            bytes: self.bytes(INODE_BYTES),
-        }
+        version.finalize().into()
+    }
+
+    pub fn contents(&self) -> impl Iterator<Item = &Content> {
+        self.items.iter().filter_map(|item| Some(&item.file.as_ref()?.content))
+    }
+
+    fn as_large(&self) -> LargeInput {
+        LargeInput { name: self.name.clone(), version: self.version(), bytes: self.bytes(INODE_BYTES) }
     }
 }
 

@@ -1,25 +1,26 @@
 //! Saving the files and folders that a program has left. All of them appear in the transaction that records its result.
 
-use super::derived::hasher_of;
+use super::recipe::Product;
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{FOLDER_ITEMS, Sandbox};
 use blake3::{Hash, Hasher};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use tablestack_protocol::Path;
+use tablestack_protocol::files::FileOp;
 use tablestack_protocol::limits::BLOCK_BYTES;
 
-/// Returns the task's result, as `docs/programs.md` defines it.
 pub async fn save(
     attempt: &mut Attempt,
     sandbox: &mut dyn Sandbox,
     outputs: Vec<(String, Path)>,
-) -> Result<[u8; 32], AttemptError> {
+) -> Result<Vec<Product>, AttemptError> {
     let mut items = Vec::with_capacity(outputs.len());
     for (name, path) in outputs {
         let is_folder = name.ends_with('/');
         let within = if is_folder { list(sandbox, &name, &path).await? } else { Vec::new() };
-        items.extend([(name, path)].into_iter().chain(within).map(|(name, path)| (name, path, is_folder)));
+        items.push((name, path, false));
+        items.extend(within.into_iter().map(|(name, path)| (name, path, true)));
     }
     // A missing output is found before any is uploaded.
     let mut sizes = Vec::with_capacity(items.len());
@@ -27,17 +28,18 @@ pub async fn save(
         sizes.push(if name.ends_with('/') { 0 } else { sandbox.size(name).await? });
     }
     attempt.make_room(sizes.iter().copied()).await;
-    let mut result = hasher_of(&attempt.assignment.id);
-    for ((name, path, is_of_folder), size) in items.into_iter().zip(sizes) {
-        if is_of_folder {
-            result.update(name.as_bytes()).update(&[0]);
-        }
+    let mut products = Vec::with_capacity(items.len());
+    for ((name, path, is_in_folder), size) in items.into_iter().zip(sizes) {
+        let mut hash = None;
         match name.ends_with('/') {
-            false => _ = result.update(save_file(attempt, sandbox, &name, path, size).await?.as_bytes()),
-            true => attempt.make_directory(path).await?,
+            false => hash = Some(save_file(attempt, sandbox, &name, path.clone(), size).await?.into()),
+            true => {
+                attempt.add_step(FileOp::MakeDirectory { path: path.clone(), existing_ok: false }).await?
+            }
         }
+        products.push(Product { name, path, is_in_folder, hash });
     }
-    Ok(result.finalize().into())
+    Ok(products)
 }
 
 /// The name and the path of everything in an output folder.

@@ -130,6 +130,8 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         messages: 0,
         particulars: Default::default(),
         values: None,
+        reuses: false,
+        lineage: None,
         needs: Default::default(),
     };
     let (from, upto, assignments) = (lease_ids.start, lease_ids.end, lease_ids.map(assignment).collect());

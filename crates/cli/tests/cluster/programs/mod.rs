@@ -10,6 +10,8 @@ mod litter;
 mod panics;
 pub mod pipeline;
 mod resources;
+mod reuse;
+mod reuse_at_random;
 mod shared_inputs;
 mod stopping;
 mod trees;

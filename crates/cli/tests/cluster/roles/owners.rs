@@ -37,7 +37,7 @@ fn a_submitter_adds_nothing_to_anothers_job() {
         let (owner, resumer) = (connect(&alice, 1).await, connect(&alice, 2).await);
         let (stranger, admin) = (connect(&bob, 3).await, connect(&admin, 4).await);
 
-        let growing = owner.jobs().begin("growing").await.unwrap();
+        let growing = owner.jobs().begin("growing", false).await.unwrap();
         let constants = vec![(ConstantId::of(b"true"), Body::Inline(Bytes::from_static(b"false")))];
         let grow = Grow { job: growing.id, additions: Additions { constants, tasks: Vec::new() } };
         for &partition in &growing.partitions {
@@ -46,8 +46,10 @@ fn a_submitter_adds_nothing_to_anothers_job() {
             admin.call(partition, grow.clone()).await.unwrap();
         }
 
-        let file =
-            owner.call(MAP, OpenJob { name: "file".into(), block_lines: 1, user: None }).await.unwrap();
+        let file = owner
+            .call(MAP, OpenJob { name: "file".into(), block_lines: 1, user: None, reuses: false })
+            .await
+            .unwrap();
         let (job, hashes, advice) = (file.id, vec![[1; 16]], Default::default());
         let pin = PinBlocks { job, from: 0, hashes, advice, last: true, estimate: None };
         let (chunk, seal) = (empty_chunk(job), SealJob { job, tasks: 0 });
@@ -105,7 +107,7 @@ fn only_its_owner_or_an_admin_steers_a_job() {
     }
     block_on(async {
         let (owner, stranger) = (connect(&alice, 1).await, connect(&bob, 2).await);
-        let job = owner.jobs().begin("growing").await.unwrap();
+        let job = owner.jobs().begin("growing", false).await.unwrap();
         assert_eq!(owner.jobs().get("last").await.unwrap().id, job.id);
         assert!(is_not_yours(stranger.jobs().withdraw(&job, ["task".into()]).await));
         assert!(is_not_yours(stranger.jobs().close(job.id).await));
@@ -131,7 +133,7 @@ fn people_who_share_an_access_file_each_have_their_own_last_job() {
 }
 
 fn empty_chunk(job: JobId) -> Submit {
-    Submit { job, chunk: 0, tasks: Vec::new(), edges: Vec::new() }
+    Submit { job, reuses: false, chunk: 0, tasks: Vec::new(), edges: Vec::new() }
 }
 
 #[test]

@@ -50,7 +50,7 @@ fn plant_in_a_mailbox_and_in_constants(cluster: &Cluster) {
         client.mailbox("box").send("me", letter.clone()).await?;
         assert_eq!(client.mailbox("box").peek(1).await?.letters[0].body, letter);
 
-        let feeder = Feeder::new(&client, &client.jobs().begin("growing").await?);
+        let feeder = Feeder::new(&client, &client.jobs().begin("growing", false).await?);
         feeder.add_constant(ConstantId([1; 16]), repeated("secret constant", 100)).await?;
         feeder.add_constant(ConstantId([2; 16]), repeated("secret of blocks", BLOCK_BYTES / 8)).await?;
         Ok(feeder.flush().await?)

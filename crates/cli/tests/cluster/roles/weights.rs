@@ -36,7 +36,7 @@ fn assert_exceeds(refusal: Refusal, limit: Limit) {
 
 fn edges(job: JobId, chunk: u32, numbers: impl Iterator<Item = u32>) -> Submit {
     let edges = numbers.map(|number| (number, TaskRef { partition: HERE, number: 0 })).collect();
-    Submit { job, chunk, tasks: Vec::new(), edges }
+    Submit { job, reuses: false, chunk, tasks: Vec::new(), edges }
 }
 
 fn peeks(tag: u64, names: usize, bytes: usize) -> Transact {
@@ -82,7 +82,7 @@ fn scattered_task_numbers_cost_little_also_at_the_next_start() {
     let before = stores_peak(&cluster);
     cluster.with_client(async |client| {
         for name in 0..20 {
-            let open = OpenJob { name: name.to_string().into(), block_lines: 1, user: None };
+            let open = OpenJob { name: name.to_string().into(), block_lines: 1, user: None, reuses: false };
             let job = client.call(PartitionId::MAP, open).await?.id;
             client.call(HERE, edges(job, 0, (0..5000).map(|row| MAX_TASK_NUMBER - 1 - row * 64))).await?;
         }
@@ -131,7 +131,7 @@ fn thousands_of_empty_jobs_cost_little() {
     check_service(&cluster, "before");
     let before = stores_peak(&cluster);
     let run_empty_job = async |client: &Client, name: u32| {
-        let open = OpenJob { name: name.to_string().into(), block_lines: 1, user: None };
+        let open = OpenJob { name: name.to_string().into(), block_lines: 1, user: None, reuses: false };
         let job = client.call(PartitionId::MAP, open).await.unwrap().id;
         let pins = PinBlocks {
             job,

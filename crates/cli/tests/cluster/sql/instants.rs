@@ -22,7 +22,10 @@ fn grow_beside_a_dead_store(cluster: &Cluster, name: &str) -> (Session, Name) {
     let (job, map) = cluster.with_client(async |client| {
         Ok((
             client
-                .call(PartitionId::MAP, BeginJob { name: name.into(), key: Default::default(), user: None })
+                .call(
+                    PartitionId::MAP,
+                    BeginJob { name: name.into(), key: Default::default(), user: None, reuses: false },
+                )
                 .await?,
             client.map(),
         ))

@@ -159,7 +159,10 @@ fn grow_secrets(cluster: &Cluster) {
     let constants = vec![(ConstantId::of(SECRET.as_bytes()), Body::Inline(SECRET.into()))];
     cluster.with_client(async |client| {
         let job = client
-            .call(PartitionId::MAP, BeginJob { name: "growing".into(), key: JobKey(JOB_KEY), user: None })
+            .call(
+                PartitionId::MAP,
+                BeginJob { name: "growing".into(), key: JobKey(JOB_KEY), user: None, reuses: false },
+            )
             .await?;
         let additions = Additions { constants, tasks: vec![task] };
         Ok(client.call(job.partitions[0], Grow { job: job.id, additions }).await?)

@@ -43,7 +43,10 @@ fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
         // This brings the name `/archive` home from the partition that made it.
         client.call(HOME, Transact { ops: vec![FileOp::Stat { path: path("/archive") }] }).await?;
         Ok(client
-            .call(PartitionId::MAP, OpenJob { name: "night".into(), block_lines: 1, user: None })
+            .call(
+                PartitionId::MAP,
+                OpenJob { name: "night".into(), block_lines: 1, user: None, reuses: false },
+            )
             .await?
             .id)
     });
@@ -139,6 +142,6 @@ fn writing(file: &str) -> Spec {
 /// A submitter would need every partition.
 fn submit(cluster: &Cluster, job: JobId, number: TaskNumber, id: &str, spec: Spec) {
     let tasks = vec![NewTask { number, id: id.into(), slots: 1, spec }];
-    let chunk = Submit { job, chunk: number, tasks, edges: Vec::new() };
+    let chunk = Submit { job, reuses: false, chunk: number, tasks, edges: Vec::new() };
     cluster.with_client(async |client| Ok(client.call(WAITER, chunk).await?));
 }

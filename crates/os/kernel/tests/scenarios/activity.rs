@@ -16,7 +16,11 @@ fn a_slot_that_is_taken_between_a_seconds_end_and_the_next_tick_is_not_counted_i
     };
     let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 3, spec: Spec::default() }];
     scenario.entry_with(1, at(10_950, 1), None::<Call>);
-    scenario.entry_with(1, at(11_020, 0), [Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }]);
+    scenario.entry_with(
+        1,
+        at(11_020, 0),
+        [Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }],
+    );
     for tick in [11_050, 12_050] {
         scenario.entry_with(1, at(tick, 1), None::<Call>);
     }

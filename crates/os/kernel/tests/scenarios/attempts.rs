@@ -25,7 +25,8 @@ impl Workshop {
         let mut workshop = Workshop { database: Scenario::new(1).databases.remove(1), term: 1, session };
         let task = |(number, spec)| NewTask { number, id: format!("task-{number}").into(), slots: 1, spec };
         let tasks = (0..).zip(specs).map(task).collect();
-        workshop.entry(0, Some(Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }.into()));
+        workshop
+            .entry(0, Some(Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }.into()));
         workshop
     }
 

@@ -36,7 +36,7 @@ fn a_full_partition_holds_back_its_senders_for_as_long_as_it_says_so() {
         }
     };
     let tasks = vec![task(0, THERE), task(1, HERE)];
-    scenario.call(HERE, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+    scenario.call(HERE, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
     for _ in 0..2 {
         pass(&mut scenario, HERE, 20, false);
         pass(&mut scenario, THERE, 20, true);

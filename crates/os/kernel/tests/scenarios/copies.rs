@@ -40,7 +40,7 @@ fn start(reads: &[&str]) -> Scenario {
         NewTask { number, id: format!("{number}").into(), slots: 1, spec }
     };
     let tasks = (0..).zip(reads).map(task).collect();
-    scenario.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+    scenario.call(READER, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
     let worker =
         Worker { name: "worker".into(), node: "node".into(), slots: 64, equipment: Default::default() };
     scenario.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new())).unwrap();
@@ -119,7 +119,9 @@ fn a_task_with_more_inputs_than_are_asked_for_at_once_gets_the_latest_of_each() 
         scenario.entry(HOME, paths.iter().map(|path| write(path)));
         let spec = Spec { reads: paths.iter().map(String::as_str).collect(), ..Spec::default() };
         let tasks = vec![NewTask { number: 0, id: "reader".into(), slots: 1, spec }];
-        scenario.call(READER, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+        scenario
+            .call(READER, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() })
+            .unwrap();
         let worker =
             Worker { name: "worker".into(), node: "node".into(), slots: 64, equipment: Default::default() };
         scenario.call(READER, exchange(Some(Opening { worker, at: Time(1) }), Vec::new())).unwrap();

@@ -23,7 +23,7 @@ const BORROWER: usize = 2;
 
 fn with_open_job() -> Scenario {
     let mut scenario = Scenario::new(2);
-    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }).unwrap();
+    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false }).unwrap();
     scenario.settle(&[MAP, 1, 2]);
     scenario
 }
@@ -44,7 +44,7 @@ fn a_task_that_is_mentioned_costs_one_row_whatever_its_number() {
     let far_apart = || (1..=1000).map(|row| row * (MAX_TASK_NUMBER / 1001));
     let receivers = far_apart().map(|number| TaskRef { partition: PartitionId(2), number });
     let edges = far_apart().zip(receivers).collect();
-    scenario.call(1, Submit { job: JOB, chunk: 0, tasks: Vec::new(), edges }).unwrap();
+    scenario.call(1, Submit { job: JOB, reuses: false, chunk: 0, tasks: Vec::new(), edges }).unwrap();
     assert_eq!(scenario.databases[1].os().scheduler.parts[&JOB].tasks.iter_from(0).count(), 1000);
 
     scenario.call(MAP, StopJob { job: JOB, flaw: None }).unwrap();
@@ -64,14 +64,17 @@ fn a_job_has_no_part_where_it_has_no_tasks_and_ends_all_the_same() {
     scenario.call(MAP, StopJob { job: JOB, flaw: None }).unwrap();
     scenario.settle(&[MAP, 1, 2]);
     assert!(scenario.job().settled && !has_parts(&scenario));
-    let late = scenario.call(1, Submit { job: JOB, chunk: 0, tasks: Vec::new(), edges: Vec::new() });
+    let late =
+        scenario.call(1, Submit { job: JOB, reuses: false, chunk: 0, tasks: Vec::new(), edges: Vec::new() });
     assert_eq!(late, Err(JobRefusal::Is(JobState::Cancelled).into()));
     scenario.call(MAP, RemoveJob { job: JOB }).unwrap();
     scenario.settle(&[MAP, 1, 2]);
     assert!(!has_parts(&scenario) && scenario.databases[1].os().scheduler.empty_parts.is_empty());
 
     let mut scenario = Scenario::new(2);
-    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
+    scenario
+        .call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+        .unwrap();
     scenario.settle(&[MAP, 1, 2]);
     assert!(scenario.databases[1].ask(&ReadEndings { job: JOB, from: 0, wait: false }).is_ok());
     scenario.call(MAP, CloseJob { job: JOB }).unwrap();
@@ -85,7 +88,7 @@ fn a_freeze_copies_no_part_until_that_changes() {
     let chunk = |number| {
         let tasks =
             vec![NewTask { number, id: format!("t{number}").into(), slots: 1, spec: Spec::default() }];
-        Submit { job: JOB, chunk: number, tasks, edges: Vec::new() }
+        Submit { job: JOB, reuses: false, chunk: number, tasks, edges: Vec::new() }
     };
     scenario.call(1, chunk(0)).unwrap();
     let snapshot = scenario.databases[1].clone();
@@ -103,10 +106,12 @@ fn a_small_job_that_has_ended_is_one_page_that_is_saved_once() {
     let (mut scenario, mut disk) = (Scenario::new(1), MemoryPages::default());
     let pages_of_nothing = MemoryPages::default().save(&scenario.databases[1]);
     for job in (1..=JOBS).map(JobId) {
-        scenario.call(MAP, OpenJob { name: job.to_string().into(), block_lines: 1, user: None }).unwrap();
+        scenario
+            .call(MAP, OpenJob { name: job.to_string().into(), block_lines: 1, user: None, reuses: false })
+            .unwrap();
         scenario.settle(&[MAP, 1]);
         let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 1, spec: Spec::default() }];
-        scenario.call(1, Submit { job, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+        scenario.call(1, Submit { job, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
         if job.0.is_multiple_of(2) {
             scenario.call(MAP, StopJob { job, flaw: None }).unwrap();
         }

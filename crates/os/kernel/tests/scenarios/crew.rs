@@ -72,7 +72,9 @@ impl Crew {
         };
         let tasks: Vec<_> = (first..).zip(widths).map(task).collect();
         self.homes.extend(tasks.iter().map(|_| (at, self.job)));
-        self.scenario.call(at, Submit { job: self.job, chunk: first, tasks, edges: Vec::new() }).unwrap();
+        self.scenario
+            .call(at, Submit { job: self.job, reuses: false, chunk: first, tasks, edges: Vec::new() })
+            .unwrap();
         first
     }
 

@@ -42,9 +42,10 @@ fn start(reads: &[&str]) -> Scenario {
         NewTask { number, id: format!("{number}").into(), slots: 1, spec }
     };
     let edges = (0..3).map(|number| (0, TaskRef { partition: PartitionId(READER as u16), number })).collect();
-    scenario.entry(WRITER, [Submit { job: JOB, chunk: 0, tasks: vec![task(0, reads, 0)], edges }]);
+    scenario
+        .entry(WRITER, [Submit { job: JOB, reuses: false, chunk: 0, tasks: vec![task(0, reads, 0)], edges }]);
     let tasks = (0..3).map(|number| task(number, &[OUTPUT], 1)).collect();
-    scenario.entry(READER, [Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }]);
+    scenario.entry(READER, [Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }]);
     for partition in [WRITER, READER] {
         let worker = Worker {
             name: format!("{partition}").into(),

@@ -42,7 +42,9 @@ impl Race {
         self.submitted[at - 1] += 1;
         let spec = Spec { reads: [&*self.file].into_iter().collect(), ..Spec::default() };
         let tasks = vec![NewTask { number, id: number.to_string().into(), slots: 1, spec }];
-        self.scenario.call(at, Submit { job: JOB, chunk: number, tasks, edges: Vec::new() }).unwrap();
+        self.scenario
+            .call(at, Submit { job: JOB, reuses: false, chunk: number, tasks, edges: Vec::new() })
+            .unwrap();
         self.scenario.drain(self.up);
     }
 

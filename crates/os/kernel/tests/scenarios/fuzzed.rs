@@ -22,10 +22,10 @@ fn one_task() -> Scenario {
     let map = ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", "")], 1, 1, 1);
     let mut scenario = Scenario::new(1);
     scenario.databases = map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect();
-    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }).unwrap();
+    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false }).unwrap();
     scenario.deliver(MAP, WORK);
     let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 1, spec: Spec::default() }];
-    scenario.call(WORK, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+    scenario.call(WORK, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
     scenario
 }
 

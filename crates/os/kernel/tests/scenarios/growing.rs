@@ -150,7 +150,9 @@ fn spawn_two(assignment: &Assignment) -> Report {
 fn a_job_ends_with_its_last_task_and_leaves_no_bytes_behind() {
     for seed in 0..200 {
         let (mut world, mut random) = (World::new(), SmallRng::seed_from_u64(seed));
-        world.call(0, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
+        world
+            .call(0, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+            .unwrap();
         world.deliver(0, 1, 1);
         let additions = Additions { constants: Vec::new(), tasks: vec![task("/", None)] };
         world.call(1, Grow { job: JOB, additions }).unwrap();

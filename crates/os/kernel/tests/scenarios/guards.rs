@@ -13,7 +13,11 @@ fn a_task_that_reads_what_is_not_a_path_is_refused() {
     for path in ["elsewhere/file", &"/a".repeat(MAX_PATH_BYTES)] {
         let spec = Spec { reads: [path].into_iter().collect(), ..Spec::default() };
         let tasks = vec![NewTask { number: 0, id: "reader".into(), slots: 1, spec }];
-        assert!(Scenario::new(1).call(1, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).is_err());
+        assert!(
+            Scenario::new(1)
+                .call(1, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() })
+                .is_err()
+        );
     }
 }
 
@@ -43,7 +47,7 @@ fn a_worker_that_lends_more_than_it_has_gets_no_session() {
 #[test]
 fn only_the_start_of_a_long_flaw_is_kept() {
     let mut scenario = Scenario::new(1);
-    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }).unwrap();
+    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false }).unwrap();
     scenario.call(MAP, StopJob { job: JOB, flaw: Some("€".repeat(MAX_ERROR_BYTES)) }).unwrap();
     assert_eq!(scenario.job().flaw.unwrap().chars().count(), MAX_ERROR_BYTES / "€".len());
 }

@@ -27,7 +27,7 @@ fn commit(scenario: &mut Scenario, at: usize, commits: Vec<Vec<FileOp>>) {
     let task =
         |number: u32| NewTask { number, id: number.to_string().into(), slots: 1, spec: Spec::default() };
     let tasks = (0..commits.len() as u32).map(task).collect();
-    scenario.call(at, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+    scenario.call(at, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
     let puppet = Puppet::hire(scenario, at, 8);
     for (lease, files) in puppet.leases(scenario).iter().zip(commits) {
         puppet.report(scenario, lease, 0, Effects { files, ..Effects::default() }, DONE);

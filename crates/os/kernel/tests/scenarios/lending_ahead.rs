@@ -35,7 +35,7 @@ fn a_file_is_not_lent_ahead_to_a_partition_that_could_not_give_it_back() {
     let task = |number| NewTask { number, id: format!("{number}").into(), slots: 1, spec: Spec::default() };
     let waiting = |writer| (0..3).map(move |number| (writer, TaskRef { partition: PartitionId(2), number }));
     let (tasks, edges) = ((0..2).map(task).collect(), (0..2).flat_map(waiting).collect());
-    entry(scenario, 0, Submit { job: JOB, chunk: 0, tasks, edges });
+    entry(scenario, 0, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges });
     let worker =
         Worker { name: "worker".into(), node: "node".into(), slots: 2, equipment: Default::default() };
     entry(scenario, 0, exchange(Some(Opening { worker, at: Time(1) }), Vec::new()));

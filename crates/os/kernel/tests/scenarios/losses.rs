@@ -54,8 +54,12 @@ impl Scenario {
     }
 
     fn open_job(&mut self, name: &str) -> Job {
-        codec::decode(&self.call(MAP, OpenJob { name: name.into(), block_lines: 1, user: None }).unwrap())
-            .unwrap()
+        codec::decode(
+            &self
+                .call(MAP, OpenJob { name: name.into(), block_lines: 1, user: None, reuses: false })
+                .unwrap(),
+        )
+        .unwrap()
     }
 
     /// Begins a new term on every partition.
@@ -236,7 +240,7 @@ fn a_job_that_the_map_partition_has_forgotten_is_removed_and_a_new_one_is_not() 
         let job = scenario.open_job(name).id;
         scenario.drain(&ALL);
         let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 1, spec: Spec::default() }];
-        scenario.call(HOME, Submit { job, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+        scenario.call(HOME, Submit { job, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
         scenario.entry_with(HOME, Header { ticks: 2, ..*scenario.databases[HOME].header() }, None::<Call>);
         scenario.drain(&ALL);
         job

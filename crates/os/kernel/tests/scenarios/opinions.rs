@@ -31,7 +31,9 @@ impl Doubt {
 
     fn submit(&mut self, at: usize, job: JobId, number: TaskNumber) {
         let task = NewTask { number, id: number.to_string().into(), slots: 1, spec: Spec::default() };
-        self.scenario.call(at, Submit { job, chunk: number, tasks: vec![task], edges: Vec::new() }).unwrap();
+        self.scenario
+            .call(at, Submit { job, reuses: false, chunk: number, tasks: vec![task], edges: Vec::new() })
+            .unwrap();
     }
 
     fn hire(&mut self, id: u64) {

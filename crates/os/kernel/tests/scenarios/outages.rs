@@ -22,7 +22,7 @@ const ALL: &[usize] = &[MAP, ROOT, HERE, DOWN];
 /// The names in `/down` are at home on the partition that will be down, and those in `/up` are at the root's.
 fn two_directories() -> Scenario {
     let mut scenario = Scenario::new(3);
-    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }).unwrap();
+    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false }).unwrap();
     transact(&mut scenario, ROOT, write("/up/f", false)).unwrap();
     transact(&mut scenario, DOWN, write("/down/f", false)).unwrap_err();
     scenario.drain(ALL);
@@ -57,7 +57,7 @@ fn submit(scenario: &mut Scenario, job: JobId, count: u32, reads: &[&str]) {
     let spec = || Spec { reads: reads.iter().copied().collect(), ..Spec::default() };
     let task = |number: u32| NewTask { number, id: number.to_string().into(), slots: 1, spec: spec() };
     let tasks = (0..count).map(task).collect();
-    scenario.call(HERE, Submit { job, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+    scenario.call(HERE, Submit { job, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
 }
 
 fn parked(scenario: &Scenario, at: usize) -> usize {
@@ -257,7 +257,9 @@ fn readers_of_a_stranded_file_go_with_their_job_and_leave_no_other_behind() {
 fn a_stuck_commit_of_a_task_that_is_still_reserved_keeps_no_slots_either() {
     let scenario = &mut two_directories();
     let wide = NewTask { number: 0, id: "wide".into(), slots: 4, spec: Spec::default() };
-    scenario.call(HERE, Submit { job: JOB, chunk: 0, tasks: vec![wide], edges: Vec::new() }).unwrap();
+    scenario
+        .call(HERE, Submit { job: JOB, reuses: false, chunk: 0, tasks: vec![wide], edges: Vec::new() })
+        .unwrap();
     let (session, worker) = (
         session_proof().session,
         Worker { name: "w".into(), node: "n".into(), slots: 4, equipment: Default::default() },
@@ -457,7 +459,7 @@ fn readers_overtake_a_writer_that_waits_for_a_read_lock() {
         let scenario = &mut two_directories();
         let spec = Spec { reads: ["/up/f"].into_iter().collect(), ..Spec::default() };
         let tasks = vec![NewTask { number: 0, id: "reader".into(), slots: 1, spec }];
-        scenario.call(DOWN, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+        scenario.call(DOWN, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
         Puppet::hire(scenario, DOWN, 1);
         scenario.drain(ALL);
         assert_eq!(scenario.databases[DOWN].os().files.names.read_locks().len(), 1);

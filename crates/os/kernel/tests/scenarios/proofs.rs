@@ -60,7 +60,9 @@ fn only_the_holder_of_a_live_lease_reads_its_mail() {
         slots: 1,
         spec,
     });
-    scenario.call(1, Submit { job: JOB, chunk: 0, tasks: tasks.collect(), edges: Vec::new() }).unwrap();
+    scenario
+        .call(1, Submit { job: JOB, reuses: false, chunk: 0, tasks: tasks.collect(), edges: Vec::new() })
+        .unwrap();
     let sender = exchange(&mut scenario, 1, holder, Vec::new()).unwrap();
     let secret = Outgoing { to: Receiver::Task(receiver), body: Body::Inline("secret".into()) };
     let lease = exchange(&mut scenario, 1, holder, done(&sender, vec![secret])).unwrap();
@@ -83,7 +85,7 @@ fn only_the_holder_of_a_live_lease_reads_its_mail() {
 /// Begins a growing job with one task, and returns the lease of that and its partition.
 fn lease_in_growing_job(scenario: &mut Scenario, key: JobKey) -> (Assignment, usize) {
     let all: Vec<_> = (0..scenario.databases.len()).collect();
-    scenario.call(MAP, BeginJob { name: "job".into(), key, user: None }).unwrap();
+    scenario.call(MAP, BeginJob { name: "job".into(), key, user: None, reuses: false }).unwrap();
     scenario.settle(&all);
     let (after, reads, work) = Default::default();
     let tasks = vec![NamedTask {

@@ -69,18 +69,18 @@ impl Readers {
     }
 
     fn submit(&mut self, name: &str, count: u32, paths: &str) -> JobId {
-        let job = self.open(OpenJob { name: name.into(), block_lines: 1, user: None }).id;
+        let job = self.open(OpenJob { name: name.into(), block_lines: 1, user: None, reuses: false }).id;
         let spec = || Spec { reads: paths.split_whitespace().collect(), ..Spec::default() };
         let task = |number: u32| NewTask { number, id: number.to_string().into(), slots: 1, spec: spec() };
         let tasks = (0..count).map(task).collect();
-        self.scenario.call(HERE, Submit { job, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+        self.scenario.call(HERE, Submit { job, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
         self.wait(1);
         job
     }
 
     fn grow(&mut self, name: &str, count: usize, path: &str) -> (JobId, Vec<Name>) {
         let Job { id: job, partitions, .. } =
-            self.open(BeginJob { name: name.into(), key: Default::default(), user: None });
+            self.open(BeginJob { name: name.into(), key: Default::default(), user: None, reuses: false });
         let ids = (0..).map(|number: u32| Name::from(number.to_string()));
         let ids: Vec<_> = ids.filter(|id| usize::from(home(&partitions, id).0) == HERE).take(count).collect();
         let task = |id: &Name| NamedTask {

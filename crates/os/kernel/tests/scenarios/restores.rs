@@ -29,7 +29,7 @@ fn exchange(scenario: &mut Scenario, renewals: u64, reports: Vec<Report>) -> Res
 
 fn submit(scenario: &mut Scenario, id: &str) {
     let tasks = vec![NewTask { number: 0, id: id.into(), slots: 1, spec: Spec::default() }];
-    scenario.call(1, Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+    scenario.call(1, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
 }
 
 #[test]

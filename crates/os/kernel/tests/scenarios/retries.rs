@@ -54,7 +54,9 @@ fn work(scenario: &mut Scenario, at: usize, outcome: &Outcome, tasks: Vec<NamedT
 #[test]
 fn a_new_task_is_not_skipped_for_a_failure_that_is_being_retried() {
     let mut scenario = Scenario::new(2);
-    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
+    scenario
+        .call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+        .unwrap();
     scenario.settle(ALL);
     let homes = scenario.job().partitions;
     let id_at = |at: u16, stem: &str| {
@@ -93,7 +95,9 @@ const TASKS: usize = 50_000;
 /// One task has failed, and [`TASKS`] others were skipped for that.
 fn large_failed_job() -> Scenario {
     let mut scenario = Scenario::new(1);
-    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
+    scenario
+        .call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+        .unwrap();
     scenario.settle(&[MAP, 1]);
     let first = [Name::from("first")];
     let mut tasks = vec![task(&first[0], &[])];
@@ -160,7 +164,9 @@ fn the_parts_of_a_retry_that_the_map_partition_has_lost_are_stopped() {
 #[test]
 fn a_saved_task_gets_its_row_though_its_job_is_cancelled_while_it_is_on_its_way() {
     let mut scenario = Scenario::new(2);
-    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
+    scenario
+        .call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+        .unwrap();
     scenario.settle(ALL);
     let tasks = (0..20).map(|number| task(&number.to_string().into(), &[])).collect();
     scenario.call(1, Grow { job: JOB, additions: Additions { constants: Vec::new(), tasks } }).unwrap();
@@ -176,7 +182,9 @@ fn a_job_that_a_partition_may_have_forgotten_is_not_retried_or_else_is_cancelled
     for retried_before in [false, true] {
         let mut scenario = Scenario::new(1);
         let earlier = scenario.databases[1].clone();
-        scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
+        scenario
+            .call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+            .unwrap();
         scenario.settle(&[MAP, 1]);
         let additions = Additions { constants: Vec::new(), tasks: vec![task(&"only".into(), &[])] };
         scenario.call(1, Grow { job: JOB, additions }).unwrap();

@@ -33,7 +33,13 @@ fn pass(scenario: &mut Scenario, worker: &Puppet, header: Header) {
 fn begin(tasks: u32) -> (Scenario, Puppet) {
     let mut scenario = Scenario::new(1);
     let task = |number| NewTask { number, id: format!("{number}").into(), slots: 1, spec: Spec::default() };
-    let submit = Submit { job: JOB, chunk: 0, tasks: (0..tasks).map(task).collect(), edges: Vec::new() };
+    let submit = Submit {
+        job: JOB,
+        reuses: false,
+        chunk: 0,
+        tasks: (0..tasks).map(task).collect(),
+        edges: Vec::new(),
+    };
     scenario.entry_with(HERE, Header { room: room(ROOM), ..Header::default() }, [submit]);
     let worker = Puppet::hire(&mut scenario, HERE, tasks);
     (scenario, worker)
@@ -141,7 +147,7 @@ fn a_task_that_full_stores_do_not_start_waits_for_room_and_not_for_slots() {
     let mut scenario = Scenario::new(1);
     let worker = Puppet::hire(&mut scenario, HERE, 4);
     let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 1, spec: Spec::default() }];
-    let submit = Submit { job: JOB, chunk: 0, tasks, edges: Vec::new() };
+    let submit = Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() };
     scenario.entry_with(HERE, Header { held: true, ..Header::default() }, [submit]);
     assert!(worker.leases(&scenario).is_empty());
     let answer = scenario.databases[HERE].ask(&ExplainTask { job: JOB, id: "task".into() }).unwrap();

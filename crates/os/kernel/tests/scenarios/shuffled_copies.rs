@@ -191,7 +191,7 @@ impl Shuffle {
         let follower = |number| TaskRef { partition: PartitionId(1 + number as u16 % 3), number };
         let followers = (0..9).filter(|_| self.is_watchful).map(|it| follower(2 * STEPS as u32 + it));
         let edges = followers.map(|follower| (self.tasks, follower)).collect();
-        Submit { job: JOB, chunk: self.tasks as _, tasks: vec![task], edges }.into()
+        Submit { job: JOB, reuses: false, chunk: self.tasks as _, tasks: vec![task], edges }.into()
     }
 
     fn report(&mut self, at: usize) -> Call {

@@ -44,7 +44,9 @@ pub fn named(at: usize, prefix: &str, sizes: &[usize]) -> Additions {
 
 pub fn growing_job() -> Scenario {
     let mut scenario = Scenario::new(2);
-    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
+    scenario
+        .call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+        .unwrap();
     scenario.settle(&[MAP, HERE, THERE]);
     scenario
 }
@@ -140,7 +142,7 @@ fn a_long_task_exists_once_all_its_sections_have_come_in_whatever_order() {
     for (chunk, spec) in (0..).zip(twice_each.chain([&sections[0]])) {
         assert_eq!(tasks_at(&scenario, HERE), 0);
         let tasks = vec![NewTask { number: 0, id: "long".into(), slots: 1, spec: spec.clone() }];
-        scenario.call(HERE, Submit { job: JOB, chunk, tasks, edges: Vec::new() }).unwrap();
+        scenario.call(HERE, Submit { job: JOB, reuses: false, chunk, tasks, edges: Vec::new() }).unwrap();
     }
 
     let worker = Puppet::hire(&mut scenario, HERE, 1);
@@ -167,7 +169,9 @@ fn a_wide_worker_is_told_of_large_tasks_some_at_a_time() {
     for number in 0..TASKS {
         let spec = Spec { work: Encoded::from_bytes(counting(MAX_SECTION_BYTES)), ..Spec::default() };
         let tasks = vec![NewTask { number, id: format!("{number}").into(), slots: 1, spec }];
-        scenario.call(HERE, Submit { job: JOB, chunk: number, tasks, edges: Vec::new() }).unwrap();
+        scenario
+            .call(HERE, Submit { job: JOB, reuses: false, chunk: number, tasks, edges: Vec::new() })
+            .unwrap();
     }
     Puppet::hire(&mut scenario, HERE, TASKS);
     let (mut heard, mut lease_ids) = (0, Vec::new());

@@ -62,8 +62,8 @@ fn everything_in(database: &Database) -> BTreeMap<&'static str, String> {
 
 fn with_secrets_everywhere() -> Scenario {
     let mut scenario = Scenario::new(3);
-    scenario.call(MAP, BeginJob { name: "job".into(), key: KEY, user: None }).unwrap();
-    scenario.call(MAP, OpenJob { name: "file".into(), block_lines: 1, user: None }).unwrap();
+    scenario.call(MAP, BeginJob { name: "job".into(), key: KEY, user: None, reuses: false }).unwrap();
+    scenario.call(MAP, OpenJob { name: "file".into(), block_lines: 1, user: None, reuses: false }).unwrap();
     scenario.settle(&[MAP, HERE, THERE, 3]);
     submit_secrets(&mut scenario);
     let worker = Puppet::hire(&mut scenario, HERE, 16);
@@ -106,7 +106,7 @@ fn submit_secrets(scenario: &mut Scenario) {
     ];
     let tasks =
         (0..).zip(specs).map(|(number, (id, spec))| NewTask { number, id: id.into(), slots: 1, spec });
-    let submit = Submit { job: FILE_JOB, chunk: 0, tasks: tasks.collect(), edges: Vec::new() };
+    let submit = Submit { job: FILE_JOB, reuses: false, chunk: 0, tasks: tasks.collect(), edges: Vec::new() };
     scenario.call(HERE, submit).unwrap();
 
     let mut additions = named(HERE, "function", &[0; 12]);

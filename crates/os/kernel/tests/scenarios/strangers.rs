@@ -19,7 +19,9 @@ fn all_but_the_stranger() -> Vec<usize> {
 /// Also returns the partition in whose outbox the mail is.
 fn with_mail_for_the_stranger() -> (Scenario, usize) {
     let mut scenario = Scenario::new(STRANGER as u16);
-    scenario.call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None }).unwrap();
+    scenario
+        .call(MAP, BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false })
+        .unwrap();
     scenario.settle(&all_but_the_stranger());
     let (after, reads, work) = Default::default();
     let task = NamedTask {

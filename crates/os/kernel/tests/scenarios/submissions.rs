@@ -6,7 +6,7 @@ use tablestack_protocol::jobs::{Advice, Job, JobState, OpenJob, PinBlocks, SealJ
 
 fn with_an_open_job() -> Scenario {
     let mut scenario = Scenario::new(1);
-    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }).unwrap();
+    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false }).unwrap();
     scenario
 }
 

@@ -74,7 +74,7 @@ impl Scheduler {
     ) -> Option<Applied> {
         let lease = self.lease(session, lease_id).or_broken("an attempt that commits has a lease")?;
         let (part, _, pending) = self.leased_task(lease)?;
-        let is_done = matches!(finished.outcome, Some(Outcome::Done { .. }));
+        let is_done = matches!(finished.outcome, Some(Outcome::Done { .. } | Outcome::Sealed(_)));
         let attempt = Attempt {
             job: lease.job,
             task: lease.task,
@@ -82,6 +82,7 @@ impl Scheduler {
             lease_id,
             parked: finished.parked,
             inputs: &lease.inputs,
+            reuses: part.reuses,
             dependants: is_done.then(|| pending.dependants().map(|task| task.partition)),
         };
         let staged = self.staged.of(session, lease_id, finished);
@@ -142,6 +143,13 @@ impl PartMut<'_> {
         if !matches!(applied, Err(Unapplied::InputChanged(_))) {
             self.file_turns.end(cx.txn, self.job, number);
         }
+        let outcome = match outcome {
+            Some(Outcome::Sealed(sealed)) if applied.is_ok() => {
+                self.keep_seal(number, &sealed);
+                Some(Outcome::Done { result: sealed.result })
+            }
+            outcome => outcome,
+        };
         match (applied, outcome) {
             (Ok(changed_remote_name), Some(Outcome::Done { result })) => {
                 let sent_remote_mail = self.publish(cx, number, mem::take(&mut effects));
@@ -156,9 +164,17 @@ impl PartMut<'_> {
             (Err(Unapplied::InputChanged(position)), _) => {
                 self.lose_race(cx.txn, number, position, &effects.files)
             }
+            (Err(Unapplied::Refused(error)), _)
+                if self.has_lost_an_output(number, &error, &effects.files) =>
+            {
+                self.repeat_attempt(cx.txn, number, "one of its outputs has changed")
+            }
             (Err(Unapplied::Refused(error)), _) => self.fail_attempt(cx.txn, number, &error.to_string()),
             (Err(Unapplied::Parked(_)), _)
-            | (Ok(_), Some(Outcome::Abandoned | Outcome::Returned | Outcome::CutOff(_)) | None) => {
+            | (
+                Ok(_),
+                Some(Outcome::Abandoned | Outcome::Returned | Outcome::CutOff(_) | Outcome::Sealed(_)) | None,
+            ) => {
                 invariant::report("a commit that ends has an outcome, and does not wait");
                 self.run_again(cx.txn, number);
             }

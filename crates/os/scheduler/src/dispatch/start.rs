@@ -169,7 +169,9 @@ impl PartMut<'_> {
     ) -> Option<Found> {
         let (_, pending) = self.unfinished(number)?;
         let is_program = Kind::of(&pending.spec.work) == Some(Kind::Exec);
-        let outputs = if is_program { self.first_outputs(number, &pending.spec) } else { Vec::new() };
+        // In a job that reuses, the worker looks at the outputs.
+        let outputs =
+            if is_program && !self.reuses { self.first_outputs(number, &pending.spec) } else { Vec::new() };
         let reads = || self.reads(number, pending);
         match cx.files.find_inputs(cx.txn, (self.job, number), parked, reads, is_program, &outputs) {
             Ok(inputs) => Some(Found::Inputs(inputs)),

@@ -97,6 +97,8 @@ impl Scheduler {
             values: part.growth.is_in_use().then(|| Box::new(part.growth.access())),
             particulars,
             needs: lease.needs.clone(),
+            reuses: part.reuses,
+            lineage: part.seal(lease.task).map(Box::new),
         })
     }
 }

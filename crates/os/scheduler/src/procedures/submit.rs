@@ -34,6 +34,7 @@ impl Run<Scheduler> for Submit {
         part.owner.admit(cx.txn.caller())?;
 
         part.chunks.insert(self.chunk, ());
+        part.reuses |= self.reuses;
         scheduler.save_chunk(&mut cx, self);
         Ok(backlog)
     }

@@ -8,9 +8,9 @@ use super::growth::Growth;
 use super::part::Part;
 use serde::{Deserialize, Serialize};
 use tablestack_jobs::Tally;
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::growing::JobKey;
 use tablestack_protocol::jobs::{JobState, Owner};
+use tablestack_protocol::{PartitionId, Since};
 use tablestack_tables::Row;
 
 #[derive(Clone, Default, Serialize, Deserialize, Row)]
@@ -23,11 +23,14 @@ pub struct EmptyPart {
     growth: Option<Box<(Vec<PartitionId>, JobKey, Tally)>>,
     /// The credential that opened the job.
     pub(crate) owner: Owner,
+    /// Whether the job reuses outputs.
+    #[serde(with = "Since::<12>")]
+    reuses: bool,
 }
 
 impl From<EmptyPart> for Part {
-    fn from(EmptyPart { stopped, round, growth, owner }: EmptyPart) -> Part {
-        let mut part = Part { stopped, round, owner, ..Part::default() };
+    fn from(EmptyPart { stopped, round, growth, owner, reuses }: EmptyPart) -> Part {
+        let mut part = Part { stopped, round, owner, reuses, ..Part::default() };
         if let Some((homes, key, tally)) = growth.map(|growth| *growth) {
             part.growth = Growth { homes, key, tally, ..Growth::default() };
         }
@@ -36,10 +39,10 @@ impl From<EmptyPart> for Part {
 }
 
 impl EmptyPart {
-    pub(crate) fn of(&Part { stopped, round, owner, ref growth, .. }: &Part) -> EmptyPart {
+    pub(crate) fn of(&Part { stopped, round, owner, reuses, ref growth, .. }: &Part) -> EmptyPart {
         // The other fields matter only where the job has tasks.
         let Growth { homes, key, tally, jammed: _, held_back: _, numbers: _, values: _, endings: _ } = growth;
         let growth = growth.is_in_use().then(|| Box::new((homes.clone(), *key, tally.clone())));
-        EmptyPart { stopped, round, growth, owner }
+        EmptyPart { stopped, round, growth, owner, reuses }
     }
 }

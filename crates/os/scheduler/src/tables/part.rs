@@ -14,6 +14,7 @@ use tablestack_protocol::TaskNumber;
 use tablestack_protocol::command_line::command_line;
 use tablestack_protocol::jobs::{JobState, Owner, Progress};
 use tablestack_protocol::programs::Log;
+use tablestack_protocol::seals::Seal;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_tables::{Fold, Tables, Tree};
 
@@ -49,6 +50,10 @@ pub struct Part {
     #[table(name = "task_attempts", key(number, attempt))]
     #[since(12)]
     pub attempts: Tree<(TaskNumber, u32), AttemptRow>,
+    /// The masked seal of each program that is done. A task that comes after some has the sum of theirs.
+    #[table(name = "task_seals", key(number), value(seal))]
+    #[since(12)]
+    pub(crate) seals: Tree<TaskNumber, Seal>,
     #[tables]
     pub workers: Roster,
     /// An index of the tasks by id. An entry packs the hash of the id with the task's number.
@@ -94,6 +99,9 @@ pub struct Part {
     pub(crate) has_passed_at_once: bool,
     /// Whether it has changed since its last report to partition 0.
     pub(crate) unreported: bool,
+    /// Whether the job reuses outputs.
+    #[since(12)]
+    pub(crate) reuses: bool,
 }
 
 impl Fold for Part {

@@ -286,7 +286,7 @@ impl Session {
 
 impl Finished {
     pub(crate) fn has_succeeded(&self) -> bool {
-        matches!(self.outcome, Some(Outcome::Done { .. } | Outcome::Stepped { .. }))
+        matches!(self.outcome, Some(Outcome::Done { .. } | Outcome::Sealed(_) | Outcome::Stepped { .. }))
     }
 }
 

@@ -36,7 +36,7 @@ impl PartMut<'_> {
         let task = self.tasks.edit(earlier);
         match task.pending_mut() {
             Some(pending) => pending.followers.push(later),
-            None => txn.send(later.partition, &SchedulerMessage::Satisfied { job, task: later.number }),
+            None => return txn.send(later.partition, &self.news_of_done(earlier)(later.number)),
         }
         // The task may have failed in an earlier round, since a retry revives tasks only gradually.
         if let Some(round) = task.given_up_in() {

@@ -54,7 +54,7 @@ impl PartMut<'_> {
         for (to, shares) in shares.0 {
             *self.growth.tally.sent.entry(to).or_default() += shares.len() as u64;
             for (_, additions) in shares {
-                let share = Box::new(Share { access: access.clone(), additions });
+                let share = Box::new(Share { access: access.clone(), additions, reuses: self.reuses });
                 txn.send(to, &SchedulerMessage::Added(self.job, share));
             }
         }
@@ -63,9 +63,10 @@ impl PartMut<'_> {
     pub(crate) fn take_share(
         &mut self,
         txn: &mut Txn,
-        Share { access, additions }: Share,
+        Share { access, additions, reuses }: Share,
     ) -> Result<(), OutOfNumbers> {
         self.growth.begin(access);
+        self.reuses = reuses;
         self.growth.tally.received += 1;
         txn.spend(additions.tasks.len());
         for (id, body) in additions.constants {

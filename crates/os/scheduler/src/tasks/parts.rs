@@ -86,6 +86,7 @@ impl Part {
         self.logs.drain_from(&end, |_| true, |_, log| contents.extend(log.contents().cloned()));
         self.commands.drain_from(&end, |_| true, |_, _| {});
         self.attempts.drain_from(&(end, 0), |_| true, |_, _| {});
+        self.seals.drain_from(&end, |_| true, |_, _| {});
         self.tasks.truncate(end);
         self.growth.drop_values(ROWS_A_STEP, &mut contents);
         contents

@@ -1,7 +1,7 @@
 //! What an attempt that has succeeded leaves behind, besides its files.
 
 use crate::context::Context;
-use crate::messages::{SchedulerMessage, TaskMail};
+use crate::messages::TaskMail;
 use crate::tables::{AttemptOutcome, Failures, Fate, Part, PartMut};
 use bytes::Bytes;
 use std::mem;
@@ -102,8 +102,9 @@ impl PartMut<'_> {
         self.announce_end(txn, number);
         // A task that is done keeps no messages, even if its worker ended it at an early step.
         txn.free(self.consume_all_mail(number, &pending));
+        let news = self.news_of_done(number);
         for later in &pending.followers {
-            txn.send(later.partition, &SchedulerMessage::Satisfied { job: self.job, task: later.number });
+            txn.send(later.partition, &news(later.number));
         }
         self.weigh_success(txn, worker, &pending);
     }

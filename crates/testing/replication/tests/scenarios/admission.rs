@@ -61,8 +61,8 @@ fn a_full_store_takes_only_what_leaves_it_no_fuller() {
     cluster.refuses(step(0, 1, 0));
     cluster.refuses(step(1, 100_000, 0));
     cluster.refuses(step(1, 0, 2));
-    cluster.refuses(OpenJob { name: "job".into(), block_lines: 1, user: None });
-    cluster.refuses(BeginJob { name: "job".into(), key: Default::default(), user: None });
+    cluster.refuses(OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false });
+    cluster.refuses(BeginJob { name: "job".into(), key: Default::default(), user: None, reuses: false });
     cluster.refuses(pins);
 
     cluster.takes_without_a_blob(transact(FileOp::Stat { path: path("/a") }));
@@ -75,12 +75,17 @@ fn a_full_store_takes_only_what_leaves_it_no_fuller() {
 fn tasks_are_taken_only_once_their_job_has_been_announced() {
     let mut cluster = Cluster::of(3);
     let submit = |cluster: &mut Cluster| {
-        let chunk = Submit { job: JobId(1), chunk: 0, tasks: Vec::new(), edges: Vec::new() };
+        let chunk = Submit { job: JobId(1), reuses: false, chunk: 0, tasks: Vec::new(), edges: Vec::new() };
         let id = cluster.call(A, HOME, chunk, &[]);
         cluster.answer(id).map(drop)
     };
     assert_eq!(submit(&mut cluster), Err(Refusal::Busy));
-    cluster.call(C, PartitionId::MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }, &[]);
+    cluster.call(
+        C,
+        PartitionId::MAP,
+        OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false },
+        &[],
+    );
     cluster.run(seconds(1.0));
     assert_eq!(submit(&mut cluster), Ok(()));
 }

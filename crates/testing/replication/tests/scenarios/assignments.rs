@@ -11,8 +11,12 @@ use tablestack_protocol::{JobId, PartitionId};
 /// A cluster with a job that has no tasks yet, and a worker that waits for some.
 pub fn idle_worker() -> Cluster {
     let mut cluster = Cluster::of(3);
-    let open =
-        cluster.call(C, PartitionId::MAP, OpenJob { name: "job".into(), block_lines: 1, user: None }, &[]);
+    let open = cluster.call(
+        C,
+        PartitionId::MAP,
+        OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false },
+        &[],
+    );
     cluster.answer(open).unwrap();
     let worker =
         Worker { name: "worker".into(), node: "node".into(), slots: 1, equipment: Default::default() };
@@ -37,7 +41,12 @@ pub fn idle_worker() -> Cluster {
 pub fn assignment(cluster: &mut Cluster, reads: &[&str]) -> Option<Assignment> {
     let spec = Spec { reads: reads.iter().copied().collect(), ..Spec::default() };
     let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 1, spec }];
-    let submit = cluster.call(A, HOME, Submit { job: JobId(1), chunk: 0, tasks, edges: Vec::new() }, &[]);
+    let submit = cluster.call(
+        A,
+        HOME,
+        Submit { job: JobId(1), reuses: false, chunk: 0, tasks, edges: Vec::new() },
+        &[],
+    );
     cluster.answer(submit).unwrap();
     cluster.run(seconds(0.1));
     cluster.assignments.drain(..).flat_map(|assignments| assignments.assignments).next()

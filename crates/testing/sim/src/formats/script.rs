@@ -44,7 +44,7 @@ pub fn histories() -> [(Database, Vec<Entry>); 2] {
     let blank = |partition| Database::new(&OS, partition, cluster.clone());
     let [mut map, mut work] = [MAP, WORK].map(|id| Partition { database: blank(id), log: Vec::new() });
 
-    map.call(&BeginJob { name: "job".into(), key: JobKey(7), user: None });
+    map.call(&BeginJob { name: "job".into(), key: JobKey(7), user: None, reuses: false });
     work.receive_from(&map);
     work.call(&Grow { job: JOB, additions: additions() });
     work.receive_from(&map);

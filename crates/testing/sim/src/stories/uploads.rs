@@ -88,7 +88,7 @@ fn save_a_constant_despite(outage: impl AsyncFnOnce(&Sim, &Client)) {
         },
         async |sim, client| {
             let client = client.with_timeout(Duration::from_secs(300));
-            let job = client.jobs().begin("job").await.unwrap();
+            let job = client.jobs().begin("job", false).await.unwrap();
             let (feeder, bytes) = (Feeder::new(&client, &job), vec![7; 12 * BLOCK_BYTES]);
             let strike = async {
                 await_blocks(sim, 1).await;

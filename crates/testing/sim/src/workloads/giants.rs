@@ -95,7 +95,7 @@ impl User<'_> {
         let tasks: Vec<_> =
             sizes.iter().enumerate().map(|(number, &files)| writer(&root, number, files)).collect();
         let job = insist(RIGHT_RESULTS, || async {
-            match jobs.begin(name).await {
+            match jobs.begin(name, false).await {
                 Err(error) if error.is(JobRefusal::Exists(name.into())) => jobs.get(name).await,
                 begun => begun,
             }

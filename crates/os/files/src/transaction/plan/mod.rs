@@ -1,10 +1,12 @@
 //! Planning a transaction: working out its changes, without making them.
 
 mod paths;
+mod seals;
 
 use super::changes::Changes;
 use super::parked::{MISSES_AT_ONCE, Missing};
 use crate::tables::{Files, Input, Intent, Key, Need, PathCache, TxnTimestamp};
+use std::collections::BTreeSet;
 use tablestack_engine::System;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{Appends, FileError, FileOp, Mark, Node, Revision, VersionId};
@@ -60,6 +62,8 @@ pub(crate) struct Plan<'a, 'p> {
     in_directory: Option<Inode>,
     /// Whether a step has expected one version of a file. The later writes may then be based on its bytes.
     has_expected_version: bool,
+    /// See [`Plan::replace_stale`].
+    replaces_stale_but: Option<BTreeSet<Inode>>,
 }
 
 impl<'a, 'p> Plan<'a, 'p> {
@@ -86,6 +90,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             has_passed_watch: false,
             in_directory: None,
             has_expected_version: false,
+            replaces_stale_but: None,
             missing: Missing::default(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
@@ -176,6 +181,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             FileOp::ExpectVersion { path, version } => plan.expect_version(path, *version),
             FileOp::SetTime { path, at } => plan.set_time(path, *at),
             FileOp::Sign { path, signature, appends } => plan.sign(path, *signature, appends.clone()),
+            FileOp::Seal { path, imprint } => plan.seal(path, **imprint),
             FileOp::Watch { path } => plan.watch(path),
             FileOp::DeleteWatched { path, watch } => plan.delete_watched(path, *watch),
             FileOp::Stat { path } => plan.stat(path),
@@ -204,7 +210,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     fn write(&mut self, path: &'p Path, content: &Content, replace: bool) -> Result<(), Halt> {
-        let (key, replaced) = self.vacate(path, replace)?;
+        let (key, replaced) = self.vacate(path, true, replace)?;
         let mut node = self.new_node(Some(content.clone()));
         if let Some(first) = replaced {
             let appends = self.has_expected_version.then(|| Box::new(Appends::after(node.created_at, true)));
@@ -222,6 +228,9 @@ impl<'a, 'p> Plan<'a, 'p> {
             return if existing_ok { Ok(()) } else { Err(exists()) };
         }
         let key = self.locate(path.as_str(), Need::Create)?;
+        if !existing_ok && self.has_stale(&key, true)? {
+            self.delete(path, true)?;
+        }
         match self.get_last(&key, Need::Create)? {
             Some(Found { node, .. }) if existing_ok && node.is_directory() => {}
             Some(_) => return Err(exists()),
@@ -234,7 +243,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     fn rename(&mut self, from: &'p Path, to: &'p Path, replace: bool) -> Result<(), Halt> {
         let source = self.existing(from.as_str(), Need::Write);
         if let Err(Halt::Missing) = source {
-            let _ = self.vacate(to, replace);
+            let _ = self.vacate(to, true, replace);
         }
         let (source, Found { mut node, .. }) = source?;
         if from == to && replace {
@@ -243,7 +252,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         if from != to && from.contains(to) && node.is_directory() {
             return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
         }
-        let (target, _) = self.vacate(to, replace && !node.is_directory())?;
+        let (target, _) = self.vacate(to, !node.is_directory(), replace)?;
         if node.is_directory() {
             // Of two names that an unsafe recovery leaves, the later has the later time, whatever the clocks say.
             let before = if let Mark::Moved(at) = node.mark { at } else { Time::default() };
@@ -355,8 +364,9 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     /// Frees `path` for a new node, and makes its parents. Also returns the first version of the file that was there.
-    fn vacate(&mut self, path: &'p Path, replace: bool) -> Result<(Key, Option<Inode>), Halt> {
+    fn vacate(&mut self, path: &'p Path, is_file: bool, replace: bool) -> Result<(Key, Option<Inode>), Halt> {
         let key = self.locate(path.as_str(), Need::Create)?;
+        let replace = is_file && (replace || self.has_stale(&key, false)?);
         match self.get_last(&key, if replace { Need::Write } else { Need::Create })?.map(|found| found.node) {
             None if self.in_directory.is_some() => Err(FileError::NotFound(path.to_string()).into()),
             None => Ok((key, None)),

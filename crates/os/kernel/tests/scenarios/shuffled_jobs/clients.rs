@@ -47,8 +47,8 @@ impl Shuffle {
         let tasks: Vec<_> =
             (0..ids.len()).map(|n| self.plan(ids[n].clone(), &ids[..n], 2 * u32::from(grows))).collect();
         let opened = match grows {
-            true => self.call(MAP, BeginJob { name, key: Default::default(), user: None }),
-            false => self.call(MAP, OpenJob { name, block_lines: 1, user: None }),
+            true => self.call(MAP, BeginJob { name, key: Default::default(), user: None, reuses: false }),
+            false => self.call(MAP, OpenJob { name, block_lines: 1, user: None, reuses: false }),
         };
         let job: Job = codec::decode(&opened.unwrap()).unwrap();
         let mut calls = if grows { self.additions(&job, tasks) } else { self.chunks(job.id, tasks) };
@@ -91,7 +91,13 @@ impl Shuffle {
             places.push((id.clone(), place));
             chunks.push((
                 at,
-                Submit { job, chunk, tasks: vec![NewTask { number, id, slots, spec }], edges: Vec::new() },
+                Submit {
+                    job,
+                    reuses: false,
+                    chunk,
+                    tasks: vec![NewTask { number, id, slots, spec }],
+                    edges: Vec::new(),
+                },
             ));
         }
         chunks.shuffle(&mut self.random);

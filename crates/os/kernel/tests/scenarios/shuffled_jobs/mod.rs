@@ -142,7 +142,9 @@ impl Shuffle {
         self.hands =
             vec![Hand { id: WorkerId(0), stays: vec![(first_stay, false)], reserve: self.hands[0].reserve }];
         let job: Job = codec::decode(
-            &self.call(MAP, OpenJob { name: "other".into(), block_lines: 1, user: None }).unwrap(),
+            &self
+                .call(MAP, OpenJob { name: "other".into(), block_lines: 1, user: None, reuses: false })
+                .unwrap(),
         )
         .unwrap();
         (0..self.random.random_range(1..40)).for_each(|_| self.calm(1));
@@ -154,7 +156,13 @@ impl Shuffle {
         };
         self.call(
             at,
-            Submit { job: job.id, chunk: 0, tasks: (0..SLOTS).map(task).collect(), edges: Vec::new() },
+            Submit {
+                job: job.id,
+                reuses: false,
+                chunk: 0,
+                tasks: (0..SLOTS).map(task).collect(),
+                edges: Vec::new(),
+            },
         )
         .unwrap();
         let has_ended = (0..600).any(|_| {

@@ -30,6 +30,7 @@ impl Scenario {
         let task = |number| NewTask { number, id: format!("t{number}").into(), slots: 1, spec: spec() };
         scenario.entry(Submit {
             job: JOB,
+            reuses: false,
             chunk: 0,
             tasks: (0..tasks).map(task).collect(),
             edges: Vec::new(),
@@ -139,7 +140,7 @@ fn a_folded_part_is_read_whole_by_one_portion_and_unfolded_by_no_other() {
     scenario.shift((1, "ann"), 40, 0);
     let task = |number| NewTask { number, id: format!("t{number}").into(), slots: 1, spec: Spec::default() };
     let tasks = (0..100_000).map(task).collect();
-    scenario.entry(Submit { job: JobId(2), chunk: 0, tasks, edges: Vec::new() });
+    scenario.entry(Submit { job: JobId(2), reuses: false, chunk: 0, tasks, edges: Vec::new() });
     let snapshot = scenario.reloaded();
     assert!(snapshot.scheduler().parts[&JOB].open().is_none());
 

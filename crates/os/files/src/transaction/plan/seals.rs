@@ -1,0 +1,33 @@
+//! Sealing a program's outputs, and replacing stale ones for a job that reuses.
+
+use super::{Found, Halt, Plan};
+use crate::tables::{Key, Need};
+use std::collections::BTreeSet;
+use tablestack_engine::OrBroken;
+use tablestack_protocol::files::{Mark, Node};
+use tablestack_protocol::seals::{Imprint, Sealed};
+use tablestack_protocol::{Inode, Path};
+
+impl<'p> Plan<'_, 'p> {
+    /// Lets a task's new names replace those that are [stale](Node::is_stale_for), other than its own `inputs`.
+    pub fn replace_stale(&mut self, inputs: BTreeSet<Inode>) {
+        self.replaces_stale_but = Some(inputs);
+    }
+
+    /// Whether there is a stale node at `key`, which the plan may replace.
+    pub(super) fn has_stale(&mut self, key: &Key, is_directory: bool) -> Result<bool, Halt> {
+        let (Some(_), Some((job, _))) = (&self.replaces_stale_but, self.writer) else { return Ok(false) };
+        let Some(Found { node, .. }) = self.get_last(key, Need::Write)? else { return Ok(false) };
+        let is_input = self.replaces_stale_but.as_ref().is_some_and(|inputs| inputs.contains(&node.inode));
+        Ok(node.is_directory() == is_directory && node.is_stale_for(job) && !is_input)
+    }
+
+    pub(super) fn seal(&mut self, path: &'p Path, imprint: Imprint) -> Result<(), Halt> {
+        let Some((job, _)) = self.writer.or_broken("only a task seals") else { return Ok(()) };
+        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        let job = node.sealed().map_or(job, |earlier| earlier.job.max(job));
+        let sealed = Sealed { first: node.first_version(), writer: node.writer(), job, imprint };
+        self.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(Box::new(sealed)), ..node }));
+        Ok(())
+    }
+}

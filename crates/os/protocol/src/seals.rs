@@ -1,0 +1,60 @@
+//! What a program's outputs record of their making, so that a later job can tell whether it may reuse them.
+//!
+//! The record is part of each output's node. So it outlives its job, and goes with the version that it describes.
+
+use crate::{Inode, JobId, TaskRef};
+use serde::{Deserialize, Serialize};
+use tablestack_schema::masked;
+
+/// A hash of a program's definition, its inputs' versions, the seals of the tasks before it, and all its outputs.
+/// A query sees it masked, since the definition may hold secrets.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seal(#[serde(serialize_with = "masked")] [u8; 16]);
+
+impl Seal {
+    pub fn of(hasher: &blake3::Hasher) -> Seal {
+        let mut seal = Seal::default();
+        hasher.finalize_xof().fill(&mut seal.0);
+        seal
+    }
+
+    /// The seal of a task whose effects are unknown. No other job has the same.
+    pub fn only_in(job: JobId) -> Seal {
+        Seal::of(blake3::Hasher::new().update(&job.0.to_le_bytes()))
+    }
+
+    /// Combines seals, in any order.
+    #[must_use]
+    pub fn plus(self, other: Seal) -> Seal {
+        Seal(u128::from_le_bytes(self.0).wrapping_add(u128::from_le_bytes(other.0)).to_le_bytes())
+    }
+}
+
+/// What a program leaves on each of its outputs, and on everything in an output folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Imprint {
+    pub seal: Seal,
+    /// The hash of a file's bytes. A folder has none.
+    #[serde(serialize_with = "masked")]
+    pub hash: Option<[u8; 32]>,
+}
+
+/// The [mark](crate::files::Mark) of a program's output.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    /// See [`Node::first_version`](crate::files::Node::first_version).
+    pub first: Inode,
+    pub writer: Option<(JobId, TaskRef)>,
+    /// The latest job that has made or reused it.
+    pub job: JobId,
+    pub imprint: Imprint,
+}
+
+/// How a program's task has come to be done.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SealedResult {
+    pub result: [u8; 32],
+    pub seal: Seal,
+    /// If so, the program has not run.
+    pub is_reused: bool,
+}

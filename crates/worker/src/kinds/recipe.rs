@@ -1,0 +1,77 @@
+//! A program's recipe: all that is known to decide its outputs. Together with those outputs, it gives their seal.
+
+use super::derived::hasher_of;
+use super::program_inputs::Input;
+use crate::attempt::{Attempt, AttemptError};
+use blake3::Hasher;
+use tablestack_protocol::exchange::Assignment;
+use tablestack_protocol::files::FileOp;
+use tablestack_protocol::programs::Command;
+use tablestack_protocol::seals::{Imprint, Seal, SealedResult};
+use tablestack_protocol::{Path, codec};
+
+/// An output, or something in an output folder.
+pub struct Product {
+    /// Its name in the task's folder. A folder's ends in `/`.
+    pub name: String,
+    pub path: Path,
+    pub is_in_folder: bool,
+    /// A folder has none.
+    pub hash: Option<[u8; 32]>,
+}
+
+impl Product {
+    pub async fn seal(&self, attempt: &mut Attempt, seal: Seal) -> Result<(), AttemptError> {
+        let imprint = Box::new(Imprint { seal, hash: self.hash });
+        attempt.add_step(FileOp::Seal { path: self.path.clone(), imprint }).await
+    }
+}
+
+pub struct Recipe(Hasher);
+
+impl Recipe {
+    /// Limits on time and memory are left out, since they decide only whether there are outputs.
+    pub fn new(task: &Assignment, command: &Command, inputs: &[Input]) -> Recipe {
+        let Command { argv, env, leftovers, timeout: _ } = command;
+        let id = (task.values.is_none() || !is_made_up(&task.id)).then_some(&task.id);
+        // Messages carry no seal, so nothing is known of their senders.
+        let senders = (task.messages > 0).then(|| Seal::only_in(task.job));
+        let needs = (task.slots, &task.needs.amounts.resources, &task.needs.labels);
+        let mut hasher = Hasher::new();
+        hasher.update(&codec::encode(&(
+            id,
+            argv,
+            env,
+            leftovers,
+            needs,
+            &task.lineage,
+            senders,
+            inputs.len(),
+        )));
+        for input in inputs {
+            hasher.update(&codec::encode(&(&input.name, input.version())));
+        }
+        Recipe(hasher)
+    }
+
+    /// The task's result, as `docs/programs.md` defines it, and its seal. The `products` are in bytewise order of names.
+    pub fn conclude(&self, id: &str, products: &[Product]) -> SealedResult {
+        let (mut result, mut seal) = (hasher_of(id), self.0.clone());
+        for Product { name, path, is_in_folder, hash } in products {
+            if *is_in_folder || hash.is_none() {
+                result.update(name.as_bytes()).update(&[0]);
+            }
+            if let Some(hash) = hash {
+                result.update(hash);
+            }
+            seal.update(&codec::encode(&(name, path, hash)));
+        }
+        SealedResult { result: result.finalize().into(), seal: Seal::of(&seal), is_reused: false }
+    }
+}
+
+/// Python gives such an id to a task that has none, and another one in each run.
+fn is_made_up(id: &str) -> bool {
+    id.rsplit_once("//")
+        .is_some_and(|(_, end)| !end.is_empty() && end.bytes().all(|byte| byte.is_ascii_digit()))
+}

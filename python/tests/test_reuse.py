@@ -1,0 +1,55 @@
+import json
+
+import pytest
+
+import tablestack
+
+
+def copy(submitter, source, target):
+    return submitter.run(["cp", "in", "out"], inputs={"in": source}, outputs={"out": target})
+
+
+def test_programs_are_reused_though_their_ids_are_made_up(cluster, name):
+    def run(reuse):
+        with cluster.executor(reuse=reuse) as job:
+            first = copy(job, f"/{name}/raw", f"/{name}/a")
+            # The seal must reach a task whether it is added before or after the first is done.
+            if reuse:
+                first.result()
+            copy(job.options(after=[first]), f"/{name}/a", f"/{name}/b")
+            report = job.wait()
+        return report.state, report.reused, cluster.files.cat_file(f"/{name}/b")
+
+    cluster.files.pipe_file(f"/{name}/raw", b"one")
+    assert [run(False), run(True)] == [("done", 0, b"one"), ("done", 2, b"one")]
+    cluster.files.pipe_file(f"/{name}/raw", b"two")
+    assert run(True) == ("done", 0, b"two")
+
+
+def test_a_function_runs_again_with_its_followers_but_the_programs_that_it_spawns_are_reused(
+    cluster, name, tmp_path
+):
+    def prepare(word):
+        (tmp_path / "word").write_text(word)
+        task = tablestack.current_task()
+        task.write(f"/{name}/written", word)
+        for number in range(20):
+            task.run(["touch", "out"], outputs={"out": f"/{name}/{number}"})
+
+    for word, reuse, reused in [("one", False, 0), ("two", True, 20)]:
+        with cluster.executor(reuse=reuse) as job:
+            follower = job.options(after=[job.submit(prepare, word)])
+            follower.run(["cp", str(tmp_path / "word"), "out"], outputs={"out": f"/{name}/copied"})
+            report = job.wait()
+        assert (report.state, report.reused) == ("done", reused)
+        for file in ["written", "copied"]:
+            assert cluster.files.cat_file(f"/{name}/{file}") == word.encode()
+
+
+def test_a_job_file_reuses_under_a_new_name(cluster, name, tmp_path):
+    line = {"id": "a", "exec": {"argv": ["touch", "out"], "outputs": {"out": f"/{name}"}}}
+    (file := tmp_path / "job.jsonl").write_text(json.dumps(line))
+    assert cluster.submit_file(file, name).wait().reused == 0
+    with pytest.raises(tablestack.Error, match="choose another name"):
+        cluster.submit_file(file, name, reuse=True)
+    assert cluster.submit_file(file, f"{name}-again", reuse=True).wait().reused == 1
