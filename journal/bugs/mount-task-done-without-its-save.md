@@ -11,3 +11,4 @@ To have the keeper ask every mount instead would let one paused mount stop tasks
 
 **Cost.** Nothing until a save fails. An exiting process cannot be killed, so it can outlast its time limit.
 Still open: a mount that dies before the save, pages written through a map after `close`, an `ESTALE` that a shell's builtin ignores, and an error that Python drops in a warm interpreter.
+The map needs no fault: in 3 of 3 runs with 40 MiB, another mount read the old bytes after the task was done. Linux does not wait for the release that saves them.
