@@ -9,8 +9,8 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use pyo3::types::PyBytes;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use tablestack_client::growing::{self, Ended, Feeder, Value};
 use tablestack_client::jobs::NotFound;
 use tablestack_client::{Client, Error};
@@ -23,6 +23,7 @@ use tablestack_protocol::jobs::{self, JobRefusal};
 use tablestack_protocol::path::Paths;
 use tablestack_protocol::resources;
 use tablestack_protocol::tasks::Work;
+use tablestack_protocol::workforce::Workforce;
 
 /// What a task asks of the scheduler.
 #[pyclass(frozen, module = "tablestack._native")]
@@ -96,6 +97,8 @@ pub struct Job {
     feeder: Feeder,
     /// Whether a follower has passed on the feeder's failure.
     has_told_failure: AtomicBool,
+    /// The workers as they were last seen, and whether a task that fits none has been warned of.
+    workforce: Mutex<(Workforce, bool)>,
 }
 
 /// The job's state and flaw; its tasks, and those done, failed and skipped; its digest; and the tasks reused.
@@ -113,7 +116,41 @@ fn report(jobs::Job { state, flaw, progress, .. }: jobs::Job) -> Report {
 impl Job {
     pub fn new(home: Home, client: &Client, job: jobs::Job) -> Job {
         let feeder = home.enter(|| Feeder::new(client, &job));
-        Job { home, client: client.clone(), job, feeder, has_told_failure: AtomicBool::new(false) }
+        Job {
+            home,
+            client: client.clone(),
+            job,
+            feeder,
+            has_told_failure: AtomicBool::new(false),
+            workforce: Mutex::default(),
+        }
+    }
+
+    /// Refuses a resource that no worker has, and warns of other needs that none meets, since the task would wait in silence.
+    fn check_fit(&self, python: Python<'_>, task: &NamedTask) -> PyResult<()> {
+        let seen = || self.workforce.lock().unwrap_or_else(PoisonError::into_inner);
+        let misfit = |workforce: &Workforce| workforce.misfit(task.slots, &task.needs);
+        let require_known =
+            |workforce: &Workforce| tablestack_jobfile::require_known(&task.needs, &workforce.resources());
+        let is_settled = |(workforce, has_warned): &(Workforce, bool)| {
+            misfit(workforce).is_none() || *has_warned && require_known(workforce).is_ok()
+        };
+        if task.needs.is_empty() || is_settled(&seen()) {
+            return Ok(());
+        }
+        let workforce =
+            self.home.wait(python, self.client.jobs().await_workforce(|all| misfit(all).is_none()))?;
+        require_known(&workforce).map_err(PyValueError::new_err)?;
+        let why = misfit(&workforce);
+        *seen() = (workforce, why.is_some());
+        if let Some(why) = why {
+            let warning = format!("task {} waits for a worker that fits: {why}", task.id);
+            python
+                .import("logging")?
+                .call_method1("getLogger", ("tablestack",))?
+                .call_method1("warning", (warning,))?;
+        }
+        Ok(())
     }
 
     fn convert(&self, python: Python<'_>, Ended { id, state, error, value }: Ended) -> PyResult<Ending> {
@@ -163,7 +200,9 @@ impl Job {
         after: Vec<PyBackedStr>,
         needs: &Needs,
     ) -> PyResult<()> {
-        self.home.seldom_wait(python, self.feeder.add(needs.task(id, what, after)?))
+        let task = needs.task(id, what, after)?;
+        self.check_fit(python, &task)?;
+        self.home.seldom_wait(python, self.feeder.add(task))
     }
 
     fn add_constant(&self, python: Python<'_>, id: [u8; 16], bytes: &[u8]) -> PyResult<()> {

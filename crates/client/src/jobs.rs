@@ -14,6 +14,7 @@ use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::jobs::{
     AwaitRound, GetJob, Job, JobRefusal, JobState, ListJobs, RemoveJob, RetryJob, StopJob,
 };
+use tablestack_protocol::limits::TICK;
 use tablestack_protocol::programs::{Printed, ReadLog};
 use tablestack_protocol::roles::Right;
 use tablestack_protocol::tasks::{
@@ -28,6 +29,7 @@ use tokio::time::{sleep, timeout};
 pub const LAST: &str = "last";
 /// How often [`Jobs::wait`] reports progress.
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
+const LOOKS_FOR_WORKERS: u32 = 20;
 /// How often the wait for a job that was stopped asks whether its partitions are there.
 const OUTAGE_CHECK_EVERY: Duration = Duration::from_secs(1);
 /// The most blocking tasks that an explanation names.
@@ -223,6 +225,17 @@ impl<'a> Jobs<'a> {
         let work: Vec<_> = self.0.map().of_kind(PartitionKind::Work).collect();
         let sightings = try_join_all(work.into_iter().map(|at| self.0.read(at, ListWorkers))).await?;
         Ok(Workforce::of(sightings.into_iter().flatten()))
+    }
+
+    /// Likewise, but workers that have just been started get a moment to come, unless those that are there `suffice`.
+    pub async fn await_workforce(self, suffice: impl Fn(&Workforce) -> bool) -> Result<Workforce> {
+        for _ in 0..LOOKS_FOR_WORKERS {
+            match self.workforce().await? {
+                workforce if suffice(&workforce) => return Ok(workforce),
+                _ => sleep(TICK).await,
+            }
+        }
+        self.workforce().await
     }
 
     /// Names a ready task of the job that no worker could run, and says why.

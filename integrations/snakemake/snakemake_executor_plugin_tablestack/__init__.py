@@ -21,6 +21,7 @@ from snakemake_interface_executor_plugins.settings import CommonSettings, Execut
 
 from . import launch
 from .cluster import Cluster, Unavailable
+from .needs import needs
 from .updates import Updates, members, outputs_flagged
 
 SECONDS_BETWEEN_QUERIES = 1
@@ -75,6 +76,7 @@ class Executor(RemoteExecutor):
         # The copies of each unfinished job's `update` outputs.
         self.updates: dict[Any, Updates] = {}
         self.warned_of_slots = 1
+        self.warned_of_needs: set[str] = set()
         self.refused_since: Optional[float] = None
         self.next_seconds_between_status_checks = SECONDS_BETWEEN_QUERIES
 
@@ -134,6 +136,7 @@ class Executor(RemoteExecutor):
             "id": task_id(job),
             "slots": slots,
             "priority": int(max(-100, min(100, job.priority))),
+            **needs(job, slots),
             "exec": program,
         }
 
@@ -170,12 +173,18 @@ class Executor(RemoteExecutor):
                 f"The widest has {widest}; --max-threads limits all rules."
             )
 
+    def warn_if_unfit(self, task: str, row: Optional[dict[str, Any]]) -> None:
+        if row and row["waits_for"] == "a worker that fits" and row["needs"] not in self.warned_of_needs:
+            self.warned_of_needs.add(row["needs"])
+            self.logger.warning(f"Job {task} waits for a worker that fits: it needs {row['needs']}.")
+
     async def check_active_jobs(self, active_jobs):
         rows = self.try_to_look_up({info.aux["batch"] for info in active_jobs})
         for info in active_jobs:
             batch, task = info.aux["batch"], info.aux["id"]
             row = None if rows is None else rows.get((batch, task), {"state": "removed", "error": None})
             if row is None or row["state"] not in ENDED:
+                self.warn_if_unfit(task, row)
                 yield info
                 continue
             self.unfinished[batch].discard(task)
@@ -218,7 +227,7 @@ class Executor(RemoteExecutor):
         if not batches:
             return {}
         names = ", ".join(f"'{batch}'" for batch in batches)
-        rows = self.cluster.query(f"select job, id, state, error from tasks where job in ({names})")
+        rows = self.cluster.query(f"select job, id, state, error, waits_for, needs from tasks where job in ({names})")
         return {(row["job"], row["id"]): row for row in rows}
 
     def explain(self, batch: str, task: str, row: dict) -> str:

@@ -20,6 +20,7 @@ PIECE_CHARACTERS = 30_000
 # These describe the attempt or its machine, so the submitter's values would be wrong.
 OF_THE_ATTEMPT = {"TMPDIR", "TMP", "TEMP", "PWD", "HOSTNAME"}
 OF_THE_ATTEMPT |= {"TABLESTACK_TASK", "TABLESTACK_ATTEMPT", "TABLESTACK_SLOTS"}
+OF_THE_ATTEMPT |= {"TABLESTACK_MEMORY_MB", "TABLESTACK_GPUS"}
 # So do these, if the worker runs programs as another user.
 OF_THE_USER = {"HOME", "USER", "LOGNAME"}
 # The worker's value of a variable that ends in one of these holds, unless the submitter has one.
@@ -75,6 +76,8 @@ def environment(orders: dict[str, Any]) -> dict[str, str]:
         for name, value in orders["variables"].items()
     }
     local = OF_THE_ATTEMPT | (OF_THE_USER if orders["user"] != os.getuid() else set())
+    if "TABLESTACK_GPUS" in os.environ:
+        local.add("CUDA_VISIBLE_DEVICES")
     kept = {name: value for name, value in os.environ.items() if name in local or name.endswith(DEFAULTS)}
     return kept | {name: value for name, value in sent.items() if name not in local}
 

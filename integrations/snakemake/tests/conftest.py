@@ -11,6 +11,7 @@ import time
 import pytest
 
 DEADLINE = 300
+EQUIPMENT = ["--memory=900M", "--resource=gpu=1", "--resource=licence=1", "--label=fast"]
 
 
 class Lab:
@@ -75,7 +76,7 @@ def lab(tmp_path):
         "--workers=2 --slots=4 --partitions=2 --replica-threads=1 --disk-reserve=16M --timeout=120".split()
     )
     try:
-        lab.run("tablestack", "up", "--dir", lab.home, *shape)
+        lab.run("tablestack", "up", "--dir", lab.home, *shape, *EQUIPMENT)
         lab.run("tablestack", "credentials", "issue", "submitter", "alice")
         eventually(lambda: lab.query("select count(*) from workers") == [(2,)])
         yield lab

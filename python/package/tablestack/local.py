@@ -13,6 +13,7 @@ import shutil
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -60,6 +61,9 @@ class LocalCluster(Client):
         workers: int = 1,
         interpreters: int | None = None,
         slots: int = _SLOTS,
+        memory_mb: int | None = None,
+        resources: Mapping[str, int] | None = None,
+        labels: Iterable[str] = (),
         partitions: int = 4,
         program: str | os.PathLike[str] | None = None,
         timeout: float = 30,
@@ -67,6 +71,9 @@ class LocalCluster(Client):
         self.program = find_program(program)
         self.folder = Path(folder or tempfile.mkdtemp(prefix="tablestack-")).absolute()
         self._flags = {"stores": stores, "workers": workers, "slots": slots, "partitions": partitions}
+        self._equipment = [f"--resource={name}={count}" for name, count in (resources or {}).items()]
+        self._equipment += [f"--label={label}" for label in labels]
+        self._equipment += [] if memory_mb is None else [f"--memory={memory_mb}M"]
         self._interpreters = interpreters or max(len(os.sched_getaffinity(0)) // max(workers, 1), 1)
         self._timeout = timeout
         self._watchdog = subprocess.Popen(
@@ -96,7 +103,7 @@ class LocalCluster(Client):
             "PYTHONPATH": os.pathsep.join(os.path.abspath(folder) for folder in sys.path),
         }
         flags = [f"--{name}={value}" for name, value in {**self._flags, "timeout": self._timeout}.items()]
-        command = [self.program, "up", f"--dir={self.folder}", *flags]
+        command = [self.program, "up", f"--dir={self.folder}", *flags, *self._equipment]
         ended = subprocess.run(command, env=environment, stdin=subprocess.DEVNULL, capture_output=True)
         if ended.returncode:
             raise Error(f"the local cluster did not start: {ended.stderr.decode(errors='replace').strip()}")

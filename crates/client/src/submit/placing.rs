@@ -4,9 +4,9 @@ use super::Halt;
 use super::pinning::Pinned;
 use crate::Client;
 use std::collections::BTreeSet;
-use tablestack_jobfile::plan::{Placed, Planner};
+use tablestack_jobfile::plan::{Parsed, Placed, Planner};
 use tablestack_protocol::Name;
-use tablestack_protocol::resources::GPU;
+use tablestack_protocol::workforce::Workforce;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
@@ -22,15 +22,14 @@ pub(super) async fn place(
     placed: mpsc::Sender<Placed>,
 ) -> Result<u64, Halt> {
     let (mut batch, mut ready, mut tasks) = (Vec::new(), Vec::new(), None);
-    let mut known = BTreeSet::from([Name::new_static(GPU)]);
+    let mut known = Workforce::default().resources();
     while tasks.is_none() && pinned.recv_many(&mut batch, CHECKED_TOGETHER).await > 0 {
         for next in batch.drain(..) {
             match next {
-                Pinned::Block(block, advice, _ahead) => {
+                Pinned::Block(mut block, advice, _ahead) => {
                     if let Some(client) = client.as_ref().filter(|_| block.check_resources(&known).is_err()) {
-                        let client = client.clone();
-                        let workforce = runtime.spawn(async move { client.jobs().workforce().await });
-                        known.extend(workforce.await.map_err(|_| Halt::Stopped)??.resources().cloned());
+                        let asking = runtime.spawn(find_resources(client.clone(), block));
+                        (block, known) = asking.await.map_err(|_| Halt::Stopped)??;
                         block.check_resources(&known)?;
                     }
                     ready.extend(planner.add(*block, &advice)?)
@@ -43,4 +42,11 @@ pub(super) async fn place(
         }
     }
     tasks.ok_or(Halt::Stopped)
+}
+
+/// Asks which resources the workers have, and gives the block back. It needs the runtime, which this stage's thread lacks.
+async fn find_resources(client: Client, block: Box<Parsed>) -> crate::Result<(Box<Parsed>, BTreeSet<Name>)> {
+    let workforce =
+        client.jobs().await_workforce(|all| block.check_resources(&all.resources()).is_ok()).await?;
+    Ok((block, workforce.resources()))
 }

@@ -16,6 +16,7 @@ const [failures, files, queryConsole] = [new Failures(), new Files(), new Consol
 const byId = (id) => document.getElementById(id);
 let span = SPANS["5 min"];
 let trouble = { down: [], weak: [] };
+let misfit;
 
 class Loop {
   answeredAt;
@@ -68,8 +69,9 @@ const map = new Loop([partitionsPanel], () => live.PARTITIONS, ([partitions]) =>
 
 const rest = new Loop(
   [...Object.values(otherPanels), failures.panel],
-  () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, Failures.JOBS, "commit"].join(";\n"),
-  ([[{ now }], activity, jobs, workers, events, failing]) => {
+  () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS, "commit"].join(";\n"),
+  ([[{ now }], activity, jobs, workers, events, failing, misfits]) => {
+    [misfit] = misfits;
     live.drawActivity(activity, moment(now), span, workers);
     live.drawJobs(jobs, moment(now));
     live.drawWorkers(workers);
@@ -95,6 +97,10 @@ function judge() {
   if (!map.answeredAt) return ["waiting", "connecting"];
   if (trouble.shortage) return ["down", "full", `${trouble.shortage}, so new work is refused. Remove jobs or files, or add stores.`];
   if (trouble.weak.length) return ["weak", "degraded", `${name(trouble.weak)} an election under way, or a replica that is missing, down or catching up.`];
+  if (misfit) {
+    const others = misfit.jobs > 1 ? ` The table misfits lists ${misfit.jobs} jobs with such tasks.` : "";
+    return ["weak", "a task fits no worker", `Task ${misfit.task} of job ${misfit.job} waits for a worker that fits: ${misfit.reason}.${others}`];
+  }
   return ["well", "healthy"];
 }
 

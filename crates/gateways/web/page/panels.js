@@ -24,6 +24,8 @@ export const JOBS = `select job, state, tasks, sealed, expected_tasks, done, run
   submitted_at, finished_at, submitter_lost
 from jobs order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
 
+export const MISFITS = "select job, task, reason, count(*) over () as jobs from misfits order by job limit 1";
+
 export const EVENTS = `select at, kind, subject, detail, partition_id
 from events where kind <> 'directory_spread' order by at desc limit 30`;
 

@@ -1,11 +1,12 @@
 //! Whether any worker could take a ready task. Only all the work partitions together know that.
 
-use crate::resources::{Equipment, Needs};
+use crate::resources::{Equipment, GPU, Needs};
 use crate::tasks::Obstacle;
 use crate::workers::SetAside;
 use crate::{JobId, Name, SessionId};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 /// Reads what a work partition knows of the workers that have come to it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,9 +55,13 @@ impl Workforce {
         Workforce(sightings)
     }
 
-    /// The names of the resources that the workers have. A name may repeat.
-    pub fn resources(&self) -> impl Iterator<Item = &Name> {
-        self.0.iter().flat_map(|worker| worker.equipment.amounts.resources.keys())
+    /// The names of the resources that the workers have, and that of GPUs, which is always known.
+    pub fn resources(&self) -> BTreeSet<Name> {
+        self.0
+            .iter()
+            .flat_map(|worker| worker.equipment.amounts.resources.keys().cloned())
+            .chain([GPU.into()])
+            .collect()
     }
 
     /// Why a ready task of this width and with these needs has no slots.

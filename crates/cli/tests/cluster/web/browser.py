@@ -252,6 +252,13 @@ def wait_after_a_slow_read_of_failures():
     eventually("fresh failures", lambda: not find("#failures.stale"))
 
 
+def see_a_misfit():
+    expect("#notice", re.escape(f"Task {MARKUP} of job train") + ".*the label fast, which no worker has")
+    photograph("misfit")
+    tablestack("job", "cancel", "train")
+    expect("#health", "healthy")
+
+
 def paste_its_commands():
     def words(selector):
         expect(selector, "^tablestack ")

@@ -91,16 +91,7 @@ impl Query<Scheduler> for ListWorkers {
 
 impl Query<Scheduler> for ListDemanding {
     fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Vec<Demanding>, Refusal> {
-        let part = scheduler.parts.get(&self.job).and_then(|part| part.open());
-        let tasks = part.into_iter().flat_map(Part::demanding_tasks).take(PAGE_ROWS);
-        let mut bytes = 0;
-        let page = tasks.take_while(|task| {
-            bytes += (task.id.len() + task.needs().bytes()) as u64;
-            bytes <= PAGE_BYTES
-        });
-        Ok(page
-            .map(|task| Demanding { id: task.id.clone(), slots: task.slots, needs: task.needs().clone() })
-            .collect())
+        Ok(scheduler.demanding_tasks(self.job))
     }
 }
 
@@ -176,6 +167,24 @@ impl Scheduler {
         part.is_some_and(|part| {
             part.demanding_tasks().next().is_some() || part.queued() > 0 && self.knows_of_set_aside()
         })
+    }
+
+    /// A page of the largest ready tasks of a job's queues, leaving out those that fit every worker.
+    pub fn demanding_tasks(&self, job: JobId) -> Vec<Demanding> {
+        let part = self.parts.get(&job).and_then(|part| part.open());
+        let tasks = part.into_iter().flat_map(Part::demanding_tasks).take(PAGE_ROWS);
+        let mut bytes = 0;
+        let page = tasks.take_while(|task| {
+            bytes += (task.id.len() + task.needs().bytes()) as u64;
+            bytes <= PAGE_BYTES
+        });
+        page.map(|task| Demanding { id: task.id.clone(), slots: task.slots, needs: task.needs().clone() })
+            .collect()
+    }
+
+    /// Includes every job that has a ready task.
+    pub fn active_jobs(&self) -> impl Iterator<Item = JobId> {
+        self.active.iter().copied()
     }
 
     fn knows_of_set_aside(&self) -> bool {
