@@ -108,6 +108,11 @@ fn memory_and_gpus_add_up_like_slots() {
 }
 
 #[test]
+fn a_lone_worker_is_not_passed_round_with_part_of_its_memory_behind_it() {
+    assert_eq!(run(&Scenario::draw(277).with_needs(), false).violation, None);
+}
+
+#[test]
 fn what_is_too_large_is_split_or_fails_alone() {
     sweep(8, Scenario::with_giants);
 }

@@ -14,6 +14,7 @@ use super::pool::{Dispatch, Earmark, Offer, Shortage};
 use super::turns::Queue;
 use crate::tables::{QueueKey, Request, Scheduler, Task, Want};
 use std::cmp::Reverse;
+use std::time::Duration;
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::resources::{Amounts, Needs};
 use tablestack_protocol::{JobId, SessionId};
@@ -21,6 +22,9 @@ use tablestack_protocol::{JobId, SessionId};
 /// A rival goes before a task of its own priority if it has waited this much longer. Short tasks thus get turns of this
 /// length, and do not move their worker each time that one ends.
 const RIVAL_LEAD_TICKS: u64 = 10;
+/// A worker stays this long before it is sent to a rival, so that what its last session has released can catch up with it.
+/// Otherwise it could go round for ever with a part of its memory one stay behind.
+const SETTLING: Duration = Duration::from_millis(50);
 
 impl Scheduler {
     pub(super) fn needs_at(&self, job: JobId, place: QueueKey) -> Needs {
@@ -115,6 +119,16 @@ impl Scheduler {
                 |offer: &Offer| may_use(offer) && self.serves(&dispatch.shortage, offer.session, &want);
             match dispatch.pool.iter().position(serves) {
                 Some(emptiest) if dispatch.pool[emptiest].free > want.gathered => {
+                    let id = dispatch.pool[emptiest].session;
+                    if self
+                        .sessions
+                        .get(&id)
+                        .is_some_and(|session| txn.now().since(session.opened_at) < SETTLING)
+                    {
+                        dispatch.shortage.earmark(id, &want.needs.amounts);
+                        dispatch.hold(emptiest, want.width);
+                        continue;
+                    }
                     self.send_on(txn, dispatch.pool.remove(emptiest).session, from);
                     self.balancer.requests.retain(|it| (it.from, &it.want.needs) != (from, &want.needs));
                 }
