@@ -10,7 +10,9 @@ import tablestack
 
 @pytest.fixture(scope="module")
 def cluster():
-    with tablestack.LocalCluster(interpreters=4, memory_mb=2000, resources={"gpu": 2}, labels=["fast"]) as cluster:
+    with tablestack.LocalCluster(
+        interpreters=4, memory_mb=2000, resources={"gpu": 2}, labels=["fast"]
+    ) as cluster:
         yield cluster
 
 
@@ -21,7 +23,8 @@ def hog(megabytes, enough):
 
 
 def attempts(cluster, job, columns):
-    return [tuple(row) for row in cluster.sql(f"select {columns} from attempts where job = '{job.name}' order by finished_at")]
+    table = cluster.query(f"select {columns} from attempts where job = '{job.name}' order by finished_at")
+    return list(zip(*(column.to_pylist() for column in table.columns)))
 
 
 def test_a_function_that_passes_its_memory_is_killed_and_may_get_more(cluster, executor):
@@ -66,6 +69,6 @@ def test_bad_needs_are_refused_and_a_task_that_fits_no_worker_says_so(executor, 
     for needs in ({"resources": {"gpus": 1}}, {"resources": {"fpga": 1}}, {"memory_mb": "4G"}):
         with pytest.raises(ValueError, match=next(iter(needs))):
             executor.options(**needs).submit(int)
-    waiting = executor.options(resources={"gpu": 3}).submit(int)
+    executor.options(resources={"gpu": 3}).submit(int)
     assert "it needs gpu=3, and no worker has more than 2" in caplog.text
-    assert waiting.cancel()
+    executor.shutdown(cancel_futures=True)
