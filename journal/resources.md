@@ -29,6 +29,15 @@ Simulated time, three workers of 16 slots (`stories/needs.rs`), before the settl
 | a task that needs all of a worker's memory, among 3,000 small ones | | 0.8 s | 2.5 s |
 | one that also needs all its GPUs and slots | | 4.3 s | 10.8 s |
 
+Real time, two runs each, with a debug build at a load above 500, so only large differences count. Two workers had 8 slots, 8 GB and 8 GPUs each:
+
+| | no needs | 100 MB | other |
+| --- | --- | --- | --- |
+| 500 times `true` | 3.1, 1.9 s | 2.9, 2.8 s | with a GPU: 4.0, 2.1 s |
+| 10,000 empty `sim` tasks | 7.0, 5.2 s | 5.3, 4.0 s | of 1 to 1,500 MB: 24.6, 15.5 s |
+
+The last job fills the memory, which probably leaves no room for reserves. That was not profiled. The night was not timed for this change alone.
+
 ## What went wrong
 
 - **A worker went round for ever.** At first a worker was sent to a rival in the entry that opened its session. Seed 277 of the first 300 with `--needs` made 5,800 moves and started nothing.
