@@ -34,3 +34,15 @@ These rivals were reasoned about, and not built:
 - *Input versions are enough to carry a change downstream.* Programs also pass data through shared disks, and are then tied only by `after`. So a seal travels along `after`. A `sim` task with no program before it sends the old message and has no row.
 - *Replace only the version that the attempt saw.* A slow task of the unmended job would then run again and overwrite the mended job's output. So job numbers order the writers, and a reuse too marks the output as its job's.
 - *A folder is just many inputs.* A merge of `/parts` would read the parts of dropped tasks, and its own old output. It is not shown the latter, and fails on the former.
+
+## Times
+
+`bench/reuse` runs chains of two `cp`. These are seconds, with a test build and data in memory, on 32 cores whose load was about 100 from other work.
+
+| tasks | first run | all reused | 2% run again |
+| --- | --- | --- | --- |
+| 100, three times | 0.17 to 0.34 | 0.17 to 0.20 | 0.17 to 0.21 |
+| 100,000, once | 56 | 44 | 40 |
+
+So a reuse cost most of what a trivial program does. In those runs, all lookups went to the partition of the outputs' directory. They were then moved to each task's own partition, and **that gain is not shown**.
+To reuse 10,000 tasks took 5.6, 36, 56 and 30 s the first way, and 2.7, 27, 39 and 55 s the second, alternately, on a machine so busy that the first run took from 6 to 54 s. The night was not timed.
