@@ -61,6 +61,10 @@ impl Catalog {
         let assumed = match *given {
             [Type::Unknown, known] | [known, Type::Unknown] if is_operator => &[known, known],
             [Type::Unknown] if is_cast => &[Type::Text][..],
+            // PostgreSQL cannot round a float8 to places, so our overload for that must not be preferred.
+            [Type::Unknown, places] if name == "round" && places.promotes_to(Type::Int4) => {
+                &[Type::Numeric, Type::Int4]
+            }
             _ => given,
         };
         let candidates = match self.exact(name, assumed) {

@@ -62,7 +62,9 @@ fn read_local(text: &str) -> Option<(NaiveDateTime, &str)> {
     let date =
         NaiveDate::from_ymd_opt(digits(year, 4..=4)? as i32, digits(month, 1..=2)?, digits(day, 1..=2)?)?;
     let zone = rest.trim_start_matches(|letter| matches!(letter, '0'..='9' | ':' | '.'));
-    let micros = read_clock(&rest[..rest.len() - zone.len()]).filter(|&micros| micros < DAY)?;
+    // JDBC sends a date with an offset, and no time.
+    let clock = if rest.starts_with(['+', '-']) { "00:00" } else { &rest[..rest.len() - zone.len()] };
+    let micros = read_clock(clock).filter(|&micros| micros < DAY)?;
     Some((date.and_time(NaiveTime::MIN) + TimeDelta::microseconds(micros), zone.trim_ascii_start()))
 }
 
