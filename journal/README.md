@@ -130,6 +130,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | decision | outcome | rests on |
 | --- | --- | --- |
 | [Starting programs](keepers.md) | A pool of small supervisors, which outlive a killed worker and end its programs | reasoning |
+| [Live logs, and cancelling one task](live-logs.md) | Pages of 4 KiB in calls of their own, so short tasks make none | reasoning |
 | [A program's deadline](watchdogs.md) | A timer that only a renewal moves, and that runs through a suspend | reasoning |
 | [What a program costs](program-cost.md) | Within twice `xargs` from four slots on. With one, the commit alone is too much | rivals |
 | [A program's log](logs.md) | Its end in a row, and the rest on the tape | reasoning |

@@ -22,6 +22,7 @@ use tablestack_protocol::growing::{ConstantId, NamedTask};
 use tablestack_protocol::jobs::{self, JobRefusal};
 use tablestack_protocol::path::Paths;
 use tablestack_protocol::resources;
+use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::tasks::Work;
 use tablestack_protocol::workforce::Workforce;
 
@@ -106,7 +107,7 @@ type Report = (String, Option<String>, u64, u64, u64, u64, String, u64);
 /// A task's id, its state, its error, and its value: bytes, a [`LargeValue`] or `None`.
 type Ending = (String, &'static str, Option<String>, Py<PyAny>);
 /// The exit code, and what was printed on each stream.
-type Log = (u8, Vec<u8>, Vec<u8>);
+type Log = (Option<u8>, Vec<u8>, Vec<u8>);
 
 fn report(jobs::Job { state, flaw, progress, .. }: jobs::Job) -> Report {
     let jobs::Progress { tasks, done, failed, skipped, digest, reused, .. } = progress;
@@ -223,8 +224,10 @@ impl Job {
         ended.map(|ended| self.convert(python, ended)).transpose()
     }
 
-    fn log(&self, python: Python<'_>, id: &str) -> PyResult<Option<Log>> {
-        let log = self.home.wait(python, self.client.jobs().log(&self.job, id))?;
+    fn log(&self, python: Python<'_>, id: &str, attempt: Option<u32>) -> PyResult<Option<Log>> {
+        let log = self
+            .home
+            .wait(python, async { self.client.jobs().logs(&self.job, id, attempt).await?.get().await })?;
         Ok(log.map(|log| (log.exit_code, log.stdout, log.stderr)))
     }
 
@@ -255,6 +258,12 @@ impl Job {
                 cancelled => cancelled.map(drop),
             }
         })
+    }
+
+    /// Returns `false` if the task had ended in another way.
+    fn cancel_task(&self, python: Python<'_>, id: &str) -> PyResult<bool> {
+        let state = self.home.wait(python, self.client.jobs().cancel_task(&self.job, id))?;
+        Ok(state == TaskState::Cancelled || !state.is_final())
     }
 
     fn withdraw(&self, python: Python<'_>, ids: Vec<PyBackedStr>) -> PyResult<()> {

@@ -38,6 +38,8 @@ pub struct JobReport {
     pub reused: u64,
     pub failed: u64,
     pub skipped: u64,
+    /// By `task cancel`.
+    pub cancelled: u64,
     /// Attempts beyond each task's first.
     pub reruns: u64,
     pub messages: u64,
@@ -95,6 +97,7 @@ impl JobReport {
             reused: progress.reused,
             failed: progress.failed,
             skipped: progress.skipped,
+            cancelled: progress.cancelled,
             reruns: progress.reruns,
             messages: progress.messages,
             file_bytes: progress.file_bytes,
@@ -197,7 +200,9 @@ impl fmt::Display for JobReport {
         if self.reused > 0 {
             write!(f, " ({} reused)", HumanCount(self.reused))?;
         }
-        for (count, what) in [(self.failed, "failed"), (self.skipped, "skipped")] {
+        for (count, what) in
+            [(self.failed, "failed"), (self.cancelled, "cancelled"), (self.skipped, "skipped")]
+        {
             if count > 0 {
                 write!(f, ", {} {what}", HumanCount(count))?;
             }

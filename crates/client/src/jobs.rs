@@ -1,29 +1,24 @@
 //! Watching and steering jobs that have been submitted.
 
-use crate::cipher;
 use crate::{Client, Error, Result};
-use bytes::Bytes;
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use std::collections::BTreeSet;
 use std::pin::pin;
 use std::time::Duration;
 use tablestack_protocol::cluster::PartitionKind;
-use tablestack_protocol::content::Content;
-use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::jobs::{
     AwaitRound, GetJob, Job, JobRefusal, JobState, ListJobs, RemoveJob, RetryJob, StopJob,
 };
 use tablestack_protocol::limits::TICK;
-use tablestack_protocol::programs::{Printed, ReadLog};
 use tablestack_protocol::roles::Right;
 use tablestack_protocol::tasks::{
-    ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskReport,
+    CancelTask, ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskReport, TaskState,
 };
 use tablestack_protocol::workforce::{ListDemanding, ListWorkers, Workforce};
-use tablestack_protocol::{JobId, Name, PartitionId, Refusal, TaskRef, refusals};
+use tablestack_protocol::{JobId, Name, PartitionId, TaskRef, refusals};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 /// The name that stands for the caller's newest job, unless a job is really called that.
 pub const LAST: &str = "last";
@@ -32,6 +27,9 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 const LOOKS_FOR_WORKERS: u32 = 20;
 /// How often the wait for a job that was stopped asks whether its partitions are there.
 const OUTAGE_CHECK_EVERY: Duration = Duration::from_secs(1);
+/// How long [`Jobs::cancel_task`] waits. A dead worker's lease ends sooner.
+const STOP_PATIENCE: Duration = Duration::from_secs(30);
+const STOP_CHECK_EVERY: Duration = Duration::from_millis(50);
 /// The most blocking tasks that an explanation names.
 const BLOCKERS_NAMED: usize = 20;
 
@@ -59,16 +57,6 @@ pub struct Explained {
     pub explanation: Explanation,
     /// Some of the unfinished tasks that it comes after or gets mail from.
     pub blocked_by: Vec<TaskReport>,
-}
-
-/// How a task's program ended, and what is kept of what it printed.
-#[derive(Clone, Debug)]
-pub struct TaskLog {
-    pub attempt: u32,
-    /// 128 and the signal's number, if a signal ended it.
-    pub exit_code: u8,
-    pub stdout: Vec<u8>,
-    pub stderr: Vec<u8>,
 }
 
 impl Client {
@@ -262,44 +250,24 @@ impl<'a> Jobs<'a> {
         Ok(Explained { partition, explanation, blocked_by })
     }
 
-    /// The log of a task's last attempt whose program has ended, if there is one.
-    pub async fn log(self, job: &Job, task: &str) -> Result<Option<TaskLog>> {
+    /// Cancels one task, and waits a while for it to stop. Returns its state: `Cancelled`; or another
+    /// [final](TaskState::is_final) one if it had ended before; or else that of a task that has yet to stop.
+    pub async fn cancel_task(self, job: &Job, task: &str) -> Result<TaskState> {
         let (partition, explanation) = self.locate(job, task).await?;
-        let read = ReadLog { job: job.id, task: explanation.task.number };
-        let mut gone = None;
-        while let Some(log) = self.0.read(partition, read.clone()).await? {
-            match try_join(self.printed(log.stdout), self.printed(log.stderr)).await {
-                // A later attempt's log may have just taken its place.
-                Err(Error::Refused(Refusal::NoBytes)) if gone != Some(log.attempt) => {
-                    gone = Some(log.attempt)
-                }
-                printed => {
-                    let (stdout, stderr) = printed?;
-                    return Ok(Some(TaskLog {
-                        attempt: log.attempt,
-                        exit_code: log.exit_code,
-                        stdout,
-                        stderr,
-                    }));
-                }
+        let deadline = Instant::now() + STOP_PATIENCE;
+        loop {
+            let state =
+                self.0.call(partition, CancelTask { job: job.id, task: explanation.task.number }).await?;
+            if state.is_final() || Instant::now() >= deadline {
+                return Ok(state);
             }
+            sleep(STOP_CHECK_EVERY).await;
         }
-        Ok(None)
-    }
-
-    async fn printed(self, printed: Printed) -> Result<Vec<u8>> {
-        let start = match printed.start.as_deref() {
-            Some(&Encrypted { content: Content::Small { partition, extent }, key }) => {
-                cipher::apply(key, self.0.fetch(partition, &[extent]).await?.swap_remove(0))
-            }
-            _ => Bytes::new(),
-        };
-        Ok([&start[..], &printed.end].concat())
     }
 
     /// Asks every partition, since only the submitter knew where it placed the task. One that is down
     /// matters only if no other has it.
-    async fn locate(self, job: &Job, task: &str) -> Result<(PartitionId, Explanation)> {
+    pub(crate) async fn locate(self, job: &Job, task: &str) -> Result<(PartitionId, Explanation)> {
         let ask = |&partition| async move {
             (partition, self.0.read(partition, ExplainTask { job: job.id, id: task.into() }).await)
         };

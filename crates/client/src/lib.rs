@@ -13,6 +13,7 @@ mod client;
 pub mod files;
 pub mod growing;
 pub mod jobs;
+pub mod logs;
 pub mod mail;
 pub mod submit;
 pub mod verify;

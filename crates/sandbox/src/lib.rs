@@ -11,7 +11,7 @@
 //! - `talk` is what the two say to each other.
 //! - `cache` keeps large inputs for all of a machine's workers, `supply` is an attempt's way to it, and `files` writes them.
 //! - `timer` tells the keeper when the lease may have ended.
-//! - `printout` holds what a resident program prints.
+//! - `printout` holds what a running program has printed.
 //! - `keeper` is the keeper's side.
 //! - `reaper` does the duties of a keeper that is killed or stopped, and `warden` ends its program if the worker cannot.
 //! - `remains` kills the processes that a program has left behind, and `litter` removes its files.

@@ -3,7 +3,7 @@
 
 use crate::cache::{Cache, random_name};
 use crate::keeper::cannot;
-use crate::printout::Pipes;
+use crate::printout::{Pipes, Told};
 use crate::reaper::Process;
 use crate::secrets::Survey;
 use crate::supply::Supply;
@@ -30,7 +30,7 @@ use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::{Time, codec};
 use tablestack_worker::sandbox::{
-    Ended, Exit, LargeInput, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes, Watchdog,
+    Ended, Exit, LargeInput, Printout, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes, Watchdog,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -155,7 +155,7 @@ impl Sandboxes for Keepers {
             drop(hired.keeper.take());
             ended
         });
-        Ok(Resident { line: Box::new(line), printout: Box::new(printout), ended, watchdog, secrets })
+        Ok(Resident { line: Box::new(line), printout: Arc::new(printout), ended, watchdog, secrets })
     }
 
     fn uptime(&self) -> Duration {
@@ -238,7 +238,7 @@ impl Pool {
         let timer = Arc::new(timer);
         process.put_under(&self.warden, timer.clone())?;
         let (answers, thread) = (BufReader::new(answers), thread::current().id());
-        Ok(Keeper { requests, answers, timer, owes_answer: false, thread, process })
+        Ok(Keeper { requests, answers, timer, owes_answer: false, told: Weak::new(), thread, process })
     }
 
     fn rouse_warden(&self) -> io::Result<()> {
@@ -333,6 +333,12 @@ impl Hired {
 
 #[async_trait]
 impl Sandbox for Hired {
+    fn printout(&mut self) -> Arc<dyn Printout> {
+        let told = Arc::<Told>::default();
+        self.keeper.iter_mut().for_each(|keeper| keeper.told = Arc::downgrade(&told));
+        told
+    }
+
     fn watchdog(&self) -> Arc<dyn Watchdog> {
         self.timer.clone()
     }
@@ -399,6 +405,8 @@ struct Keeper {
     answers: BufReader<OwnedReadHalf>,
     timer: Arc<Timer>,
     owes_answer: bool,
+    /// Where its news goes.
+    told: Weak<Told>,
     /// The thread whose runtime watches the socket.
     thread: ThreadId,
     process: Process,
@@ -408,18 +416,28 @@ impl Keeper {
     async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<Result<T, SandboxError>> {
         self.owes_answer = true;
         self.requests.write_all(&talk::frame(request)).await?;
-        let frame = hear(&mut self.answers).await?;
+        let frame = hear(&mut self.answers, &self.told).await?;
         let answer = codec::decode(&frame).map_err(io::Error::other)?;
         self.owes_answer = false;
         Ok(answer)
     }
 }
 
-async fn hear(answers: &mut (impl AsyncRead + Unpin)) -> io::Result<Vec<u8>> {
-    let len = answers.read_u32().await? as usize;
-    if len > ANSWER_BYTES {
-        return Err(io::ErrorKind::InvalidData.into());
+/// Returns the next answer, and passes on the news that comes before it.
+async fn hear(answers: &mut (impl AsyncRead + Unpin), told: &Weak<Told>) -> io::Result<Vec<u8>> {
+    loop {
+        let header = answers.read_u32().await?;
+        let len = (header & !talk::IS_NEWS) as usize;
+        if len > ANSWER_BYTES {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        let mut frame = vec![0; len];
+        answers.read_exact(&mut frame).await?;
+        if header & talk::IS_NEWS == 0 {
+            return Ok(frame);
+        }
+        if let Some(told) = told.upgrade() {
+            told.hear(codec::decode(&frame).map_err(io::Error::other)?);
+        }
     }
-    let mut frame = vec![0; len];
-    answers.read_exact(&mut frame).await.map(|_| frame)
 }

@@ -1,17 +1,35 @@
-//! What a resident program prints. The worker reads that itself, so that it can cut it between two tasks at once.
-//!
-//! The keeper could not hand it over meanwhile: it must never wait for a worker while a program runs.
+//! What a running program has printed. The worker reads a resident program's pipes itself, so that it can cut the
+//! output between two tasks at once. It hears of any other program's output from the keeper.
 
-use crate::keeper::Capture;
+use crate::talk::News;
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
 use std::io::{self, IoSlice, PipeWriter};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::fchown;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tablestack_client::task::Owned;
-use tablestack_worker::sandbox::{Captured, Printout};
+use tablestack_protocol::capture::Capture;
+use tablestack_worker::sandbox::Printout;
 use tokio::io::Interest;
 use tokio::net::unix::pipe::Receiver;
+
+/// The worker's copy of what an ordinary program has printed, as far as its keeper has told.
+#[derive(Default)]
+pub struct Told([Mutex<Capture>; 2]);
+
+impl Told {
+    pub fn hear(&self, news: News) {
+        for (mut stream, excerpts) in self.streams().into_iter().zip(news) {
+            excerpts.into_iter().for_each(|excerpt| stream.resume(excerpt));
+        }
+    }
+}
+
+impl Printout for Told {
+    fn streams(&self) -> [MutexGuard<'_, Capture>; 2] {
+        self.0.each_ref().map(|stream| stream.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+}
 
 /// Standard output and standard error, each with the task that keeps it from filling.
 pub struct Pipes([(Arc<Pipe>, Owned<()>); 2]);
@@ -33,12 +51,8 @@ impl Pipes {
 }
 
 impl Printout for Pipes {
-    fn so_far(&self) -> [Captured; 2] {
-        self.0.each_ref().map(|(pipe, _)| pipe.catch_up().clone().finish())
-    }
-
-    fn clear(&self) {
-        self.0.iter().for_each(|(pipe, _)| *pipe.catch_up() = Capture::default());
+    fn streams(&self) -> [MutexGuard<'_, Capture>; 2] {
+        self.0.each_ref().map(|(pipe, _)| pipe.catch_up())
     }
 }
 

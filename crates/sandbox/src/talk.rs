@@ -2,14 +2,22 @@
 //!
 //! Each frame is a length and a value. The keeper answers each request that has an `Answer` here with a
 //! `Result` of that type and [`SandboxError`](tablestack_worker::sandbox::SandboxError), before it reads the next.
+//! While a program runs, frames of [`News`] may come before the answer.
 
 use crate::Settings;
 use crate::cache::Cached;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
+use tablestack_protocol::capture::Excerpt;
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::{Time, codec};
+
+/// This bit is set in the length of a frame of [`News`].
+pub const IS_NEWS: u32 = 1 << 31;
+
+/// What has been printed since the last news, on standard output and standard error.
+pub type News = [Vec<Excerpt>; 2];
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
@@ -36,9 +44,17 @@ pub enum Request {
 }
 
 pub fn frame(value: &impl Serialize) -> Vec<u8> {
+    frame_with(0, value)
+}
+
+pub fn frame_news(news: &News) -> Vec<u8> {
+    frame_with(IS_NEWS, news)
+}
+
+fn frame_with(flag: u32, value: &impl Serialize) -> Vec<u8> {
     let mut frame = vec![0; 4];
     codec::encode_into(value, &mut frame);
     let len = frame.len() as u32 - 4;
-    frame[..4].copy_from_slice(&len.to_be_bytes());
+    frame[..4].copy_from_slice(&(flag | len).to_be_bytes());
     frame
 }

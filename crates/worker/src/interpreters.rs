@@ -64,7 +64,7 @@ pub(crate) struct Interpreter {
     secrets: Box<dyn Secrets>,
     line: BufReader<Box<dyn Duplex>>,
     /// Is cleared as it is given a task.
-    pub printout: Box<dyn Printout>,
+    pub printout: Arc<dyn Printout>,
     has_greeted: bool,
     /// Whether an earlier task has run in it, and may have left memory in use.
     is_reused: bool,

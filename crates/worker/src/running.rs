@@ -25,6 +25,8 @@ pub struct Running {
     /// The built-in kinds have none.
     programs: Option<Box<Programs>>,
     is_held: bool,
+    /// Whether it has been stopped, and will report that by itself.
+    is_stopping: bool,
     observed: Option<Box<(Arc<dyn Observer>, Lease)>>,
 }
 
@@ -83,7 +85,7 @@ impl Spawned {
 
 impl Running {
     pub fn start(
-        attempt: Attempt,
+        mut attempt: Attempt,
         observed: Option<Box<(Arc<dyn Observer>, Lease)>>,
         workshop: &Arc<Workshop>,
         sleepers: &mut Sleepers,
@@ -96,7 +98,7 @@ impl Running {
             Some(ending) => wait_out(ending, workshop, sleepers),
             None => Some(Spawned::until_reported(work, workshop)),
         };
-        Running { spawned, programs, is_held: false, observed }
+        Running { spawned, programs, is_held: false, is_stopping: false, observed }
     }
 
     fn set_held(&mut self, is_held: bool) {
@@ -131,11 +133,15 @@ impl Task for Running {
     }
 
     fn stop(&mut self, ending: Piece) -> Option<Piece> {
+        if self.is_stopping {
+            return None;
+        }
         let Some(programs) = self.programs.as_deref().filter(|programs| programs.are_running()) else {
             return Some(ending);
         };
         // This drops the attempt, which ends its programs.
         let programs = programs.clone();
+        self.is_stopping = true;
         self.spawned = Some(Spawned::new(|| programs.report_when_gone(ending)));
         None
     }

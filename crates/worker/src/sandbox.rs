@@ -5,10 +5,11 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::fmt;
-use std::sync::Arc;
+use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 use tablestack_client::task::Owned;
 use tablestack_protocol::Time;
+use tablestack_protocol::capture::{Capture, Captured};
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::resources::Usage;
@@ -64,18 +65,27 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 pub struct Resident {
     /// The other end of its standard input, which is a socket.
     pub line: Box<dyn Duplex>,
-    pub printout: Box<dyn Printout>,
+    /// What it prints into two pipes. It gets those with the first byte on its line, and is to make them its standard
+    /// output and standard error. What it prints before that is in [`Ended`].
+    pub printout: Arc<dyn Printout>,
     /// Dropping this ends all its processes.
     pub ended: Owned<Result<Ended, SandboxError>>,
     pub watchdog: Arc<dyn Watchdog>,
     pub secrets: Box<dyn Secrets>,
 }
 
-/// What a resident program has printed into two pipes. It gets those with the first byte on its line, and is to make
-/// them its standard output and standard error. What it prints before that is in [`Ended`].
+/// What a running program has printed.
 pub trait Printout: Send + Sync {
-    fn so_far(&self) -> [Captured; 2];
-    fn clear(&self);
+    /// Standard output and standard error.
+    fn streams(&self) -> [MutexGuard<'_, Capture>; 2];
+
+    fn so_far(&self) -> [Captured; 2] {
+        self.streams().map(|stream| stream.clone().finish())
+    }
+
+    fn clear(&self) {
+        self.streams().into_iter().for_each(|mut stream| *stream = Capture::default());
+    }
 }
 
 /// The secrets that a program was kept from when it started.
@@ -88,6 +98,8 @@ pub trait Secrets: Send + Sync {
 /// A fresh folder, in which one program runs. Dropping it ends all its processes, and clears the folder away.
 #[async_trait]
 pub trait Sandbox: Send {
+    /// What its program will print. It lags by a moment, and [`Ended`] has the rest.
+    fn printout(&mut self) -> Arc<dyn Printout>;
     fn watchdog(&self) -> Arc<dyn Watchdog>;
     /// Adds at most a block to a file, which is made with its parents if it is not there, and then sets its time.
     /// A name that ends in `/` makes only a folder.
@@ -178,12 +190,4 @@ impl fmt::Display for Exit {
             ),
         }
     }
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Captured {
-    /// How many bytes were printed.
-    pub size: u64,
-    /// At most [`LOG_BYTES`](tablestack_protocol::limits::LOG_BYTES) of them.
-    pub kept: Bytes,
 }

@@ -21,7 +21,7 @@ if TYPE_CHECKING:
     from ._native import _Ending
 
 T = TypeVar("T")
-# Stands for the error of each task that was withdrawn, or was left when its job was cancelled.
+# Stands for the error of each task that was withdrawn or cancelled, or was left when its job was cancelled.
 _CANCELLED = concurrent.futures.CancelledError()
 
 
@@ -61,7 +61,7 @@ class Future(concurrent.futures.Future[T]):
         return value.get() if type(value) is _Unfetched else value  # type: ignore[no-any-return]
 
     def cancel(self) -> bool:
-        """This does nothing. `Job.shutdown` can cancel all that have not begun, and `Job.cancel` ends them all."""
+        """This does nothing. See `Job.cancel_task`, `Job.shutdown` and `Job.cancel`."""
         return self.cancelled()
 
     def __reduce__(self) -> NoReturn:
@@ -229,7 +229,7 @@ class Resolver:
         value = None
         error: BaseException | None = None
         try:
-            if state == "skipped" and id in self._withdrawn:
+            if state == "cancelled" or (state == "skipped" and id in self._withdrawn):
                 error = _CANCELLED
             elif state != "done":
                 error = _exception(*ending)

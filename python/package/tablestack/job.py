@@ -43,7 +43,9 @@ class Report:
 
 
 class Log(NamedTuple):
-    exit_code: int
+    """An attempt that still runs, or was cut short, has no exit code."""
+
+    exit_code: int | None
     stdout: bytes
     stderr: bytes
 
@@ -183,10 +185,29 @@ class Job(Submitter, concurrent.futures.Executor):
                     seen.add(ending[0])
                     yield self._resolver.resolved(ending)
 
-    def log(self, task: str | Future[Any] | TaskId) -> Log | None:
-        """What a task printed in its last attempt, if anything."""
-        log = self._native.log(task if isinstance(task, str) else task.id)
+    def log(self, task: str | Future[Any] | TaskId, attempt: int | None = None) -> Log | None:
+        """What a task has printed so far, if anything: in this attempt, counted from 1, or in its latest."""
+        log = self._once_arrived(task, lambda id: self._native.log(id, attempt))
         return log and Log(*log)
+
+    def cancel_task(self, task: str | Future[Any] | TaskId) -> bool:
+        """Stops one task, even if it runs. Its future is cancelled, and the tasks that need it are skipped.
+
+        Returns false if the task had ended in another way.
+        """
+        return self._once_arrived(task, self._native.cancel_task)
+
+    def _once_arrived(self, task: str | Future[Any] | TaskId, ask: Callable[[str], T]) -> T:
+        """A task that this program has just submitted may still be on its way to its partition."""
+        id = task if isinstance(task, str) else task.id
+        with contextlib.suppress(NotFound):
+            return ask(id)
+        while id in self._resolver.submitted():
+            self.flush()
+            with contextlib.suppress(NotFound):
+                return ask(id)
+            time.sleep(0.01)
+        return ask(id)
 
     def report(self) -> Report:
         return Report(*self._native.report())  # type: ignore[arg-type]

@@ -42,6 +42,7 @@ pub mod status;
 pub mod store;
 pub mod submit;
 pub mod task;
+mod task_log;
 pub mod up;
 pub mod verify;
 pub mod worker;

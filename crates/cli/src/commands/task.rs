@@ -1,18 +1,18 @@
 //! `tablestack task …`
 
+use super::task_log;
 use crate::output::counted;
 use crate::{Global, block_on, escape, output};
-use anyhow::Context;
+use anyhow::bail;
 use serde::Serialize;
 use serde_json::json;
-use std::io::{self, IsTerminal, Write};
-use tablestack_client::jobs::{Explained, TaskLog};
+use tablestack_client::jobs::Explained;
 use tablestack_protocol::exchange::SetAside;
 use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::tasks::{Explanation, Obstacle, TaskState};
 use tablestack_protocol::{Name, PartitionId};
 
-/// Look at one task
+/// Look at one task, or cancel it
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -29,7 +29,12 @@ enum Verb {
         task: String,
     },
     /// Print what its program printed, each stream on its own
-    Log {
+    Log(task_log::Args),
+    /// Stop one task, or keep it from starting
+    ///
+    /// The tasks that depend on it are skipped, and the others go on. The job then ends as failed, and `job retry`
+    /// runs the task again. Only the job's owner or an admin may cancel a task.
+    Cancel {
         /// The job's name, or `last` for your newest
         job: String,
         /// The task's id
@@ -66,36 +71,25 @@ struct Blocker {
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     match args.verb {
         Verb::Explain { job, task } => explain(&job, &task, global),
-        Verb::Log { job, task } => log(&job, &task, global),
+        Verb::Log(args) => task_log::run(args, global),
+        Verb::Cancel { job, task } => cancel(&job, &task, global),
     }
 }
 
-fn log(job: &str, task: &str, global: &Global) -> anyhow::Result<()> {
-    let TaskLog { attempt, exit_code, stdout, stderr } = block_on(async {
+fn cancel(job: &str, task: &str, global: &Global) -> anyhow::Result<()> {
+    let (job, state) = block_on(async {
         let client = global.client().await?;
         let job = client.jobs().get(job).await?;
-        client.jobs().log(&job, task).await?.with_context(|| {
-            let advice =
-                format!("`tablestack task explain {}` says why", escape::arguments(&[&job.name, task]));
-            format!("task {task} has no log, since no program of its has ended; {advice}")
-        })
+        let state = client.jobs().cancel_task(&job, task).await?;
+        Ok((job.name, state))
     })?;
-    if global.json {
-        let (stdout, stderr) = (String::from_utf8_lossy(&stdout), String::from_utf8_lossy(&stderr));
-        return output::json(
-            &json!({"id": task, "attempt": attempt, "exit_code": exit_code, "stdout": stdout, "stderr": stderr}),
-        );
+    let name = format!("task {} of job {}", escape::one_line(task), escape::one_line(&job));
+    match state {
+        TaskState::Cancelled => output::remark(format!("{name} is cancelled")),
+        _ if state.is_final() => bail!("{name} had already ended, and is {}", state.as_str()),
+        _ => output::remark(format!("{name} will have no result, but is still {}", state.as_str())),
     }
-    output::Stdout.write_all(&stdout)?;
-    output::Stdout.flush()?;
-    match io::stderr().is_terminal() {
-        true => io::stderr().write_all(escape::lines(String::from_utf8_lossy(&stderr)).as_bytes())?,
-        false => io::stderr().write_all(&stderr)?,
-    }
-    if exit_code != 0 {
-        eprintln!("[attempt {attempt} ended with exit code {exit_code}]");
-    }
-    Ok(())
+    if global.json { output::json(&json!({"job": job, "id": task, "state": state})) } else { Ok(()) }
 }
 
 fn explain(job: &str, task: &str, global: &Global) -> anyhow::Result<()> {

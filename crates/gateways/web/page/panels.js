@@ -20,7 +20,7 @@ export const NOW = "select now() as now";
 export const WORKERS = `select state, slots, busy, count(*) as workers
 from workers group by state, slots, busy`;
 
-export const JOBS = `select job, state, tasks, sealed, expected_tasks, done, running, failed, skipped,
+export const JOBS = `select job, state, tasks, sealed, expected_tasks, done, running, failed, skipped, cancelled,
   submitted_at, finished_at, submitter_lost
 from jobs order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
 
@@ -74,7 +74,7 @@ export function drawJobs(jobs, now) {
   const earlier = paces;
   paces = new Map();
   const timing = (job) => {
-    const [began, ended] = [moment(job.submitted_at), job.done + job.failed + job.skipped];
+    const [began, ended] = [moment(job.submitted_at), job.done + job.failed + job.skipped + job.cancelled];
     if (job.state !== "running") return job.finished_at ? `took ${duration(moment(job.finished_at) - began)}` : "";
     if (job.submitter_lost) return make("span.bad", "submitter lost");
     const recent = (earlier.get(job.job + began) ?? []).filter(({ at }) => at > now - PACE_SECONDS);

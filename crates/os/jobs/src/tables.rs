@@ -59,10 +59,10 @@ impl Jobs {
     pub fn report(&self, row: &JobRow) -> Job {
         let mut job = row.job.clone();
         for report in self.reports_of(job.id) {
-            let before = (job.progress.failed, job.progress.skipped);
+            let before = (job.progress.failed, job.progress.skipped, job.progress.cancelled);
             job.progress.add(&report.progress);
             if report.round != row.round {
-                (job.progress.failed, job.progress.skipped) = before;
+                (job.progress.failed, job.progress.skipped, job.progress.cancelled) = before;
             }
         }
         job

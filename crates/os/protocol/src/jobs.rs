@@ -227,11 +227,14 @@ pub struct Progress {
     /// Done tasks that did not run, since their outputs were reused.
     #[serde(with = "Since::<12>")]
     pub reused: u64,
+    /// Tasks that were cancelled one by one since the last retry.
+    #[serde(with = "Since::<12>")]
+    pub cancelled: u64,
 }
 
 impl Progress {
     pub fn ended(&self) -> u64 {
-        self.done + self.failed + self.skipped
+        self.done + self.failed + self.skipped + self.cancelled
     }
 
     pub fn add(&mut self, other: &Progress) {
@@ -239,6 +242,7 @@ impl Progress {
         self.done += other.done;
         self.failed += other.failed;
         self.skipped += other.skipped;
+        self.cancelled += other.cancelled;
         self.reruns += other.reruns;
         self.reused += other.reused;
         self.messages += other.messages;

@@ -13,6 +13,7 @@
 //! - [`procedures`] numbers them all.
 
 pub mod admin;
+pub mod capture;
 pub mod command_line;
 pub mod encrypted;
 pub mod exchange;
@@ -23,6 +24,7 @@ pub mod interpreter;
 pub mod jobs;
 pub mod limits;
 pub mod locks;
+pub mod logs;
 pub mod mail;
 pub mod path;
 pub mod planted;

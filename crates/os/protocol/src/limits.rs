@@ -43,6 +43,8 @@ pub const MAX_ERROR_BYTES: usize = 8 << 10;
 pub const LOG_BYTES: usize = 256 << 10;
 /// How much of the end of that output is kept in the log's row.
 pub const LOG_END_BYTES: usize = 1 << 10;
+/// A task keeps the logs of this many attempts: its first that left one, and its latest.
+pub const LOGS_KEPT: usize = 8;
 /// How much of a program's command line is shown, and kept once it is done.
 pub const COMMAND_LINE_BYTES: usize = 4 << 10;
 /// How many of a task's latest attempts have rows in `attempts`, and how much of each one's error.

@@ -1,8 +1,8 @@
 //! Real programs: what an `exec` task runs, and the log that it leaves.
 
+use crate::Path;
 use crate::content::Content;
 use crate::encrypted::Encrypted;
-use crate::{JobId, Path, TaskNumber};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -52,8 +52,8 @@ pub fn is_local_name(name: &str) -> bool {
     !name.is_empty() && Path::check(&format!("/{name}")).is_ok()
 }
 
-/// How a task's program ended, and what it printed. A task keeps the log of its last attempt that got
-/// so far, whether or not that failed, until its job is removed.
+/// How a task's program ended, and what it printed. It is kept whether or not the attempt failed, until
+/// its job is removed. A program that has not ended has a [partial log](crate::logs).
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
 pub struct Log<C = Content> {
     /// The attempt that left it.
@@ -81,10 +81,4 @@ pub struct Printed<C = Content> {
     pub start: Option<Box<Encrypted<C>>>,
     /// At most [`LOG_END_BYTES`](crate::limits::LOG_END_BYTES).
     pub end: Bytes,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadLog {
-    pub job: JobId,
-    pub task: TaskNumber,
 }

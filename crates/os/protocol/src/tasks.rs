@@ -166,7 +166,20 @@ pub enum TaskState {
     Reserved,
 }
 
+/// Ends one task for this round of its job, and has its worker stop it. The answer is the task's state, which is
+/// `Cancelled` only once nothing runs. Repeat the call until then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CancelTask {
+    pub job: JobId,
+    pub task: TaskNumber,
+}
+
 impl TaskState {
+    /// Whether the task can run again only if its job is retried, if at all.
+    pub fn is_final(self) -> bool {
+        matches!(self, TaskState::Done | TaskState::Failed | TaskState::Skipped | TaskState::Cancelled)
+    }
+
     pub fn as_str(self) -> &'static str {
         match self {
             TaskState::Waiting => "waiting",

@@ -13,7 +13,7 @@ use tablestack_protocol::procedures::SCHEDULER;
 use tablestack_protocol::repair::Phase;
 use tablestack_protocol::{JobId, TaskNumber};
 
-/// A full bag has up to 256 messages.
+/// A full bag has up to 256 messages, and a partial log up to 128 pages.
 const BAGS_A_STEP: usize = 32;
 
 /// The next step in counting references, which a partition sends to itself. It is for the first part from this job on.
@@ -26,6 +26,7 @@ enum Cursor {
     OpenBags(TaskNumber),
     FullBags((TaskNumber, u32)),
     Logs(TaskNumber),
+    OtherLogs((TaskNumber, u32)),
     Values(Kept),
 }
 
@@ -87,7 +88,13 @@ fn count_some(txn: &mut Txn, part: &Part, cursor: Cursor) -> Option<Cursor> {
             let (logs, next) = step_of(part.logs.iter_from(&from));
             txn.spend(logs.len());
             txn.count(logs.iter().flat_map(|(_, log)| log.contents()));
-            Some(next.map_or(Cursor::Values(Kept::Task(0)), Cursor::Logs))
+            Some(next.map_or(Cursor::OtherLogs((0, 0)), Cursor::Logs))
+        }
+        Cursor::OtherLogs(from) => {
+            let mut logs = part.other_logs.iter_from(&from);
+            txn.spend(BAGS_A_STEP);
+            txn.count(logs.by_ref().take(BAGS_A_STEP).flat_map(|(_, row)| row.log.contents()));
+            Some(logs.next().map_or(Cursor::Values(Kept::Task(0)), |&(key, _)| Cursor::OtherLogs(key)))
         }
         Cursor::Values(from) => {
             let (values, next) = step_of(part.growth.values.iter_from(&from));

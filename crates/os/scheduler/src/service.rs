@@ -16,12 +16,12 @@ use tablestack_protocol::cluster::Alert;
 use tablestack_protocol::exchange::{DrainWorker, Exchange, SetAside};
 use tablestack_protocol::growing::{FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
 use tablestack_protocol::jobs::{AwaitRound, JobState};
+use tablestack_protocol::logs::{ReadLog, SaveLog};
 use tablestack_protocol::mail::ReadMail;
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::SCHEDULER;
-use tablestack_protocol::programs::ReadLog;
 use tablestack_protocol::sections::ReadSection;
-use tablestack_protocol::tasks::{ExplainTask, ListTasks, Submit};
+use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
 use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
 use tablestack_protocol::{JobId, LeaseId, SessionId};
 use tablestack_tables::warm::Group;
@@ -45,6 +45,8 @@ impl Service for Scheduler {
         Stored::read::<AwaitRound>(),
         Stored::read::<ListWorkers>(),
         Stored::read::<ListDemanding>(),
+        Stored::call::<SaveLog>(),
+        Stored::call::<CancelTask>(),
         Stored::Message { number: <TaskMail as engine::Message>::NUMBER, handle: on_task_mail },
         Stored::message::<SchedulerMessage>(),
         Stored::message::<PartOrder>(),

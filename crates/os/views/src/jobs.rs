@@ -52,12 +52,24 @@ view! {
         submitted_by: Text = row.job.submitted_by.as_ref()?,
         /// Whether it waits for the rest of its file, and its submitter has been silent for 15 s.
         submitter_lost: Boolean = row.job.submitter_lost,
+        /// Tasks that `task cancel` has ended.
+        cancelled: Integer = row.job.progress.cancelled,
     }
 }
 
 /// The columns for which the work partitions are asked.
-const FROM_PARTS: &[&str] =
-    &["tasks", "expected_tasks", "running", "done", "failed", "skipped", "messages", "file_bytes", "digest"];
+const FROM_PARTS: &[&str] = &[
+    "tasks",
+    "expected_tasks",
+    "running",
+    "done",
+    "failed",
+    "skipped",
+    "cancelled",
+    "messages",
+    "file_bytes",
+    "digest",
+];
 
 struct Row {
     job: Job,

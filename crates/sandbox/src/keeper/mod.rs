@@ -2,7 +2,6 @@
 
 mod alarms;
 mod cage;
-mod capture;
 mod confine;
 mod environment;
 mod folder;
@@ -12,9 +11,9 @@ mod listing;
 mod measures;
 mod overlay;
 mod program;
+mod teller;
 mod tree;
 
-pub(crate) use capture::Capture;
 pub(crate) use folder::shortcut_for;
 
 use crate::talk::{self, Request};

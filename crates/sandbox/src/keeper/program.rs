@@ -2,9 +2,9 @@
 
 use super::alarms::{Alarms, SNOOZE};
 use super::cage::{self, Cage};
-use super::capture::Capture;
 use super::folder::{Folders, is_full};
 use super::gauge::Gauge;
+use super::teller::Teller;
 use super::{Line, cannot, environment, tree};
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
@@ -19,6 +19,7 @@ use std::path::PathBuf;
 use std::process::{self, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
+use tablestack_protocol::capture::Capture;
 use tablestack_protocol::programs::{Command, Leftovers};
 use tablestack_worker::sandbox::{Ended, Exit, LEFTOVER_WAIT, SandboxError, Unfinished, signal_wait};
 
@@ -50,6 +51,7 @@ struct Running {
     largest: u64,
     streams: [Stream; 2],
     began: Instant,
+    teller: Teller,
     /// Whether one of its processes has been seen to handle SIGTERM.
     handles_sigterm: bool,
     next_inspection: Option<Instant>,
@@ -90,6 +92,7 @@ impl Watch {
         // The warden may have killed a part of the tree, and what is left tells nothing.
         let end = if self.has_expired() { Err(SandboxError::Interrupted) } else { end };
         self.alarms.switch_off();
+        running.teller.finish(line);
         let excess = running.excess.or(limit.filter(|_| cage.is_some_and(|cage| cage.has_killed())));
         let out_of_memory = |(limit, used): (u64, u64)| Exit::OutOfMemory {
             limit_mb: limit >> 20,
@@ -171,6 +174,7 @@ impl Watch {
                     return Ok(Some(end));
                 }
             }
+            running.teller.tell(line, running.streams.each_ref().map(|stream| &stream.capture));
             if hung_up || expired {
                 return Err(SandboxError::Interrupted);
             }
@@ -210,6 +214,7 @@ impl Running {
             program: Pid::from_raw(child.id() as i32),
             streams: pipes.map(|pipe| Stream { pipe: pipe.map(File::from), capture: Capture::default() }),
             began,
+            teller: Teller::new(),
             handles_sigterm: false,
             next_inspection: Some(began + FIRST_INSPECTION),
             child,

@@ -15,13 +15,13 @@ use tablestack_protocol::jobs::{
     AwaitRound, GetJob, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
 };
 use tablestack_protocol::locks::{FindConflict, SetLocks};
+use tablestack_protocol::logs::{ReadLog, SaveLog};
 use tablestack_protocol::mail::{ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::membership::TendMap;
 use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
-use tablestack_protocol::programs::ReadLog;
 use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::streams::{Deliver, Trim};
-use tablestack_protocol::tasks::{ExplainTask, ListTasks, Submit};
+use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
 use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
 
 macro_rules! any_of {
@@ -58,7 +58,7 @@ any_of!(Call:
     Exchange, Deliver, Trim, Submit, OpenJob, PinBlocks, SealJob, StopJob, RetryJob, RemoveJob, Transact,
     BeginUpload, TouchUploads, PutBlock, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
     TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
-    HoldUnsureSaves, TouchJob, SetLocks, DateDirectory
+    HoldUnsureSaves, TouchJob, SetLocks, DateDirectory, SaveLog, CancelTask
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,

@@ -7,13 +7,13 @@
 use super::{Attempt, AttemptError, Turn, WINDOW, WINDOW_BYTES};
 use crate::memory::Room;
 use crate::piece::{Piece, Receipt};
-use crate::sandbox::Captured;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{Stream, StreamExt, TryStreamExt};
 use std::{io, mem};
 use tablestack_client::content::{Blob, Uploads};
 use tablestack_client::{Error, cipher};
+use tablestack_protocol::capture::Captured;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::exchange::{Effects, Outcome, Report};
@@ -85,6 +85,10 @@ impl Draft {
     pub async fn await_earlier_part(&mut self) -> Result<(), AttemptError> {
         let Some(answered) = self.earlier.take() else { return Ok(()) };
         answered.await.map_err(|_| AttemptError::Hindered("a part of its effects was not saved".into()))
+    }
+
+    pub fn has_log(&self) -> bool {
+        self.log.is_some()
     }
 
     pub fn discard(&mut self) {

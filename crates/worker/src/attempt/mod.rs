@@ -10,10 +10,12 @@ mod effects;
 mod ending;
 mod growth;
 mod inputs;
+mod live_log;
 mod stopwatch;
 
 pub use ending::Ending;
 pub use inputs::Reader;
+pub use live_log::saving;
 
 use crate::host::Host;
 use crate::kinds;
@@ -24,6 +26,7 @@ use crate::watchdogs::Watchdogs;
 use effects::Draft;
 use futures::FutureExt;
 use futures::future::Either;
+use live_log::LiveLog;
 use std::any::Any;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
@@ -65,6 +68,7 @@ pub struct Programs {
     workshop: Arc<Workshop>,
     session: SessionId,
     lease_id: LeaseId,
+    log: Arc<LiveLog>,
 }
 
 impl Programs {
@@ -75,6 +79,7 @@ impl Programs {
     /// Reports `ending` once nothing is left of the programs. The attempt must have dropped them.
     pub async fn report_when_gone(self, ending: Piece) {
         self.workshop.watchdogs.await_end(self.session, self.lease_id).await;
+        self.log.save_rest().await;
         let _ = self.workshop.reporter.send((self.session, ending)).await;
     }
 }
@@ -88,6 +93,8 @@ pub struct Attempt {
     /// Boxed, since most attempts are not measured.
     usage: Option<Box<Usage>>,
     draft: Draft,
+    /// The built-in kinds have none.
+    live_log: Option<Arc<LiveLog>>,
     /// Set once the work has begun.
     stopwatch: Option<Stopwatch>,
     /// The least time that the work is to take.
@@ -157,6 +164,7 @@ impl Attempt {
             gpus,
             usage: None,
             draft: Draft::default(),
+            live_log: None,
             stopwatch: None,
             length: Duration::ZERO,
         }
@@ -221,14 +229,20 @@ impl Attempt {
         self.workshop.watchdogs.release(self.session_proof.session, self.assignment.lease_id);
     }
 
-    /// A program may have heard, by ways of its own, of what others have saved. No snapshot may have its result without that.
-    pub async fn keep_order(&self) {
+    /// Comes after a program or a function.
+    pub async fn wind_up(&self, has_erred: bool) {
+        if let Some(log) = self.live_log.as_ref().filter(|_| has_erred && !self.draft.has_log()) {
+            log.save_rest().await;
+        }
+        // A program may have heard, by ways of its own, of what others have saved. No snapshot may have its result without that.
         while self.client().keep_order(self.partition).await.is_err_and(|error| error.is_unavailable()) {}
     }
 
-    pub fn programs(&self) -> Programs {
+    pub fn programs(&mut self) -> Programs {
         let (workshop, session) = (self.workshop.clone(), self.session_proof.session);
-        Programs { workshop, session, lease_id: self.assignment.lease_id }
+        let log = Arc::new(LiveLog::new(workshop.clone(), self.partition, self.proof()));
+        self.live_log = Some(log.clone());
+        Programs { workshop, session, lease_id: self.assignment.lease_id, log }
     }
 
     async fn run_on_probation(&mut self, probation: Probation) -> Result<Outcome, AttemptError> {

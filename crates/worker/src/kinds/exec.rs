@@ -74,6 +74,7 @@ async fn execute(
     command.env.extend(attempt.grants());
     let (name, limit) = (command.argv.first().cloned().unwrap_or_default(), command.timeout);
     attempt.watch_program(sandbox.watchdog())?;
+    attempt.follow(sandbox.printout());
     attempt.begin_work();
     let ended = sandbox.run(command).await;
     attempt.release_program();

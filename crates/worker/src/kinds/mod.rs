@@ -12,7 +12,7 @@ mod reuse;
 mod sim;
 mod symptoms;
 
-use crate::attempt::{Attempt, AttemptError};
+use crate::attempt::{Attempt, AttemptError, saving};
 use std::mem;
 use tablestack_protocol::exchange::Outcome;
 use tablestack_protocol::tasks::Work;
@@ -25,13 +25,13 @@ pub async fn run(attempt: &mut Attempt) -> Result<Outcome, AttemptError> {
         Ok(Work::Sim { sleep_ms, outputs }) => sim::run(attempt, sleep_ms, outputs).await,
         Ok(Work::Collect { outputs }) => Box::pin(collect::run(attempt, outputs)).await,
         Ok(Work::Exec(program)) => {
-            let outcome = Box::pin(exec::run(attempt, *program)).await;
-            Box::pin(attempt.keep_order()).await;
+            let outcome = Box::pin(saving(attempt.live_log(), Box::pin(exec::run(attempt, *program)))).await;
+            Box::pin(attempt.wind_up(outcome.is_err())).await;
             outcome
         }
         Ok(Work::Python { call }) => {
-            let outcome = Box::pin(python::run(attempt, call)).await;
-            Box::pin(attempt.keep_order()).await;
+            let outcome = Box::pin(saving(attempt.live_log(), Box::pin(python::run(attempt, call)))).await;
+            Box::pin(attempt.wind_up(outcome.is_err())).await;
             outcome
         }
         Err(error) => {

@@ -33,6 +33,7 @@ pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptE
     let sizes = inputs.iter().map(|input| input.content.size()).collect();
     let task = ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes };
     let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task).await?;
+    attempt.follow(interpreter.printout.clone());
     attempt.begin_work();
     let served = serve(attempt, &mut interpreter).await;
     interpreter.lifetime_usage.into_iter().for_each(|usage| attempt.note_usage(usage));

@@ -6,9 +6,9 @@
 use super::input_folders::{self, InputFolders, Tree};
 use super::recipe::{Product, Recipe};
 use crate::attempt::{Attempt, AttemptError};
-use crate::sandbox::Captured;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::HashSet;
+use tablestack_protocol::capture::Captured;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp, Node, VersionId};
 use tablestack_protocol::seals::SealedResult;

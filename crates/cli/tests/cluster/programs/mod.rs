@@ -1,12 +1,14 @@
 //! `exec` tasks: their files, their logs and their failures.
 
 mod broken;
+mod cancelling;
 mod clean_start;
 mod credentials;
 mod folders;
 mod leases;
 mod leftovers;
 mod litter;
+mod live_logs;
 mod panics;
 pub mod pipeline;
 mod resources;

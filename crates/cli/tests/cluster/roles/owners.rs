@@ -171,3 +171,16 @@ fn a_reader_of_a_deleted_file_gets_no_block_that_another_has_put_in_its_place() 
         assert!(read.as_ref().is_err_and(|error| error.is(Unreadable::Changed(path))), "{read:?}");
     });
 }
+
+#[test]
+fn a_task_that_could_never_start_is_cancelled_by_its_owner_or_an_admin() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let _ = ["alice", "bob"].map(|name| cluster.issue(Role::Submitter, name));
+    let lines = r#"printf '%s\n' '{"id":"a","sim":{}}' '{"id":"b","after":["a"],"sim":{}}'"#;
+    cluster.run_as("alice", &["submit", "--name=job", "--from", lines]).ok();
+    cluster.run_as("bob", &["task", "cancel", "job", "a"]).fails(1, "admin");
+    assert_eq!(cluster.explain("job", "a")["state"], "ready");
+    cluster.run_as("alice", &["task", "cancel", "job", "b"]).ok();
+    cluster.run(&["task", "cancel", "job", "a"]).ok();
+    assert_eq!(cluster.run(&["job", "wait", "job", "--json"]).json()["cancelled"], 2);
+}

@@ -5,13 +5,13 @@ use crate::growing::{
     Additions, Ending, Endings, FindEnding, Grow, ReadEndings, ReadValues, ValueName, Withdraw,
 };
 use crate::jobs::AwaitRound;
+use crate::logs::{FoundLog, ReadLog, SaveLog};
 use crate::mail::{Body, Message, ReadMail};
 use crate::procedure::{Call, Read};
-use crate::programs::{Log, ReadLog};
 use crate::sections::{Continuation, ReadSection};
-use crate::tasks::{Backlog, ExplainTask, Explanation, ListTasks, Submit, TaskPage};
+use crate::tasks::{Backlog, CancelTask, ExplainTask, Explanation, ListTasks, Submit, TaskPage, TaskState};
 use crate::workforce::{Demanding, ListDemanding, ListWorkers, Sighting};
-use crate::{Limit, Refusal, codec, ensure, limits};
+use crate::{Limit, Refusal, SessionId, codec, ensure, limits};
 
 tablestack_wire::procedures! {
     service SCHEDULER;
@@ -25,12 +25,14 @@ tablestack_wire::procedures! {
     7: ReadValues -> Vec<Body>, needs Work to "run tasks";
     8: ListTasks -> TaskPage, needs Watch to "look at jobs";
     9: ExplainTask -> Option<Explanation>, needs Watch to "look at jobs";
-    10: ReadLog -> Option<Log>, needs Watch to "look at jobs";
+    10: ReadLog -> FoundLog, needs Watch to "look at jobs";
     11: ReadEndings -> Endings, needs Watch to "look at jobs";
     12: FindEnding -> Option<Ending>, needs Watch to "look at jobs";
     13: AwaitRound -> (), needs Watch to "look at jobs";
     14: ListWorkers -> Vec<Sighting>, needs Watch to "look at jobs";
     15: ListDemanding -> Vec<Demanding>, needs Watch to "look at jobs";
+    16: SaveLog -> (), needs Work to "run tasks";
+    17: CancelTask -> TaskState, needs Submit to "submit or steer jobs";
 }
 
 impl Call for Exchange {
@@ -53,11 +55,35 @@ impl Call for Exchange {
         Ok(tally)
     }
 
-    /// The proof is the key of the worker whose session the exchange names.
     fn subscriber(&self, proof: &[u8]) -> Result<Option<u128>, Refusal> {
-        let is_own = codec::decode(proof).is_ok_and(|key: WorkerKey| key.worker() == self.session.worker);
-        ensure(is_own, SessionRefusal::NotYours)?;
+        require_own(self.session, proof)?;
         Ok(Some(self.session.to_bits()))
+    }
+}
+
+/// The proof is the key of the worker whose session a call names.
+fn require_own(session: SessionId, proof: &[u8]) -> Result<(), Refusal> {
+    let is_own = codec::decode(proof).is_ok_and(|key: WorkerKey| key.worker() == session.worker);
+    ensure(is_own, SessionRefusal::NotYours)
+}
+
+impl Call for SaveLog {
+    const IDEMPOTENT: bool = true;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        Ok(Tally::rows(self.streams.iter().map(|stream| stream.pages.len()).sum()))
+    }
+
+    fn subscriber(&self, proof: &[u8]) -> Result<Option<u128>, Refusal> {
+        require_own(self.session, proof).map(|()| None)
+    }
+}
+
+impl Call for CancelTask {
+    const SIGNED: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
     }
 }
 

@@ -103,7 +103,7 @@ impl Scheduler {
             self.deferred.drain_from(&(until, job, 0), |key| (key.0, key.1) == (until, job), |_, _| {});
         }
         for id in self.sessions_where(|session| session.leases.iter().any(|lease| lease.job == job)) {
-            self.cancel_leases(cx, id, job);
+            self.cancel_leases(cx, id, |lease| lease.job == job);
         }
     }
 
@@ -116,12 +116,14 @@ impl Scheduler {
         }
     }
 
-    /// Tells a worker to stop a job's tasks.
-    fn cancel_leases(&mut self, cx: &mut Context, id: SessionId, job: JobId) {
+    /// Tells a worker to stop some of its tasks.
+    pub(crate) fn cancel_leases(&mut self, cx: &mut Context, id: SessionId, which: impl Fn(&Lease) -> bool) {
         let Some(session) = self.open_session_mut(id) else { return };
-        let mut committing = Vec::new();
-        for lease in session.leases.iter().filter(|lease| lease.job == job) {
-            session.cancelled.push(lease.lease_id);
+        let (told, mut committing) = (session.cancelled.len(), Vec::new());
+        for lease in session.leases.iter().filter(|lease| which(lease)) {
+            if !session.cancelled[..told].contains(&lease.lease_id) {
+                session.cancelled.push(lease.lease_id);
+            }
             committing.extend(lease.is_committing().then_some(lease.lease_id));
         }
         notify(cx.txn, id, session.next_lease_id);

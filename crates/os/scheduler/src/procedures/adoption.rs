@@ -42,7 +42,7 @@ fn adopt_value(adoption: &mut Adoption, offer: Body<NewContent>) -> Result<Body,
     }
 }
 
-fn adopt_log(adoption: &mut Adoption, offer: Log<NewContent>) -> Result<Box<Log>, Refusal> {
+pub(super) fn adopt_log(adoption: &mut Adoption, offer: Log<NewContent>) -> Result<Box<Log>, Refusal> {
     let mut adopt = |Printed { size, start, end }: Printed<NewContent>| {
         let start = start.map(|start| start.convert(|content| adoption.content(content))).transpose()?;
         let start_bytes = start.as_ref().map_or(0, |start| start.content.size());

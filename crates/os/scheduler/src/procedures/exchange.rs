@@ -122,7 +122,7 @@ impl Scheduler {
         &mut self,
         cx: &mut Context,
         id: SessionId,
-        Report { lease_id, part, effects, outcome, worked }: Report,
+        Report { lease_id, part, mut effects, outcome, worked }: Report,
     ) {
         let Some(session) = self.open_session_mut(id) else { return };
         let is_cancelled = session.cancelled.contains(&lease_id);
@@ -131,18 +131,22 @@ impl Scheduler {
         if matches!(outcome, Some(Outcome::Returned)) {
             return self.on_return(cx, id, lease_id);
         }
+        let Lease { job, task, lease_id, .. } = *lease;
+        let is_next = part == lease.finished.as_ref().map_or(0, |finished| finished.parts);
+        let is_void = is_cancelled || matches!(outcome, Some(Outcome::Abandoned | Outcome::CutOff(_)));
+        if let Some(log) = effects.log.take_if(|_| is_void) {
+            self.salvage_log(cx.txn, job, task, *log);
+        }
         if matches!(outcome, Some(Outcome::Abandoned)) || (is_cancelled && outcome.is_some()) {
             return self.take_back(cx, id, lease_id);
         }
         if let Some(Outcome::CutOff(unanswered)) = outcome {
             return self.wait_out_outage(cx, id, lease_id, unanswered);
         }
-        let is_next = part == lease.finished.as_ref().map_or(0, |finished| finished.parts);
         if is_cancelled || !is_next {
             return;
         }
 
-        let Lease { job, lease_id, .. } = *lease;
         let checked = self.check_effects(cx.txn, job, &effects, outcome.as_ref());
         let adopted = checked.and_then(|()| cx.txn.adopt(|adoption| adopt_effects(adoption, effects)));
         match (adopted, outcome) {

@@ -5,9 +5,8 @@ use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tablestack_engine::{Query, System};
-use tablestack_protocol::jobs::{AwaitRound, JobRefusal};
+use tablestack_protocol::jobs::AwaitRound;
 use tablestack_protocol::limits::{LEASE_TICKS, PAGE_BYTES, PAGE_ROWS, TICK};
-use tablestack_protocol::programs::{Log, ReadLog};
 use tablestack_protocol::tasks::{
     ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskState,
 };
@@ -67,12 +66,7 @@ impl Query<Scheduler> for ExplainTask {
         Ok(scheduler.readable_part(self.job).and_then(explain))
     }
 }
-impl Query<Scheduler> for ReadLog {
-    fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Option<Log>, Refusal> {
-        let part = scheduler.readable_part(self.job).ok_or(JobRefusal::NoSuchJob)?;
-        Ok(part.logs.get(&self.task).cloned())
-    }
-}
+
 impl Query<Scheduler> for AwaitRound {
     fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<(), Refusal> {
         let is_behind = match scheduler.readable_part(self.job) {

@@ -5,12 +5,14 @@
 
 mod adoption;
 mod assignments;
+mod cancel;
 mod drain;
 mod exchange;
 mod grow;
 mod guards;
 mod inputs;
 mod inspect;
+mod logs;
 mod proofs;
 mod submit;
 mod values;

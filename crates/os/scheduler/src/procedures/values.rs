@@ -15,7 +15,7 @@ impl Part {
         let task = self.tasks.get(number).filter(|task| task.has_ended() && !self.will_revive(task))?;
         Some(Ending {
             id: task.id.clone(),
-            state: task.state,
+            state: self.state_of(task),
             error: task.history().and_then(|history| history.error.clone()),
             value: self.growth.values.get(&Kept::Task(number)).cloned(),
         })

@@ -6,11 +6,12 @@
 use super::guards::busy_if_early;
 use crate::context::Context;
 use crate::messages::notify;
-use crate::tables::{PartMut, QueueKey, Scheduler, Until};
+use crate::tables::{Need, PartMut, QueueKey, Scheduler};
 use tablestack_engine::{OrBroken, Run, Txn};
 use tablestack_protocol::growing::Withdraw;
 use tablestack_protocol::ids::require_name;
-use tablestack_protocol::{JobId, Name, Refusal, SessionId, TaskNumber, WorkerId};
+use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::{JobId, LeaseId, Refusal, SessionId, TaskNumber, WorkerId};
 
 impl Run<Scheduler> for Withdraw {
     fn run(self, scheduler: &mut Scheduler, Context { txn, .. }: Context) -> Result<(), Refusal> {
@@ -18,8 +19,12 @@ impl Run<Scheduler> for Withdraw {
         scheduler.growing_part(self.job).map_err(busy_if_early)?.owner.admit(txn.caller())?;
 
         for id in &self.ids {
-            let running = scheduler.part_if_open(self.job).and_then(|mut part| part.withdraw(txn, id));
-            if let Some((worker, number)) = running {
+            let Some(mut part) = scheduler.part_if_open(self.job) else { break };
+            // A task that can get no number will never run, and neither will one that has ended.
+            let number = part.growth.number(id).filter(|&number| !part.tasks.edit(number).has_ended());
+            if let Some(number) = number
+                && let Some(worker) = part.withdraw(txn, number)
+            {
                 scheduler.recall_lease(txn, worker, self.job, number);
             }
         }
@@ -29,36 +34,56 @@ impl Run<Scheduler> for Withdraw {
 
 impl PartMut<'_> {
     /// Marks a task as withdrawn, even if it is still on its way to this partition. If it has a lease, this returns its
-    /// worker and its number.
-    fn withdraw(&mut self, txn: &mut Txn, id: &Name) -> Option<(WorkerId, TaskNumber)> {
-        // A task that can get no number will never run, and neither will one that has ended.
-        let number = self.growth.number(id).filter(|&number| !self.tasks.edit(number).has_ended())?;
+    /// worker.
+    pub(super) fn withdraw(&mut self, txn: &mut Txn, number: TaskNumber) -> Option<WorkerId> {
         self.history_mut(number)?.withdrawn = true;
         let (task, _) = self.unfinished(number)?;
-        let place = QueueKey::of(number, task);
         if task.is_leased() {
-            return Some((task.worker, number));
+            return Some(task.worker);
         }
-        let (job, outages, stranded) = (self.job, self.outages, self.stranded);
-        let outages = outages.iter().map(|row| Until::Back(row.0));
-        let waits = outages.chain(stranded.iter().map(|row| Until::Mended(row.0)));
-        let has_rested = waits.map(|until| (until, job, number)).find_map(|key| self.deferred.remove(&key));
-        match self.ready.remove(&place).or(has_rested) {
+        match (task.state == TaskState::Ready).then(|| self.dequeue(number)).flatten() {
             Some(()) => self.skip_withdrawn(txn, number),
             None => self.reconsider(txn, number),
         }
         None
     }
+
+    /// Takes a ready task from wherever it waits. A task that is parked for its inputs stays there.
+    fn dequeue(&mut self, number: TaskNumber) -> Option<()> {
+        let (job, (task, _)) = (self.job, self.unfinished(number)?);
+        let place = QueueKey::of(number, task);
+        if let Some(need) = Need::of(task).filter(|need| self.referrals.has_task(need, job, number)) {
+            self.referrals.remove_task(need.id(), job, number);
+            return Some(());
+        }
+        if self.ready.remove(&place).is_some() || self.file_turns.awaited.remove(&(job, number)).is_some() {
+            return Some(());
+        }
+        let mut until = self.deferred.first()?.0.0;
+        while self.deferred.remove(&(until, job, number)).is_none() {
+            until = self.deferred.iter_from(&(until, JobId(u32::MAX), TaskNumber::MAX)).next()?.0.0;
+        }
+        Some(())
+    }
 }
 
 impl Scheduler {
-    fn recall_lease(&mut self, txn: &mut Txn, worker: WorkerId, job: JobId, number: TaskNumber) {
+    pub(super) fn find_lease(
+        &self,
+        worker: WorkerId,
+        job: JobId,
+        number: TaskNumber,
+    ) -> Option<(SessionId, LeaseId)> {
         let sessions = self.sessions.iter_from(&SessionId { worker, stay: 0 });
         let held = sessions.take_while(|(id, _)| id.worker == worker).find_map(|(id, session)| {
             let lease = session.leases.iter().find(|lease| (lease.job, lease.task) == (job, number))?;
             Some((*id, lease.lease_id))
         });
-        let Some((id, lease_id)) = held.or_broken("a running task has a lease") else { return };
+        held.or_broken("a running task has a lease")
+    }
+
+    fn recall_lease(&mut self, txn: &mut Txn, worker: WorkerId, job: JobId, number: TaskNumber) {
+        let Some((id, lease_id)) = self.find_lease(worker, job, number) else { return };
         if let Some(session) =
             self.open_session_mut(id).filter(|session| !session.withdrawn.contains(&lease_id))
         {

@@ -53,6 +53,7 @@ pub use growth::Growth;
 pub(crate) use growth::Kept;
 pub(crate) use health::Standing;
 pub use health::{Health, Verdict};
+pub(crate) use part::OtherLog;
 pub use part::Part;
 pub(crate) use queue::{Class, QueueKey};
 pub use referrals::{Evidence, Question, Referrals, SearchId};

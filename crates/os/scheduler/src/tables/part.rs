@@ -8,15 +8,17 @@ use super::roster::Roster;
 use super::sections::Sections;
 use super::task::{History, Pending, Task};
 use super::task_rows::TaskRows;
+use serde::{Deserialize, Serialize};
 use std::iter::successors;
 use tablestack_engine::{OrBroken, System};
 use tablestack_protocol::TaskNumber;
 use tablestack_protocol::command_line::command_line;
 use tablestack_protocol::jobs::{JobState, Owner, Progress};
+use tablestack_protocol::logs::AttemptLog;
 use tablestack_protocol::programs::Log;
 use tablestack_protocol::seals::Seal;
 use tablestack_protocol::tasks::TaskState;
-use tablestack_tables::{Fold, Tables, Tree};
+use tablestack_tables::{Fold, Row, Tables, Tree};
 
 /// Only a part with at most this many tasks is folded. In a larger one, the rows outweigh the tables that hold them.
 const MAX_FOLDED_TASKS: TaskNumber = 64;
@@ -40,9 +42,13 @@ pub struct Part {
     pub unconsumed: u64,
     #[tables]
     pub sections: Sections,
-    /// The log of each program's last attempt.
+    /// The log of each task's last attempt whose program has ended.
     #[table(name = "task_logs", key(number))]
     pub logs: Tree<TaskNumber, Log>,
+    /// The logs of other attempts: those that are earlier, still run, or were cut short.
+    #[table(name = "attempt_logs", key(number, attempt))]
+    #[since(12)]
+    pub(crate) other_logs: Tree<(TaskNumber, u32), OtherLog>,
     /// The command line of each program that is done. Other tasks pay nothing for it.
     #[table(name = "task_commands", key(number), value(command))]
     pub(crate) commands: Tree<TaskNumber, String>,
@@ -102,6 +108,12 @@ pub struct Part {
     /// Whether the job reuses outputs.
     #[since(12)]
     pub(crate) reuses: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, Row)]
+pub(crate) struct OtherLog {
+    /// What the attempt has printed, or where that is.
+    pub log: AttemptLog,
 }
 
 impl Fold for Part {
@@ -207,6 +219,7 @@ impl Part {
     pub fn state_of(&self, task: &Task) -> TaskState {
         match if self.will_revive(task) { TaskState::Waiting } else { task.state } {
             TaskState::Waiting | TaskState::Ready if self.stopped.is_some() => TaskState::Cancelled,
+            TaskState::Skipped if task.is_cancelled() => TaskState::Cancelled,
             state => state,
         }
     }

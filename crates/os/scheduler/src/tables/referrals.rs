@@ -95,7 +95,7 @@ impl Need {
         })
     }
 
-    fn id(&self) -> SearchId {
+    pub fn id(&self) -> SearchId {
         // A search without needs has the same id in every format.
         let format = if self.needs.is_empty() { Format(11) } else { Format::CURRENT };
         let [a, b, c, d, e, f, g, h, ..] = *blake3::hash(&format.during(|| codec::encode(self))).as_bytes();

@@ -14,7 +14,7 @@ use tablestack_protocol::growing::NamedTask;
 use tablestack_protocol::limits::{MAX_LOSSES, POISON_LOSSES};
 use tablestack_protocol::resources::Needs;
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
-use tablestack_protocol::{Name, TaskNumber, TaskRef, Time, WorkerId};
+use tablestack_protocol::{Name, Since, TaskNumber, TaskRef, Time, WorkerId};
 use tablestack_tables::{Cell, Column, Kind, Row};
 use triomphe::Arc;
 
@@ -118,6 +118,9 @@ pub struct History {
     pub doomed: Option<(u32, Name)>,
     /// The round in which it failed or was skipped.
     pub ended_in: u32,
+    /// Whether it was withdrawn by `task cancel`. It then counts as cancelled where it would count as skipped.
+    #[serde(with = "Since::<12>")]
+    pub cancelled: bool,
 }
 
 impl Default for Task {
@@ -239,6 +242,10 @@ impl Task {
 
     pub(crate) fn is_withdrawn(&self) -> bool {
         self.history().is_some_and(|history| history.withdrawn)
+    }
+
+    pub(crate) fn is_cancelled(&self) -> bool {
+        self.history().is_some_and(|history| history.cancelled)
     }
 
     pub fn pending(&self) -> Option<&Pending> {

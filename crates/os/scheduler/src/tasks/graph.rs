@@ -93,10 +93,17 @@ impl PartMut<'_> {
         let job = self.job;
         let round = self.round;
         let Some(history) = self.history_mut(number) else { return };
+        let is_cancelled = history.cancelled;
+        let (state, error) = if is_cancelled {
+            (TaskState::Skipped, Name::new_static("it was cancelled"))
+        } else {
+            (state, error)
+        };
         history.error = Some(error);
         history.ended_in = round;
         match state {
             TaskState::Failed => self.progress.failed += 1,
+            _ if is_cancelled => self.progress.cancelled += 1,
             _ => self.progress.skipped += 1,
         }
         self.announce_end(txn, number);

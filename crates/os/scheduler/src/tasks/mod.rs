@@ -9,6 +9,7 @@ mod blame;
 mod graph;
 mod growth;
 mod lineage;
+mod logs;
 mod parts;
 mod records;
 mod reruns;

@@ -21,6 +21,7 @@ impl PartMut<'_> {
             self.round = round;
             self.progress.failed = 0;
             self.progress.skipped = 0;
+            self.progress.cancelled = 0;
             txn.send(txn.here(), &SchedulerMessage::ContinueRetry { job: self.job, from: 0 });
         }
     }
@@ -56,6 +57,7 @@ impl PartMut<'_> {
             history.outages = 0;
             history.error = None;
             history.withdrawn = false;
+            history.cancelled = false;
         }
     }
 
@@ -83,6 +85,7 @@ impl Part {
         let end = self.tasks.end().saturating_sub(ROWS_A_STEP as u32);
         let last = self.tasks.iter_from(end).filter_map(|(_, task)| task.pending());
         contents.extend(last.flat_map(|pending| pending.bag.contents()));
+        self.other_logs.drain_from(&(end, 0), |_| true, |_, row| contents.extend(row.log.contents()));
         self.logs.drain_from(&end, |_| true, |_, log| contents.extend(log.contents().cloned()));
         self.commands.drain_from(&end, |_| true, |_, _| {});
         self.attempts.drain_from(&(end, 0), |_| true, |_, _| {});

@@ -106,7 +106,9 @@ impl PartMut<'_> {
 
     /// Records an attempt that has had no effect, through no fault of its task's.
     pub(crate) fn note_interruption(&mut self, txn: &mut Txn, number: TaskNumber, why: &'static str) {
-        if self.is_open() {
+        if self.tasks.get(number).is_some_and(|task| task.is_cancelled()) {
+            self.record_attempt(txn, number, AttemptOutcome::Cancelled, Some("it was cancelled"));
+        } else if self.is_open() {
             self.record_attempt(txn, number, AttemptOutcome::Interrupted, Some(why));
             self.log_event(txn, "attempt_repeated", number, Name::new_static(why));
         } else {

@@ -13,7 +13,6 @@ use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::mail::{Message, Outgoing, Receiver};
-use tablestack_protocol::programs::Log;
 use tablestack_protocol::tasks::{Kind, TaskState};
 
 impl PartMut<'_> {
@@ -120,11 +119,5 @@ impl PartMut<'_> {
         history.failed = Failures::default();
         self.tasks.edit(number).state = TaskState::Waiting;
         self.reconsider(txn, number);
-    }
-
-    /// Keeps an attempt's log, whatever its outcome, in place of the log of the attempt before.
-    pub(crate) fn keep_log(&mut self, txn: &mut Txn, number: TaskNumber, log: Log) {
-        let dropped = if self.removed { Some(log) } else { self.logs.insert(number, log) };
-        txn.free(dropped.iter().flat_map(Log::contents));
     }
 }

@@ -9,7 +9,7 @@ use tablestack_protocol::growing::{Additions, BeginJob, CloseJob, Grow, NamedTas
 use tablestack_protocol::jobs::{
     Advice, GetJob, Job, JobState, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob,
 };
-use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
+use tablestack_protocol::tasks::{CancelTask, NewTask, Spec, Submit, TaskState};
 use tablestack_protocol::{JobId, Name, PartitionId, TaskRef, codec};
 
 impl Shuffle {
@@ -129,6 +129,12 @@ impl Shuffle {
             let Submission { calls, saved, .. } = &mut self.submissions[which];
             saved.extend(calls.pop());
         }
+    }
+
+    /// The task may be in any state, or not exist.
+    pub fn cancel_task(&mut self, which: usize, at: usize) {
+        let (job, task) = (self.submissions[which].job.id, self.random.random_range(0..3));
+        _ = self.call(at, CancelTask { job, task });
     }
 
     pub fn letters(&self) -> BTreeSet<Name> {

@@ -126,6 +126,7 @@ impl Shuffle {
                 22..30 if has_map && is_there => self.steer(which),
                 22..30 if has_map => self.open_job(),
                 30..70 if is_there => self.submit(which),
+                70..73 if is_there => self.cancel_task(which, to),
                 70..130 => self.work(hand, 0.5),
                 _ => {
                     let most = self.random.random_range(1..6);
