@@ -3,12 +3,14 @@
 use crate::input::Input;
 use crate::local_file::{self, Target};
 use crate::output::{self, Stdout};
+use crate::steady_file::SteadyFile;
 use crate::{Exit, Global, OrExit, block_on, escape, trees};
 use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use serde::Serialize;
 use std::io::{BufWriter, Write};
 use std::ops::Range;
+use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::pin::pin;
 use tablestack_client::Error;
@@ -165,15 +167,16 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 
 async fn put(files: Files<'_>, local: &std::path::Path, path: &Path, replace: bool) -> anyhow::Result<()> {
     let unreadable = || format!("cannot read {}", local.display());
-    let written = if local.as_os_str() == "-" {
+    let is_stdin = local.as_os_str() == "-";
+    let source = if is_stdin {
         local_file::check_stdin()?;
-        files.write(path, tokio::io::stdin(), WriteOptions { replace, expected_size: None }).await
+        std::io::stdin().as_fd().try_clone_to_owned().map(Into::into)
     } else {
-        let source = tokio::fs::File::open(local).await.with_context(unreadable)?;
-        let metadata = source.metadata().await.with_context(unreadable)?;
-        let expected_size = metadata.is_file().then_some(metadata.len());
-        files.write(path, source, WriteOptions { replace, expected_size }).await
+        Ok(tokio::fs::File::open(local).await.with_context(unreadable)?.into_std().await)
     };
+    let source = source.and_then(SteadyFile::new).with_context(unreadable)?;
+    let options = WriteOptions { replace, expected_size: source.size().filter(|_| !is_stdin) };
+    let written = files.write(path, source.into_async().with_context(unreadable)?, options).await;
     explain_put(written, replace, unreadable)
 }
 

@@ -3,18 +3,17 @@
 use super::batches::{self, Item};
 use super::stored::{self, DIRECTORIES_AT_ONCE, Stored};
 use super::tally::Tally;
+use crate::steady_file::SteadyFile;
 use anyhow::{Context, bail, ensure};
-use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{HashMap, HashSet};
+use std::fs::File;
 use std::sync::Arc;
-use std::{fs, io};
 use tablestack_client::files::WriteOptions;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::files::{FileError, Node};
 use tablestack_protocol::{Path, path};
-use tokio::io::AsyncReadExt;
-use tokio_util::io::{InspectReader, StreamReader};
+use tokio_util::io::InspectReader;
 use walkdir::{DirEntry, WalkDir};
 
 /// Copies all that is in `folder` into the directory `root`.
@@ -97,16 +96,6 @@ async fn list_existing(
     Ok(below.into_iter().chain([(root.clone(), top)]).map(|(path, node)| (path.to_string(), node)).collect())
 }
 
-/// Returns a check that fails if the file has changed since. What was read meanwhile may be cut short, or a mixture.
-fn watch(local: &std::path::Path) -> io::Result<impl Fn() -> io::Result<()>> {
-    let look = || local.metadata().and_then(|it| Ok((it.len(), it.modified()?)));
-    let before = look()?;
-    Ok(move || match look()? == before {
-        true => Ok(()),
-        false => Err(io::Error::other("it changed while it was being read")),
-    })
-}
-
 async fn put_batch(client: &Client, tally: &Tally, batch: &[Item]) -> anyhow::Result<()> {
     let (together, mut sizes) = (client.files().begin(&batch[0].path), Vec::new());
     for file in Stored::of_batch(client, batch).await? {
@@ -115,16 +104,13 @@ async fn put_batch(client: &Client, tally: &Tally, batch: &[Item]) -> anyhow::Re
             continue;
         }
         let write = async {
-            let require_unchanged = watch(&item.local)?;
+            let source = SteadyFile::new(File::open(&item.local)?)?;
             if item.is_small() {
-                let bytes = fs::read(&item.local)?;
-                require_unchanged()?;
+                let bytes = source.read_all()?;
                 sizes.push(bytes.len() as u64);
                 return together.write(item.path.clone(), &bytes[..], bytes.len() as u64, true).await;
             }
-            let end = stream::once(future::lazy(|_| require_unchanged().map(|()| Bytes::new())));
-            let source = tokio::fs::File::open(&item.local).await?.chain(StreamReader::new(end));
-            let source = InspectReader::new(source, |piece| tally.bar.inc(piece.len() as u64));
+            let source = InspectReader::new(source.into_async()?, |piece| tally.bar.inc(piece.len() as u64));
             let options = WriteOptions { replace: true, expected_size: Some(item.size) };
             client.files().write(&item.path, source, options).await.map(|size| tally.copied(size))
         };

@@ -145,15 +145,22 @@ fn a_file_that_is_being_rewritten_is_never_saved_as_a_mixture() {
         [0, END].iter().for_each(|at| file.write_all_at(&version.to_be_bytes(), *at).unwrap());
     };
     rewrite();
-    let mut put = cluster.command(&["fs", "put", "-r", tree, "/tree"]).stderr(Stdio::null()).spawn().unwrap();
-    while put.try_wait().unwrap().is_none() {
-        rewrite();
-    }
-    if put.wait().unwrap().success() {
-        let saved = cluster.get("/tree/busy");
-        assert!(saved[END as usize..] <= saved[..8]);
-    } else {
-        assert_eq!(cluster.run(&["fs", "stat", "/tree/busy"]).code, Some(1));
+    let busy = &format!("{tree}/busy");
+    for (arguments, path) in
+        [(["-r", tree, "/tree"], "/tree/busy"), (["--", busy, "/one"], "/one"), (["--", "-", "/fed"], "/fed")]
+    {
+        let mut put = cluster.command(&["fs", "put"]);
+        let mut put =
+            put.args(arguments).stdin(File::open(busy).unwrap()).stderr(Stdio::null()).spawn().unwrap();
+        while put.try_wait().unwrap().is_none() {
+            rewrite();
+        }
+        if put.wait().unwrap().success() {
+            let saved = cluster.get(path);
+            assert!(saved[END as usize..] <= saved[..8]);
+        } else {
+            assert_eq!(cluster.run(&["fs", "stat", path]).code, Some(1));
+        }
     }
     assert_eq!(cluster.get("/tree/calm"), b"calm");
     copy(&cluster, "put", tree, "/tree");
