@@ -61,9 +61,11 @@ random.seed(1), numpy.random.seed(1)
 class Dice(random.Random): pass
 class Model: rng = numpy.random.default_rng(1)
 plain, legacy, dice, bound = random.Random(1), numpy.random.RandomState(1), Dice(1), random.Random(1).random
+root = numpy.random.SeedSequence(1)
 nested = {"chains": [numpy.random.default_rng(1)]}
 def draw(default=random.Random(1)):
     generators = random, numpy.random, Model.rng, plain, legacy, dice, nested["chains"][0], default
+    generators += (numpy.random.default_rng(root.spawn(1)[0]),)
     return [bound(), *(it.random() for it in generators)]
 """
 
@@ -91,7 +93,25 @@ def test_interpreters_do_not_repeat_the_numbers_of_a_generator_that_a_module_see
     # Tasks of different slots get different interpreters.
     for slots in (1, 2, 1, 2):
         drawn.append(job_with_trials.options(slots=slots).submit(__import__("trials").draw).result())
-    assert [len(set(numbers)) for numbers in zip(*drawn)] == [6] * 9
+    assert [len(set(numbers)) for numbers in zip(*drawn)] == [6] * 10
+
+
+def test_a_global_seed_sequence_spawns_other_children_in_each_task(executor):
+    source = """
+from numpy.random import SeedSequence, default_rng
+root = SeedSequence(7)
+seeds = root.spawn(6)
+def draw(i, passed):
+    return [default_rng(it).random() for it in (root.spawn(1)[0], seeds[i], root, passed.spawn(1)[0])]
+"""
+
+    def run(map):
+        passed = [numpy.random.SeedSequence(1) for _ in range(6)]
+        return list(zip(*map(notebook(source)["draw"], range(6), passed)))
+
+    first, second, local = run(executor.map), run(executor.map), run(map)
+    assert first == second and first[1:] == local[1:]
+    assert len(set(first[0])) == 6 and first[0][0] == local[0][0]
 
 
 def test_a_seed_in_a_function_outlasts_its_imports(executor):

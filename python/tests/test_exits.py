@@ -1,8 +1,10 @@
 """Nothing is lost in silence at the end of a program, a task or a job."""
 
+import atexit
 import errno
 import gzip
 import io
+import logging
 import os
 import subprocess
 import sys
@@ -17,13 +19,14 @@ import tablestack
 from tablestack import current_task
 
 START = """
-import atexit, fsspec, gzip, io, logging, multiprocessing, sys, threading, zipfile
+import atexit, fsspec, gc, gzip, io, logging, multiprocessing, sys, threading, zipfile
 atexit.register(lambda: late())
 late = lambda: None
 files, path = fsspec.filesystem("tablestack"), sys.argv[1]
 """
 # With this thread, Python collects none of the program's globals.
 DAEMON = "threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()\n"
+DROP_IN_A_CYCLE = "cycle = [file]\ncycle.append(cycle)\ndel file, cycle\ngc.collect()\n"
 OPENERS = [
     "files.open(path, 'w')",
     "files.open(path, 'a')",
@@ -67,6 +70,21 @@ def test_a_program_that_ends_well_saves_what_it_wrote(cluster, name, source):
     assert saved(cluster, name) == ["whole"]
 
 
+@pytest.mark.parametrize(
+    "opener",
+    [
+        *OPENERS,
+        "io.TextIOWrapper(io.BufferedWriter(files.open(path, 'wb')))",
+        "gzip.open(files.open(path + '.gz', 'wb'), 'wt')",
+        "gzip.open(io.BufferedWriter(files.open(path + '.gz', 'ab')), 'wt')",
+    ],
+)
+def test_a_file_that_is_dropped_in_a_cycle_is_saved_whole_when_that_is_collected(cluster, name, opener):
+    source = f"file = {opener}\nfile.write('whole')\n{DROP_IN_A_CYCLE}__import__('os')._exit(0)"
+    assert run(source, f"/{name}") == (0, "")
+    assert saved(cluster, name) == ["whole"]
+
+
 def test_an_archive_that_is_left_open_is_finished_before_it_is_saved(cluster, name):
     source = "archive = zipfile.ZipFile(files.open(path, 'wb'), 'w')\narchive.writestr('part', 'whole')"
     assert run(DAEMON + source, f"/{name}") == (0, "")
@@ -85,6 +103,9 @@ def test_a_block_that_exits_with_an_error_saves_nothing(cluster, name, opener):
         "file = files.open(path, 'w')\nfiles.mkdir(path)",
         "file = files.open(path, 'w')\nfiles.mkdir(path)\ndel file",
         "file = files.open(path, 'wt', compression='gzip')\nfiles.mkdir(path)\ndel file",
+        "file = io.TextIOWrapper(files.open(path, 'wb'))\nfiles.mkdir(path)\ndel file",
+        "file = io.BufferedWriter(files.open(path, 'wb'))\nfiles.mkdir(path)\n" + DROP_IN_A_CYCLE,
+        "file = gzip.open(files.open(path, 'wb'), 'wt')\nfiles.mkdir(path)\n" + DROP_IN_A_CYCLE,
         ENDINGS[1] % "files.transaction, files.open(path, 'w')",
     ],
 )
@@ -188,6 +209,39 @@ def test_a_block_waits_for_a_colleagues_job_and_leaves_it_open(cluster, name, ro
         with colleague.attach(name) as watched:
             job.close()
         assert watched.report().state == "done" and watched.future("late").result() == 1
+
+
+def test_a_tasks_exit_hooks_run_before_it_is_done(lone, tmp_path):
+    def record(fails):
+        log = open(tmp_path / "log", "a")
+        atexit.register(log.write, "b")
+        atexit.unregister(atexit.register(lambda: log.write("never")))
+        atexit.register(divmod, 1, not fails)
+        atexit.register(log.write, "a")
+
+    def record_in_a_module(line):
+        sys.path.append(str(tmp_path))
+        __import__("hooked").lines.append(line)
+
+    def record_by_logging():
+        __import__("pyarrow.fs"), __import__("logging.handlers")
+        target = logging.FileHandler(tmp_path / "log")
+        logging.root.handlers = [logging.handlers.MemoryHandler(100, target=target)]
+        logging.warning("e")
+        return os.getpid()
+
+    hook = f"atexit.register(lambda: open('{tmp_path}/log', 'a').writelines(lines))"
+    (tmp_path / "hooked.py").write_text(f"import atexit\nlines = []\n{hook}")
+    with lone.executor() as executor:
+        executor.submit(record, False).result()
+        for line in "cd":
+            executor.submit(record_in_a_module, line).result()
+        # The hooks of libraries cost no new interpreter.
+        assert executor.submit(record_by_logging).result() == executor.submit(record_by_logging).result()
+        assert (tmp_path / "log").read_text() == "abcde\ne\n"
+        with pytest.raises(ZeroDivisionError):
+            executor.submit(record, True).result()
+        assert (tmp_path / "log").read_text().endswith("ab")
 
 
 def spawn_a_failure():

@@ -55,7 +55,7 @@ def _check_mode(cache: Any, mode: str) -> None:
         raise NotImplementedError(f"mode {mode!r} under a cache needs fsspec 2026.2 or later")
 
 
-class _Rewrite(LocalTempFile):  # type: ignore[misc]
+class _Rewrite(LocalTempFile, exits.Wrappable):  # type: ignore[misc]
     """It is saved when a `File` would be. If it is not, it leaves the cache, which would serve it."""
 
     fn: str
@@ -96,8 +96,9 @@ class _Rewrite(LocalTempFile):  # type: ignore[misc]
             self.fn = f"/proc/self/fd/{os.dup(self.fh.fileno())}"
         try:
             super().close()
-        except BaseException:
+        except BaseException as error:
             self.discard()
+            self._report_if_unheard(error)
             raise
 
     def commit(self) -> None:

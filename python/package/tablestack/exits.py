@@ -7,11 +7,12 @@ import collections
 import contextlib
 import functools
 import gc
+import itertools
 import os
 import sys
 import traceback
 import weakref
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from types import GeneratorType
 from typing import Any
@@ -20,10 +21,14 @@ from .errors import Error
 
 # What Python exits with if it cannot flush a standard stream.
 LOSS_EXIT_CODE = 120
+# How many wrappers deep a file is looked for.
+_LAYERS = 5
 
 # The files that `close` would save, each with its cluster's access file.
 # They are kept by id, since fsspec hashes some files by their details.
 _writers: dict[int, tuple[weakref.ref[Any], Path]] = {}
+# What the collection that is under way must not finalize.
+_spared: list[Any] = []
 # The first loss that happened where no caller could catch it.
 _loss: BaseException | None = None
 # Called at the very end of the program, after its files are saved.
@@ -46,6 +51,30 @@ def note_loss(error: BaseException) -> None:
         _loss = error
 
 
+def report_loss(file: Any, error: BaseException) -> None:
+    print(f"tablestack: cannot save {file!r}, which was left open", file=sys.__stderr__)
+    traceback.print_exception(error, file=sys.__stderr__)
+    note_loss(error)
+
+
+class Wrappable:
+    """The finalizers of Python's streams hide errors, so a file that is closed by one must report its own."""
+
+    _is_abandoned = False
+
+    def _dealloc_warn(self, wrapper: object) -> None:
+        """The streams that are written in C call this as they are finalized. The others get `_finalizing` set."""
+        self._is_abandoned = True
+
+    def _report_if_unheard(self, error: BaseException) -> None:
+        frames = [
+            frame for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_code.co_name == "close"
+        ]
+        closers = [getattr(frame.f_locals.get("self"), "__dict__", ()) for frame in frames]
+        if self._is_abandoned or any("_finalizing" in closer for closer in closers):
+            report_loss(self, error)
+
+
 @contextlib.contextmanager
 def noting_loss() -> Iterator[None]:
     """For a finalizer, whose exception Python only prints."""
@@ -63,6 +92,8 @@ def take_loss() -> BaseException | None:
 
 
 def save_at_end(file: Any, access_file: Path) -> None:
+    if _spare_inner_layers not in gc.callbacks:
+        gc.callbacks.append(_spare_inner_layers)
     _writers[id(file)] = weakref.ref(file, functools.partial(_writers.pop, id(file))), access_file
 
 
@@ -88,9 +119,7 @@ def close_all(items: list[Any]) -> bool:
         try:
             item.close()
         except Exception as error:
-            print(f"tablestack: cannot save {item!r}, which was left open", file=sys.__stderr__)
-            traceback.print_exc(file=sys.__stderr__)
-            note_loss(error)
+            report_loss(item, error)
     return bool(items)
 
 
@@ -113,16 +142,57 @@ def _find_wrappers() -> dict[int, list[Any]]:
 
     A `GzipFile`, `ZipFile` or `TextIOWrapper` keeps its last bytes until it is closed, so it must be closed before its file.
     """
-    objects = gc.get_objects()
-    kinds = {id(kind): kind for kind in map(type, objects)}
-    closing = {key for key, kind in kinds.items() if hasattr(kind, "__del__") and hasattr(kind, "close")}
     wrappers = collections.defaultdict(list)
-    for item in objects:
-        if id(type(item)) in closing and not (isinstance(item, GeneratorType) and item.gi_running):
-            for part in gc.get_referents(item):
-                for held in list(part.values()) if type(part) is dict else [part]:
-                    wrappers[id(held)].append(item)
+    for item in _self_closing(gc.get_objects()):
+        for part in _parts(item):
+            wrappers[id(part)].append(item)
     return wrappers
+
+
+def _self_closing(objects: list[Any]) -> list[Any]:
+    kinds = list(map(type, objects))
+    try:
+        distinct: Iterable[type] = set(kinds)
+    except TypeError:
+        distinct = dict(zip(map(id, kinds), kinds)).values()
+    if not (closing := {id(kind) for kind in distinct if _closes_itself(kind)}):
+        return []
+    found = itertools.compress(objects, map(closing.__contains__, map(id, kinds)))
+    return [item for item in found if not (isinstance(item, GeneratorType) and item.gi_running)]
+
+
+def _closes_itself(kind: type) -> bool:
+    """From Python 3.12 on, a `GzipFile` has a buffer within it that refers back to it."""
+    return hasattr(kind, "__del__") and hasattr(kind, "close") and kind.__name__ != "_WriteBufferStream"
+
+
+def _parts(item: Any) -> list[Any]:
+    parts = gc.get_referents(item)
+    return parts + gc.get_referents(*(part for part in parts if type(part) is dict))
+
+
+def _layers_beneath(item: Any, depth: int = _LAYERS) -> list[Any]:
+    """The files that are being written through `item`, and the wrappers in between."""
+    layers = []
+    for part in _self_closing(_parts(item)) if depth else []:
+        if id(part) in _writers:
+            layers.append(part)
+        elif lower := _layers_beneath(part, depth - 1):
+            layers += [part, *lower]
+    return layers
+
+
+def _spare_inner_layers(phase: str, collection: dict[str, int]) -> None:
+    """The collector finalizes garbage in any order, and might close a file before what buffers for it.
+
+    So it is left only the outermost wrapper, which closes or drops the next.
+    """
+    if phase == "stop":
+        _spared.clear()
+    elif _writers and open_files():
+        for generation in range(collection["generation"] + 1):
+            for item in _self_closing(gc.get_objects(generation)):
+                _spared.extend(_layers_beneath(item))
 
 
 class _FailsAtExit:

@@ -19,7 +19,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from . import _native, client, exits, forks, leftovers, pickling, randomness, task
+from . import _native, client, exit_hooks, exits, forks, leftovers, pickling, randomness, task
 from .calls import Call
 from .errors import Error
 
@@ -166,7 +166,7 @@ class _Interpreter:
         self._pickled_function = functools.lru_cache(_FUNCTIONS)(worker.constant)
         self._garbage, self._local_files = _Garbage(), leftovers.LocalFiles()
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
-        self._processes = leftovers.Processes()
+        self._processes, self._hooks = leftovers.Processes(), exit_hooks.ExitHooks()
         self._is_spent = self._kills_leftovers = False
         # The task's function and arguments, until its open files have been found.
         self._in_use: object = None
@@ -200,11 +200,12 @@ class _Interpreter:
             # The function has forked, and only its parent may speak for it.
             self._log.flush()
             os._exit(1 if error else 0)
-        try:
-            self._save_what_is_open()
-        except Exception as raised:
-            if error is None:
-                error, value = _account_of(raised)
+        for step in self._run_exit_hooks, self._save_what_is_open:
+            try:
+                step()
+            except BaseException as raised:
+                if error is None and not exits.is_clean_exit(raised):
+                    error, value = _account_of(raised)
         with task.lock:
             task.end()
         return error, value
@@ -219,6 +220,7 @@ class _Interpreter:
         arguments = worker.constant(call.arguments) if call.is_large else call.arguments
         args, kwargs = pickling.load_arguments(arguments, values, call.argument_labels)
         self._in_use = function, args, kwargs
+        self._hooks.adopt_package_of(function)
         self._generators.reseed()
         task.begin((worker, id, attempt, slots, call.reads, sizes))
         value = pickling.dump_value(function(*args, **kwargs))
@@ -227,6 +229,13 @@ class _Interpreter:
             leftovers.join()
         task.require_no_forked_use()
         return value
+
+    def _run_exit_hooks(self) -> None:
+        if self._hooks.are_due():
+            # A module would not register its hook again for the next task.
+            self._is_spent = True
+            self._hooks.run()
+        exit_hooks.flush_logging()
 
     def _save_what_is_open(self) -> None:
         try:

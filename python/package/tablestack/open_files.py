@@ -96,7 +96,7 @@ def _makes_a_text_wrapper(frame: FrameType | None) -> bool:
     return "TextIOWrapper" in code.co_names and "seekable" not in code.co_names
 
 
-class File(AbstractBufferedFile):  # type: ignore[misc]
+class File(exits.Wrappable, AbstractBufferedFile):  # type: ignore[misc]
     def __init__(self, fs: FileSystem, path: str, mode: str, block_size: int | str, **options: Any) -> None:
         self._writer: _native.Writer | None = None
         self._spool: IO[bytes] | None = None
@@ -167,10 +167,11 @@ class File(AbstractBufferedFile):  # type: ignore[misc]
                 raise OSError(errno.EIO, "an earlier write has failed, so it is not saved", self.path)
             try:
                 super().flush(force)
-            except BaseException:
+            except BaseException as error:
                 # Nobody knows how much of the buffer was taken.
                 self._has_failed = True
                 exits.forget(self)
+                self._report_if_unheard(error)
                 raise
 
     def _initiate_upload(self) -> None:

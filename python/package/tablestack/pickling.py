@@ -101,9 +101,9 @@ def dump_part(
     if is_function:
         passed = (item.args, item.keywords) if isinstance(item, functools.partial) else None
     (pools := _PoolsPickler(task_of)).dump(passed)
-    carried = [
-        generator for stream, generator in pickler.generators.items() if stream not in pools.generators
-    ]
+    carried = randomness.bundled(
+        [generator for stream, generator in pickler.generators.items() if stream not in pools.generators]
+    )
     return _Pickler(task_of).dumps(_Carrier(item, carried)) if carried else pickled, carried
 
 

@@ -5,10 +5,13 @@ its calls would draw the same numbers. Each call therefore gets a *label* for ea
 new stream from the copy's state and the label. The result depends only on the seed and on the order of the calls.
 
 A generator in the data of an argument is *passed*. It has no label, and is left as it is.
+
+A `SeedSequence` counts as a generator of the children that it spawns. What it seeds directly never changes.
 """
 
 from __future__ import annotations
 
+import functools
 import gc
 import hashlib
 import importlib
@@ -27,15 +30,18 @@ _SHARED = [("random", "_inst"), ("numpy.random.mtrand", "_rand")]
 _SEED_BYTES = 16
 # How many references may lie between a module and a generator that counts as its own.
 _DEPTH = 6
+# The place of `spawn_key` in the pickled state of a `SeedSequence`.
+_SPAWN_KEY = 4
 
 # For each stream, the label with which it came to this process, and the count of the calls that have taken it along.
 _uses: weakref.WeakKeyDictionary[object, tuple[bytes, Iterator[int]]] = weakref.WeakKeyDictionary()
+_spawners: dict[int, _Spawner] = {}
 
 
 def generator_types() -> tuple[type, ...]:
     if (numpy := sys.modules.get("numpy.random")) is None or not hasattr(numpy, "RandomState"):
         return (random.Random,)
-    return random.Random, numpy.Generator, numpy.RandomState, numpy.BitGenerator
+    return random.Random, numpy.Generator, numpy.RandomState, numpy.BitGenerator, numpy.SeedSequence
 
 
 def reference_to(generator: object) -> Any:
@@ -134,12 +140,45 @@ def _generators_of(names: list[str]) -> Iterator[object]:
         met.update(parts)
 
 
+def _is_sequence(generator: object) -> bool:
+    return hasattr(generator, "spawn_key")
+
+
+def bundled(generators: list[object]) -> list[object]:
+    """A function may take along a `SeedSequence` for each of many tasks. As one tuple, they need only one label."""
+    sequences = tuple(filter(_is_sequence, generators))
+    return [*itertools.filterfalse(_is_sequence, generators), sequences] if sequences else generators
+
+
+class _Spawner:
+    """Stands for a `SeedSequence`, which cannot be referred to weakly. It lasts as long as that one's pool."""
+
+    def __init__(self, sequence: Any) -> None:
+        self._key, key = sequence.spawn_key, id(sequence.pool)
+        self._pool = weakref.ref(sequence.pool, functools.partial(_spawners.pop, key))
+        _spawners[key] = self
+
+    @staticmethod
+    def of(sequence: Any) -> _Spawner:
+        return _spawners.get(id(sequence.pool)) or _Spawner(sequence)
+
+    def branch(self, sequence: Any, label: bytes) -> None:
+        """Only its children depend on its key. Its constructor would change its pool too."""
+        state = list(sequence.__reduce__()[2])
+        state[_SPAWN_KEY] = (*self._key, *memoryview(label).cast("I"))
+        sequence.__setstate__(tuple(state))
+
+
 def _bits(generator: Any) -> Any:
     return getattr(generator, "_bit_generator", generator)
 
 
 def stream_of(generator: Any) -> object:
     """Several of numpy's objects can share a stream. They share its lock, which can also be referred to weakly."""
+    if _is_sequence(generator):
+        return _Spawner.of(generator)
+    if isinstance(generator, tuple):
+        return stream_of(generator[0])
     return generator if isinstance(generator, random.Random) else _bits(generator).lock
 
 
@@ -156,15 +195,23 @@ def next_labels(generators: Sequence[object]) -> list[bytes]:
 
 def branch(generator: Any, label: bytes) -> None:
     """Moves a task's copy of a generator to the stream of its label."""
+    if isinstance(generator, tuple):
+        for sequence in generator:
+            branch(sequence, label)
+        return
     # The tasks that this one spawns get labels that are derived from its own, and never an empty one.
     _uses[stream_of(generator)] = (label or b"first", itertools.count())
     if not label:
+        return
+    if _is_sequence(generator):
+        _Spawner.of(generator).branch(generator, label)
         return
     if isinstance(generator, random.Random):
         generator.seed(int.from_bytes(generator.randbytes(_SEED_BYTES) + label, "big"))
         return
     numpy, bits = sys.modules["numpy.random"], _bits(generator)
-    fresh = type(bits)(numpy.SeedSequence([*bits.random_raw(4).tolist(), int.from_bytes(label, "big")]))
+    sequence = numpy.SeedSequence([*bits.random_raw(4).tolist(), int.from_bytes(label, "big")])
+    fresh, _uses[stream_of(sequence)] = type(bits)(sequence), (label, itertools.count())
     # This also replaces the seed sequence, from which `Generator.spawn` derives its children.
     bits.__setstate__(fresh.__getstate__())
     if isinstance(generator, numpy.RandomState):
