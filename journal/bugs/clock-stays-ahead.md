@@ -13,6 +13,6 @@
 | Use `CLOCK_MONOTONIC_RAW` | It ends the slewing, but the fastest oscillator then gains for ever |
 | Run 1% slow | A slewed store gains 8%, and a lead of 5 s would last eight minutes |
 
-**Cost.** While the clock is braked, durations are an eighth too short, and clients' calls wait for the stores' clocks. So a lead of over a day is kept, and only warned of. Leases count ticks and snapshots count epochs, so neither changes.
+**Cost.** While the clock is braked, durations are an eighth too short, and clients' calls wait for the stores' clocks. So a lead of over a day is kept, and [files are dated apart from it](far-clock-dates-files-in-the-future.md). Leases count ticks and snapshots count epochs, so neither changes.
 
 **Test.** `clock/tests.rs` in `crates/db/replica`, `clocks` among the cluster tests, and the simulator's wrong clocks.

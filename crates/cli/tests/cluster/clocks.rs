@@ -4,7 +4,7 @@ use crate::harness::*;
 use std::process::Command;
 use std::time::SystemTime;
 
-fn restart_with_clocks_ahead(cluster: &Cluster, stores: &[&str], seconds: i64) {
+pub fn restart_with_clocks_ahead(cluster: &Cluster, stores: &[&str], seconds: i64) {
     let (library, source) =
         (cluster.path("clock.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/../../checks/attacks/clock.c"));
     Outcome::of(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, source]), &[]).ok();

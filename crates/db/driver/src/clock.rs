@@ -25,6 +25,8 @@ struct Reading {
     running: tablestack_wire::Clock,
     /// A clock that has run ahead of the stores' waits here for them, so that it never goes back.
     paused_at: Time,
+    /// That of the latest stamp from a store.
+    lead_micros: u64,
 }
 
 impl Clock {
@@ -37,8 +39,12 @@ impl Clock {
     }
 
     pub fn stamp(&self) -> Stamp {
-        let Reading { running, paused_at } = *lock(&self.reading);
-        Stamp { time: running.stamp(self.origin.elapsed()).time.max(paused_at), epoch: self.epoch() }
+        let Reading { running, paused_at, lead_micros } = *lock(&self.reading);
+        Stamp {
+            time: running.stamp(self.origin.elapsed()).time.max(paused_at),
+            epoch: self.epoch(),
+            lead_micros,
+        }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -46,7 +52,12 @@ impl Clock {
     }
 
     pub fn hear(&self, stamp: Stamp, now: Instant) {
-        lock(&self.reading).running.hear(stamp, now - self.origin);
+        let mut reading = lock(&self.reading);
+        reading.running.hear(stamp, now - self.origin);
+        if stamp.time > Time::default() {
+            reading.lead_micros = stamp.lead_micros;
+        }
+        drop(reading);
         // Thousands of drivers share the epoch, and a write to it would be felt by all.
         if stamp.epoch > self.epoch() {
             self.epoch.0.fetch_max(stamp.epoch.0, SeqCst);
@@ -67,7 +78,8 @@ impl Clock {
     fn set(&self, time: Time, paused_at: Time) {
         let mut running = tablestack_wire::Clock::default();
         running.hear(Stamp { time, ..Stamp::default() }, self.origin.elapsed());
-        *lock(&self.reading) = Reading { running, paused_at };
+        let mut reading = lock(&self.reading);
+        *reading = Reading { running, paused_at, ..*reading };
     }
 
     /// Sets the epoch to `current`, which the map partition has reported, if this clock still shows the `believed`

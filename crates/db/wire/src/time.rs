@@ -5,6 +5,7 @@
 //! Distributed System", 1978). So an effect is never dated before its cause, and a measured duration is never too
 //! short, whatever the machines' wall clocks say.
 
+use crate::format::Since;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 use tablestack_schema::Row;
@@ -40,6 +41,23 @@ pub struct Stamp {
     pub time: Time,
     /// The newest epoch.
     pub epoch: Epoch,
+    /// How far the time is ahead of the date that files get. It is zero unless the stores' wall clocks have been set back.
+    #[serde(with = "Since::<12>")]
+    pub lead_micros: u64,
+}
+
+impl Stamp {
+    /// The present, for dating files. It can go back, so nothing may be ordered by it.
+    pub fn date(self) -> Time {
+        Time(self.time.0.saturating_sub(self.lead_micros))
+    }
+
+    /// This stamp, moved up to `other`. It keeps its date if it has one of its own.
+    pub fn at_least(self, other: Stamp) -> Stamp {
+        let time = self.time.max(other.time);
+        let lead_micros = if self.lead_micros == 0 { 0 } else { time.0 - self.date().0 };
+        Stamp { time, epoch: self.epoch.max(other.epoch), lead_micros }
+    }
 }
 
 /// Turns readings of a monotonic clock (`elapsed`, from any fixed origin) into stamps.
@@ -51,7 +69,7 @@ pub struct Clock {
 
 impl Clock {
     pub fn stamp(&self, elapsed: Duration) -> Stamp {
-        Stamp { time: self.origin.after(elapsed), epoch: self.epoch }
+        Stamp { time: self.origin.after(elapsed), epoch: self.epoch, lead_micros: 0 }
     }
 
     pub fn hear(&mut self, stamp: Stamp, elapsed: Duration) {

@@ -51,7 +51,7 @@ impl Directory {
             }
             self.seen.lock().blind_until = Some(began + began.elapsed() * REST);
         }
-        let (times, now) = (&mut self.seen.lock().times, volume.now());
+        let (times, now) = (&mut self.seen.lock().times, volume.date());
         *times = Some(DirectoryTimes { modified_at: now, changed_at: now, ..times.unwrap_or_default() });
     }
 
@@ -64,7 +64,7 @@ impl Directory {
         let known = [recorded, self.seen.lock().times.filter(|_| !volume.may_write)];
         let mut times = known.into_iter().flatten().find(|it| it.digest == found.digest && set_to.is_none());
         if times.is_none() {
-            let (now, overrides) = (volume.now(), set_to.is_some());
+            let (now, overrides) = (volume.date(), set_to.is_some());
             let is_first_look = recorded.is_none() && self.seen.lock().times.is_none() && !overrides;
             let present = DirectoryTimes { modified_at: set_to.unwrap_or(now), changed_at: now, ..found };
             let call =

@@ -88,6 +88,11 @@ impl Volume {
     fn now(&self) -> Time {
         self.client.stamp().time
     }
+
+    /// The present, as files show it.
+    fn date(&self) -> Time {
+        self.client.stamp().date()
+    }
 }
 
 /// A folder that is mounted. Requests wait until it is [served](Mount::serve).

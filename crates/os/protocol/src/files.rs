@@ -4,7 +4,7 @@ use crate::content::{Content, Extent, NewContent};
 use crate::ids::stable_hash;
 use crate::path::any_length;
 use crate::seals::{Imprint, Sealed};
-use crate::{Inode, JobId, Name, PartitionId, Path, Refusal, Since, TaskRef, Time, ensure, limits};
+use crate::{Inode, JobId, Name, PartitionId, Path, Refusal, Since, Stamp, TaskRef, Time, ensure, limits};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_schema::Row;
@@ -17,7 +17,7 @@ pub struct Node {
     pub inode: Inode,
     /// Where its bytes are. A directory has none.
     pub content: Option<Content>,
-    /// When it was made, unless a client has set another time.
+    /// The date at which it was made, unless a client has set another.
     pub created_at: Time,
     /// The task that wrote it, the file of which it is a later version, or the watch on it.
     pub mark: Mark,
@@ -52,6 +52,9 @@ pub struct Revision {
     /// See [`Node::appends`].
     #[serde(with = "Since::<12>")]
     pub appends: Option<Box<Appends>>,
+    /// See [`Node::lead_micros`].
+    #[serde(with = "Since::<12>")]
+    pub lead_micros: u64,
 }
 
 /// The run of appends that has led to a version.
@@ -116,7 +119,21 @@ impl Node {
         if let Mark::Revision(revision) = &self.mark { revision.signature } else { None }
     }
 
-    /// When this version was saved, or a client moved it or set its time. Nobody can set this time back.
+    /// How far the cluster's clock was ahead of the date at [the last change](Node::changed_at).
+    pub fn lead_micros(&self) -> u64 {
+        match &self.mark {
+            Mark::Revision(revision) => revision.lead_micros,
+            Mark::Sealed(sealed) => sealed.lead_micros,
+            _ => 0,
+        }
+    }
+
+    /// The time of [the last change](Node::changed_at) by the cluster's clock, which orders changes.
+    pub fn stamped_at(&self) -> Time {
+        Time(self.changed_at().0.saturating_add(self.lead_micros()))
+    }
+
+    /// The date at which this version was saved, or a client moved it or set its time. No client can set it back.
     pub fn changed_at(&self) -> Time {
         let noted = if let Mark::Revision(revision) = &self.mark { revision.changed_at } else { None };
         noted.unwrap_or(self.created_at)
@@ -125,11 +142,11 @@ impl Node {
     /// The appends that have led to this version. For a version that was written whole, the run is empty.
     pub fn appends(&self) -> Appends {
         let noted = if let Mark::Revision(revision) = &self.mark { revision.appends.clone() } else { None };
-        noted.map_or(Appends::after(self.created_at, false), |appends| *appends)
+        noted.map_or(Appends::after(self.stamped_at(), false), |appends| *appends)
     }
 
     /// The same node, with `now` as its [time of change](Node::changed_at) if it is a file.
-    pub fn changed(self, now: Time) -> Node {
+    pub fn changed(self, now: Stamp) -> Node {
         if self.is_directory() {
             return self;
         }
@@ -137,8 +154,9 @@ impl Node {
             first: self.first_version(),
             writer: self.writer(),
             signature: self.signature(),
-            changed_at: Some(now),
+            changed_at: Some(now.date()),
             appends: Some(Box::new(self.appends())),
+            lead_micros: now.lead_micros,
         };
         Node { mark: Mark::Revision(Box::new(revision)), ..self }
     }

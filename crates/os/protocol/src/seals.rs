@@ -48,6 +48,8 @@ pub struct Sealed {
     /// The latest job that has made or reused it.
     pub job: JobId,
     pub imprint: Imprint,
+    /// See [`Node::lead_micros`](crate::files::Node::lead_micros).
+    pub lead_micros: u64,
 }
 
 /// How a program's task has come to be done.

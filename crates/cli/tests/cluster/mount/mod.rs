@@ -3,6 +3,7 @@
 //! Any process that this one starts would close, and so save, the files that this one has open. So all
 //! that opens files runs in a process of its own: a shell, or a scenario of `scenarios.py`.
 
+mod dates;
 mod locking;
 mod saving;
 mod sharing;

@@ -192,12 +192,12 @@ fn a_worker_cannot_finish_anothers_task_even_with_the_same_credential() {
 fn an_observer_cannot_send_the_clock_or_the_epoch_to_their_ends() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
     let access = cluster.issue(Role::Observer, "watcher");
-    let stamp = Stamp { time: Time(u64::MAX), epoch: Epoch(u64::MAX) };
+    let stamp = Stamp { time: Time(u64::MAX), epoch: Epoch(u64::MAX), lead_micros: 0 };
     let read = Ask::Read { partition: PartitionId::MAP, read: Invocation::new(None, &GetMap), wait_ms: 0 };
     block_on(async {
         Line::open(&access, Service::Requests).await.unwrap().ask_stamped(stamp, read).await.unwrap()
     });
-    let Stamp { time, epoch } = cluster.with_client(async |client| {
+    let Stamp { time, epoch, .. } = cluster.with_client(async |client| {
         client.files().stat(&"/".parse().unwrap()).await?;
         Ok(client.stamp())
     });

@@ -11,7 +11,7 @@ use crate::{Header, Occasion, OrBroken, Sender, Translation, invariant};
 use tablestack_tables::Persist;
 use tablestack_wire::procedure::Subscriber;
 use tablestack_wire::streams::Batch;
-use tablestack_wire::{Format, PartitionId, Stamp};
+use tablestack_wire::{Format, PartitionId};
 
 /// What one fragment costs of an entry's budget, in rows.
 const EFFORT_A_FRAGMENT: usize = 256;
@@ -39,10 +39,7 @@ impl Database {
         invariant::take_reports();
         self.txn.swelling.begin();
         let before = *self.header();
-        let stamp = Stamp {
-            time: header.stamp.time.max(before.stamp.time),
-            epoch: header.stamp.epoch.max(before.stamp.epoch),
-        };
+        let stamp = header.stamp.at_least(before.stamp);
         self.txn.system.header = Header { stamp, ..header };
         if header.format > before.format {
             self.tell(Occasion::Upgraded { from: before.format });

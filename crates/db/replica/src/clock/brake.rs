@@ -6,7 +6,7 @@ use std::time::Duration;
 /// adds at most a twelfth, and Linux allows a tenth.
 const LOSES_ONE_IN: u64 = 8;
 /// A lead must last this long before it counts, because readings that arrive late look like a lead.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Brake {

@@ -14,16 +14,19 @@
 //! The clock never goes back, so it would keep whatever it gained from the fastest monotonic clock, and NTP speeds
 //! those up to correct a wall clock. So each store [brakes](brake) its clock while that is ahead of the wall clocks.
 //! Leases and timeouts count ticks of the monotonic clock, and snapshots count epochs, so braking changes neither.
+//! Braking a large lead takes long, so files are dated by a [calendar], which can be set back.
 //!
 //! The stores cannot know one thing: how long they were all down, if the cluster's clock was ahead of their
 //! wall clocks. Work that ran meanwhile would seem too short. So when no store has kept the time, clients
 //! may bring the clock to [`OUTAGE`] beyond the end of the log, and no further.
 
 mod brake;
+mod calendar;
 #[cfg(test)]
 mod tests;
 
 use brake::Brake;
+use calendar::{Calendar, Comparison};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -61,6 +64,7 @@ pub(crate) struct Clock {
     /// It is ahead of the time by all that the brake has taken off.
     running: tablestack_wire::Clock,
     brake: Brake,
+    calendar: Calendar,
     started_at: Duration,
     /// What each store's wall clock showed when `now` was zero here, this store's among them, and when that was heard.
     wall_origins: BTreeMap<NodeId, (Time, Duration)>,
@@ -76,7 +80,8 @@ pub(crate) struct Clock {
 impl Clock {
     pub fn stamp(&self, now: Duration) -> Stamp {
         let stamp = self.running.stamp(now);
-        Stamp { time: stamp.time.before(self.brake.lost(now)), ..stamp }
+        let time = stamp.time.before(self.brake.lost(now));
+        Stamp { time, lead_micros: self.calendar.lead(time, now).as_micros() as u64, ..stamp }
     }
 
     fn move_up(&mut self, stamp: Stamp, now: Duration) {
@@ -134,7 +139,10 @@ impl Clock {
         wall: Time,
         now: Duration,
     ) {
-        self.wall_origins.insert(store, (wall.before(now), now));
+        if self.wall_origins.insert(store, (wall.before(now), now)).is_none() {
+            // The first entry after a start can come before the next beat.
+            self.regulate(map, here, now);
+        }
         if wall <= self.stamp(now).time {
             return;
         }
@@ -149,20 +157,31 @@ impl Clock {
         }
     }
 
-    /// Brakes the clock, or lets it run. This is called at each beat.
+    /// Brakes the clock, or lets it run, and corrects the date. This is called at each beat.
     pub fn regulate(&mut self, map: &ClusterMap, here: NodeId, now: Duration) {
-        let lead = self.agreed_wall(map, here, now).map(|wall| self.stamp(now).time.since(wall));
-        let lead = lead.filter(|&lead| lead <= LARGEST_BRAKED).unwrap_or_default();
+        let Reading { stamp: Stamp { time, .. }, wall: own_wall, .. } = self.read(here, now);
+        let agreed = self.agreed_wall(map, here, now);
+        let lead =
+            agreed.map(|wall| time.since(wall)).filter(|&lead| lead <= LARGEST_BRAKED).unwrap_or_default();
         self.brake.set(lead.saturating_sub(TOLERATED), now);
+        // Of wall clocks that are close together all stores take the highest, so that their dates agree.
+        let walls = self.known_origins(map, here, now).map(|origin| origin.after(now));
+        if let Some(wall) = agreed.and_then(|agreed| walls.filter(|&it| it <= agreed.after(LATENESS)).max()) {
+            self.calendar.review(Comparison { time, wall, own_wall }, now);
+        }
+    }
+
+    fn known_origins(&self, map: &ClusterMap, here: NodeId, now: Duration) -> impl Iterator<Item = Time> {
+        let counts =
+            move |node, heard_at| node == here || now < heard_at + FORGOTTEN_AFTER && !map.is_removed(node);
+        let known = self.wall_origins.iter().filter(move |&(&node, &(_, at))| counts(node, at));
+        known.map(|(_, &(origin, _))| origin)
     }
 
     /// The latest time that the wall clocks support if any one of them is wrong: the second highest, or the higher of two.
     fn agreed_wall(&self, map: &ClusterMap, here: NodeId, now: Duration) -> Option<Time> {
         let &(own, _) = self.wall_origins.get(&here)?;
-        let counts =
-            |node, heard_at| node == here || now < heard_at + FORGOTTEN_AFTER && !map.is_removed(node);
-        let known = self.wall_origins.iter().filter(|&(&node, &(_, at))| counts(node, at));
-        let mut origins: Vec<_> = known.map(|(_, &(origin, _))| origin).collect();
+        let mut origins: Vec<_> = self.known_origins(map, here, now).collect();
         origins.sort_unstable();
         let agreed = match origins[..] {
             [_] if map.members().nth(1).is_none() => own,
@@ -182,13 +201,13 @@ impl Clock {
             lead if lead > LARGEST_BRAKED => (
                 "clock_ahead",
                 "the cluster's clock".into(),
-                "it is over a day ahead of the stores' wall clocks, and stays so. If those are right, new files and \
-                 tasks are dated in the future",
+                "it is over a day ahead of the stores' wall clocks, and stays so. If those are right, tasks and \
+                 events are dated in the future",
             ),
             lead if lead > WARNED_OF => (
                 "clock_ahead",
                 "the cluster's clock".into(),
-                "it is over a second ahead of the stores' wall clocks, so new files and tasks are dated in the \
+                "it is over a second ahead of the stores' wall clocks, so tasks and events are dated in the \
                  future. It runs an eighth slow until they have caught up; `select now()` shows it",
             ),
             _ => (

@@ -153,3 +153,36 @@ fn one_wall_clock_that_is_behind_is_warned_of_and_slows_nothing() {
         assert_eq!(stores.warnings(), [Some("clock_skew".into()), None]);
     }
 }
+
+#[test]
+fn the_date_is_right_whatever_the_lead_and_one_wall_clock() {
+    for lead in [100 * SECOND, YEAR] {
+        for first_wall in [TODAY, TODAY.before(YEAR), TODAY.after(lead)] {
+            let mut stores = Stores::new(first_wall, lead);
+            for _ in 0..300 {
+                stores.run(3, 3 * SECOND, START);
+                let dates = stores.clocks.each_ref().map(|it| it.stamp(stores.elapsed).date());
+                let today = TODAY.after(stores.elapsed);
+                assert!(dates == [dates[0]; 3] && (today..=today.after(BEAT)).contains(&dates[0]));
+            }
+            let has_lead = stores.clocks[1].stamp(stores.elapsed).lead_micros > 0;
+            assert!(has_lead == (lead == YEAR) || first_wall > TODAY);
+        }
+    }
+}
+
+#[test]
+fn late_readings_do_not_set_the_date_back() {
+    for lead in [START, YEAR] {
+        let mut stores = Stores::new(TODAY, lead);
+        stores.run(3, SECOND, START);
+        for now in (2..30).map(|seconds| seconds * SECOND) {
+            for from in [1, 2] {
+                let late = stores.clocks[from].read(NODES[from], SECOND);
+                stores.clocks[0].on_reading(&map(), NODES[0], NODES[from], late, now);
+            }
+            stores.clocks[0].regulate(&map(), NODES[0], now);
+            assert_eq!(stores.clocks[0].stamp(now).date(), TODAY.after(now));
+        }
+    }
+}

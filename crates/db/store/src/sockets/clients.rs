@@ -180,7 +180,7 @@ impl Client {
 fn status(node: &Node, id: u64, known_map: u64) -> Response {
     let (mut stamp, mut replicas) = (Stamp::default(), Vec::new());
     for report in node.replica_threads.iter().map(|replica_thread| replica_thread.report.lock()) {
-        stamp = Stamp { time: stamp.time.max(report.stamp.time), epoch: stamp.epoch.max(report.stamp.epoch) };
+        stamp = report.stamp.at_least(stamp);
         replicas.extend_from_slice(&report.replicas);
     }
     replicas.sort_by_key(|replica| replica.partition);

@@ -50,6 +50,6 @@ impl Due {
 
     /// Whether the version may have an append that comes after this save.
     pub fn precedes_append_in(self, version: &Version, now: Time) -> bool {
-        self.is_late(now) && !version.appends.signatures.is_empty() && version.changed_at > self.since
+        self.is_late(now) && !version.appends.signatures.is_empty() && version.stamped_at > self.since
     }
 }

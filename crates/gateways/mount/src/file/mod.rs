@@ -288,7 +288,7 @@ impl Locked<'_> {
     pub async fn set_time(&mut self, thread: Thread, at: Option<Time>) -> Result<()> {
         let times = if self.state.has_save_to_come() || self.entry.is_removed() {
             self.state.time = at;
-            (at.unwrap_or(self.volume.now()), self.volume.now())
+            (at.unwrap_or(self.volume.date()), self.volume.date())
         } else {
             let node = self.volume.set_time(thread, self.entry, at).await?;
             (node.created_at, node.changed_at())
@@ -347,9 +347,9 @@ impl Locked<'_> {
         self.set_changes(handle, Changes::Unsaved);
         let mut status = self.status.lock();
         status.change = status.change.max(Some(change));
-        let now = self.volume.now();
-        (status.size, status.time, status.changed_at) = (self.state.draft.size, now, now);
-        (self.state.time, self.state.written_at) = (None, now);
+        let now = self.volume.client.stamp();
+        (status.size, status.time, status.changed_at) = (self.state.draft.size, now.date(), now.date());
+        (self.state.time, self.state.written_at) = (None, now.time);
     }
 
     fn set_changes(&mut self, handle: FileHandle, changes: Changes) {

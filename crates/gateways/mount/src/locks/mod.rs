@@ -65,7 +65,7 @@ impl Volume {
     ) -> Result<()> {
         if !self.may_write
             && version.was_saved_under_lock
-            && self.locks.was_held_before(thread, version.changed_at)
+            && self.locks.was_held_before(thread, version.stamped_at)
         {
             let path = entry.last_path();
             tracing::warn!(

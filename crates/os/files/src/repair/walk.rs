@@ -98,7 +98,7 @@ impl Files {
             || in_directory(self.names.entries(), &Key::first_in(directory)).next().is_some();
         if is_lost && may_have_names && txn.repair.follows_loss() {
             let key = Key { directory: Inode::ROOT, name: format_smolstr!("lost+found-{directory}") };
-            let (created_at, mark) = (txn.now(), Mark::Moved(txn.now()));
+            let (created_at, mark) = (txn.stamp().date(), Mark::Moved(txn.now()));
             let node = Node { inode: directory, content: None, created_at, mark };
             txn.send(self.home(&key), &RepairMessage::Rescued(key, node));
             self.reach(txn, directory);

@@ -68,6 +68,7 @@ impl Partition {
         let stamp = Stamp {
             time: header.stamp.time.max(before.stamp.time),
             epoch: header.stamp.epoch.max(before.stamp.epoch),
+            ..Stamp::default()
         };
         self.txn.system.header = Header { stamp, ..header };
         if header.term != before.term {

@@ -207,8 +207,7 @@ impl Cluster {
     pub fn carry_out(&mut self, node: NodeId, effect: Effect) {
         match effect {
             Effect::Respond { response: Response { stamp, tell }, .. } => {
-                self.stamp =
-                    Stamp { time: self.stamp.time.max(stamp.time), epoch: self.stamp.epoch.max(stamp.epoch) };
+                self.stamp = stamp.at_least(self.stamp);
                 match tell {
                     Tell::Answer { id, answer } => assert!(self.answers.insert(id, answer).is_none()),
                     Tell::Push(news) => self.assignments.push(codec::decode(&news).unwrap()),

@@ -16,7 +16,7 @@ use tablestack_sim_core::record::{count, ensure};
 /// With most numbers of partitions, these have different homes.
 pub const MAILBOXES: [&str; 2] = ["earlier", "later"];
 
-const END: Stamp = Stamp { time: Time(u64::MAX), epoch: Epoch(u64::MAX) };
+const END: Stamp = Stamp { time: Time(u64::MAX), epoch: Epoch(u64::MAX), lead_micros: 0 };
 
 /// Two processes save one after the other, as the commands of a script do. Only the first has heard of the
 /// epoch that was just opened.

@@ -212,10 +212,19 @@ impl<'a, 'p> Plan<'a, 'p> {
     fn write(&mut self, path: &'p Path, content: &Content, replace: bool) -> Result<(), Halt> {
         let (key, replaced) = self.vacate(path, true, replace)?;
         let mut node = self.new_node(Some(content.clone()));
-        if let Some(first) = replaced {
-            let appends = self.has_expected_version.then(|| Box::new(Appends::after(node.created_at, true)));
-            let revision =
-                Revision { first, writer: self.writer, signature: None, changed_at: None, appends };
+        let lead_micros = self.system.stamp().lead_micros;
+        if replaced.is_some() || lead_micros > 0 {
+            let first = replaced.unwrap_or(node.inode);
+            let appends =
+                self.has_expected_version.then(|| Box::new(Appends::after(self.system.now(), true)));
+            let revision = Revision {
+                first,
+                writer: self.writer,
+                signature: None,
+                changed_at: None,
+                appends,
+                lead_micros,
+            };
             node.mark = Mark::Revision(Box::new(revision));
         }
         self.changes.rows.insert(key, Some(node));
@@ -260,7 +269,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         }
         if self.writer.is_none() {
             // A task's move is not dated, since that would enlarge the row of every file that a task publishes.
-            node = node.changed(self.system.now());
+            node = node.changed(self.system.stamp());
         }
         self.change_paths(source, None);
         self.changes.rows.insert(target, Some(node));
@@ -309,8 +318,10 @@ impl<'a, 'p> Plan<'a, 'p> {
 
     fn set_time(&mut self, path: &'p Path, at: Option<Time>) -> Result<(), Halt> {
         let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
-        let node = node.changed(self.system.now());
-        self.changes.rows.insert(key, Some(Node { created_at: at.unwrap_or(self.system.now()), ..node }));
+        let node = node.changed(self.system.stamp());
+        self.changes
+            .rows
+            .insert(key, Some(Node { created_at: at.unwrap_or(self.system.stamp().date()), ..node }));
         Ok(())
     }
 
@@ -325,6 +336,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             signature: Some(signature),
             changed_at: None,
             appends,
+            lead_micros: node.lead_micros(),
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Revision(Box::new(revision)), ..node }));
         Ok(())
@@ -390,7 +402,7 @@ impl<'a, 'p> Plan<'a, 'p> {
 
     fn new_node(&mut self, content: Option<Content>) -> Node {
         let mark = self.writer.map_or(Mark::None, |(job, task)| Mark::Writer(job, task));
-        Node { inode: self.new_inode(), content, created_at: self.system.now(), mark }
+        Node { inode: self.new_inode(), content, created_at: self.system.stamp().date(), mark }
     }
 
     fn new_inode(&mut self) -> Inode {

@@ -26,7 +26,8 @@ impl<'p> Plan<'_, 'p> {
         let Some((job, _)) = self.writer.or_broken("only a task seals") else { return Ok(()) };
         let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
         let job = node.sealed().map_or(job, |earlier| earlier.job.max(job));
-        let sealed = Sealed { first: node.first_version(), writer: node.writer(), job, imprint };
+        let (first, lead_micros) = (node.first_version(), node.lead_micros());
+        let sealed = Sealed { first, writer: node.writer(), job, imprint, lead_micros };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(Box::new(sealed)), ..node }));
         Ok(())
     }
