@@ -8,8 +8,9 @@ use crate::litter::remove_folder;
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::sys::statvfs::{FsFlags, statvfs};
 use rustix::fs::XattrFlags;
-use std::fs::{self, File};
+use std::fs::{self, File, Permissions};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::{env, io};
 
@@ -31,6 +32,8 @@ impl Overlay {
         let overlay = Overlay { top, folders };
         let Overlay { top, folders } = &overlay;
         fs::create_dir(overlay.workshop())?;
+        // The kernel could not use its folders there, if they inherited a group that this namespace does not know.
+        fs::set_permissions(overlay.workshop(), Permissions::from_mode(0o700))?;
         // Without these attributes an overlay can be mounted, but fails at ordinary work.
         rustix::fs::setxattr(overlay.workshop(), "user.probe", &[], XattrFlags::empty())?;
         folders.iter().zip(NAMES).try_for_each(|(folder, name)| fs::rename(folder, top.join(name)))?;

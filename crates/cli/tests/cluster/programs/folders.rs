@@ -36,6 +36,7 @@ fn a_folder_goes_from_task_to_task_whole_whatever_the_last_reader_did_to_it() {
 fn a_folder_that_cannot_be_saved_or_given_fails_its_task_with_the_name_and_leaves_nothing() {
     let cluster = Cluster::start(&["--workers=1"]);
     cluster.put("/file", b"");
+    cluster.put("/folder/file", b"");
     let outputs = [
         ("true", "left no output \"d/\""),
         ("touch d", "\"d/\" is not a folder"),
@@ -49,14 +50,15 @@ fn a_folder_that_cannot_be_saved_or_given_fails_its_task_with_the_name_and_leave
     let inputs =
         [("/file", "`inputs` has \"d/\": /file is a file"), ("/none", "`inputs` has \"d/\": /none: no such")];
     let inputs = inputs.map(|(path, words)| ("true", json!({"inputs": {"d/": path}}), words));
-    let cases = outputs.into_iter().chain(inputs).enumerate();
+    let as_file = ("true", json!({"inputs": {"d": "/folder"}}), "/folder: is a directory; in `inputs`");
+    let cases = outputs.into_iter().chain(inputs).chain([as_file]).enumerate();
     let tasks = cases.clone().map(|(n, (text, more, _))| script(&n.to_string(), text, more));
     cluster.with_job("run", "job", tasks).fails(1, "failed");
     for (n, (.., words)) in cases {
         let error = error(&cluster, "job", &n.to_string());
         assert!(error.contains(words), "{error}");
     }
-    assert_eq!(cluster.run(&["fs", "ls", "/"]).ok().text().trim(), "file");
+    cluster.run(&["fs", "stat", "/out"]).fails(1, "no such file");
 }
 
 #[test]

@@ -22,7 +22,9 @@ impl Machine {
     fn new(processes: usize, flags: &[&str]) -> Machine {
         let cluster = Cluster::start(&["--workers=0", "--partitions=2"]);
         let scratch = TempDir::with_prefix_in("a,b:c ", "/var/tmp").unwrap();
-        fs::set_permissions(&scratch, Permissions::from_mode(0o1777)).unwrap();
+        // A lab's scratch folder often passes its group on. Only root can give it any group.
+        let _ = std::os::unix::fs::chown(&scratch, None, Some(50));
+        fs::set_permissions(&scratch, Permissions::from_mode(0o3777)).unwrap();
         let start = |number| {
             let (name, scratch) = (format!("--name=w{number}"), scratch.path().to_str().unwrap());
             cluster.start_worker(&[&[&name, "--scratch", scratch], flags].concat())

@@ -6,6 +6,7 @@ use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_files::{Input, Inputs, TxnTimestamp, Unapplied};
 use tablestack_protocol::codec;
+use tablestack_protocol::files::FileError;
 use tablestack_protocol::procedures::directories_of_paths;
 use tablestack_protocol::tasks::{Kind, Spec, TaskState, Work};
 use tablestack_protocol::{JobId, PartitionId, Path, SessionId, TaskNumber, WorkerId};
@@ -178,7 +179,9 @@ impl PartMut<'_> {
             Err(Unapplied::Parked(_)) => Some(Found::Parked),
             Err(Unapplied::Refused(error)) => {
                 self.count_attempt(number);
-                self.fail_attempt(cx.txn, number, &error.to_string());
+                let is_folder = is_program && matches!(error, FileError::IsADirectory(_));
+                let hint = if is_folder { "; in `inputs`, the name of a folder ends in /" } else { "" };
+                self.fail_attempt(cx.txn, number, &format!("{error}{hint}"));
                 Some(Found::Refused)
             }
             Err(Unapplied::InputChanged(_)) => None.or_broken("only a commit finds an input changed"),
