@@ -24,7 +24,7 @@ const STALL: Duration = Duration::from_secs(5);
 const FETCHES_AWAITED: usize = 2;
 
 /// An input that a keeper is to take from the cache.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Cached {
     /// Its name in the program's folder.
     pub name: String,
@@ -32,7 +32,7 @@ pub struct Cached {
     seal: Seal,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Seal {
     /// The input's name in the entry.
     name: String,

@@ -4,6 +4,7 @@
 //! a sync. So each folder is emptied and renamed for the next program, unless the last has changed the folder itself.
 
 use super::overlay::{self, Overlay};
+use crate::cache::Cached;
 use crate::litter::{empty_folder, remove_folder};
 use rustix::io::Errno;
 use std::fs::{self, DirBuilder, File};
@@ -66,7 +67,7 @@ pub fn shortcut_for(home: &Path) -> Option<PathBuf> {
 
 /// What would set an empty folder apart from a new one.
 #[derive(PartialEq)]
-struct Look {
+pub struct Look {
     identity: (u64, u64),
     mode: u32,
     owners: (u32, u32),
@@ -76,7 +77,7 @@ struct Look {
 }
 
 impl Look {
-    fn of(path: &Path) -> io::Result<Look> {
+    pub fn of(path: &Path) -> io::Result<Look> {
         let found = path.symlink_metadata()?;
         Ok(Look {
             identity: (found.dev(), found.ino()),
@@ -124,16 +125,25 @@ impl Folders {
 
     fn folder(&self, home: &Path, index: usize) -> PathBuf {
         match self.overlay {
-            Some(_) => numbered(home, OVERLAY_PREFIX, self.number).join(overlay::NAMES[index]),
+            Some(_) => numbered(home, OVERLAY_PREFIX, self.number).join(&overlay::places()[index]),
             None => numbered(home, PREFIXES[index], self.number),
         }
     }
 
-    /// Shows these entries of the cache in the working folder, until that is closed.
-    pub fn lay_over(&mut self, cache: &Path, entries: &[&str]) -> io::Result<()> {
-        let named = |prefix| numbered(&self.home.path, prefix, self.number);
-        self.overlay = Some(Overlay::mount(named(OVERLAY_PREFIX), PREFIXES.map(named), cache, entries)?);
+    /// Shows these entries of the cache in the working folder, and no others.
+    pub fn lay_over(&mut self, cache: &Path, layers: &[Cached]) -> io::Result<()> {
+        self.overlay.take_if(|overlay| overlay.layers != layers);
+        if self.overlay.is_none() && !layers.is_empty() {
+            let named = |prefix| numbered(&self.home.path, prefix, self.number);
+            self.overlay =
+                Some(Overlay::mount(named(OVERLAY_PREFIX), PREFIXES.map(named), cache, layers.into())?);
+        }
         Ok(())
+    }
+
+    /// Comes before an input is written. The folder may still show those of the last program.
+    pub fn make_way_for(&mut self, name: &str) {
+        self.overlay.take_if(|overlay| overlay.is_in_the_way_of(name));
     }
 
     fn short_home(&self) -> PathBuf {
@@ -148,6 +158,10 @@ impl Folders {
         if is_full(&self.home.path) {
             return Err(Errno::NOSPC.into());
         }
+        self.overlay.take_if(|overlay| !overlay.has_its_folders());
+        if self.overlay.is_some() {
+            return Ok(());
+        }
         for (prefix, made) in PREFIXES.into_iter().zip(&mut self.made) {
             let path = numbered(&self.home.path, prefix, self.number);
             if made.is_none() || !path.exists() {
@@ -160,11 +174,15 @@ impl Folders {
 
     /// Empties and renames each folder for the next program, or removes it if the last one has changed it.
     pub fn close(&mut self) {
-        self.overlay = None;
         if !self.is_usable() {
             return;
         }
         self.number += 1;
+        let named = |prefix| numbered(&self.home.path, prefix, self.number);
+        if self.overlay.as_mut().is_some_and(|it| it.pass_on(named(OVERLAY_PREFIX), PREFIXES.map(named))) {
+            return;
+        }
+        self.overlay = None;
         for (prefix, made) in PREFIXES.into_iter().zip(&mut self.made) {
             let [used, next] = [self.number - 1, self.number].map(|it| numbered(&self.home.path, prefix, it));
             // A link that has taken its place must not be followed, so the look comes first.

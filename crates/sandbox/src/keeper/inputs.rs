@@ -48,9 +48,10 @@ impl Inputs {
     }
 
     pub fn give(&mut self, mut inputs: Vec<Cached>, folders: &mut Folders) -> Result<(), SandboxError> {
-        let entries: Vec<_> = inputs.iter().filter(|it| it.is_layer()).map(|it| &*it.entry).collect();
-        if self.can_mount && !entries.is_empty() && folders.lay_over(&self.cache, &entries).is_ok() {
-            (self.layers, inputs) = inputs.into_iter().partition(Cached::is_layer);
+        let layers = Vec::from_iter(inputs.iter().filter(|it| it.is_layer()).cloned());
+        if self.can_mount && folders.lay_over(&self.cache, &layers).is_ok() {
+            inputs.retain(|input| !input.is_layer());
+            self.layers = layers;
         }
         self.discard_spares(&inputs);
         for input in inputs {
@@ -83,7 +84,9 @@ impl Inputs {
     }
 
     /// Comes before any program, whether or not it has inputs.
-    pub fn before_program(&mut self) {
+    pub fn before_program(&mut self, folders: &mut Folders) {
+        // This mounts nothing, so it cannot fail.
+        let _ = folders.lay_over(&self.cache, &self.layers);
         self.discard_spares(&[]);
         if self.can_mount {
             // There may be no cache.

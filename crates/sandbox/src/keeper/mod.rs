@@ -177,7 +177,7 @@ impl Keeper {
     }
 
     fn run(&mut self, command: Command, input: Stdio, line: &mut Line) -> io::Result<()> {
-        self.inputs.before_program();
+        self.inputs.before_program(&mut self.folders);
         self.lost_save.store(false, Ordering::SeqCst);
         let ended = self.watch.run(command, input, &self.folders, line);
         let unsaved = self.lost_save.load(Ordering::SeqCst).then_some(Unfinished::Unsaved);
@@ -192,7 +192,8 @@ impl Keeper {
         self.folders.open().map(|()| true).map_err(no_folder(self.folders.scratch()))
     }
 
-    fn append(&self, name: &str, bytes: &[u8], time: Option<Time>) -> Result<(), SandboxError> {
+    fn append(&mut self, name: &str, bytes: &[u8], time: Option<Time>) -> Result<(), SandboxError> {
+        self.folders.make_way_for(name);
         files::append(&self.folders.working(), name, bytes, time)
             .map_err(cannot(format_args!("write the input {name:?} in {}", self.folders.home.path.display())))
     }

@@ -111,6 +111,43 @@ fn a_task_may_change_its_input_and_the_next_gets_the_file_as_it_is() {
 }
 
 #[test]
+fn a_task_finds_only_its_own_inputs_whatever_the_one_before_had_or_left() {
+    let machine = Machine::new(1, &["--slots=1"]);
+    machine.cluster.put("/small", b"small");
+    let litter = "mkdir -p new/er; touch f \"$TMPDIR\"/f; for d in $(find . -type d); do touch $d/left; done";
+    let steps = [
+        (json!({"d/e/in": "/ref", "d/s": "/small"}), litter),
+        (json!({"d/e/in": "/ref"}), litter),
+        (json!({"d/e/in": "/ref", "d/e/s": "/small"}), "chmod 500 d/e \"$TMPDIR\""),
+        (json!({"d/e/in": "/ref"}), litter),
+        (json!({}), litter),
+        (json!({"d/e/in": "/ref"}), litter),
+        (json!({"d/e/in": "/small"}), litter),
+        (json!({"d/e/in": "/ref"}), litter),
+        (json!({"d/in": "/ref", "d/s": "/small"}), litter),
+        (json!({"d": "/small"}), litter),
+        (json!({"d": "/ref"}), "rm -r \"$TMPDIR\""),
+        (json!({"d": "/ref"}), litter),
+        (json!({"e/in": "/ref", "e/s": "/small"}), litter),
+        (json!({"d/s": "/small"}), litter),
+    ];
+    let task = |(n, (inputs, text)): (usize, &(Value, &str))| {
+        let look =
+            "find \"$TMPDIR\" -mindepth 1; find . -mindepth 1 '(' -type f -o -empty ')' -printf '%P %s\\n'";
+        let mut task =
+            script(&n.to_string(), &format!("set -e; {look} | sort; {text}"), json!({"inputs": inputs}));
+        task["after"] = Value::from_iter(n.checked_sub(1).map(|it| it.to_string()));
+        task
+    };
+    machine.cluster.with_job("run", "job", steps.iter().enumerate().map(task)).ok();
+    for (n, (inputs, _)) in steps.iter().enumerate() {
+        let line = |(name, path): (_, &Value)| format!("{name} {}\n", if path == "/ref" { BYTES } else { 5 });
+        let expected = String::from_iter(inputs.as_object().unwrap().iter().map(line));
+        assert_eq!(log(&machine.cluster, "job", &n.to_string())["stdout"], expected, "{n}");
+    }
+}
+
+#[test]
 fn a_file_that_is_replaced_or_whose_entry_is_damaged_or_gone_is_fetched_again() {
     for flag in ["--drain=5", "--trust-programs"] {
         let machine = Machine::new(1, &["--slots=1", flag]);
@@ -136,7 +173,7 @@ fn a_program_cannot_write_to_the_cache_and_runs_again_if_something_else_does() {
     let machine = Machine::new(1, &["--slots=1"]);
     let note = machine.cluster.path("note");
     let text = format!(
-        "rm -rf ../../../tablestack-inputs-*; touch {note}; until [ -e {note}.go ]; do sleep 0.01; done; cp in out"
+        "rm -rf ../../../../tablestack-inputs-*; touch {note}; until [ -e {note}.go ]; do sleep 0.01; done; cp in out"
     );
     machine.cluster.with_job("submit", "job", [reader("t", &text)]).ok();
     eventually("the program has begun", || fs::exists(&note).unwrap());
