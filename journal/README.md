@@ -129,6 +129,8 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 
 | decision | outcome | rests on |
 | --- | --- | --- |
+| [Fetching an input once for a machine](shared-inputs.md) | A cache on disk, given through an overlay, or else as copies that pass from task to task | rivals |
+| [Folders as inputs and outputs](folders-of-tasks.md) | The worker lists a folder until two listings agree | reasoning |
 | [Starting programs](keepers.md) | A pool of small supervisors, which outlive a killed worker and end its programs | reasoning |
 | [Live logs, and cancelling one task](live-logs.md) | Pages of 4 KiB in calls of their own, so short tasks make none | reasoning |
 | [A program's deadline](watchdogs.md) | A timer that only a renewal moves, and that runs through a suspend | reasoning |
