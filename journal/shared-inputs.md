@@ -26,6 +26,10 @@ An entry's inodes and times of change are checked before and after each program.
 | the same, 1,000 tasks, on a saturated disk that also held the stores | 70 to 680 | 11.9 : 15.0, 8.4 : 11.8, 8.1 : 263 | 13.0 : 91, 8.2 : 30, 6.7 : 79 |
 | `tail`, 5 MB, 1,000 tasks, stores in memory | 200 | 1.99 : 4.79, 2.43 : 4.31 | 2.08 : 3.07, 2.45 : 3.40 |
 | `cksum`, 175 MB, 500 tasks, stores in memory, **with the overlay kept** | 500 | 20.0 : 27.8, 7.7 : 8.4 | 11.3 : 12.6, 5.7 : 7.6 |
+| the same, 1,000 tasks | 180 to 390 | 7.35 : 9.65, 8.03 : 8.12, 6.78 : 6.95 | |
+| the same with `md5sum`, 160 tasks | 180 to 390 | 8.99 : 6.96, 7.76 : 6.63, 9.11 : 7.15 | |
+
+Nothing here can beat `xargs`, so the last row shows that the load favoured us, perhaps because each keeper has a session of its own. The target of 1.2 has yet to be shown on a quiet machine.
 
 - Forty tasks, eight of which started together, made their worker write 175,024,845 bytes. A fetch of 175 MB took 0.4 s.
 - Inputs that nobody shares gain nothing: 300 tasks with 2 MB each took 3.1 s, against 2.8 s in a release build without the cache.
