@@ -34,9 +34,9 @@ pub enum Phase {
 }
 
 impl Phase {
-    pub const ALL: [Phase; 10] = {
+    pub const ALL: [Phase; 11] = {
         use Phase::*;
-        [End, Mend(0), Mend(1), Mend(2), Mend(3), Mend(4), Count, Free, Check, Serve]
+        [End, Mend(0), Mend(1), Mend(2), Mend(3), Mend(4), Mend(5), Count, Free, Check, Serve]
     };
 
     pub fn next(self) -> Phase {

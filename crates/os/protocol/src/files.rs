@@ -37,6 +37,8 @@ pub enum Mark {
     Moved(Time),
     /// It is a program's output, or lies in one, and is as the program left it.
     Sealed(Box<Sealed>),
+    /// This directory is both [moved](Mark::Moved) and under a [watch](Mark::Watch).
+    MovedAndWatched(Box<(Time, u64)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +89,7 @@ impl Node {
             Mark::Writer(job, task) => Some((*job, *task)),
             Mark::Revision(revision) => revision.writer,
             Mark::Sealed(sealed) => sealed.writer,
-            Mark::None | Mark::Watch(_) | Mark::Moved(_) => None,
+            Mark::None | Mark::Watch(_) | Mark::Moved(_) | Mark::MovedAndWatched(_) => None,
         }
     }
 
@@ -162,7 +164,31 @@ impl Node {
     }
 
     pub fn watch(&self) -> Option<u64> {
-        if let Mark::Watch(number) = self.mark { Some(number) } else { None }
+        match &self.mark {
+            Mark::Watch(number) => Some(*number),
+            Mark::MovedAndWatched(both) => Some(both.1),
+            _ => None,
+        }
+    }
+
+    /// When this directory was last moved, if ever. The repair after an unsafe recovery relies on it.
+    pub fn moved_at(&self) -> Option<Time> {
+        match &self.mark {
+            Mark::Moved(at) => Some(*at),
+            Mark::MovedAndWatched(both) => Some(both.0),
+            _ => None,
+        }
+    }
+
+    /// The same directory under this watch, or under none.
+    pub fn with_watch(self, watch: Option<u64>) -> Node {
+        let mark = match (self.moved_at(), watch) {
+            (Some(at), Some(number)) => Mark::MovedAndWatched(Box::new((at, number))),
+            (Some(at), None) => Mark::Moved(at),
+            (None, Some(number)) => Mark::Watch(number),
+            (None, None) => Mark::None,
+        };
+        Node { mark, ..self }
     }
 }
 

@@ -8,6 +8,7 @@
 //! | [`WALK`] | A [`walk`] from the root reaches directories by their newest names |
 //! | [`OLDER_NAMES`] | An older name is dropped, unless no other name has reached its directory |
 //! | [`RESCUE`] | A directory that has lost its name gets a new one in the root |
+//! | [`CYCLES`] | So does a moved directory that is still not reached |
 //! | `Count` | What the walk has not reached is deleted, and the bytes of all other files are counted |
 //! | `Check` | Each name is at its home, and each directory has exactly one name |
 
@@ -31,6 +32,7 @@ const GATHER: Phase = Phase::Mend(1);
 const WALK: Phase = Phase::Mend(2);
 const OLDER_NAMES: Phase = Phase::Mend(3);
 const RESCUE: Phase = Phase::Mend(4);
+const CYCLES: Phase = Phase::Mend(5);
 
 #[derive(Serialize, Deserialize)]
 pub enum RepairMessage {
@@ -98,7 +100,7 @@ impl Files {
             GATHER => vec![names],
             WALK if txn.here() == Inode::ROOT.maker() => return self.reach(txn, Inode::ROOT),
             OLDER_NAMES => vec![Cursor::OlderNames],
-            RESCUE => vec![Cursor::Spreads(first), Cursor::Directories(first)],
+            RESCUE | CYCLES => vec![Cursor::Spreads(first), Cursor::Directories(first)],
             Phase::Count | Phase::Check => vec![names, Cursor::Spreads(first), Cursor::Directories(first)],
             Phase::Serve => return self.resume_sharing(),
             Phase::Mend(_) | Phase::Free => return,
@@ -159,7 +161,7 @@ impl Files {
         let is_own = directory.maker() == txn.here() && directory != Inode::ROOT;
         match phase {
             SPREADS => self.tell_spread(txn, directory),
-            RESCUE if is_own => self.rescue_if_lost(txn, directory),
+            RESCUE | CYCLES if is_own => self.rescue_if_lost(txn, phase, directory),
             Phase::Count if !self.is_reached(directory) => _ = self.forget_directory(directory),
             Phase::Check if is_own => txn.credit(fingerprint(directory)),
             _ => {}

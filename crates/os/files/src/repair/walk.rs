@@ -8,17 +8,18 @@
 //! A directory should keep its newest name. But after two moves that name may lie inside the directory itself. So claims
 //! by older names are set aside, and are tried once the newest names lead no further.
 
-use super::{RepairMessage, WALK};
+use super::{CYCLES, RepairMessage, WALK};
 use crate::tables::{Files, Key, Walked, in_directory};
 use smol_str::{ToSmolStr, format_smolstr};
 use tablestack_engine::Txn;
 use tablestack_engine::repair::step_of;
 use tablestack_protocol::files::{Mark, Node};
+use tablestack_protocol::repair::Phase;
 use tablestack_protocol::{Inode, Time};
 
 /// When a directory got this name. A directory that was never moved has had its name since the start of time.
 fn named_at(node: &Node) -> Time {
-    if let Mark::Moved(at) = node.mark { at } else { Time::default() }
+    node.moved_at().unwrap_or_default()
 }
 
 pub(super) fn tell_maker(txn: &mut Txn, node: &Node) {
@@ -87,13 +88,15 @@ impl Files {
     /// The directory was made here, and its deletion has not been heard of. If the walk has not reached it, then:
     ///
     /// - it has no name, because the name was lost. It is rescued, unless it is empty.
-    /// - it has been moved, and may be part of a cycle of moved directories. It is rescued too.
+    /// - it has been moved, and may be part of a cycle of moved directories. It is rescued a phase later, unless it has
+    ///   turned out to lie in a rescued directory.
     /// - it lies where it was made, and shares the fate of its parent, which is deleted or rescued.
     ///
     /// Without a fresh loss, such a directory is one that a client deleted and an earlier release kept.
-    pub(super) fn rescue_if_lost(&mut self, txn: &mut Txn, directory: Inode) {
+    pub(super) fn rescue_if_lost(&mut self, txn: &mut Txn, phase: Phase, directory: Inode) {
         let walked = self.walked.get(&directory);
-        let is_lost = walked.is_none_or(|it| !it.is_reached && it.last_moved_at > Time::default());
+        let is_lost =
+            walked.is_none_or(|it| phase == CYCLES && !it.is_reached && it.last_moved_at > Time::default());
         let may_have_names = self.spreads.contains(&directory)
             || in_directory(self.names.entries(), &Key::first_in(directory)).next().is_some();
         if is_lost && may_have_names && txn.repair.follows_loss() {

@@ -23,6 +23,7 @@ mod outages;
 mod priorities;
 mod proofs;
 mod puppet;
+mod references;
 mod repairs;
 mod reserves;
 mod resting_readers;

@@ -1,7 +1,7 @@
 //! The repair after an unsafe recovery: who is refused, how large its steps are, and what it counts.
 
 use crate::scenario::{Call, Kernel, MAP, Scenario, write};
-use crate::two_names::delete;
+use crate::two_names::{delete, rename};
 use tablestack_engine::{Database, Header};
 use tablestack_files::Key;
 use tablestack_kernel::Os;
@@ -173,4 +173,23 @@ fn a_recovery_of_format_11_that_the_upgrade_has_interrupted_ends_with_a_repair()
     assert_eq!(scenario.paths(), ["/directory/file"]);
     scenario.transact(HOME, [delete("/directory")], &ALL);
     scenario.assert_empty();
+}
+
+#[test]
+fn no_loan_outlasts_a_second_unsafe_recovery_at_any_step_of_the_first_repair() {
+    for steps in 0.. {
+        let mut scenario = Scenario::with_bulk();
+        scenario.call(OTHER, Transact { ops: vec![write("/top/file", false)] }).unwrap_err();
+        scenario.drain(&ALL);
+        assert!(!scenario.databases[OTHER].os().files.names.loans().is_empty());
+        scenario.begin_recovery(1);
+        let is_interrupted = (0..steps).all(|_| scenario.step());
+        scenario.begin_recovery(2);
+        scenario.repair();
+        scenario.transact(HOME, [rename("/top", "/moved")], &ALL);
+        assert!(!scenario.sees(OTHER, "/top") && scenario.sees(OTHER, "/moved/file"));
+        if !is_interrupted {
+            break;
+        }
+    }
 }

@@ -51,7 +51,7 @@ fn no_table_shows_a_secret() {
 }
 
 /// All the cells of each table, as text.
-fn everything_in(database: &Database) -> BTreeMap<&'static str, String> {
+pub fn everything_in(database: &Database) -> BTreeMap<&'static str, String> {
     let cells = |table: &Table| {
         let columns: Vec<_> = (0..table.columns.len()).collect();
         let rows = database.scan(Scan { table, columns: &columns, equal: &[], portion: Portion::WHOLE });

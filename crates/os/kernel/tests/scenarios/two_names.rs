@@ -104,3 +104,66 @@ fn a_directory_whose_purge_was_on_its_way_is_freed_and_not_rescued() {
     scenario.recover(HOME, scenario.databases[HOME].clone(), 1);
     scenario.assert_empty();
 }
+
+#[test]
+fn a_rescued_directory_keeps_the_directories_that_were_once_moved_into_it() {
+    for maker in [HOME, OTHER, THIRD] {
+        let mut scenario = Scenario::with_bulk();
+        scenario.transact(maker, [write("/draft/file", false)], &ALL);
+        scenario.transact(THIRD, [rename("/draft", "/old/results/final")], &ALL);
+        scenario.transact(OTHER, [write("/other/file", false)], &ALL);
+        let rescued = format!("/lost+found-{}", scenario.inode_of("old"));
+        let earlier = scenario.databases[OTHER].clone();
+        scenario.transact(HOME, [rename("/old", "/other/new")], &ALL);
+        scenario.recover(OTHER, earlier, 1);
+        assert_eq!(scenario.paths(), [&format!("{rescued}/results/final/file"), "/other/file"]);
+    }
+}
+
+/// A refused `rmdir` leaves a watch, and the next new name ends it.
+fn watches(path: &str) -> [Vec<FileOp>; 2] {
+    let (watch, name) = (FileOp::Watch { path: path.parse().unwrap() }, format!("{path}/brief"));
+    [vec![watch.clone()], vec![watch, write(&name, false), delete(&name)]]
+}
+
+#[test]
+fn directories_that_lie_within_each_other_lose_no_file_though_the_moved_one_was_watched() {
+    for watch in watches("/lost/b/a") {
+        let mut scenario = Scenario::with_bulk();
+        scenario.transact(OTHER, [write("/a/in-a", false)], &ALL);
+        scenario.transact(THIRD, [write("/a/b/in-b", false)], &ALL);
+        let earlier = scenario.databases[OTHER].clone();
+        scenario.transact(OTHER, [write("/lost/file", false)], &ALL);
+        scenario.transact(HOME, [rename("/a/b", "/lost/b"), rename("/a", "/lost/b/a")], &ALL);
+        watch.into_iter().for_each(|op| scenario.transact(HOME, [op], &ALL));
+        let top = format!("/lost+found-{}", scenario.inode_of("a"));
+        scenario.recover(OTHER, earlier, 1);
+        assert_eq!(scenario.paths(), [format!("{top}/b/in-b"), format!("{top}/in-a")]);
+    }
+}
+
+#[test]
+fn a_directory_keeps_its_newer_name_though_that_was_watched() {
+    for watch in watches("/other/new") {
+        let mut scenario = Scenario::with_bulk();
+        scenario.transact(THIRD, [write("/first/file", false), rename("/first", "/old")], &ALL);
+        scenario.transact(OTHER, [write("/other/file", false)], &ALL);
+        let earlier = scenario.databases[HOME].clone();
+        scenario.transact(THIRD, [rename("/old", "/other/new")], &ALL);
+        watch.into_iter().for_each(|op| scenario.transact(THIRD, [op], &ALL));
+        scenario.recover(HOME, earlier, 1);
+        assert_eq!(scenario.paths(), ["/other/file", "/other/new/file"]);
+    }
+}
+
+#[test]
+fn a_name_that_has_come_back_keeps_its_files_from_the_purge_of_the_lost_time() {
+    let mut scenario = Scenario::with_bulk();
+    scenario.transact(OTHER, [write("/other/file", false)], &ALL);
+    scenario.transact(THIRD, [write("/other/back/file", false)], &ALL);
+    let earlier = scenario.databases[OTHER].clone();
+    scenario.transact(HOME, [delete("/other/back")], &[HOME, OTHER]);
+    scenario.recover(OTHER, earlier, 1);
+    scenario.transact(HOME, [write("/other/back/saved", false)], &ALL);
+    assert_eq!(scenario.paths(), ["/other/back/file", "/other/back/saved", "/other/file"]);
+}

@@ -264,7 +264,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         let (target, _) = self.vacate(to, !node.is_directory(), replace)?;
         if node.is_directory() {
             // Of two names that an unsafe recovery leaves, the later has the later time, whatever the clocks say.
-            let before = if let Mark::Moved(at) = node.mark { at } else { Time::default() };
+            let before = node.moved_at().unwrap_or_default();
             node.mark = Mark::Moved(self.system.now().max(Time(before.0 + 1)));
         }
         if self.writer.is_none() {
@@ -348,7 +348,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             return Err(FileError::NotADirectory(path.to_string()).into());
         }
         if node.watch().is_none() {
-            node.mark = Mark::Watch(self.new_inode().0);
+            node = node.with_watch(Some(self.new_inode().0));
             self.change_paths(key, Some(node.clone()));
         }
         self.changes.answers.push(Some(node));

@@ -5,7 +5,7 @@
 use super::{Found, Halt, Plan};
 use crate::tables::{AtHand, Key, Need};
 use crate::transaction::parked::MAX_INTENTS;
-use tablestack_protocol::files::{FileError, Mark, Node};
+use tablestack_protocol::files::{FileError, Node};
 use tablestack_protocol::{Inode, Name, path};
 
 impl<'p> Plan<'_, 'p> {
@@ -71,7 +71,7 @@ impl<'p> Plan<'_, 'p> {
         let inode = node.inode;
         if parents == Need::Create {
             self.get(&key, Need::Write)?;
-            self.changes.rows.insert(key, Some(Node { mark: Mark::None, ..node }));
+            self.changes.rows.insert(key, Some(node.with_watch(None)));
         } else {
             self.has_passed_watch = true;
         }
