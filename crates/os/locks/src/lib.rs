@@ -18,6 +18,7 @@ use tablestack_protocol::limits::{LOCK_LEASE, MAX_LOCK_LEASES, MAX_LOCK_ROWS, TI
 use tablestack_protocol::locks::{FileLock, FindConflict, LockRefusal, SetLocks};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::LOCKS;
+use tablestack_protocol::repair::Phase;
 use tablestack_protocol::{Misuse, Name, Refusal, Time, ensure};
 
 const EXPIRE_EVERY_TICKS: u64 = 10;
@@ -29,8 +30,13 @@ impl Service for Locks {
     type Context<'a> = &'a mut Txn;
 
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
-        if occasion == Occasion::Tick && txn.is_time_for(EXPIRE_EVERY_TICKS) {
-            self.expire(txn);
+        match occasion {
+            Occasion::Tick if txn.is_time_for(EXPIRE_EVERY_TICKS) => self.expire(txn),
+            // Any lease may have passed on in the lost time, to a holder who is forgotten and not yet fenced.
+            Occasion::Repair(Phase::Serve) if txn.repair.follows_loss() => {
+                *self = Locks { closed_until: txn.now().after(LOCK_LEASE), ..Locks::default() }
+            }
+            _ => {}
         }
     }
 
@@ -63,6 +69,7 @@ impl Run<Locks> for SetLocks {
         let credential: Name = txn.caller().map(|caller| caller.to_string().into()).unwrap_or_default();
         let known = tables.leases.get(&id);
         ensure(known.is_some() || begins, LockRefusal::LeaseLost)?;
+        ensure(txn.now() >= tables.closed_until, Refusal::Busy)?;
         ensure(known.is_none_or(|lease| lease.credential == credential), LockRefusal::NotYours)?;
         ensure(known.is_none_or(|lease| lease.serial < serial), LockRefusal::Overtaken)?;
         let conflicts = |rival: &FileLock| locks.iter().any(|lock| lock.conflicts_with(rival));

@@ -5,7 +5,9 @@ use tablestack_protocol::locks::{FileLock, LockLeaseId};
 use tablestack_protocol::{Name, Time};
 use tablestack_tables::{Row, Tables, Tree};
 
+/// The lock service's state.
 #[derive(Clone, Default, Tables)]
+#[variables(name = "locking")]
 pub struct Locks {
     /// The leases of the mounts that hold locks on files which the partition made.
     #[table(name = "lock_leases", key(..))]
@@ -13,6 +15,8 @@ pub struct Locks {
     /// The locks under those leases.
     #[table(name = "file_locks", key(.., position))]
     pub locks: Tree<(LockLeaseId, u32), FileLock>,
+    /// No lease begins before this time, since one that an unsafe recovery has ended or forgotten may last so long.
+    pub closed_until: Time,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

@@ -5,7 +5,7 @@ use tablestack_engine::Header;
 use tablestack_protocol::files::{FileError, FileOp, Transact};
 use tablestack_protocol::limits::{MAX_LOCK_ROWS, MAX_LOCKS_ON_FILE};
 use tablestack_protocol::locks::{FileLock, LockKind, LockLeaseId, LockRefusal, SetLocks};
-use tablestack_protocol::{Inode, PartitionId, Time, codec};
+use tablestack_protocol::{Inode, PartitionId, Refusal, Time, codec};
 
 fn set(file: u64, lease: u64, serial: u64, count: usize) -> SetLocks {
     let id = LockLeaseId { file: Inode::new(PartitionId(1), file), lease };
@@ -74,4 +74,30 @@ fn steps_within_a_directory_replace_names_and_make_none() {
     for op in [write("/new", true), directory, FileOp::Rename { from, to, replace: true }] {
         assert!(run(op).unwrap_err().is(FileError::NotFound("/new".into())));
     }
+}
+
+#[test]
+fn a_lock_that_an_unsafe_recovery_has_forgotten_passes_on_only_when_its_holder_is_fenced() {
+    let mut scenario = Scenario::new(1);
+    let earlier = scenario.databases[1].clone();
+    let until: Time = codec::decode(&scenario.call(1, set(1, 1, 1, 1)).unwrap()).unwrap();
+    scenario.recover(1, earlier, 1);
+    pass(&mut scenario, Time(until.0 - 1), 200);
+    assert_eq!(scenario.call(1, set(1, 2, 1, 1)), Err(Refusal::Busy));
+
+    pass(&mut scenario, until, 1);
+    scenario.call(1, set(1, 2, 1, 1)).unwrap();
+    let save = Transact { ops: vec![FileOp::Before(until), write("/list", true)] };
+    assert!(scenario.call(1, save).unwrap_err().is(FileError::TooLate));
+}
+
+#[test]
+fn an_unsafe_recovery_gives_no_lock_back_that_another_has_held_since() {
+    let mut scenario = Scenario::new(1);
+    let until: Time = codec::decode(&scenario.call(1, set(1, 1, 1, 1)).unwrap()).unwrap();
+    let earlier = scenario.databases[1].clone();
+    pass(&mut scenario, until, 200);
+    scenario.call(1, set(1, 2, 1, 1)).unwrap();
+    scenario.recover(1, earlier, 1);
+    assert!(scenario.call(1, set(1, 1, 2, 1)).unwrap_err().is(LockRefusal::LeaseLost));
 }
