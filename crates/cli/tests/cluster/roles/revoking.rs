@@ -194,3 +194,21 @@ fn no_secret_is_in_a_log_a_table_a_data_folder_or_the_arguments_of_a_process() {
         assert!(secret.len() >= 32 && !seen.contains(secret), "secret {number} has leaked");
     }
 }
+
+/// The command refuses to revoke a credential that a store runs with, but the procedure cannot know of that.
+#[test]
+fn a_store_whose_credential_is_revoked_stops_and_does_not_start_again() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0", "--partitions=1"]);
+    let stores = StoreFile::load(cluster.path("store.toml").as_ref()).unwrap().access;
+    cluster.kill(&["store-1"]);
+    let mut store = cluster.start_store_on(1, "store-1");
+    block_on(async {
+        let client = tablestack::global::connect(&cluster.access("access.toml"), DEADLINE).await.unwrap();
+        // The answer may never come.
+        let call = Revoke(stores.credential().unwrap());
+        tokio::spawn(async move { client.call(PartitionId::MAP, call).await });
+        let stopping = move || eventually("it stops", || store.0.try_wait().unwrap().is_some());
+        tokio::task::spawn_blocking(stopping).await.unwrap();
+    });
+    Outcome::of(&mut cluster.store_on(1, "store-1"), &[]).fails(2, "credential has been revoked");
+}
