@@ -46,3 +46,32 @@ One run of a test build on a busy machine, with two stores in `/dev/shm`. A buil
 | The first start in format 12, until a listing was answered | 6.5 s | Blob logs fell from 92 to 10 MiB, and names from 243,008 to 203,008 |
 | `node abandon` on stores that were over their memory limit and refused writes | 5.2 s | One store's peak memory rose from 164 to 167 MiB |
 | The same, with both stores killed three times during the repair | not timed | `verify` passed, and deleting everything left no name and no blob |
+
+## An independent check
+
+### The changed tests
+
+| old test | verdict |
+| --- | --- |
+| The three scripts in `checks/known` | The cluster tests that replace them demand as much or more |
+| `undoing.py`, and the cluster and replication tests of `node abandon` | They only start the recovery in the new way, and wait for the repair. Faults and assertions are the same |
+| `no_imposed_map_revokes_a_store`, `a_directory_with_two_names_is_shown…`, `recount.rs`, and the tests of doubts in `losses.rs` | Their request or state is gone. The replacements demand one name and freed bytes, which is stricter |
+| `a_store_on_which_a_revoked_admin_revokes_the_stores…` | **Weaker**: nothing checked that a store stops when its own credential is revoked. A test does again |
+| `no_loan_outlasts_a_second_unsafe_recovery…`, and `…outlasts_the_purge_from_the_lost_time` | **Weaker**: only random tests were left. Each has a scenario again, which passed at once |
+| `shuffled_losses.rs`, the simulator's stories and planted bugs | Stricter in what they check: no row may be left. Two thirds of the shuffle's seeds delete no directory in the storm, and demand instead that none is lost |
+| `format11.rs`, the recovered cluster | It drops no second name, so no committed test covers that across an upgrade. One run below did |
+
+### What was tried
+
+Reading found three bugs: [freed cycles](bugs/repair-frees-watched-directories.md), [split trees](bugs/repair-splits-a-rescued-tree.md) and [doubled locks](bugs/two-hold-a-lock-after-an-unsafe-recovery.md).
+It found no uncounted reference. The kernel scenarios' `references.rs` fails for any table that it does not list, and compares all counts across a repair. It does not notice a new column.
+
+Each row is one run of a test build on a very busy machine, with its folders in `/dev/shm`.
+
+| run | result |
+| --- | --- |
+| `node abandon` with 1,000,000 files in 2,000 directories, on one survivor | 3.4 s, and no name or blob was lost |
+| Five stores under a job. Three were lost while two lagged. Wrong lists were given, a survivor was left out, and two commands ran at once. Stores were killed in five phases, another was lost during the repair, and the abandoned ones came back. A worker and a mount stayed connected. A last repair ran over the memory limit | Files, logs and mail from before were whole |
+| Six upgrades from `4637c3a`, killed amid eight jobs: with lagging replicas, a stale store, an empty store, and three after an earlier recovery. In three, the first start was killed seven times | `verify` passed, and programs' outputs, logs, files and mail were right |
+| An upgrade while a directory had two names | The newer stayed, with its file |
+| 420 new simulator seeds with `--unsafe-recovery` | None failed |

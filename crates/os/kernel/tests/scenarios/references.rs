@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use tablestack_kernel::OS;
 use tablestack_protocol::content::{Address, NewContent};
 use tablestack_protocol::encrypted::{ContentKey, Encrypted};
-use tablestack_protocol::exchange::Effects;
+use tablestack_protocol::exchange::{Blame, Effects, Outcome};
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::growing::{ConstantId, Grow, Yield};
 use tablestack_protocol::jobs::OpenJob;
@@ -19,7 +19,7 @@ use tablestack_protocol::tasks::{NewTask, Spec, Submit};
 use tablestack_protocol::{JobId, PartitionId, TaskRef};
 
 /// A service counts their references in `Phase::Count`.
-const COUNTED: &str = "names mailbox_messages tasks mailbags task_logs job_values";
+const COUNTED: &str = "names mailbox_messages tasks mailbags task_logs attempt_logs job_values";
 /// No reference is left in them when `Phase::End` is over.
 const EMPTIED: &str =
     "loans second_hand_names parked_transactions sessions staged_effects outbox_batches fragments";
@@ -33,7 +33,7 @@ const WITHOUT_REFERENCES: &str = "\
     passed_on_names pinned_blocks read_locked_directories read_locks ready_tasks rechecks referred_tasks \
     repair roll_calls saved_chunks scheduler search_turns searches shared_uploads skipped_streams \
     spread_directories staged_totals staging_attempts storage stranded_inputs streams submitters system \
-    task_attempts task_commands task_endings task_ids task_layout task_numbers task_sections \
+    task_attempts task_commands task_endings task_ids task_layout task_numbers task_seals task_sections \
     tasks_taken_over turn_queues turn_totals unlinked_uploads uploads walked_directories worker_chains \
     worker_health worker_names workers";
 
@@ -83,19 +83,23 @@ fn with_references_everywhere() -> Scenario {
         number,
         id: number.to_string().into(),
         slots: 1,
-        spec: Spec { messages, ..Spec::default() },
+        spec: Spec { messages, retries: 1, ..Spec::default() },
     };
     let tasks = [(0, 0), (1, 1000)].map(task).into();
     scenario.call(HERE, Submit { job: JobId(2), reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
     scenario.drain(&ALL);
 
     let worker = Puppet::hire(&mut scenario, HERE, 4);
+    let printed = || Printed { size: 1, start: Some(stored()), end: Bytes::new() };
+    let log = |attempt| Some(Box::new(Log { attempt, exit_code: 0, stdout: printed(), stderr: printed() }));
+    let first = worker.leases(&scenario).into_iter().find(|lease| lease.job != JOB).unwrap();
+    let failed = Some(Outcome::Failed { error: "once".into(), blame: Blame::Task });
+    worker.report(&mut scenario, &first, 0, Effects { log: log(1), ..Effects::default() }, failed);
     for lease in worker.leases(&scenario) {
-        let printed = || Printed { size: 1, start: Some(stored()), end: Bytes::new() };
         let path = format!("/{}", lease.id).parse().unwrap();
         let mut effects = Effects {
             files: vec![FileOp::Write { path, content: SMALL, replace: false }],
-            log: Some(Box::new(Log { attempt: 1, exit_code: 0, stdout: printed(), stderr: printed() })),
+            log: log(lease.attempt),
             ..Effects::default()
         };
         let to = if lease.job == JOB {
