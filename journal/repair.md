@@ -74,4 +74,5 @@ Each row is one run of a test build on a very busy machine, with its folders in 
 | Five stores under a job. Three were lost while two lagged. Wrong lists were given, a survivor was left out, and two commands ran at once. Stores were killed in five phases, another was lost during the repair, and the abandoned ones came back. A worker and a mount stayed connected. A last repair ran over the memory limit | Files, logs and mail from before were whole |
 | Six upgrades from `4637c3a`, killed amid eight jobs: with lagging replicas, a stale store, an empty store, and three after an earlier recovery. In three, the first start was killed seven times | `verify` passed, and programs' outputs, logs, files and mail were right |
 | An upgrade while a directory had two names | The newer stayed, with its file |
-| 420 new simulator seeds with `--unsafe-recovery` | None failed |
+| A Python function that `4637c3a` had queued | It ran in the new package, and gave the right value |
+| 420 new simulator seeds with `--unsafe-recovery` | None failed. A further sweep of 100 was stopped after 150 s, with no result |

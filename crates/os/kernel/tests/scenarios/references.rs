@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use tablestack_kernel::OS;
 use tablestack_protocol::content::{Address, NewContent};
 use tablestack_protocol::encrypted::{ContentKey, Encrypted};
-use tablestack_protocol::exchange::{Blame, Effects, Outcome};
+use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::growing::{ConstantId, Grow, Yield};
 use tablestack_protocol::jobs::OpenJob;
@@ -93,8 +93,9 @@ fn with_references_everywhere() -> Scenario {
     let printed = || Printed { size: 1, start: Some(stored()), end: Bytes::new() };
     let log = |attempt| Some(Box::new(Log { attempt, exit_code: 0, stdout: printed(), stderr: printed() }));
     let first = worker.leases(&scenario).into_iter().find(|lease| lease.job != JOB).unwrap();
-    let failed = Some(Outcome::Failed { error: "once".into(), blame: Blame::Task });
-    worker.report(&mut scenario, &first, 0, Effects { log: log(1), ..Effects::default() }, failed);
+    // This attempt fails, so its log becomes that of an earlier attempt.
+    let files = vec![FileOp::Delete { path: "/missing".parse().unwrap(), recursive: false }];
+    worker.report(&mut scenario, &first, 0, Effects { files, log: log(1), ..Effects::default() }, DONE);
     for lease in worker.leases(&scenario) {
         let path = format!("/{}", lease.id).parse().unwrap();
         let mut effects = Effects {
