@@ -132,6 +132,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Fetching an input once for a machine](shared-inputs.md) | A cache on disk, given through an overlay, or else as copies that pass from task to task | rivals |
 | [Folders as inputs and outputs](folders-of-tasks.md) | The worker lists a folder until two listings agree | reasoning |
 | [Starting programs](keepers.md) | A pool of small supervisors, which outlive a killed worker and end its programs | reasoning |
+| [When a task is done](ends-of-tasks.md) | When its last process has ended, with no guessing. Each attempt starts clean | reasoning |
 | [Live logs, and cancelling one task](live-logs.md) | Pages of 4 KiB in calls of their own, so short tasks make none | reasoning |
 | [A program's deadline](watchdogs.md) | A timer that only a renewal moves, and that runs through a suspend | reasoning |
 | [What a program costs](program-cost.md) | Within twice `xargs` from four slots on. With one, the commit alone is too much | rivals |
@@ -148,6 +149,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [The order of a mount's saves](mount-order.md) | The later write wins, and a save that an outage puts off holds back its session | reasoning |
 | [Locks across mounts](mount-locks.md) | Rows under a lease, whose expiry fences the holder's changes | reasoning |
 | [`ctime`, and the times of directories](mount-times.md) | `stat` compares a digest of the names, so tasks pay nothing | reasoning |
+| [One wheel](wheel.md) | A small build backend runs maturin twice, and joins the wheels | measured |
 | [Roles](roles.md) | Checked at the socket, and revoked through the map | reasoning |
 | [Private content](private-content.md) | Messages, values and logs on a blob log are encrypted under a key in their row | reasoning |
 
@@ -157,6 +159,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | --- | --- | --- |
 | [The right answers](expected-results.md) | A second implementation plays the effects on one thread, and hashes on all | reasoning |
 | [The simulator](simulator.md) | One runtime with paused time: 0.44 s of CPU a seed | reasoning |
+| [How long the tests take](test-time.md) | One build and one environment, and steps side by side | measured |
 | [The fuzzer](fuzzing.md) | Calls are made up through serde, and held to their weight: 92% of the kernel's lines from random samples alone | measured |
 | [A database, with the operating system on top](database-and-services.md) | An application is a list of services behind a trait object, and a service reaches another only through an opaque handle | reasoning; the result was timed |
 | [One declaration of a table](table-declaration.md) | A derive of ours reads names and doc comments, and serde tells the types and values | reasoning |
