@@ -87,6 +87,7 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `80973ed`, in format 11 | 36002 | 10: forced, retired, restored, mixed, aimed, outage, unharmed and full, without lies; 1,000; 27 to 396 | 785,528 | 114 | passed. `majority-serves` met `restart-before-excuse` twice |
 | `0302caf`, a release build | 36101 | all 23; 1,000; 3 to 209 | 2,122,678 | 167 | passed, and all 83 lies were caught. `majority-serves` met `restart-before-excuse` twice |
 | `f42e708`, a release build | 36301 | all 23; 1,000; 1 to 521 | 2,296,088 | 163 | **failed: [`steady`](#the-check-of-f42e708)**, whose lie could then not be told. No other check failed, and the other 82 lies were caught. `majority-serves` met `restart-before-excuse` twice |
+| `3f090aa` | 7678 | all 23; 500; about 400, and over 700 at times | 1,607,638 | 167 | passed, and every lie was caught. `majority-serves` met `restart-before-excuse` twice. [Nine scripts failed](#the-check-of-3f090aa) beside it |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.
@@ -278,6 +279,25 @@ The highest load was at the start, left over from a run of CI that had just ende
 | other | `first-partition-down-hides-all-files`, `rename-makes-files-unreadable` | They meet `new-name-in-root-needs-first-partition` and `buried-file-has-no-path-in-sql`, as before |
 
 **The known issues'** scripts were not part of this run. Each of the 22 counts against its promises, and they account for all 27 that are broken. Those are the same as at `0302caf`, and C20 is among them.
+
+### The check of `3f090aa`
+
+This was the first run with the repair after an unsafe recovery. It used a development build, with five clusters of the histories and six scripts at a time, beside other builds and tests.
+The folders were in memory, so syncs cost nothing. The histories passed. Of the scripts 139 passed and **nine failed**, none by a wrong answer:
+
+| script | how it failed |
+| --- | --- |
+| `finishes_renews_or_overhears` | Its forged exchange lacked the new field `lent_amounts`, so the refusal that it waits for never came. With that field it passed |
+| `full_stores_start_again` | The submission ended over a silent store, and not over memory |
+| `a_drained_worker` | It had not five drains and a sound cluster within 60 s |
+| `no_query_takes_a_store_down` | A count of 40,000 tasks took over 5 s |
+| `many_runaways` | A runaway had not failed after 200 s |
+| `many_modest_tasks` | The stores were not full within 60 s |
+| `fsspec_leaves` | A client with a timeout of 0.3 s could not connect |
+| `files_of_a_transaction` | It had not 20 successes and a sound cluster within 60 s |
+| `no_snapshot_shows_out_of_order`, one client | A query failed with `57P03`, since a store did not answer |
+
+The machine's load is the likely cause of the last eight, but this run does not show that.
 
 ### A function fails over an input that is only out of reach
 
