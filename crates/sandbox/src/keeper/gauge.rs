@@ -53,10 +53,14 @@ impl Gauge {
             return rough;
         }
         let exact = || {
-            processes.iter().filter_map(|&(id, _)| read(id, EXACT).or_else(|| read(id, ROUGH))).sum::<u64>()
+            let ids = processes.iter().map(|&(id, _)| id);
+            let borrowers = Vec::from_iter(ids.clone().flat_map(tree::borrowers));
+            let share = |id| Some((id, read(id, EXACT).or_else(|| read(id, ROUGH))?));
+            let shares = Vec::from_iter(ids.filter(|id| !borrowers.contains(id)).filter_map(share));
+            // A process that has exited meanwhile has left its share of pages to be counted again.
+            shares.into_iter().filter_map(|(id, share)| Some(share.min(read(id, ROUGH)?))).sum::<u64>()
         };
-        // A process that has just been spawned has its parent's address space until it runs its own program, and
-        // one that exits during a sample leaves its share of pages to be counted again.
+        // The shares are not read at one instant, so only a sum that lasts is believed.
         match exact() {
             first if first > self.limit.unwrap_or(u64::MAX) => {
                 thread::sleep(SHORTEST_GAP);

@@ -10,7 +10,7 @@ use rustix::process::{WaitId, WaitIdOptions, WaitOptions, WaitStatus, wait, wait
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus};
 use tablestack_worker::sandbox::Exit;
 use wait4::{ResUse, Wait4};
@@ -114,14 +114,30 @@ pub fn processes() -> BTreeSet<u32> {
     }
     let (mut found, mut unseen) = (BTreeSet::new(), vec![std::process::id()]);
     while let Some(id) = unseen.pop() {
-        for thread in fs::read_dir(format!("/proc/{id}/task")).into_iter().flatten().flatten() {
-            let list = fs::read_to_string(thread.path().join("children")).unwrap_or_default();
-            unseen.extend(
-                list.split_whitespace().flat_map(str::parse::<u32>).filter(|&child| found.insert(child)),
-            );
-        }
+        let children = threads(id).flat_map(|thread| children_of(&thread));
+        unseen.extend(children.filter(|&child| found.insert(child)));
     }
     found
+}
+
+/// A process's children that still use its address space, as after `vfork` or `posix_spawn`. The thread that made such a
+/// child sleeps in the kernel's function for forks until the child runs its own program.
+pub fn borrowers(id: u32) -> impl Iterator<Item = u32> {
+    let is_lending = |thread: &PathBuf| {
+        let function = fs::read_to_string(thread.join("wchan")).unwrap_or_default();
+        ["kernel_clone", "do_fork", "wait_for_vfork_done"].iter().any(|name| function.contains(name))
+    };
+    threads(id).filter(is_lending).filter_map(|thread| children_of(&thread).pop())
+}
+
+fn threads(id: u32) -> impl Iterator<Item = PathBuf> {
+    fs::read_dir(format!("/proc/{id}/task")).into_iter().flatten().flatten().map(|thread| thread.path())
+}
+
+/// Oldest first.
+fn children_of(thread: &Path) -> Vec<u32> {
+    let list = fs::read_to_string(thread.join("children")).unwrap_or_default();
+    list.split_whitespace().flat_map(str::parse).collect()
 }
 
 /// Whether any process has a handler for SIGTERM.

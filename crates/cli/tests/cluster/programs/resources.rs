@@ -55,6 +55,27 @@ fn a_task_that_passes_its_memory_is_killed_alone_and_may_get_more() {
 }
 
 #[test]
+fn a_child_that_is_slow_to_start_does_not_double_its_parents_memory() {
+    let cluster = Cluster::start(&["--workers=1", "--memory=2G"]);
+    let spawn =
+        r#"os.posix_spawnp("cat", ["cat"], {}, file_actions=[(os.POSIX_SPAWN_OPEN, 0, "pipe", 0, 0)])"#;
+    let task = |id, megabytes, seconds: u32| {
+        let text = format!("mkfifo pipe; (sleep {seconds}; echo late > pipe) & {}", hog(megabytes, spawn));
+        needing(id, &text, json!({"memory_mb": 100}))
+    };
+    let tasks = [task("fits", 60, 3), task("too-large", 200, 600)];
+    cluster.with_job("run", "spawns", tasks).fails(1, "job spawns failed");
+    assert_eq!(
+        query(
+            &cluster,
+            "select outcome, peak_memory_bytes < 100 * 1048576 as fits from attempts order by task"
+        ),
+        json!([{"outcome": "done", "fits": true}, {"outcome": "failed", "fits": false}])
+    );
+    assert_eq!(log(&cluster, "spawns", "fits")["stdout"], "late\n");
+}
+
+#[test]
 fn workers_find_their_gpus_and_each_task_has_its_own() {
     let cluster = Cluster::unstarted();
     let (tools, locks) = (cluster.path("tools"), cluster.path("tools/lock"));
