@@ -15,6 +15,7 @@ pub mod growing;
 pub mod jobs;
 pub mod logs;
 pub mod mail;
+pub mod settling;
 pub mod submit;
 pub mod verify;
 

@@ -28,6 +28,7 @@ mod pool;
 mod printout;
 mod reaper;
 mod remains;
+mod saves;
 mod secrets;
 mod supply;
 mod talk;

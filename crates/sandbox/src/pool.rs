@@ -5,6 +5,7 @@ use crate::cache::{Cache, random_name};
 use crate::keeper::cannot;
 use crate::printout::{Pipes, Told};
 use crate::reaper::Process;
+use crate::saves::Callers;
 use crate::secrets::Survey;
 use crate::supply::Supply;
 use crate::talk::{self, Request};
@@ -30,7 +31,8 @@ use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::{Time, codec};
 use tablestack_worker::sandbox::{
-    Ended, Exit, LargeInput, Printout, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes, Watchdog,
+    Ended, Exit, LargeInput, Printout, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes, Saves,
+    Unfinished, Watchdog,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -149,13 +151,13 @@ impl Sandboxes for Keepers {
         let printout = Pipes::send(&line, self.0.user).map_err(cannot("make pipes for its program"))?;
         let secrets = Box::new(Survey::of(&self.0.settings));
         let mut hired = self.0.hire_new(Some(&theirs)).await?;
-        let watchdog = hired.watchdog();
+        let (watchdog, saves) = (hired.watchdog(), hired.saves.clone());
         let ended = Owned::spawn(async move {
             let ended = hired.run_program(Request::RunResident(command)).await;
             drop(hired.keeper.take());
             ended
         });
-        Ok(Resident { line: Box::new(line), printout: Arc::new(printout), ended, watchdog, secrets })
+        Ok(Resident { line: Box::new(line), printout: Arc::new(printout), ended, watchdog, secrets, saves })
     }
 
     fn uptime(&self) -> Duration {
@@ -179,6 +181,7 @@ impl Pool {
         Hired {
             pool: self.clone(),
             timer: keeper.timer.clone(),
+            saves: keeper.saves.clone(),
             keeper: Some(keeper),
             supply: Supply::new(self.cache.clone()),
             is_running: false,
@@ -234,11 +237,13 @@ impl Pool {
         self.rouse_warden()?;
         let child =
             self.command("task-keeper", &[]).stdin(theirs).stdout(output).stderr(timer.share()?).spawn()?;
+        let id = child.id();
         let mut process = Process::new(child, life, self.settings.scratch.join(name), self.user);
         let timer = Arc::new(timer);
         process.put_under(&self.warden, timer.clone())?;
         let (answers, thread) = (BufReader::new(answers), thread::current().id());
-        Ok(Keeper { requests, answers, timer, owes_answer: false, told: Weak::new(), thread, process })
+        let saves = Arc::new(Callers::of(id, self.user)?);
+        Ok(Keeper { requests, answers, timer, saves, owes_answer: false, told: Weak::new(), thread, process })
     }
 
     fn rouse_warden(&self) -> io::Result<()> {
@@ -286,6 +291,7 @@ struct Hired {
     pool: Arc<Pool>,
     keeper: Option<Keeper>,
     supply: Supply,
+    saves: Arc<Callers>,
     timer: Arc<Timer>,
     /// Whether the attempt has yet to hear that its program has ended.
     is_running: bool,
@@ -311,6 +317,16 @@ impl Hired {
         } else {
             Ok(ended)
         }
+    }
+
+    /// A failed attempt waits too, or the keeper's next one would inherit its mounts.
+    async fn await_saves(&mut self, ended: Result<Ended, SandboxError>) -> Result<Ended, SandboxError> {
+        self.is_running = true;
+        let is_saved = self.saves.settle(true).await;
+        self.is_running = false;
+        let ended = ended?;
+        let unsaved = (!is_saved && ended.exit == Exit::Code(0)).then_some(Unfinished::Unsaved);
+        Ok(Ended { leftovers: ended.leftovers.or(unsaved), ..ended })
     }
 
     async fn dismiss(&mut self) {
@@ -368,7 +384,7 @@ impl Sandbox for Hired {
     async fn run(&mut self, command: Command) -> Result<Ended, SandboxError> {
         let limit = command.timeout.map_or(Duration::MAX, |limit| limit.saturating_add(OVERDUE));
         if let Ok(ended) = timeout(limit, self.run_program(Request::Run(command))).await {
-            return ended;
+            return self.await_saves(ended).await;
         }
         self.dismiss().await;
         Err(SandboxError::Failed("it timed out, and the process that kept its program did not answer".into()))
@@ -404,6 +420,7 @@ struct Keeper {
     requests: OwnedWriteHalf,
     answers: BufReader<OwnedReadHalf>,
     timer: Arc<Timer>,
+    saves: Arc<Callers>,
     owes_answer: bool,
     /// Where its news goes.
     told: Weak<Told>,

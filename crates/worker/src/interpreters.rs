@@ -7,8 +7,8 @@
 use crate::attempt::{Attempt, AttemptError};
 use crate::relay::Relay;
 use crate::sandbox::{
-    Duplex, Ended, Exit, LEFTOVER_WAIT, Printout, Resident, SLOTS_VARIABLE, SandboxError, Sandboxes, Secrets,
-    Unfinished, Watchdog,
+    Duplex, Ended, Exit, LEFTOVER_WAIT, Printout, Resident, SLOTS_VARIABLE, SandboxError, Sandboxes, Saves,
+    Secrets, Unfinished, Watchdog,
 };
 use bytes::Bytes;
 use std::num::NonZeroU32;
@@ -62,6 +62,7 @@ type Owner = (Job, u32, Vec<(String, String)>);
 pub(crate) struct Interpreter {
     owner: Owner,
     secrets: Box<dyn Secrets>,
+    pub saves: Arc<dyn Saves>,
     line: BufReader<Box<dyn Duplex>>,
     /// Is cleared as it is given a task.
     pub printout: Arc<dyn Printout>,
@@ -134,12 +135,13 @@ impl Interpreters {
         let argv = [program, "-m", "tablestack.interpreter"].map(String::from).into();
         let mut env = vec![(SLOTS_VARIABLE.into(), owner.1.to_string())];
         env.extend_from_slice(&owner.2);
-        let Resident { line, printout, ended, watchdog, secrets } =
+        let Resident { line, printout, ended, watchdog, secrets, saves } =
             sandboxes.start_resident(Command { argv, env, ..Command::default() }).await?;
         let line = BufReader::new(line);
         let mut interpreter = Interpreter {
             owner,
             secrets,
+            saves,
             line,
             printout,
             has_greeted: false,
@@ -177,10 +179,6 @@ impl Interpreter {
                 Ended { leftovers: Some(Unfinished::Running(processes)), .. } => processes,
                 Ended { leftovers: Some(Unfinished::Failed(exit)), .. } => {
                     return Err(AttemptError::Failed(format!("the function left a process that {exit}")));
-                }
-                Ended { leftovers: Some(Unfinished::Unsaved), .. } => {
-                    let why = "a mount could not save what the function wrote; see that mount's log";
-                    return Err(AttemptError::Failed(why.into()));
                 }
                 Ended { exit: Exit::Code(0), .. } => return Ok(()),
                 ended => return Err(self.death(ended)),

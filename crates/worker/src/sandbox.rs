@@ -72,6 +72,15 @@ pub struct Resident {
     pub ended: Owned<Result<Ended, SandboxError>>,
     pub watchdog: Arc<dyn Watchdog>,
     pub secrets: Box<dyn Secrets>,
+    pub saves: Arc<dyn Saves>,
+}
+
+/// What a sandbox's processes write through mounts.
+#[async_trait]
+pub trait Saves: Send + Sync {
+    /// Waits until it is saved. Returns false if a save was refused, or one of those mounts died, since the last call.
+    /// `has_ended` says that the processes have gone.
+    async fn settle(&self, has_ended: bool) -> bool;
 }
 
 /// What a running program has printed.
@@ -110,7 +119,7 @@ pub trait Sandbox: Send {
     async fn share(&mut self) -> Result<(), SandboxError>;
     /// Comes after the last input, and puts the large ones into the folder.
     async fn arrange(&mut self) -> Result<(), SandboxError>;
-    /// Returns once the program and all that it started have gone.
+    /// Returns once the program and all that it started have gone, and its [`Saves`] are settled.
     async fn run(&mut self, command: Command) -> Result<Ended, SandboxError>;
     /// The first or the next names in a folder that the program has left, at any depth, or none if there are no more.
     /// They are relative to that folder, and a folder's ends in `/`.

@@ -10,9 +10,10 @@
 //! - `file` is one file: opening, writing and closing it, and `file::saving` makes its next version. Its bytes are in
 //!   its `draft`, or in the `cache`.
 //! - `locks` are those of `flock` and `fcntl`, which the mount holds in the cluster under a `lease`.
-//! - `process` reads what `/proc` says of a caller.
+//! - `process` reads what `/proc` says of a caller, and `accounts` tells workers whether their tasks' writes are saved.
 //! - `attributes` and `directory_times` are what `stat` says, and `errors` chooses each errno.
 
+mod accounts;
 mod attributes;
 mod cache;
 mod directory_times;
@@ -26,6 +27,7 @@ mod names;
 mod process;
 mod requests;
 
+use accounts::Accounts;
 use cache::Cache;
 use entries::Entries;
 use file::Backlog;
@@ -38,7 +40,7 @@ use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 use tablestack_client::Client;
 use tablestack_protocol::{Inode, Time};
 use tokio::sync::RwLock;
@@ -57,6 +59,7 @@ pub struct Settings {
 
 /// What all requests share.
 struct Volume {
+    itself: Weak<Volume>,
     client: Client,
     /// A random number, which tells this mount's saves from others'.
     id: u64,
@@ -74,6 +77,7 @@ struct Volume {
     /// The handles that are open for both reading and writing, each with its process and its entry.
     editors: Mutex<HashMap<FileHandle, (Thread, INodeNo)>>,
     backlog: Backlog,
+    accounts: Accounts,
     /// The versions that the latest refused saves were to replace, each with its writer's session.
     refusals: Mutex<VecDeque<(Inode, Thread)>>,
     notifier: OnceLock<Notifier>,
@@ -107,7 +111,9 @@ impl Mount {
         let Settings { scratch, cache_bytes, read_only, allow_other, may_write } = settings;
         let (cache, entries) = (Cache::new(cache_bytes), Mutex::new(Entries::new()));
         let (paths, answering, locks, editors, notifier, saves, files_opened, losses) = Default::default();
-        let volume = Arc::new(Volume {
+        let volume = Arc::new_cyclic(|itself| Volume {
+            itself: itself.clone(),
+            accounts: Accounts::default(),
             id: client.random(),
             client,
             may_write,
@@ -162,6 +168,7 @@ impl Unsaved {
                 let _ = self.0.release(&entry, handle).await;
             }
         }
+        self.0.accounts.close();
         // A lease that cannot be ended expires.
         let leases = self.0.locks.leases();
         futures::future::join_all(leases.iter().map(|lease| lease.set(Some(Vec::new())))).await;

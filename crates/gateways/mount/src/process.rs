@@ -1,9 +1,8 @@
 //! What `/proc` says about the thread that made a request. FUSE gives only the thread's number.
 
-use rustix::process::{Pid, Signal, kill_process};
 use std::ffi::OsString;
 use std::{fs, iter};
-use tablestack_protocol::programs::KEEPER_NAME;
+use tablestack_client::settling::KEEPER_NAME;
 
 /// A thread, or a process by its first thread. One outside the mount's PID namespace has the number 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -81,16 +80,6 @@ impl Thread {
     pub fn keeper(self) -> Option<Thread> {
         let is_keeper = |name: String| name.trim_end().as_bytes() == KEEPER_NAME.to_bytes();
         self.lineage().skip(1).find(|process| process.read("comm").is_some_and(is_keeper))
-    }
-
-    /// Has this keeper fail its program's attempt.
-    pub fn tell_of_lost_save(self) {
-        if let Some(Err(error)) = Pid::from_raw(self.0 as i32).map(|keeper| kill_process(keeper, Signal::URG))
-        {
-            tracing::error!(
-                "a task may pass for done without its save, since its worker cannot be told: {error}"
-            );
-        }
     }
 
     fn descriptors_of(self, path: &str) -> impl Iterator<Item = OsString> {

@@ -9,9 +9,6 @@ use std::time::Duration;
 use tablestack_schema::Row;
 use tablestack_wire::Since;
 
-/// The name of the process above a task's own. A mount knows a task by it, and sends it SIGURG if a save is lost.
-pub const KEEPER_NAME: &std::ffi::CStr = c"task-keeper";
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Program {
     pub command: Command,

@@ -29,7 +29,7 @@ use nix::sys::prctl;
 use nix::sys::signal::SigSet;
 use program::Watch;
 use serde::Serialize;
-use signal_hook::consts::{SIGINT, SIGTERM, SIGURG};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -39,11 +39,11 @@ use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use tablestack_client::settling::KEEPER_NAME;
 use tablestack_protocol::exchange::Blame;
-use tablestack_protocol::programs::{Command, KEEPER_NAME};
+use tablestack_protocol::programs::Command;
 use tablestack_protocol::{Time, codec};
-use tablestack_worker::sandbox::{Ended, SandboxError, Unfinished};
+use tablestack_worker::sandbox::SandboxError;
 
 /// A keeper's main function. It must be called while the process has only one thread.
 pub fn keep() -> io::Result<()> {
@@ -133,8 +133,6 @@ struct Keeper {
     inputs: Inputs,
     covers: Option<Covers>,
     watch: Watch,
-    /// Set by a mount that could not save what the program wrote.
-    lost_save: Arc<AtomicBool>,
     measures: Measures,
     listing: Option<Listing>,
 }
@@ -150,9 +148,7 @@ impl Keeper {
         let watch = Watch::new(timer, settings.cgroup.clone()).map_err(cannot("watch for signals"))?;
         let folders = Folders::within(home).map_err(no_folder(&settings.scratch))?;
         let inputs = Inputs::new(cache, covers.is_some());
-        let lost_save = Arc::<AtomicBool>::default();
-        signal_hook::flag::register(SIGURG, lost_save.clone()).map_err(cannot("watch for signals"))?;
-        Ok(Keeper { lost_save, folders, inputs, covers, watch, measures: Measures::default(), listing: None })
+        Ok(Keeper { folders, inputs, covers, watch, measures: Measures::default(), listing: None })
     }
 
     fn serve(&mut self, line: &mut Line) -> io::Result<()> {
@@ -178,10 +174,7 @@ impl Keeper {
 
     fn run(&mut self, command: Command, input: Stdio, line: &mut Line) -> io::Result<()> {
         self.inputs.before_program(&mut self.folders);
-        self.lost_save.store(false, Ordering::SeqCst);
         let ended = self.watch.run(command, input, &self.folders, line);
-        let unsaved = self.lost_save.load(Ordering::SeqCst).then_some(Unfinished::Unsaved);
-        let ended = ended.map(|it| Ended { leftovers: it.leftovers.or(unsaved), ..it });
         line.answer(self.inputs.after_program().and(ended))
     }
 

@@ -58,14 +58,21 @@ async fn serve(
         match interpreter.hear().await {
             Ok(ToWorker::End { error, size, sequel, handles_sigterm, usage }) => {
                 attempt.note_usage(usage);
-                let must_go = sequel == Sequel::Stays && may_hold_on(&attempt.assignment.needs, usage);
+                let mut must_go = sequel == Sequel::Stays && may_hold_on(&attempt.assignment.needs, usage);
                 let (has_raised, wait) = (error.is_some(), signal_wait(began.elapsed(), handles_sigterm));
                 let outcome = end(attempt, interpreter, error, size).await?;
-                let settled = match sequel {
+                let mut settled = match sequel {
                     Sequel::Exits => Box::pin(interpreter.await_exit()).await,
                     _ if wait.is_zero() => Ok(()),
                     Sequel::Stays | Sequel::IsSpent => Box::pin(interpreter.outlast(wait, sequel)).await,
                 };
+                if settled.is_ok() && !interpreter.saves.settle(sequel == Sequel::Exits).await {
+                    must_go = true;
+                    if !has_raised {
+                        let why = "a mount could not save what the function wrote; see that mount's log";
+                        settled = Err(AttemptError::Failed(why.into()));
+                    }
+                }
                 keep_log(attempt, interpreter, has_raised || settled.is_err());
                 return settled.map(|()| (outcome, if must_go { Sequel::IsSpent } else { sequel }));
             }

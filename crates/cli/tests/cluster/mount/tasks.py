@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import signal
 import subprocess
 import sys
 import tempfile
@@ -11,14 +12,22 @@ from saving import SCRATCH, paused_mount
 from scenarios import HERE, THERE
 from sharing import outage, until
 
+MOUNT = int(os.environ["MOUNT_PID"])
 
-def start_task():
+
+def run(*command, retries=1):
+    flags = ["--timeout=120", f"--retries={retries}"]
+    return subprocess.Popen([os.environ["TABLESTACK"], "exec", *flags, "--", *command])
+
+
+def wait_for_go():
+    return f"exec 5> {WRITTEN}; until [ -e {GO} ]; do :; done"
+
+
+def start_task(then=":", folder=HERE):
     """Its program has written `out` when this returns, and exits without a `close` once `GO` exists."""
     # Only builtins run, since a child's exit would save the file.
-    script = f"exec > {HERE}/out; echo result; exec 5> {WRITTEN}; until [ -e {GO} ]; do :; done"
-    task = subprocess.Popen(
-        [os.environ["TABLESTACK"], "exec", "--timeout=120", "--retries=1", "--", "sh", "-c", script]
-    )
+    task = run("sh", "-c", f"exec > {folder}/out; echo result; {wait_for_go()}; {then}")
     until(WRITTEN.exists)
     return task
 
@@ -43,6 +52,62 @@ def refused_at_exit():
     GO.touch()
     assert task.wait() == 0
     assert (THERE / "out").read_text() == "result\n"
+
+
+def refusal_ignored():
+    task = start_task(then="exec >&-; true")
+    (THERE / "out").rename(THERE / "rotated")
+    GO.touch()
+    assert task.wait() == 0
+    assert (THERE / "out").read_text() == "result\n"
+
+
+MAPS = """
+import ctypes, os, sys
+c, size = ctypes.CDLL(None), 16 << 20
+c.mmap.restype = ctypes.c_void_p
+file = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+os.ftruncate(file, size)
+pages = c.mmap(None, ctypes.c_size_t(size), 3, 1, file, ctypes.c_long(0))
+os.close(file)
+ctypes.memset(pages, 65, size)
+os._exit(0)
+"""
+
+
+def mapped():
+    assert run(sys.executable, "-c", MAPS, HERE / "out").wait() == 0
+    assert (THERE / "out").read_bytes().count(b"A") == 16 << 20
+
+
+def mount_dies():
+    (link := GO.with_name("mount")).symlink_to(HERE)
+    task = start_task(folder=link)
+    with paused_mount():
+        assert run("true", retries=0).wait() == 0
+    os.kill(MOUNT, signal.SIGKILL)
+    until(mount_has_gone)
+    link.unlink()
+    link.symlink_to(THERE)
+    GO.touch()
+    assert task.wait() == 0
+    assert (THERE / "out").read_text() == "result\n"
+    assert run("true", retries=0).wait() == 0
+
+
+def mount_ends():
+    task = run("sh", "-c", f"echo result > {HERE}/out; {wait_for_go()}", retries=0)
+    until(WRITTEN.exists)
+    os.kill(MOUNT, signal.SIGTERM)
+    # The mount's process may last as long as the keeper's namespace.
+    until(lambda: not HERE.is_mount())
+    GO.touch()
+    assert task.wait() == 0
+    assert (THERE / "out").read_text() == "result\n"
+
+
+def mount_has_gone():
+    return ") Z " in Path(f"/proc/{MOUNT}/stat").read_text()
 
 
 if __name__ == "__main__":

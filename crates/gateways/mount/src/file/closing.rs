@@ -11,7 +11,7 @@ use crate::Volume;
 use crate::entries::Entry;
 use crate::errors::Result;
 use crate::process::Thread;
-use fuser::{Errno, FileHandle};
+use fuser::{Errno, FileHandle, INodeNo};
 use std::sync::atomic::Ordering;
 use tablestack_protocol::Time;
 
@@ -20,23 +20,35 @@ const MOST_LEFT: usize = 100;
 const MOST_REFUSALS: usize = 4096;
 
 impl Volume {
-    /// Saves for a `close`. A task must not pass for done without its save, since its dependants would read the old
-    /// version. So its `close` outwaits an outage, and its keeper hears of a refusal.
+    /// Saves for a `close`. A task's outwaits an outage, so that the outage does not cost it an attempt.
     pub async fn close(&self, entry: &Entry, caller: Caller) -> Result<()> {
         let thread = caller.thread;
         loop {
             let turn = self.await_backlog(thread, Some(entry)).await;
             let Err(failure) = self.lock(entry).await?.close(caller, turn).await else { return Ok(()) };
-            let Some(keeper) = thread.keeper().filter(|_| !thread.is_dying() && !thread.was_killed()) else {
-                return Err(failure);
-            };
-            if !failure.is_outage() {
-                // A living program may answer `ESTALE` by making its change again.
-                if !failure.is_stale() || thread.is_exiting() {
-                    keeper.tell_of_lost_save();
-                }
+            if !failure.is_outage() || thread.keeper().is_none() || thread.is_dying() || thread.was_killed() {
                 return Err(failure);
             }
+            tokio::time::sleep(RETRY).await;
+        }
+    }
+
+    /// Returns once the cluster has taken or refused all that a writer has changed, also through a map that it still has.
+    pub async fn settle(&self, number: INodeNo, handle: FileHandle) {
+        let Ok(entry) = self.entries.lock().get(number) else { return };
+        if let Some(notifier) =
+            self.notifier.get().filter(|_| self.editors.lock().contains_key(&handle)).cloned()
+        {
+            // Linux writes out dirty pages before it drops them. It refuses only if it has no pages of the file.
+            let _ = tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0)).await;
+        }
+        loop {
+            let turn = self.await_backlog(Thread::UNKNOWN, Some(&entry)).await;
+            let Ok(mut file) = self.lock(&entry).await else { return };
+            if file.try_settle(handle, turn).await {
+                return;
+            }
+            drop(file);
             tokio::time::sleep(RETRY).await;
         }
     }
@@ -139,6 +151,7 @@ impl Locked<'_> {
             Err(failure) => {
                 let errno = failure.report();
                 self.volume.note_refusal(caller.thread, self.entry);
+                self.volume.accounts.note_refusal(caller.handle);
                 self.status.lock().has_failed = true;
                 self.set_changes(caller.handle, Changes::Refused(errno));
                 return Err(errno.into());
@@ -148,19 +161,25 @@ impl Locked<'_> {
     }
 
     /// Mapped pages can be written after `close`, so this may have to save. Returns false if an outage prevents that.
-    async fn try_release(&mut self, handle: FileHandle, turn: Result<()>) -> bool {
-        let changes = |state: &State| state.writers.get(&handle).map(|writer| writer.changes);
-        if changes(&self.state) == Some(Changes::Unsaved)
-            && self
+    async fn try_settle(&mut self, handle: FileHandle, turn: Result<()>) -> bool {
+        self.changes(handle) != Some(Changes::Unsaved)
+            || !self
                 .close(Caller { handle, thread: Thread::UNKNOWN }, turn)
                 .await
                 .is_err_and(|it| it.is_outage())
-        {
+    }
+
+    fn changes(&self, handle: FileHandle) -> Option<Changes> {
+        self.state.writers.get(&handle).map(|writer| writer.changes)
+    }
+
+    async fn try_release(&mut self, handle: FileHandle, turn: Result<()>) -> bool {
+        if !self.try_settle(handle, turn).await {
             return false;
         }
         let is_last =
             self.state.writers.iter().all(|(other, it)| *other == handle || it.changes == Changes::Saved);
-        if let Some(Changes::Refused(errno)) = changes(&self.state).filter(|_| is_last) {
+        if let Some(Changes::Refused(errno)) = self.changes(handle).filter(|_| is_last) {
             self.report_loss(errno);
         }
         self.forget(handle);
@@ -195,6 +214,7 @@ impl Locked<'_> {
     fn forget(&mut self, handle: FileHandle) {
         self.state.readers = self.state.readers.saturating_sub(usize::from(only_reads(handle)));
         self.state.writers.remove(&handle);
+        self.volume.accounts.forget(handle);
         let mut status = self.status.lock();
         if !self.state.writers.values().any(|it| it.has_emptied && it.changes != Changes::Saved) {
             // Whoever writes next has not asked to replace what other machines have saved.

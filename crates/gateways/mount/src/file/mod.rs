@@ -209,9 +209,11 @@ impl Locked<'_> {
             self.state.readers += 1;
             return Ok(handle);
         }
+        self.volume.charge(thread, handle, self.entry.number)?;
         self.state.writers.insert(handle, Writer { opener: thread, ..Writer::default() });
         if empties && let Err(failure) = self.resize(Caller { handle, thread }, 0) {
             self.state.writers.remove(&handle);
+            self.volume.accounts.forget(handle);
             return Err(failure);
         }
         Ok(handle)

@@ -1,0 +1,33 @@
+//! What a worker and a mount on its machine say, so that no attempt is done without its saves.
+//!
+//! The worker listens on an abstract socket for each keeper. A mount connects before it lets a process under that keeper
+//! open a file for writing. At an attempt's end the worker sends each such mount one byte, and gets one back.
+
+use std::ffi::CStr;
+use std::{fs, io};
+
+/// The name of the process above a task's own. A mount knows a task by it.
+pub const KEEPER_NAME: &CStr = c"task-keeper";
+
+/// Asks the mount to save all that was written under the keeper.
+pub const SETTLE: u8 = b'?';
+/// The same, once no process is left there.
+pub const SETTLE_LAST: u8 = b'.';
+
+/// All is saved, and the mount hangs up.
+pub const SAVED: u8 = b'y';
+/// All is saved, but a file is still open, so the mount must be asked after the next attempt too.
+pub const SAVED_SO_FAR: u8 = b'o';
+/// The cluster has refused a save, and the mount hangs up.
+pub const REFUSED: u8 = b'n';
+
+/// The name of a keeper's socket. It is the same inside the worker's container and outside.
+pub fn socket_of(keeper: u32) -> io::Result<String> {
+    let stat = fs::read_to_string(format!("/proc/{keeper}/stat"))?;
+    let started = stat.rsplit(") ").next().and_then(|fields| fields.split(' ').nth(19));
+    let started = started.ok_or(io::ErrorKind::InvalidData)?;
+    let status = fs::read_to_string(format!("/proc/{keeper}/status"))?;
+    let innermost =
+        status.lines().find_map(|line| line.strip_prefix("NSpid:")?.rsplit('\t').next()?.parse().ok());
+    Ok(format!("tablestack-keeper-{}-{started}", innermost.unwrap_or(keeper)))
+}

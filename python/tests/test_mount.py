@@ -1,0 +1,65 @@
+"""Functions that write through a mount."""
+
+import mmap
+import os
+import subprocess
+import sys
+import time
+
+import pytest
+
+import tablestack
+from tablestack.local import find_program
+
+
+@pytest.fixture(scope="module")
+def mounted(tmp_path_factory):
+    if not os.access("/dev/fuse", os.R_OK | os.W_OK):
+        pytest.skip("there is no /dev/fuse")
+    folder, scratch = tmp_path_factory.mktemp("mount"), tmp_path_factory.mktemp("scratch")
+    with tablestack.LocalCluster(stores=1, interpreters=1, partitions=2) as cluster:
+        command = ["env", f"TABLESTACK_CLUSTER={cluster.access_file}", str(find_program())]
+        with subprocess.Popen([*command, "mount", folder, "--scratch", scratch]) as mount:
+            try:
+                while not folder.is_mount():
+                    assert mount.poll() is None
+                    time.sleep(0.05)
+                yield cluster, folder, [*command, "fs"]
+            finally:
+                mount.kill()
+                subprocess.run(["fusermount3", "-uqz", folder], check=False)
+
+
+def test_a_map_that_a_function_keeps_is_saved_with_each_task(mounted, tmp_path):
+    cluster, folder, fs = mounted
+
+    def fill(byte):
+        if not hasattr(sys, "pages"):
+            with open(folder / "mapped", "w+b") as file:
+                file.truncate(8192)
+                sys.pages = mmap.mmap(file.fileno(), 8192)
+        sys.pages[:] = byte * 8192
+
+    with cluster.executor() as executor:
+        for letter in "abc":
+            executor.submit(fill, letter.encode()).result()
+            subprocess.run([*fs, "get", "/mapped", tmp_path / letter], check=True)
+            assert (tmp_path / letter).read_text().count(letter) == 8192
+
+
+def test_a_function_that_drops_the_error_of_a_close_fails(mounted, tmp_path):
+    cluster, folder, fs = mounted
+    os.mkfifo(gate := tmp_path / "gate")
+
+    def write():
+        file = open(folder / "out", "w")
+        file.write("result")
+        gate.read_text()
+        del file
+
+    with cluster.executor() as executor:
+        future = executor.submit(write)
+        with open(gate, "w"):
+            subprocess.run([*fs, "mv", "/out", "/rotated"], check=True)
+        with pytest.raises(tablestack.TaskFailed, match="could not save"):
+            future.result()
