@@ -3,7 +3,7 @@
 
 use super::input_folders::InputFolders;
 use super::recipe::{Product, Recipe};
-use super::reuse::OldOutputs;
+use super::reuse::{OldOutputs, spare_added_files};
 use super::{program_inputs, program_outputs, symptoms};
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
@@ -39,6 +39,7 @@ pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, Att
         folders.require_unchanged(attempt.client()).await?;
     }
     let products = result?;
+    spare_added_files(attempt, &products).await?;
     let sealed = recipe.conclude(&attempt.assignment.id, &products);
     for product in &products {
         product.seal(attempt, sealed.seal).await?;

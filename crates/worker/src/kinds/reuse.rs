@@ -129,12 +129,36 @@ impl OldOutputs {
                 }
                 _ if !node.is_stale_for(job) => "it is a folder that was no program's output",
                 _ if contents.any(|content| inputs.contains(&codec::encode(content))) => "the task reads it",
+                _ if within.values().any(|node| node.last_job().is_some_and(|other| other >= job)) => {
+                    "it holds an output of this job or a later one"
+                }
                 _ => continue,
             };
             return Err(AttemptError::Failed(format!("{}, and {why}", FileError::Exists(path.to_string()))));
         }
         Ok(())
     }
+}
+
+/// Fails if an old output folder holds a file that no task wrote, unless one of the `products` takes that very path.
+/// Such a file cannot be made again. Only the products tell it from an output that was edited.
+pub async fn spare_added_files(attempt: &Attempt, products: &[Product]) -> Result<(), AttemptError> {
+    if !attempt.assignment.reuses {
+        return Ok(());
+    }
+    let paths: HashSet<_> = products.iter().map(|product| product.path.as_str()).collect();
+    let folders = products.iter().filter(|product| !product.is_in_folder && product.hash.is_none());
+    let folders: Vec<_> = folders.map(|folder| (folder.name.clone(), folder.path.clone())).collect();
+    for OldOutput { path, within, .. } in OldOutputs::find(attempt, &folders).await?.found {
+        let by_users = within.iter().filter(|(_, node)| !node.is_directory() && node.last_job().is_none());
+        let mut by_users = by_users.map(|(suffix, _)| format!("{path}/{suffix}"));
+        if let Some(added) = by_users.find(|file| !paths.contains(file.as_str())) {
+            return Err(AttemptError::Failed(format!(
+                "to replace {path} would delete {added}, which no task wrote; move or remove that"
+            )));
+        }
+    }
+    Ok(())
 }
 
 impl OldOutput {

@@ -132,8 +132,13 @@ fn outputs_are_reused_only_whole_and_in_their_places() {
     let digest = cluster.with_job("run", "first", job.clone()).ok().json()["digest"].clone();
     let (list, _) = (cluster.get("/list"), ran(cluster));
     assert_eq!(reusing(cluster, "run", "second", &job).ok().json()["digest"], digest);
-    let harms =
-        ["mv /x /t; mv /y /x; mv /t /y", "rm /d/sub/2", "mkdir /d/sub/new", "mv /d/1 /d/3", "put - /d/extra"];
+    let harms = [
+        "mv /x /t; mv /y /x; mv /t /y",
+        "rm /d/sub/2",
+        "mkdir /d/sub/new",
+        "mv /d/1 /d/3",
+        "rm /d/1; put - /d/1",
+    ];
     for harm in harms {
         assert_eq!(resume(cluster, &job), "");
         for command in harm.split("; ") {
@@ -142,6 +147,34 @@ fn outputs_are_reused_only_whole_and_in_their_places() {
         assert_eq!(resume(cluster, &job), "make read", "{harm}");
         assert_eq!((cluster.get("/list"), cluster.get("/x")), (list.clone(), b"x\n".into()));
     }
+}
+
+#[test]
+fn a_stale_folder_takes_with_it_no_file_of_a_user_or_of_its_own_job() {
+    let cluster = &Cluster::start(&[]);
+    let make = |word, after| {
+        step(
+            cluster,
+            "make",
+            after,
+            &format!("mkdir d; printf {word} > d/x"),
+            json!({"outputs": {"d/": "/d"}}),
+        )
+    };
+    resume(cluster, &[make("one", &[])]);
+    cluster.put("/d/my/notes", b"precious");
+    reusing(cluster, "run", "noted", &[make("two", &[])]).fails(1, "failed");
+    assert!(error(cluster, "noted", "make").contains("would delete /d/my/notes"));
+    assert_eq!((cluster.get("/d/my/notes"), cluster.get("/d/x")), (b"precious".into(), b"one".into()));
+    cluster.run(&["fs", "mv", "/d/my/notes", "/notes"]).ok();
+    cluster.run(&["job", "retry", "noted"]).ok();
+    cluster.run(&["job", "wait", "noted"]).ok();
+    assert_eq!(cluster.get("/d/x"), b"two");
+
+    let inner = step(cluster, "inner", &[], "cp in out", copies("/notes", "/d/inner"));
+    reusing(cluster, "run", "nested", &[inner, make("three", &["inner"])]).fails(1, "failed");
+    assert!(error(cluster, "nested", "make").contains("holds an output of this job"));
+    assert_eq!(cluster.get("/d/inner"), b"precious");
 }
 
 #[test]
