@@ -176,6 +176,7 @@ fn late_readings_do_not_set_the_date_back() {
     for lead in [START, YEAR] {
         let mut stores = Stores::new(TODAY, lead);
         stores.run(3, SECOND, START);
+        let mut last = TODAY.after(SECOND);
         for now in (2..30).map(|seconds| seconds * SECOND) {
             for from in [1, 2] {
                 let late = stores.clocks[from].read(NODES[from], SECOND);
@@ -185,6 +186,8 @@ fn late_readings_do_not_set_the_date_back() {
             // They do brake the clock, which keeps all order.
             let stamp = stores.clocks[0].stamp(now);
             assert_eq!(stamp.date(), if lead.is_zero() { stamp.time } else { TODAY.after(now) });
+            assert!((last.after(SECOND * 7 / 8)..=TODAY.after(now)).contains(&stamp.date()));
+            last = stamp.date();
         }
     }
 }
