@@ -3,8 +3,8 @@
 //! Tools such as `make` compare files' dates with those of other file systems. The date is the clock's time, unless that
 //! is far ahead. Then it follows the wall clocks, until the brake has brought the two together again.
 
+use super::bounds::{FORGOTTEN_AFTER, LATENESS, TOLERATED, WARNED_OF};
 use super::brake::PATIENCE;
-use super::{FORGOTTEN_AFTER, LATENESS, TOLERATED, WARNED_OF};
 use std::time::Duration;
 use tablestack_wire::Time;
 

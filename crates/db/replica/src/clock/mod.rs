@@ -20,11 +20,13 @@
 //! wall clocks. Work that ran meanwhile would seem too short. So when no store has kept the time, clients
 //! may bring the clock to [`OUTAGE`] beyond the end of the log, and no further.
 
+mod bounds;
 mod brake;
 mod calendar;
 #[cfg(test)]
 mod tests;
 
+use bounds::{FORGOTTEN_AFTER, LARGEST_BRAKED, LATENESS, TOLERATED, WARNED_OF};
 use brake::Brake;
 use calendar::{Calendar, Comparison};
 use serde::{Deserialize, Serialize};
@@ -40,16 +42,6 @@ const OUTAGE: Duration = Duration::from_secs(15);
 const STALE_AFTER: Duration = Duration::from_secs(1);
 /// A replica thread asks others for their clocks no more often than this.
 const BETWEEN_QUESTIONS: Duration = Duration::from_millis(10);
-/// A wall clock that has not been heard for this long no longer shows whether the clock is ahead.
-const FORGOTTEN_AFTER: Duration = Duration::from_secs(60);
-/// The clock may be this far ahead of the wall clocks without being braked.
-const TOLERATED: Duration = Duration::from_millis(50);
-/// Another store's wall clock seems behind by the time that its message took. Up to this much is put down to that.
-const LATENESS: Duration = Duration::from_millis(400);
-/// A larger lead is kept. To lose it would make all durations too short for more than a week.
-const LARGEST_BRAKED: Duration = Duration::from_secs(86_400);
-/// Operators are warned of clocks that differ by more than this.
-const WARNED_OF: Duration = Duration::from_secs(1);
 
 /// A replica thread's clock, as each of its messages tells it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
