@@ -3,19 +3,24 @@
 **The problem.** `scripts/test` took 1,594 s in a fresh clone on 32 cores, and 35 minutes on 16. Twice the cores saved only a quarter, because the steps ran
 in a row and most of them wait for timeouts and elections. The aim is 15 minutes on 32 cores, with no test dropped or shortened.
 
-| step | before: minutes, on 16 cores | after: seconds | after: cores, of 32 |
+| step | before: minutes, on 16 cores | after: seconds, on 32 | its cores |
 | --- | --- | --- | --- |
-| lints | 3 | beside the build | all |
-| the build | 7 | not measured | all |
-| packing and installing the wheel | within Python and known issues | 9 | all |
-| Rust tests | 8 | not measured; now two steps | 20, shared |
-| Python | 5 | 100 | the same 20 |
-| Snakemake | 2 | 95 | the same 20 |
-| fault trials | 4 | 191 | 6 of their own; now 8 |
-| known issues | 6 | 195 | 6 of their own; now 4 |
+| lints | 3 | 218, beside the build | all |
+| the build | 7 | 493 | all |
+| packing and installing the wheel | within Python and known issues | 10 | all |
+| Rust tests | 8 | 344 for the cluster tests, beside 365 for the others | 20, shared |
+| Python | 5 | 170 | the same 20 |
+| Snakemake | 2 | 295 | the same 20 |
+| fault trials | 4 | 175 | 8 of their own |
+| known issues | 6 | 179 | 4 of their own |
+| all | 35 | 875 | |
 
-The figures after are of one run, in which the last four steps ran side by side, with only a few of the Rust tests, at a load of 35 to 50.
-All four passed, and all 22 known issues showed. Together they took 195 s, against 17 minutes in a row. What remains in a row is the build, the wheel and the slower Rust step.
+The figures after are of one run of `9f7eb2b` in a fresh clone, with the system's packages installed and the crates downloaded. One test failed in it, over a cycle of imports.
+What remains in a row is the build, the wheel and the slower Rust step. The build used 4,103 CPU seconds, or only 8 of the 32 cores, so its chain of crates is the next limit.
+
+At a load of 500 to 750, 14 of 481 cluster tests failed: queries and waits ran out of time. All 14 passed in the run above. One of them, `saves_stay_in_order_and_queries_are_answered…`,
+hangs when it fails, because its writing thread never hears of the panic.
+
 The changes below were not timed one by one, except where a figure is given.
 
 ## What changed

@@ -8,3 +8,5 @@ This bug is open. Its script is in `checks/known`.
 
 **Tried.** Four queues for each power of two. In the simulator, among 599 tasks of 1,100 MB and a second each, the larger task's file was there after 2 s on one partition, but after 69 s on six. That second wait is unexplained, so the change was left out.
 It would also only narrow the bug. A whole fix needs a queue in the file's order, which passes over the tasks that fit no worker.
+
+The attempt with finer queues is [a patch](../spikes/finer-memory-queues.patch) on `505cef9`.
