@@ -30,7 +30,7 @@ def sized(value):
 
 def request(ask, id=1):
     """Its frame, with an empty stamp."""
-    body = numbers(id, 0, 0) + ask
+    body = numbers(id, 0, 0, 0) + ask
     return struct.pack("<II", len(body), zlib.crc32(body)) + body
 
 
@@ -86,7 +86,7 @@ class Dialer(contextlib.ExitStack):
 
 def is_granted(answer):
     """After the stamp come the kind of frame, the request's id, and then 0 for `Ok`."""
-    return re.match(rb"(?s)(?:[\x80-\xff]*[\x00-\x7f]){2}\x00\x01([\x00\x01])", answer)[1] == b"\0"
+    return re.match(rb"(?s)(?:[\x80-\xff]*[\x00-\x7f]){3}\x00\x01([\x00\x01])", answer)[1] == b"\0"
 
 
 def next_frame(file):
