@@ -214,6 +214,7 @@ def test_a_block_waits_for_a_colleagues_job_and_leaves_it_open(cluster, name, ro
 def test_a_tasks_exit_hooks_run_before_it_is_done(lone, tmp_path):
     def record(fails):
         log = open(tmp_path / "log", "a")
+        atexit.register(sys.exit)
         atexit.register(log.write, "b")
         atexit.unregister(atexit.register(lambda: log.write("never")))
         atexit.register(divmod, 1, not fails)
@@ -242,6 +243,38 @@ def test_a_tasks_exit_hooks_run_before_it_is_done(lone, tmp_path):
         with pytest.raises(ZeroDivisionError):
             executor.submit(record, True).result()
         assert (tmp_path / "log").read_text().endswith("ab")
+
+
+RECORDER = """
+import atexit, weakref
+
+def save(path, lines):
+    with open(path, "a") as file:
+        file.writelines(lines)
+
+def save_at_exit(path, lines):
+    atexit.register(save, path, lines)
+
+save_at_exit("/dev/null", [])
+weakref.finalize(save, print)
+"""
+
+
+@pytest.mark.parametrize("hook", ["recorder.save_at_exit(", "weakref.finalize(recorder, recorder.save, "])
+def test_a_hook_that_a_tasks_module_registers_through_a_library_runs(lone, tmp_path, hook):
+    (libraries := tmp_path / "site-packages").mkdir()
+    (libraries / "recorder.py").write_text(RECORDER)
+    (tmp_path / "own.py").write_text(f"import recorder, weakref\nlines = []\n{hook}'{tmp_path}/log', lines)")
+
+    def load(module):
+        sys.path += [str(tmp_path), str(libraries)]
+        return __import__(module)
+
+    with lone.executor() as executor:
+        assert len({executor.submit(lambda: load("recorder") and os.getpid()).result() for _ in "ab"}) == 1
+        for line in "ab":
+            executor.submit(lambda line: load("own").lines.append(line), line).result()
+        assert (tmp_path / "log").read_text() == "ab"
 
 
 def spawn_a_failure():
