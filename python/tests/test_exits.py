@@ -199,10 +199,11 @@ def record(path, protocol, **options):
 
 
 @pytest.mark.parametrize("role", ["submitter", "observer"])
-def test_a_block_waits_for_a_colleagues_job_and_leaves_it_open(cluster, name, role):
+def test_a_block_waits_for_a_colleagues_job_and_leaves_it_open(cluster, name, role, tmp_path):
     issue = [cluster.program, "--cluster", cluster.access_file, "credentials", "issue", role, name]
     subprocess.run(issue, check=True)
-    with tablestack.Client(cluster.access_file.with_name(f"{name}.toml")) as colleague:
+    access_file = cluster.access_file.with_name(f"{name}.toml").rename(tmp_path / "colleague.toml")
+    with tablestack.Client(access_file) as colleague:
         job = cluster.executor(name)
         colleague.attach(name).shutdown(wait=False)
         job.options(id="late").submit(abs, -1)
