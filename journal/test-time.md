@@ -18,6 +18,12 @@ in a row and most of them wait for timeouts and elections. The aim is 15 minutes
 The figures after are of one run of `9f7eb2b` in a fresh clone, with the system's packages installed and the crates downloaded. One test failed in it, over a cycle of imports.
 What remains in a row is the build, the wheel and the slower Rust step. The build used 4,103 CPU seconds, or only 8 of the 32 cores, so its chain of crates is the next limit.
 
+A second run, of `2bc830b`, took 831 s with a few other clusters beside it, and three tests failed.
+
+- A new Python test left a credential in the shared cluster's folder, and an older test expected to find every such file empty, not absent. The new test now moves its file away.
+- In two SQL tests, partition 0 gave no answer for 5 s at a load of over 100. We did not find whether the cores or the disk had stalled.
+  The simulator had eight busy threads on those tests' cores at the time. The other Rust tests therefore moved to the trials' cores, after the trials, which makes that lane the longest.
+
 At a load of 500 to 750, 14 of 481 cluster tests failed: queries and waits ran out of time. All 14 passed in the run above. One of them, `saves_stay_in_order_and_queries_are_answered…`,
 hangs when it fails, because its writing thread never hears of the panic.
 
