@@ -20,7 +20,7 @@ What remains in a row is the build, the wheel and the slower Rust step. The buil
 
 A second run, of `2bc830b`, took 831 s with a few other clusters beside it, and three tests failed.
 
-- A new Python test left a credential in the shared cluster's folder, and an older test expected to find every such file empty, not absent. The new test now moves its file away.
+- A new Python test left a credential in the shared cluster's folder, and an older test expected to find every such file empty, not absent. Moving the file away broke it, since it is a link. The new test now has a cluster of its own.
 - In two SQL tests, partition 0 gave no answer for 5 s at a load of over 100. We did not find whether the cores or the disk had stalled.
   The simulator had eight busy threads on those tests' cores at the time. The other Rust tests therefore moved to the trials' cores, after the trials, which makes that lane the longest.
 

@@ -199,12 +199,11 @@ def record(path, protocol, **options):
 
 
 @pytest.mark.parametrize("role", ["submitter", "observer"])
-def test_a_block_waits_for_a_colleagues_job_and_leaves_it_open(cluster, name, role, tmp_path):
-    issue = [cluster.program, "--cluster", cluster.access_file, "credentials", "issue", role, name]
+def test_a_block_waits_for_a_colleagues_job_and_leaves_it_open(lone, name, role):
+    issue = [lone.program, "--cluster", lone.access_file, "credentials", "issue", role, name]
     subprocess.run(issue, check=True)
-    access_file = cluster.access_file.with_name(f"{name}.toml").rename(tmp_path / "colleague.toml")
-    with tablestack.Client(access_file) as colleague:
-        job = cluster.executor(name)
+    with tablestack.Client(lone.access_file.with_name(f"{name}.toml")) as colleague:
+        job = lone.executor(name)
         colleague.attach(name).shutdown(wait=False)
         job.options(id="late").submit(abs, -1)
         with colleague.attach(name) as watched:
