@@ -1,7 +1,7 @@
 # What format 12's features cost
 
 `4637c3a` (old) and `3f090aa` (new) ran in turns, three times each, as release builds on one virtual machine of 32 AMD EPYC cores. Each run had a fresh seed:
-18756, 18258 and 22883 for the old, and 26670, 11494 and 3035 for the new. Reuse, live logs and the last changes to resources and the mount came after `3f090aa`, and are not timed.
+18756, 18258 and 22883 for the old, and 26670, 11494 and 3035 for the new. Reuse, live logs and the last changes to resources and the mount came after `3f090aa`, and are timed in the second comparison.
 
 **The host was noisy.** In the old runs the machine's cores waited for the host's for 2, 1,074 and 16 s, and in the new ones for 1,814, 33 and 202 s, while each run used about 2,400 s.
 So these runs cannot show a loss of a twentieth in the night.
@@ -33,6 +33,34 @@ Each cell has the three runs in order. Every run of `bench` that ended was verif
 | 16,000 times `true` on 32 slots | 2.77, 2.30, 2.51 | 29.2, 2.64, 2.89 |
 | chains with one priority | 4.55, 4.55, 4.55 | –, 4.55, 4.63 |
 | chains with 19 priorities | 5.91, 6.15, 6.27 | the two jobs were not done in 25 s, 6.40, 7.20 |
+
+## A second comparison, on a quieter host
+
+`4637c3a` and `9f7eb2b`, which has all the features, ran the same commands in turns. The seeds were 13099, 32367 and 17180 for the old, and 18996, 12401 and 8559 for the new.
+The cores waited 6 to 62 s a run. Every run was verified, with no rerun.
+
+The night's rate is unchanged. The loss of `mixed` did not repeat clearly: its median fell by 11%, but two new runs lie in the old range.
+
+| shape | build | thousand tasks/s | store µs | worker µs | memory, bytes | disk, bytes | p99, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| night | old | 129, 166, 144 | 93, 68, 70 | 37, 32, 35 | 648, 649, 680 | 5746, 6135, 6707 | 7.9, 5.2, 13 |
+| | new | 132, 160, 144 | 76, 75, 71 | 37, 36, 35 | 653, 698, 675 | 6345, 6951, 6377 | 12, 8.4, 10 |
+| dependent | old | 271, 282, 277 | 45, 44, 46 | 27, 26, 27 | 1159, 1158, 1164 | 393, 403, 419 | 0.023, 0.02, 0.019 |
+| | new | 268, 270, 278 | 45, 46, 45 | 27, 27, 27 | 1175, 1177, 1169 | 401, 425, 407 | 0.022, 0.02, 0.022 |
+| mixed | old | 15.3, 17.3, 17.7 | 806, 750, 725 | 594, 560, 545 | 1545, 1516, 1575 | 3442, 3339, 3318 | 28, 23, 26 |
+| | new | 15.4, 13, 17.7 | 828, 1030, 750 | 605, 757, 555 | 1598, 1664, 1560 | 3463, 4957, 3308 | 27, 38, 19 |
+| renames | old | 206, 197, 208 | 79, 84, 79 | 27, 28, 27 | 2409, 2483, 2484 | 3442, 3488, 3457 | 0.12, 0.13, 0.11 |
+| | new | 199, 228, 215 | 82, 76, 77 | 28, 27, 28 | 2533, 2353, 2386 | 3492, 3451, 3431 | 0.21, 0.13, 0.12 |
+| hot-directory | old | 164, 92, 96.9 | 88, 131, 125 | 44, 52, 49 | 2266, 2229, 2300 | 3696, 4439, 4374 | 1.5, 4.2, 3.4 |
+| | new | 98.3, 101, 93.1 | 127, 121, 132 | 52, 49, 52 | 2242, 2259, 2330 | 4364, 4284, 4485 | 2.5, 2.8, 4.5 |
+| foreign-reads | old | 97.1, 96.6, 96.1 | 128, 129, 127 | 77, 76, 76 | 3253, 3251, 3197 | 6566, 6513, 6468 | 0.21, 0.23, 0.23 |
+| | new | 95.2, 91.3, 101 | 133, 130, 129 | 81, 81, 78 | 3275, 3156, 3272 | 6563, 6412, 6648 | 0.25, 0.25, 0.17 |
+
+| seconds | old | new |
+| --- | --- | --- |
+| 16,000 times `true` on 32 slots | 2.45, 2.74, 2.46 | 2.65, 2.62, 2.46 |
+| chains with one priority | 4.55, 4.60, 4.56 | 4.54, 4.56, 4.56 |
+| chains with 19 priorities | 6.75, 6.32, 6.43 | 6.78, 6.45, 6.46 |
 
 ## The commands
 
