@@ -167,6 +167,7 @@ impl Node {
         match &self.mark {
             Mark::Watch(number) => Some(*number),
             Mark::MovedAndWatched(both) => Some(both.1),
+            Mark::Sealed(sealed) => sealed.watch,
             _ => None,
         }
     }
@@ -181,7 +182,11 @@ impl Node {
     }
 
     /// The same directory under this watch, or under none.
-    pub fn with_watch(self, watch: Option<u64>) -> Node {
+    pub fn with_watch(mut self, watch: Option<u64>) -> Node {
+        if let Mark::Sealed(sealed) = &mut self.mark {
+            sealed.watch = watch;
+            return self;
+        }
         let mark = match (self.moved_at(), watch) {
             (Some(at), Some(number)) => Mark::MovedAndWatched(Box::new((at, number))),
             (Some(at), None) => Mark::Moved(at),
@@ -296,12 +301,15 @@ enum Origin {
     None,
     Extent(Extent),
     LinkedAt(Time),
+    /// A directory under a [watch](FileOp::Watch) is one version until somebody adds a name to its tree.
+    Watch(u64),
 }
 
 impl VersionId {
     pub fn of(node: &Node) -> VersionId {
         let bytes = match &node.content {
-            None | Some(Content::Empty) => Origin::None,
+            None => node.watch().map_or(Origin::None, Origin::Watch),
+            Some(Content::Empty) => Origin::None,
             Some(Content::Small { extent, .. }) => Origin::Extent(*extent),
             Some(Content::Large(striped)) => Origin::LinkedAt(striped.linked_at),
         };

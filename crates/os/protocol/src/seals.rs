@@ -50,6 +50,8 @@ pub struct Sealed {
     pub imprint: Imprint,
     /// See [`Node::lead_micros`](crate::files::Node::lead_micros).
     pub lead_micros: u64,
+    /// See [`Mark::Watch`](crate::files::Mark::Watch).
+    pub watch: Option<u64>,
 }
 
 /// How a program's task has come to be done.

@@ -51,8 +51,16 @@ impl Attempt {
 
     /// Looks a name up on the task's own partition, which will need it for the commit anyway.
     pub async fn look_up(&self, path: Path) -> Result<Option<Node>> {
-        let stat = Transact { ops: vec![FileOp::Stat { path }] };
-        match self.workshop.client.hasty().call(self.partition, stat).await {
+        self.node_from(FileOp::Stat { path }).await
+    }
+
+    /// Begins a [watch](FileOp::Watch) on the directory at `path`, if there is one.
+    pub async fn watch(&self, path: Path) -> Result<Option<Node>> {
+        self.node_from(FileOp::Watch { path }).await
+    }
+
+    async fn node_from(&self, step: FileOp) -> Result<Option<Node>> {
+        match self.workshop.client.hasty().call(self.partition, Transact { ops: vec![step] }).await {
             Err(error) if matches!(error.named(), Some(FileError::NotFound(_))) => Ok(None),
             nodes => Ok(nodes?.pop().flatten()),
         }

@@ -8,6 +8,7 @@ use super::recipe::{Product, Recipe};
 use crate::attempt::{Attempt, AttemptError};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::HashSet;
+use tablestack_client::Error;
 use tablestack_protocol::capture::Captured;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp, Node, VersionId};
@@ -16,6 +17,7 @@ use tablestack_protocol::{JobId, Path, codec};
 
 /// How many outputs are looked up at a time.
 const WINDOW: usize = 64;
+const HOLDS_FRESH_OUTPUT: &str = "it holds an output of this job or a later one";
 const LOG: &str = "tablestack: the program did not run, since its outputs were reused\n";
 
 /// What is at the paths of a program's outputs before it runs.
@@ -129,14 +131,32 @@ impl OldOutputs {
                 }
                 _ if !node.is_stale_for(job) => "it is a folder that was no program's output",
                 _ if contents.any(|content| inputs.contains(&codec::encode(content))) => "the task reads it",
-                _ if within.values().any(|node| node.last_job().is_some_and(|other| other >= job)) => {
-                    "it holds an output of this job or a later one"
-                }
+                _ if holds_fresh_output(within, job) => HOLDS_FRESH_OUTPUT,
                 _ => continue,
             };
             return Err(AttemptError::Failed(format!("{}, and {why}", FileError::Exists(path.to_string()))));
         }
         Ok(())
+    }
+}
+
+/// Has the commit replace the old output folder at `path` only if no name is added to its tree from now on.
+/// [`spare_added_files`] then sees all that the commit would delete.
+pub async fn watch_old_folder(attempt: &mut Attempt, path: &Path) -> Result<(), AttemptError> {
+    let is_output_folder = |node: Node| node.is_directory() && node.sealed().is_some();
+    if !attempt.assignment.reuses
+        || !attempt.look_up(path.clone()).await.map_err(blame)?.is_some_and(is_output_folder)
+    {
+        return Ok(());
+    }
+    let Some(watched) = attempt.watch(path.clone()).await.map_err(blame)? else { return Ok(()) };
+    attempt.add_step(FileOp::ExpectVersion { path: path.clone(), version: VersionId::of(&watched) }).await
+}
+
+fn blame(error: Error) -> AttemptError {
+    match error.named::<FileError>() {
+        Some(flaw) => AttemptError::Failed(flaw.to_string()),
+        None => AttemptError::Hindered(error.to_string()),
     }
 }
 
@@ -150,6 +170,9 @@ pub async fn spare_added_files(attempt: &Attempt, products: &[Product]) -> Resul
     let folders = products.iter().filter(|product| !product.is_in_folder && product.hash.is_none());
     let folders: Vec<_> = folders.map(|folder| (folder.name.clone(), folder.path.clone())).collect();
     for OldOutput { path, within, .. } in OldOutputs::find(attempt, &folders).await?.found {
+        if holds_fresh_output(&within, attempt.assignment.job) {
+            return Err(AttemptError::Hindered(format!("{path} has changed: {HOLDS_FRESH_OUTPUT}")));
+        }
         let by_users = within.iter().filter(|(_, node)| !node.is_directory() && node.last_job().is_none());
         let mut by_users = by_users.map(|(suffix, _)| format!("{path}/{suffix}"));
         if let Some(added) = by_users.find(|file| !paths.contains(file.as_str())) {
@@ -163,10 +186,7 @@ pub async fn spare_added_files(attempt: &Attempt, products: &[Product]) -> Resul
 
 impl OldOutput {
     async fn find(attempt: &Attempt, name: String, path: Path) -> Result<Option<OldOutput>, AttemptError> {
-        let node = attempt.look_up(path.clone()).await.map_err(|error| match error.named::<FileError>() {
-            Some(flaw) => AttemptError::Failed(flaw.to_string()),
-            None => AttemptError::Hindered(error.to_string()),
-        })?;
+        let node = attempt.look_up(path.clone()).await.map_err(blame)?;
         let Some(node) = node else { return Ok(None) };
         let within = match node.is_directory() && node.sealed().is_some() {
             true => input_folders::list_within(&attempt.client().hasty(), &path, node.inode).await?,
@@ -174,6 +194,10 @@ impl OldOutput {
         };
         Ok(Some(OldOutput { name, path, node, within }))
     }
+}
+
+fn holds_fresh_output(tree: &Tree, job: JobId) -> bool {
+    tree.values().any(|node| node.last_job().is_some_and(|other| other >= job))
 }
 
 fn directory_prefix(directory: &Path) -> String {

@@ -36,6 +36,7 @@ mod shuffled_jobs;
 mod shuffled_losses;
 mod shuffled_outages;
 mod sizes;
+mod stale_folders;
 mod stored_tables;
 mod strangers;
 mod submissions;

@@ -64,6 +64,8 @@ pub(crate) struct Plan<'a, 'p> {
     has_expected_version: bool,
     /// See [`Plan::replace_stale`].
     replaces_stale_but: Option<BTreeSet<Inode>>,
+    /// The watched directories whose versions a step has expected.
+    listed_folders: BTreeSet<Inode>,
 }
 
 impl<'a, 'p> Plan<'a, 'p> {
@@ -91,6 +93,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             in_directory: None,
             has_expected_version: false,
             replaces_stale_but: None,
+            listed_folders: BTreeSet::new(),
             missing: Missing::default(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
@@ -296,6 +299,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
         self.has_expected_version = true;
         if VersionId::of(&node) == version {
+            self.listed_folders.extend(node.watch().map(|_| node.inode));
             Ok(())
         } else {
             Err(FileError::Changed(path.to_string()).into())

@@ -14,12 +14,14 @@ impl<'p> Plan<'_, 'p> {
         self.replaces_stale_but = Some(inputs);
     }
 
-    /// Whether there is a stale node at `key`, which the plan may replace.
+    /// Whether there is a stale node at `key`, which the plan may replace. A folder takes its whole tree with it, so the
+    /// worker must have listed that tree under a watch which still lasts.
     pub(super) fn has_stale(&mut self, key: &Key, is_directory: bool) -> Result<bool, Halt> {
         let (Some(_), Some((job, _))) = (&self.replaces_stale_but, self.writer) else { return Ok(false) };
         let Some(Found { node, .. }) = self.get_last(key, Need::Write)? else { return Ok(false) };
         let is_input = self.replaces_stale_but.as_ref().is_some_and(|inputs| inputs.contains(&node.inode));
-        Ok(node.is_directory() == is_directory && node.is_stale_for(job) && !is_input)
+        let is_known = !is_directory || self.listed_folders.contains(&node.inode);
+        Ok(node.is_directory() == is_directory && node.is_stale_for(job) && !is_input && is_known)
     }
 
     pub(super) fn seal(&mut self, path: &'p Path, imprint: Imprint) -> Result<(), Halt> {
@@ -27,7 +29,7 @@ impl<'p> Plan<'_, 'p> {
         let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
         let job = node.sealed().map_or(job, |earlier| earlier.job.max(job));
         let (first, lead_micros) = (node.first_version(), node.lead_micros());
-        let sealed = Sealed { first, writer: node.writer(), job, imprint, lead_micros };
+        let sealed = Sealed { first, writer: node.writer(), job, imprint, lead_micros, watch: None };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(Box::new(sealed)), ..node }));
         Ok(())
     }

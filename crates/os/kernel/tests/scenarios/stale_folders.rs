@@ -1,0 +1,88 @@
+//! A job that reuses replaces an old output folder only while the folder is as the worker listed it.
+
+use crate::puppet::{DONE, Puppet};
+use crate::scenario::{Scenario, write};
+use tablestack_protocol::exchange::Effects;
+use tablestack_protocol::files::{FileOp, Node, Transact, VersionId};
+use tablestack_protocol::seals::{Imprint, Seal};
+use tablestack_protocol::tasks::{NewTask, Spec, Submit};
+use tablestack_protocol::{JobId, Path, codec};
+
+const HERE: usize = 1;
+
+struct Folder {
+    scenario: Scenario,
+    worker: Puppet,
+}
+
+fn path(text: &str) -> Path {
+    text.parse().unwrap()
+}
+
+impl Folder {
+    /// The first job has made the output folder `/d`, with `/d/sub/old`.
+    fn made() -> Folder {
+        let mut scenario = Scenario::new(1);
+        let worker = Puppet::hire(&mut scenario, HERE, 1);
+        let mut folder = Folder { scenario, worker };
+        folder.commit(JobId(1), None, "/d/sub/old");
+        folder
+    }
+
+    fn commit(&mut self, job: JobId, watched: Option<&Node>, file: &str) {
+        let tasks = vec![NewTask { number: 0, id: "make".into(), slots: 1, spec: Spec::default() }];
+        self.scenario.call(HERE, Submit { job, reuses: true, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+        let expect = |node| FileOp::ExpectVersion { path: path("/d"), version: VersionId::of(node) };
+        let imprint = Box::new(Imprint { seal: Seal::only_in(job), hash: None });
+        let steps = [
+            FileOp::MakeDirectory { path: path("/d"), existing_ok: false },
+            write(file, false),
+            FileOp::Seal { path: path("/d"), imprint },
+        ];
+        let effects =
+            Effects { files: watched.map(expect).into_iter().chain(steps).collect(), ..Effects::default() };
+        let lease = self.worker.leases(&self.scenario).remove(0);
+        self.worker.report(&mut self.scenario, &lease, 0, effects, DONE);
+    }
+
+    fn run(&mut self, step: FileOp) -> Option<Node> {
+        let answer = self.scenario.call(HERE, Transact { ops: vec![step] }).ok()?;
+        codec::decode::<Vec<Option<Node>>>(&answer).unwrap().pop().flatten()
+    }
+
+    fn watch(&mut self) -> Node {
+        self.run(FileOp::Watch { path: path("/d") }).unwrap()
+    }
+
+    fn has(&mut self, file: &str) -> bool {
+        self.run(FileOp::Stat { path: path(file) }).is_some()
+    }
+}
+
+#[test]
+fn a_folder_that_is_as_it_was_listed_is_replaced() {
+    let mut folder = Folder::made();
+    let watched = folder.watch();
+    folder.commit(JobId(2), Some(&watched), "/d/new");
+    assert!(folder.has("/d/new") && !folder.has("/d/sub/old"));
+}
+
+#[test]
+fn a_file_that_arrives_after_the_listing_keeps_its_folder() {
+    let mut folder = Folder::made();
+    let watched = folder.watch();
+    folder.run(write("/d/sub/notes", false));
+    // A later watch does not revive the first.
+    folder.watch();
+    folder.commit(JobId(2), Some(&watched), "/d/new");
+    assert!(folder.has("/d/sub/notes") && !folder.has("/d/new"));
+    assert_eq!(folder.worker.leases(&folder.scenario)[0].attempt, 2);
+}
+
+#[test]
+fn a_folder_that_the_worker_never_listed_stays() {
+    let mut folder = Folder::made();
+    folder.run(write("/d/sub/notes", false));
+    folder.commit(JobId(2), None, "/d/new");
+    assert!(folder.has("/d/sub/notes") && !folder.has("/d/new"));
+}
