@@ -11,6 +11,7 @@ pub struct Process {
     pub group: Pid,
     pub session: Pid,
     is_stopped: bool,
+    is_exiting: bool,
 }
 
 /// Kills the living processes that are `wanted`. Returns whether there were any.
@@ -36,7 +37,7 @@ pub fn descendants(ancestor: Pid, processes: &[Process]) -> BTreeSet<Pid> {
 }
 
 pub fn is_stopped_or_dead(id: Pid) -> bool {
-    describe(id.as_raw()).is_none_or(|process| process.is_stopped)
+    describe(id.as_raw()).is_none_or(|process| process.is_stopped || process.is_exiting)
 }
 
 fn describe(id: i32) -> Option<Process> {
@@ -53,5 +54,6 @@ fn describe(id: i32) -> Option<Process> {
         group: pid(group)?,
         session: pid(session)?,
         is_stopped: matches!(state, "T" | "t"),
+        is_exiting: fields[6].parse().is_ok_and(|flags: i32| flags & nix::libc::PF_EXITING != 0),
     })
 }

@@ -4,7 +4,7 @@ use std::env;
 use std::ffi::OsStr;
 use std::path::Path;
 use tablestack_protocol::programs::Command;
-use tablestack_worker::sandbox::{MEMORY_VARIABLE, SLOTS_VARIABLE};
+use tablestack_worker::sandbox::{GPU_VARIABLES, MEMORY_VARIABLE, SLOTS_VARIABLE};
 
 /// Most libraries fall back on this variable when their own is not set.
 const THREADS: &str = "OMP_NUM_THREADS";
@@ -40,4 +40,11 @@ pub fn defaults<'a>(command: &'a Command, temporary: &'a Path) -> Vec<(&'static 
 pub fn memory_limit(command: &Command) -> Option<u64> {
     let (_, megabytes) = command.env.iter().rfind(|(name, _)| name == MEMORY_VARIABLE)?;
     Some(u64::from(megabytes.parse::<u32>().ok()?) << 20)
+}
+
+/// The GPUs that the worker has given to the command's program.
+pub fn gpus(command: &Command) -> Vec<&str> {
+    let [_, variable] = GPU_VARIABLES;
+    let list = command.env.iter().rfind(|(name, _)| name == variable);
+    list.map_or("", |(_, list)| list).split_terminator(',').collect()
 }

@@ -6,6 +6,7 @@ mod confine;
 mod environment;
 mod folder;
 mod gauge;
+mod gpus;
 mod inputs;
 mod listing;
 mod measures;

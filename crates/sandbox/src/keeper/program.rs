@@ -4,6 +4,7 @@ use super::alarms::{Alarms, SNOOZE};
 use super::cage::{self, Cage};
 use super::folder::{Folders, is_full};
 use super::gauge::Gauge;
+use super::gpus::Marks;
 use super::teller::Teller;
 use super::{Line, cannot, environment, tree};
 use nix::errno::Errno;
@@ -29,6 +30,8 @@ const PIPE_BYTES: usize = 64 << 10;
 const LAST_READS: usize = 16;
 /// A program is first inspected for a handler of SIGTERM at this age, and again whenever it is a quarter older.
 const FIRST_INSPECTION: Duration = Duration::from_millis(20);
+/// The milliseconds between two looks at whether the programs of a dead worker have left their GPUs.
+const GPU_PAUSE_MS: u8 = 5;
 
 pub struct Watch {
     /// Becomes readable when a child has ended.
@@ -78,6 +81,7 @@ impl Watch {
         folders: &Folders,
         line: &Line,
     ) -> Result<Ended, SandboxError> {
+        let _marks = self.await_gpus(&command, folders, line)?;
         if self.has_expired() {
             return Err(SandboxError::Interrupted);
         }
@@ -118,6 +122,28 @@ impl Watch {
             usage,
             handled_sigterm: running.handles_sigterm,
         })
+    }
+
+    /// Marks the command's GPUs, and waits until no program of a dead worker has them.
+    fn await_gpus(
+        &self,
+        command: &Command,
+        folders: &Folders,
+        line: &Line,
+    ) -> Result<Option<Marks>, SandboxError> {
+        let gpus = environment::gpus(command);
+        if gpus.is_empty() {
+            return Ok(None);
+        }
+        let failed = format!("lock its GPUs in {}", folders.scratch().display());
+        let marks = Marks::set(folders.scratch(), &gpus).map_err(cannot(&failed))?;
+        while marks.are_shared_with_an_orphan().map_err(cannot(&failed))? {
+            let mut ends = [line.0.as_fd(), self.timer.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+            if poll(&mut ends, GPU_PAUSE_MS).is_ok_and(|ready| ready > 0) {
+                return Err(SandboxError::Interrupted);
+            }
+        }
+        Ok(Some(marks))
     }
 
     fn has_expired(&self) -> bool {

@@ -112,6 +112,26 @@ fn workers_find_their_gpus_and_each_task_has_its_own() {
 }
 
 #[test]
+fn a_task_waits_until_the_programs_of_a_killed_worker_have_left_its_gpu() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    let (scratch, gpu, note) = (cluster.path("scratch"), cluster.path("gpu"), cluster.path("note"));
+    fs::create_dir(&scratch).unwrap();
+    let flags = ["--resource=gpu=1", "--scratch", &scratch];
+    let needs = json!({"resources": {"gpu": 1}, "retries": 0});
+    // The old program is slow to die, since it holds its keeper stopped. Its second attempt does nothing.
+    let old = format!(
+        "test -e {note} || flock {gpu} timeout 90 sh -c \"touch {note}; while kill -STOP $PPID; do sleep 0.001; done\""
+    );
+    let killed = cluster.start_worker(&flags);
+    cluster.with_job("submit", "old", [needing("t", &old, needs.clone())]).ok();
+    eventually("the old program has its GPU", || fs::exists(&note).unwrap());
+    cluster.with_job("submit", "new", [needing("t", &format!("flock --nonblock {gpu} true"), needs)]).ok();
+    drop(killed);
+    let _restarted = cluster.start_worker(&flags);
+    cluster.run(&["job", "wait", "new"]).ok();
+}
+
+#[test]
 fn a_task_that_fits_no_worker_says_why_and_runs_when_one_comes() {
     let cluster = Cluster::start(&["--workers=1", "--memory=1G", "--resource=licence=1"]);
     eventually("the worker has come", || query(&cluster, "select 1 from workers") != json!([]));
