@@ -94,9 +94,21 @@ impl Accounts {
     }
 }
 
+/// Refuses a writer that the mount cannot look up. The writer might be a task, whose worker would never hear of a
+/// refused save.
+pub fn require_visible(writer: Thread) -> Result<()> {
+    if writer.is_visible() {
+        return Ok(());
+    }
+    let advice = "run the mount in the program's PID namespace or an outer one, with that namespace's /proc";
+    tracing::error!("a program may not write here, since the mount cannot find it in /proc; {advice}");
+    Err(Errno::EIO.into())
+}
+
 impl Volume {
     /// If a task is opening this writer, has its worker wait for this mount's word.
     pub fn charge(&self, thread: Thread, handle: FileHandle, number: INodeNo) -> Result<()> {
+        require_visible(thread)?;
         let (Some(keeper), Some(volume)) = (thread.keeper(), self.itself.upgrade()) else { return Ok(()) };
         let socket = socket_of(keeper.0).map_err(Errno::from)?;
         let mut books = self.accounts.0.lock();

@@ -1,6 +1,7 @@
 //! What `/proc` says about the thread that made a request. FUSE gives only the thread's number.
 
 use std::ffi::OsString;
+use std::sync::LazyLock;
 use std::{fs, iter};
 use tablestack_client::settling::KEEPER_NAME;
 
@@ -18,6 +19,16 @@ const WAIT_STATUS: usize = 52;
 
 impl Thread {
     pub const UNKNOWN: Thread = Thread(0);
+
+    /// Whether `/proc` describes this thread. A `/proc` of an outer PID namespace gives the number to a stranger.
+    pub fn is_visible(self) -> bool {
+        static IS_OWN_PROC: LazyLock<bool> = LazyLock::new(|| {
+            // `NSpid` has one number for each namespace from that of `/proc` inwards.
+            let status = fs::read_to_string("/proc/self/status");
+            status.is_ok_and(|status| text_field(&status, "NSpid:").is_none_or(|ids| !ids.contains('\t')))
+        });
+        *IS_OWN_PROC && self.ids().is_some()
+    }
 
     pub fn process(self) -> Thread {
         self.ids().map_or(self, |(process, _)| process)

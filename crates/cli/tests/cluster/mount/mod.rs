@@ -28,6 +28,11 @@ struct Mount {
 impl Mount {
     /// `None` where this user may not use FUSE, once it has checked that the command says so.
     fn new(cluster: &Cluster, name: &str, flags: &[&str]) -> Option<Mount> {
+        Mount::under(&[], cluster, name, flags)
+    }
+
+    /// Has the command `wrapper` start the mount.
+    fn under(wrapper: &[&str], cluster: &Cluster, name: &str, flags: &[&str]) -> Option<Mount> {
         let folder = cluster.path(name);
         fs::create_dir_all(&folder).unwrap();
         let arguments = [&["mount", &folder], flags].concat();
@@ -38,7 +43,13 @@ impl Mount {
         }
         let log = File::create(format!("{folder}.log")).unwrap();
         // Refused drafts outlive the mount, and are to go with the cluster's folder.
-        let process = cluster.command(&arguments).env("TMPDIR", cluster.path("")).stderr(log).spawn();
+        let mut command = cluster.command(&arguments);
+        if let [program, flags @ ..] = wrapper {
+            let plain = std::mem::replace(&mut command, Command::new(program));
+            command.args(flags).arg(plain.get_program()).args(plain.get_args());
+            command.env("TABLESTACK_CLUSTER", cluster.path("access.toml"));
+        }
+        let process = command.env("TMPDIR", cluster.path("")).stderr(log).spawn();
         let mut mount = Mount { folder, process: process.unwrap() };
         eventually("it is mounted", || {
             assert!(mount.process.try_wait().unwrap().is_none(), "the mount has failed");

@@ -1,7 +1,10 @@
 //! Tasks that write through a mount. See `tasks.py`.
 
+use super::Mount;
 use super::sharing::play_on;
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Outcome, report_untested};
+use std::fs;
+use std::process::Command;
 
 #[track_caller]
 fn play(name: &str) {
@@ -36,4 +39,26 @@ fn a_task_whose_mount_dies_runs_again_and_others_go_on() {
 #[test]
 fn a_task_is_done_though_its_mount_was_told_to_stop() {
     play("mount_ends");
+}
+
+#[test]
+fn a_mount_that_cannot_identify_a_writer_refuses_it() {
+    let apart = ["unshare", "--pid", "--kill-child"];
+    if Outcome::of(Command::new(apart[0]).args(&apart[1..]).arg("true"), b"").code != Some(0) {
+        return report_untested("PID namespaces");
+    }
+    let cluster = Cluster::start(&["--workers=1", "--partitions=1"]);
+    let Some(mount) = Mount::under(&apart, &cluster, "here", &[]) else { return };
+    cluster.run_with_input(&["fs", "put", "-", "/old"], b"kept").ok();
+    for name in ["old", "new"] {
+        let script = format!("echo lost > {}/{name}", mount.folder);
+        let report = cluster.run(&["exec", "--", "sh", "-c", &script]).fails(1, "failed").text();
+        assert!(report.contains("Input/output error"), "{report}");
+    }
+    // This writer has a number, but the mount's `/proc` belongs to the outer namespace.
+    let namespace = format!("--pid=/proc/{}/ns/pid_for_children", mount.process.id());
+    mount.shell(&format!("nsenter {namespace} sh -c 'echo lost > old'")).fails(2, "Input/output error");
+
+    assert_eq!(mount.shell("ls; cat old").ok().text(), "old\nkept");
+    assert!(fs::read_to_string(cluster.path("here.log")).unwrap().contains("cannot find it in /proc"));
 }

@@ -147,6 +147,8 @@ impl Filesystem for Requests {
             request,
             reply,
             |volume, thread| {
+                // The open would be refused too, but would leave an empty file.
+                crate::accounts::require_visible(thread)?;
                 let entry = volume.make_file(thread, &place?, has(flags, OFlags::EXCL)).await?;
                 let opened = open(&volume, thread, &entry, flags).await;
                 Ok((opened.inspect_err(|_| volume.entries.lock().forget(entry.number, 1))?, entry.introduction()))
