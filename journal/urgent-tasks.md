@@ -27,4 +27,15 @@ Holding every worker's slots would never lose, and would idle the cluster.
 
 The other tasks end in waves, so up to a second of each wait is for the first free slot.
 
+**Workers that only travelled.** At first the worker left at once, with all its free slots, for a want of one. With several priorities some want was always above the next task, so workers
+went from partition to partition and started nothing. Now the want gets its slots, tasks here take the rest, and the worker leaves when the dispatch is over.
+Holding slots for *every* higher want was rejected by reasoning: fifteen wants of ten tasks each would again fill a worker that can serve only one of them.
+
+| 300 chains of 30 tasks on 16 partitions; simulated, with syncs of up to 10 ms | one priority | 19, before | 19, after |
+| --- | --- | --- | --- |
+| 8 workers of 64 slots | 6.3 s | 36.8 s, 20,110 moves | 6.7 s, 3,178 moves |
+| 12 workers | 5.7 s | 30.4 s | 6.2 s |
+
+With 16 workers and quick disks the simulator showed nothing: each partition kept its worker, so none ever asked.
+
 **What remains.** A want is repeated at each tick, and a partition that has sent enough workers for it forgets it until then. A slot that comes free in that 100 ms, or before the want has arrived, can go to a lesser task.

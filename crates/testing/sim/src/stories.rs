@@ -2,6 +2,7 @@
 
 mod needs;
 mod reassignment;
+mod slots;
 mod uploads;
 
 use crate::sim::{Sim, os};

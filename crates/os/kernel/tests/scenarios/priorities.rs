@@ -79,3 +79,15 @@ fn tasks_that_fit_no_worker_keep_no_other_from_its_turn() {
     crew.hire(HERE, 2, 0);
     assert_eq!(crew.states(narrow), [Running; 2]);
 }
+
+#[test]
+fn a_worker_that_goes_to_an_urgent_task_first_starts_tasks_on_its_other_slots() {
+    let mut crew = Crew::new();
+    let lesser: [_; 4] = crew.submit(HERE, 1, 0);
+    let urgent = crew.submit(THERE, 1, URGENT);
+    crew.wait(1);
+    crew.hire(HERE, 4, 0);
+    assert_eq!(crew.states(lesser), [Running, Running, Running, Ready]);
+    crew.wait(1);
+    assert_eq!(crew.states(urgent), [Running]);
+}

@@ -114,7 +114,7 @@ impl Scheduler {
         let bar = (queue.priority(), queue.waited(txn.ticks()) + RIVAL_LEAD_TICKS);
         let goes_first = |rival: &mut Request| (rival.want.priority, rival.want.waited) >= bar;
         while let Some(Request { from, want, .. }) = dispatch.rivals.pop_if(goes_first) {
-            let may_use = |offer: &Offer| offer.capacity >= want.width && !offer.is_trial;
+            let may_use = |offer: &Offer| offer.may_be_claimed(want.width);
             let serves =
                 |offer: &Offer| may_use(offer) && self.serves(&dispatch.shortage, offer.session, &want);
             match dispatch.pool.iter().position(serves) {

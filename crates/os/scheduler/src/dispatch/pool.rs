@@ -54,6 +54,8 @@ pub(super) struct Dispatch {
     pub lowest_priority: i8,
     /// The [rivals](super::needs) that have had no turn since the pool was made.
     pub rivals: Vec<Request>,
+    /// The workers that go to other partitions once this pool has been used.
+    pub promises: Vec<(SessionId, PartitionId)>,
     pub congested: Vec<PartitionId>,
     pub shortage: Shortage,
 }
@@ -65,6 +67,15 @@ pub(super) struct Offer {
     pub capacity: u32,
     /// Its worker is set aside, and gets one task.
     pub is_trial: bool,
+    /// Its worker is about to go to an [urgent](super::urgent) task, whose slots do not count as free.
+    pub is_promised: bool,
+}
+
+impl Offer {
+    /// Whether its worker may be sent to another partition's task of this width.
+    pub fn may_be_claimed(&self, width: u32) -> bool {
+        self.capacity >= width && !self.is_trial && !self.is_promised
+    }
 }
 
 impl Shortage {
@@ -85,6 +96,7 @@ impl Dispatch {
             yielded_above: None,
             lowest_priority,
             rivals,
+            promises: Vec::new(),
             congested,
             shortage: Shortage::default(),
         }
@@ -121,7 +133,13 @@ impl Scheduler {
         let offer = |&(id, ref session): &(SessionId, Session)| {
             let free = room(session);
             let is_trial = || self.health.is_set_aside(id.worker);
-            (free > 0).then(|| Offer { session: id, free, capacity: session.capacity, is_trial: is_trial() })
+            (free > 0).then(|| Offer {
+                session: id,
+                free,
+                capacity: session.capacity,
+                is_trial: is_trial(),
+                is_promised: false,
+            })
         };
         let mut pool: Vec<_> = self.available_sessions(ticks).filter_map(offer).collect();
         pool.sort_by_key(|offer| Reverse(offer.free));

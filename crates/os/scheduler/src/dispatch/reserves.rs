@@ -105,10 +105,12 @@ impl Scheduler {
             }
             turns.advance(self, is_reserved);
         }
+        self.keep_promises(cx.txn, dispatch);
         dispatch.pool.clear();
     }
 
     fn pool_reserves(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, queue: Queue) {
+        self.keep_promises(txn, dispatch);
         dispatch.pool = self.pool(txn.ticks(), |session| session.room_in_reserve(queue.priority()));
         dispatch.pool.retain(|offer| !offer.is_trial && !dispatch.shortage.keeps(offer.session));
         dispatch.yielded_above = None;

@@ -81,6 +81,7 @@ impl Scheduler {
                 turns.leave_out();
             }
         }
+        self.keep_promises(cx.txn, dispatch);
         if dispatch.pool.is_empty() {
             dispatch.shortage.staging = false;
             self.claim_next_turn(cx.txn, dispatch, &mut turns);

@@ -4,6 +4,9 @@
 //! that has the slot is sent on to the asker, however briefly it has stayed. So an urgent task gets whichever fitting slot
 //! comes free first, anywhere. Room in a reserve counts like a free slot, since that worker's tasks end often.
 //!
+//! The worker goes only when the dispatch is over, and tasks here take the slots that the want does not need. Otherwise it
+//! would chase one urgent task after another, and start nothing on its way.
+//!
 //! A wide task needs several slots of one worker, and those seldom come free together. So a worker is also sent on if it
 //! has more free slots than the asker has gathered so far. The asker keeps it until the task fits.
 //! One that is [overdue](super::claims) gets more workers, and also goes before the tasks of its own priority.
@@ -17,7 +20,7 @@ use tablestack_engine::Txn;
 use tablestack_protocol::{PartitionId, SessionId};
 
 impl Scheduler {
-    /// Takes out of the pool the workers that are wanted elsewhere for tasks that go before this `queue`.
+    /// Takes out of the pool the slots that are wanted elsewhere for tasks that go before this `queue`.
     pub(super) fn yield_to_urgent(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, queue: Queue) {
         self.yield_to_rivals(txn, dispatch, queue);
         let rank @ (priority, has_claim) = (queue.priority(), queue.claimed_at.is_some());
@@ -27,21 +30,18 @@ impl Scheduler {
         let mut requests = mem::take(&mut self.balancer.requests);
         requests.retain_mut(|request| {
             if request.outranks(priority, has_claim) && request.is_live(txn.ticks()) {
-                self.yield_to(txn, dispatch, request);
+                dispatch.promise_to(request);
             }
             request.want.slots > 0
         });
         self.balancer.requests = requests;
     }
 
-    fn yield_to(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, Request { from, want, .. }: &mut Request) {
-        while want.slots > 0 {
-            let helps =
-                |offer: &Offer| offer.capacity >= want.width && offer.free > want.gathered && !offer.is_trial;
-            let Some(emptiest) = dispatch.pool.iter().position(helps) else { break };
-            let offer = dispatch.pool.remove(emptiest);
-            want.slots = want.slots.saturating_sub(offer.free.max(want.width).into());
-            self.send_on(txn, offer.session, *from);
+    /// Sends on the workers that have been promised, with the slots that are left of them.
+    pub(super) fn keep_promises(&mut self, txn: &mut Txn, dispatch: &mut Dispatch) {
+        dispatch.pool.retain(|offer| !offer.is_promised);
+        for (session, to) in mem::take(&mut dispatch.promises) {
+            self.send_on(txn, session, to);
         }
     }
 
@@ -51,6 +51,21 @@ impl Scheduler {
             session.move_to = Some(to);
             session.release_free_slots();
             notify(txn, id, session.next_lease_id);
+        }
+    }
+}
+
+impl Dispatch {
+    fn promise_to(&mut self, Request { from, want, .. }: &mut Request) {
+        while want.slots > 0 {
+            let helps = |offer: &Offer| offer.may_be_claimed(want.width) && offer.free > want.gathered;
+            let Some(emptiest) = self.pool.iter().position(helps) else { break };
+            let offer = &mut self.pool[emptiest];
+            offer.is_promised = true;
+            self.promises.push((offer.session, *from));
+            let (free, wanted) = (offer.free, want.slots.try_into().unwrap_or(u32::MAX));
+            want.slots = want.slots.saturating_sub(free.max(want.width).into());
+            self.take_slots(emptiest, wanted.max(want.width));
         }
     }
 }
