@@ -62,6 +62,9 @@ pub fn command_line() -> clap::Command {
 }
 
 pub fn main() -> ExitCode {
+    if let Some(code) = commands::slurm_commands::run_if_called() {
+        return code;
+    }
     let CommandLine { global, command } = CommandLine::parse();
     logs::start();
     raise_open_files_limit();

@@ -32,7 +32,8 @@ fn agree<T: PartialEq>(one: &Option<T>, other: &Option<T>) -> bool {
     one.is_none() || other.is_none() || one == other
 }
 
-fn login_name() -> Option<Name> {
+/// The name under which this process submits jobs.
+pub fn login_name() -> Option<Name> {
     let fits = |name: &String| (1..=MAX_ID_BYTES).contains(&name.len());
     let given = ["USER", "LOGNAME"].into_iter().find_map(|variable| env::var(variable).ok().filter(fits));
     given.or_else(|| Some(User::from_uid(Uid::current()).ok()??.name).filter(fits)).map(Name::from)

@@ -19,6 +19,7 @@ pub mod settling;
 pub mod submit;
 pub mod verify;
 
+pub use caller::login_name;
 pub use client::Client;
 pub use tablestack_driver::{
     Driver, Envelope, Error, Options, Prepared, Push, Result, content, discovery, network, task,

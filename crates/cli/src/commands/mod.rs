@@ -36,6 +36,8 @@ pub mod mail;
 pub mod mount;
 pub mod node;
 pub mod run;
+pub mod slurm_commands;
+pub mod slurm_job;
 pub mod sql;
 pub mod sql_runner;
 pub mod status;
@@ -65,6 +67,7 @@ commands! {
     Fs => fs,
     Mount => mount,
     Mail => mail,
+    SlurmCommands => slurm_commands,
     Generate => generate,
     Verify => verify,
     Bench => bench,
@@ -74,5 +77,6 @@ commands! {
     Worker => worker,
     Completions => completions,
     Keeper => keeper,
+    SlurmJob => slurm_job,
     SqlRunner => sql_runner,
 }

@@ -38,6 +38,7 @@ mod roles;
 mod room;
 mod saved_files;
 mod slow_links;
+mod slurm;
 mod sql;
 mod steering;
 mod submitting;

@@ -85,3 +85,8 @@ fn the_readme_works() {
 fn the_tutorial_works() {
     walk("docs/tutorial.md");
 }
+
+#[test]
+fn the_guide_to_slurms_commands_works() {
+    walk("docs/slurm.md");
+}

@@ -1,0 +1,179 @@
+//! Slurm's commands, typed into a shell. Real engines are in `integrations/slurm`.
+
+use crate::harness::{Cluster, Outcome, eventually};
+use std::fs;
+use std::process::Command;
+
+struct Slurm(Cluster);
+
+impl Slurm {
+    fn start(flags: &[&str]) -> Slurm {
+        let cluster = Cluster::start(flags);
+        cluster.run(&["slurm-commands", &cluster.path("bin")]).ok();
+        fs::create_dir(cluster.path("work")).unwrap();
+        Slurm(cluster)
+    }
+
+    fn shell(&self, script: &str) -> Outcome {
+        let mut shell = Command::new("timeout");
+        shell
+            .args(["120", "bash", "-euo", "pipefail", "-c", script])
+            .current_dir(self.0.path("work"))
+            .env_clear();
+        shell.env("PATH", format!("{}:/usr/bin:/bin", self.0.path("bin"))).env("USER", "ann");
+        Outcome::of(shell.env("TABLESTACK_CLUSTER", self.0.path("access.toml")), b"")
+    }
+
+    #[track_caller]
+    fn says(&self, script: &str) -> String {
+        self.shell(script).ok().text().trim_end().replace('\n', "; ")
+    }
+
+    /// Waits until `sacct` lists just these jobs and states.
+    #[track_caller]
+    fn await_states(&self, expected: &str) {
+        eventually(expected, || self.says("sacct -anP -S now-1day -o jobid,state") == expected);
+    }
+}
+
+#[test]
+fn a_script_gets_its_options_arguments_variables_and_files() {
+    let slurm = Slurm::start(&["--workers=1", "--resource=gpu=2", "--label=ssd"]);
+    let script = "#!/bin/bash
+#SBATCH -J 'my job' -c 2 --mem=1G --gres=gpu:1 -C ssd
+#SBATCH -o logs/%x-%j.out -e logs/err --chdir sub
+#SBATCH -n 9
+echo $1 $2 $KEPT $SET $(greet) $SLURM_JOB_ID $SLURM_CPUS_PER_TASK $SLURM_MEM_PER_NODE $(basename $PWD) $(umask)
+echo $TABLESTACK_SLOTS $TABLESTACK_MEMORY_MB ${#CUDA_VISIBLE_DEVICES} $(srun printenv SLURM_PROCID | sort)
+echo oops >&2";
+    fs::write(slurm.0.path("work/job.sh"), script).unwrap();
+    let submit = "mkdir sub; umask 027; greet() { echo hi; }; export -f greet
+        KEPT=kept CUDA_VISIBLE_DEVICES=5,6 SBATCH_MEM_PER_NODE=500 sbatch -W -n2 --export=ALL,SET=set job.sh -c 'a b'";
+    assert_eq!(slurm.says(submit), "Submitted batch job 1");
+    let printed = slurm.says("cat 'sub/logs/my job-1.out' sub/logs/err");
+    assert_eq!(printed, "-c a b kept set hi 1 2 500 sub 0027; 4 500 1 0 1; oops");
+    assert_eq!(
+        slurm.says("sacct -nP -o JobName,User,AllocCPUS,State,ExitCode"),
+        "my job|ann|4|COMPLETED|0:0"
+    );
+    assert_eq!(
+        slurm.says("squeue -h; squeue -h -t all -o '%i %t'; sinfo -h -o '%P %G %f'"),
+        "1 CD; main* gpu:2 ssd"
+    );
+
+    let unexported = "SECRET=hidden sbatch -QW --export=NONE --wrap 'echo [$SECRET]'; cat slurm-2.out";
+    assert_eq!(slurm.says(unexported), "[]");
+}
+
+#[test]
+fn each_way_to_fail_has_its_state_and_runs_once() {
+    let slurm = Slurm::start(&[]);
+    slurm.shell("sbatch -W --wrap 'echo ran >> runs; no-such-program'").fails(127, "");
+    slurm.shell("sbatch -W --wrap 'kill -TERM $$'").fails(1, "");
+    slurm.shell("sbatch -W --mem 50 --wrap 'head -c 500M /dev/zero | tail; sleep 100'").fails(1, "");
+    slurm.shell("sbatch -W -D /nonexistent --wrap true").fails(1, "");
+    let warned = "sbatch -W -t 1 --signal B:USR2@59 --wrap 'trap \"exit 7\" USR2; sleep 100 & wait'";
+    slurm.shell(warned).fails(7, "");
+    let states = slurm.says("sacct -nP -o state,exitcode; cat runs");
+    assert_eq!(states, "FAILED|127:0; FAILED|0:15; OUT_OF_MEMORY|0:125; FAILED|1:0; FAILED|7:0; ran");
+    assert!(slurm.says("scontrol show job 4").contains("cannot enter /nonexistent"));
+}
+
+#[test]
+fn arrays_and_dependencies_keep_their_order() {
+    let slurm = Slurm::start(&[]);
+    slurm.says(
+        "first=$(sbatch --parsable -a 1-5:2 --wrap 'until [ -e go ]; do sleep 0.05; done; echo $SLURM_ARRAY_TASK_ID')
+         sbatch -d afterok:$first --wrap 'cat slurm-1_?.out'
+         sbatch -a 1,3 -d aftercorr:$first --wrap 'grep 3 slurm-1_$SLURM_ARRAY_TASK_ID.out'
+         sbatch -d afterok:5 --wrap true",
+    );
+    assert_eq!(slurm.says("squeue -h -j 4 -o '%T %R'"), "PENDING (Dependency)");
+    slurm.says("touch go");
+    slurm.await_states(
+        "1_1|COMPLETED; 1_3|COMPLETED; 1_5|COMPLETED; 4|COMPLETED; 5_1|FAILED; 5_3|COMPLETED; 7|CANCELLED",
+    );
+    assert_eq!(slurm.says("cat slurm-4.out; sacct -nP -j 3,5_3 -o jobid,jobidraw"), "1; 3; 5; 1_5|3; 5_3|6");
+    slurm.shell("sbatch -d afterok:99 --wrap true").fails(1, "Job dependency problem");
+}
+
+#[test]
+fn scancel_stops_only_the_callers_jobs() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=2"]);
+    slurm.says("USER=bob sbatch --wrap 'sleep 999'; sbatch -J long --wrap 'sleep 999'");
+    slurm.await_states("1|RUNNING; 2|RUNNING");
+    slurm.says("sbatch -a 1-2 --wrap 'touch ran'; scancel 3_2");
+    slurm.shell("scancel 1").fails(1, "add --user=bob");
+    slurm.0.run(&["credentials", "issue", "observer", "watcher"]).ok();
+    let as_watcher = "export TABLESTACK_CLUSTER=../watcher.toml";
+    assert_eq!(slurm.says(&format!("{as_watcher}; squeue -h -u bob -o %i; squeue -h -n long -o %i")), "1; 2");
+    slurm.shell(&format!("{as_watcher}; scancel 2")).fails(1, "observer");
+    slurm.shell(&format!("{as_watcher}; sbatch --wrap true")).fails(1, "observer");
+    slurm.0.run(&["credentials", "issue", "submitter", "other"]).ok();
+    slurm.shell("TABLESTACK_CLUSTER=../other.toml scancel 2").fails(1, "the job belongs to");
+
+    slurm.says("scancel --me");
+    slurm.await_states("1|RUNNING; 2|CANCELLED; 3_1|CANCELLED; 3_2|CANCELLED");
+    assert!(!fs::exists(slurm.0.path("work/ran")).unwrap());
+}
+
+#[test]
+fn numbers_are_never_given_twice() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    let racing =
+        "for user in a b c; do for n in {1..8}; do USER=$user sbatch -Q --wrap true & done; done; wait";
+    slurm.says(racing);
+    slurm.0.with_client(async |client| Ok(client.mailbox("slurm.numbers").remove().await?));
+    slurm.0.kill(&[&slurm.0.leader(0)]);
+    assert_eq!(slurm.says("USER=a sbatch --parsable --wrap true"), "25");
+    let numbers = Vec::from_iter((1..=25).map(|number| number.to_string())).join("; ");
+    assert_eq!(slurm.says("squeue -h -o %i"), numbers);
+
+    let queue = slurm.0.session().query("select job from jobs where job like 'slurm.a.%'");
+    slurm.0.run(&["job", "cancel", &queue]).ok();
+    assert_eq!(slurm.says("export USER=a; sbatch -Q --wrap true; squeue -h --me -o %i"), "26");
+}
+
+#[test]
+fn a_lost_workers_job_runs_again_unless_it_may_not() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    let script = "'echo >> runs$SLURM_JOB_ID; [ $SLURM_RESTART_COUNT ] || sleep 999'";
+    slurm.says(&format!("sbatch --wrap {script}; sbatch --no-requeue --wrap {script}"));
+    slurm.says("until [ -s runs1 -a -s runs2 ]; do sleep 0.05; done");
+    slurm.0.kill(&["worker-1"]);
+    slurm.0.heal();
+    slurm.await_states("1|COMPLETED; 2|NODE_FAIL");
+    assert_eq!(slurm.says("wc -l < runs1; wc -l < runs2"), "2; 1");
+}
+
+#[test]
+fn no_option_is_dropped_in_silence_and_text_stays_text() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    for (options, words) in [
+        ("--hold", "unexpected argument '--hold'"),
+        ("-N 2", "cannot span machines"),
+        ("-t soon", "expected MINUTES"),
+        ("-d singleton", "afterok"),
+        ("-C 'a|b'", "is no label"),
+        ("-J $(printf %05000d 0)", "too long"),
+    ] {
+        slurm.shell(&format!("sbatch {options} --wrap true")).fails(1, words);
+    }
+    slurm.shell("echo ls | sbatch").fails(1, "must start with #!");
+    slurm.shell("(echo '#!/bin/sh'; head -c 2000000 /dev/zero) | sbatch").fails(1, "may have 1 MiB");
+    slurm.shell("srun true").fails(1, "only inside a job");
+    slurm.shell("squeue -j 1").fails(1, "Invalid job id");
+
+    let name = r#"name=$'it\'s\n9 "R" \\'"#;
+    let warnings =
+        slurm.shell(&format!("{name}; sbatch -J \"$name\" --mail-type=END -p short -c 4 --wrap true")).ok();
+    for words in ["--mail-type has no effect", "--partition does not choose", "will wait for another worker"]
+    {
+        assert!(warnings.stderr.contains(words), "{}", warnings.stderr);
+    }
+    assert_eq!(slurm.says(&format!("{name}; squeue -h -p short -n \"$name\" -o %j")), r#"it's?9 "R" \"#);
+
+    fs::write(slurm.0.path("work/squeue"), "a real one").unwrap();
+    slurm.0.run(&["slurm-commands", &slurm.0.path("work")]).fails(2, "squeue exists");
+    slurm.0.run(&["slurm-commands", &slurm.0.path("bin")]).ok();
+}

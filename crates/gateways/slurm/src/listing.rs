@@ -1,0 +1,197 @@
+//! Reading jobs, from one snapshot of the views `jobs` and `tasks`.
+
+use crate::cluster::{Cluster, PATIENCE};
+use crate::record::{JobId, MAX_ARRAY_SIZE, Record};
+use crate::status::{State, Status};
+use crate::units::{self, Moment};
+use anyhow::Result;
+use std::collections::HashMap;
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+use tablestack_sql_client::Client;
+
+/// Begins the name of each user's queue.
+pub const QUEUE_PREFIX: &str = "slurm.";
+/// For so many seconds after its end, `squeue` and `scontrol` can still show a job.
+pub const MIN_JOB_AGE: Moment = 300;
+
+#[derive(Clone, Debug)]
+pub struct Job {
+    pub queue: String,
+    pub record: Record,
+    pub status: Status,
+    /// Why it waits, or why it failed.
+    pub reason: String,
+    pub node: String,
+    pub attempts: u32,
+    pub started: Option<Moment>,
+    pub ended: Option<Moment>,
+    pub cpu_ms: Option<u64>,
+    pub peak_bytes: Option<u64>,
+}
+
+impl Job {
+    pub fn elapsed(&self) -> u64 {
+        self.started.map_or(0, |started| (self.ended.unwrap_or_else(units::now) - started).max(0) as u64)
+    }
+}
+
+/// Which jobs are wanted. An empty list allows all.
+#[derive(Clone, Debug, Default)]
+pub struct Filter {
+    pub ids: Vec<JobId>,
+    pub lowest_number: u64,
+    pub users: Vec<String>,
+    pub names: Vec<String>,
+    pub partitions: Vec<String>,
+    pub accounts: Vec<String>,
+    pub states: Option<Vec<State>>,
+    /// Leaves out the jobs that ended before this.
+    pub since: Option<Moment>,
+    pub submitted_by: Option<Moment>,
+    /// Whether to read what the jobs have used, too.
+    pub with_usage: bool,
+}
+
+impl Filter {
+    pub fn admits(&self, job: &Job) -> bool {
+        let (record, allows) = (&job.record, |list: &[String], it| list.is_empty() || list.contains(it));
+        record.number >= self.lowest_number
+            && allows(&self.users, &record.user)
+            && allows(&self.names, &record.name)
+            && allows(&self.partitions, &record.partition)
+            && allows(&self.accounts, &record.account)
+            && self.states.as_ref().is_none_or(|states| states.contains(&job.status.state))
+            && self.since.zip(job.ended).is_none_or(|(since, ended)| ended >= since)
+            && self.submitted_by.is_none_or(|latest| record.submitted <= latest)
+            && (self.ids.is_empty() || self.ids.iter().any(|&id| record.answers_to(id)))
+    }
+
+    /// Lets the stores drop most of the rows that [`admits`](Filter::admits) would refuse.
+    fn condition(&self) -> String {
+        let mut all = vec!["command is not null".to_string()];
+        if self.states.as_ref().is_some_and(|states| !states.iter().any(|state| state.has_ended())) {
+            all.push("finished_at is null".into());
+        }
+        all.extend(
+            self.since.map(|it| format!("(finished_at is null or finished_at >= to_timestamp({it}))")),
+        );
+        if let [name] = &self.names[..] {
+            all.push(format!("strpos(command, '{}') > 0", Record::mark_of_name(name)));
+        }
+        let lowest = self.ids.iter().map(|id| id.0).min().unwrap_or(self.lowest_number);
+        if lowest > 0 {
+            // An element's own number may be far above its array's. A cast would fail on a stranger's task.
+            let from = |text: &str, number: u64| {
+                let digits = number.to_string().len();
+                format!("(length({text}) > {digits} or length({text}) = {digits} and {text} >= '{number}')")
+            };
+            let array = from("split_part(id, '_', 1)", lowest.saturating_sub(MAX_ARRAY_SIZE.into()));
+            all.push(format!("({} or strpos(id, '_') > 0 and {array})", from("id", lowest)));
+        }
+        all.join(" and ")
+    }
+}
+
+type Row = Vec<Option<String>>;
+
+/// Runs `work` in a session of SQL, and again in a new session after a failover.
+pub async fn in_session<T>(
+    cluster: &impl Cluster,
+    work: impl AsyncFn(&mut Client) -> Result<T, tablestack_sql_client::Error>,
+) -> Result<T> {
+    let (access, began) = (cluster.access()?, Instant::now());
+    loop {
+        match work(&mut Client::connect(&access, PATIENCE).await?).await {
+            Err(error) if error.is_unavailable() && began.elapsed() < PATIENCE => {}
+            outcome => return Ok(outcome?),
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}
+
+/// The jobs that pass the filter, by their ids. The list is whole, or else an error: an engine takes a missing job for dead.
+pub async fn list(cluster: &impl Cluster, filter: &Filter) -> Result<Vec<Job>> {
+    let mut jobs = in_session(cluster, async |session| {
+        let (mut jobs, end) = (Vec::new(), seconds("finished_at"));
+        let queues = format!("begin; select job, {end} from jobs where starts_with(job, '{QUEUE_PREFIX}')");
+        // Only an equality on `job` keeps a query away from the tasks of all other jobs.
+        for queue in session.rows(&queues).await? {
+            let name = text(&queue, 0);
+            if !filter.users.is_empty() && !filter.users.iter().any(|it| name.starts_with(&queue_prefix(it)))
+            {
+                continue;
+            }
+            let of_queue = format!("job = '{}'", name.replace('\'', "''"));
+            let columns =
+                format!("command, state, error, worker, attempts, {}, {end}", seconds("started_at"));
+            let tasks = format!("select {columns} from tasks where {of_queue} and {}", filter.condition());
+            let rows = session.rows(&tasks).await?;
+            let found = rows.iter().filter_map(|row| read(&name, number(&queue, 1), row));
+            let mut found = Vec::from_iter(found.filter(|job| filter.admits(job)));
+            if filter.with_usage && !found.is_empty() {
+                let usage = "task, sum(cpu_ms)::bigint, max(peak_memory_bytes)";
+                let rows = session
+                    .rows(&format!("select {usage} from attempts where {of_queue} group by 1"))
+                    .await?;
+                let rows: HashMap<_, _> = rows.iter().map(|row| (text(row, 0), row)).collect();
+                for job in &mut found {
+                    let Some(row) = rows.get(&job.record.id.to_string()) else { continue };
+                    (job.cpu_ms, job.peak_bytes) = (number(row, 1), number(row, 2));
+                }
+            }
+            jobs.extend(found);
+        }
+        Ok(jobs)
+    })
+    .await?;
+    jobs.sort_by_key(|job| job.record.id);
+    Ok(jobs)
+}
+
+/// Begins the names of one user's queues.
+pub fn queue_prefix(user: &str) -> String {
+    format!("{QUEUE_PREFIX}{}.", &user[..user.floor_char_boundary(100)])
+}
+
+fn seconds(column: &str) -> String {
+    format!("floor(date_part('epoch', {column}))::bigint")
+}
+
+pub fn text(row: &Row, column: usize) -> String {
+    row.get(column).cloned().flatten().unwrap_or_default()
+}
+
+pub fn number<T: FromStr>(row: &Row, column: usize) -> Option<T> {
+    row.get(column)?.as_ref()?.parse().ok()
+}
+
+fn read(queue: &str, queue_ended: Option<Moment>, row: &Row) -> Option<Job> {
+    let (record, state, error) = (Record::of_command(&text(row, 0))?, text(row, 1), text(row, 2));
+    let status = Status::of_task(&state, &error);
+    let reason = match (&*state, status.state) {
+        ("waiting", _) if !record.dependency.is_empty() => "Dependency",
+        ("skipped", _) => "DependencyNeverSatisfied",
+        (_, State::Pending) => "Resources",
+        (_, State::Timeout) => "TimeLimit",
+        (_, State::OutOfMemory) => "OutOfMemory",
+        (_, State::NodeFail) => "NodeDown",
+        (_, State::Failed) => Status::explain(&error),
+        _ => "None",
+    };
+    let started = number(row, 5).filter(|_| status.state != State::Pending);
+    let node = started.map_or(String::new(), |_| text(row, 3).split('/').next().unwrap_or_default().into());
+    Some(Job {
+        queue: queue.into(),
+        reason: reason.into(),
+        node,
+        attempts: number(row, 4)?,
+        started,
+        // The waiting tasks of a queue that was cancelled as a whole have no time of their own.
+        ended: number(row, 6).or(queue_ended).filter(|_| status.state.has_ended()),
+        cpu_ms: None,
+        peak_bytes: None,
+        record,
+        status,
+    })
+}

@@ -1,0 +1,109 @@
+//! `sacct`
+
+use super::fields;
+use super::table::{Column, Table, named};
+use crate::cluster::{Cluster, parse, user};
+use crate::listing::{Filter, Job, list};
+use crate::record::JobId;
+use crate::status::States;
+use crate::units::{self, Moment};
+use anyhow::{Context, Result};
+use std::ffi::OsString;
+
+const USUAL: &str = "JobID,JobName,Partition,Account,AllocCPUS,State,ExitCode";
+
+/// List jobs, also those that have ended. A job has one line, and its steps have none
+#[derive(clap::Args)]
+struct Args {
+    #[arg(short, long, value_delimiter = ',', value_parser = job_of_step)]
+    jobs: Vec<JobId>,
+    /// [default: you, unless jobs are named]
+    #[arg(short, long, value_delimiter = ',')]
+    user: Vec<String>,
+    #[arg(short, long)]
+    allusers: bool,
+    #[arg(long, value_delimiter = ',')]
+    name: Vec<String>,
+    #[arg(short = 'r', long, value_delimiter = ',')]
+    partition: Vec<String>,
+    #[arg(short = 'A', long, value_delimiter = ',')]
+    accounts: Vec<String>,
+    #[arg(short, long)]
+    state: Option<States>,
+    /// [default: midnight, unless jobs are named]
+    #[arg(short = 'S', long, value_parser = units::moment)]
+    starttime: Option<Moment>,
+    #[arg(short = 'E', long, value_parser = units::moment)]
+    endtime: Option<Moment>,
+    /// A list, such as JobID,JobName%30,State
+    #[arg(short = 'o', long, env = "SACCT_FORMAT", default_value = USUAL, alias = "fields")]
+    format: String,
+    #[arg(short, long)]
+    brief: bool,
+    #[arg(short, long)]
+    noheader: bool,
+    /// End each value with the delimiter
+    #[arg(short, long)]
+    parsable: bool,
+    /// Put the delimiter between values
+    #[arg(short = 'P', long)]
+    parsable2: bool,
+    #[arg(long, default_value = "|")]
+    delimiter: String,
+    /// This always holds
+    #[arg(short = 'X', long)]
+    allocations: bool,
+    /// There is only one
+    #[arg(short = 'M', long)]
+    clusters: Option<String>,
+}
+
+fn job_of_step(text: &str) -> Result<JobId, String> {
+    text.split('.').next().unwrap_or_default().parse()
+}
+
+pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<()> {
+    let args: Args = parse("sacct", arguments)?;
+    let (table, names_jobs) = (args.table()?, !args.jobs.is_empty());
+    let filter = Filter {
+        users: if args.user.is_empty() && !args.allusers && !names_jobs { vec![user()] } else { args.user },
+        ids: args.jobs,
+        names: args.name,
+        partitions: args.partition,
+        accounts: args.accounts,
+        states: args.state.map(|states| states.0),
+        since: args.starttime.or(units::moment("midnight").ok().filter(|_| !names_jobs)),
+        submitted_by: args.endtime,
+        with_usage: table.columns.iter().any(|column| fields::USAGE.contains(&&*column.heading)),
+        ..Filter::default()
+    };
+    table.print(&list(cluster, &filter).await?, !args.noheader)
+}
+
+impl Args {
+    fn table(&self) -> Result<Table<Job>> {
+        let (fields, is_delimited) = (fields::of_sacct(), self.parsable || self.parsable2);
+        let column = |item: &str| {
+            let (name, width) = item.trim().split_once('%').unwrap_or((item.trim(), ""));
+            let (name, field) = named(name, &fields)?;
+            let size = match (width, name) {
+                _ if is_delimited => "".into(),
+                ("", "JobID" | "JobIDRaw") => "12".into(),
+                ("", "Submit" | "Start" | "End") => ".19".into(),
+                ("", "NodeList") => ".15".into(),
+                ("", "ExitCode") => ".8".into(),
+                ("", _) => ".10".into(),
+                _ => width.strip_prefix('-').map_or(format!(".{width}"), String::from),
+            };
+            let column =
+                Column::new(name, field, &size).with_context(|| format!("Invalid width in {item}"))?;
+            Ok(Column { suffix: if is_delimited { self.delimiter.clone() } else { " ".into() }, ..column })
+        };
+        let items = if self.brief { "JobID,State,ExitCode" } else { self.format.trim_end_matches(',') };
+        let mut columns: Vec<_> = items.split(',').map(column).collect::<Result<_>>()?;
+        if let Some(last) = columns.last_mut().filter(|_| self.parsable2) {
+            last.suffix.clear();
+        }
+        Ok(Table { prefix: String::new(), columns, is_accounting: !is_delimited })
+    }
+}

@@ -1,0 +1,104 @@
+//! `scancel`
+
+use crate::cluster::{Cluster, parse, user};
+use crate::listing::{Filter, Job, list};
+use crate::queue::await_task;
+use crate::record::JobId;
+use crate::status::{State, States};
+use crate::units;
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream};
+use nix::sys::signal::Signal;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ffi::OsString;
+use tablestack_protocol::growing::home;
+use tablestack_protocol::tasks::CancelTask;
+
+const AT_ONCE: usize = 256;
+
+/// Cancel jobs. Their processes are killed at once
+#[derive(clap::Args)]
+struct Args {
+    #[arg(value_delimiter = ',')]
+    jobs: Vec<JobId>,
+    /// Whose jobs to cancel [default: your own]
+    #[arg(short, long, overrides_with = "me")]
+    user: Option<String>,
+    #[arg(long)]
+    me: bool,
+    #[arg(short, long, alias = "jobname")]
+    name: Option<String>,
+    #[arg(short, long)]
+    partition: Option<String>,
+    #[arg(short = 'A', long)]
+    account: Option<String>,
+    #[arg(short = 't', long)]
+    state: Option<States>,
+    /// Only KILL can be sent
+    #[arg(short, long, value_parser = units::signal)]
+    signal: Option<Signal>,
+    /// The whole job is always killed
+    #[arg(short, long, short_alias = 'b', alias = "batch")]
+    full: bool,
+    /// Jobs that have ended are always passed over in silence
+    #[arg(short = 'Q', long)]
+    quiet: bool,
+    /// There is only one
+    #[arg(short = 'M', long)]
+    clusters: Option<String>,
+}
+
+pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<u8> {
+    let args: Args = parse("scancel", arguments)?;
+    ensure!(
+        args.signal.is_none_or(|it| it == Signal::SIGKILL),
+        "no other signal than KILL can be sent to a job"
+    );
+    let has_filter = [&args.user, &args.name, &args.partition, &args.account].iter().any(|it| it.is_some());
+    ensure!(
+        has_filter || args.me || args.state.is_some() || !args.jobs.is_empty(),
+        "No job identification provided"
+    );
+
+    let whose = args.user.unwrap_or_else(user);
+    let mut states = vec![State::Pending, State::Running];
+    states.retain(|state| args.state.as_ref().is_none_or(|wanted| wanted.0.contains(state)));
+    let filter = Filter {
+        users: Vec::from_iter(args.jobs.is_empty().then(|| whose.clone())),
+        ids: args.jobs,
+        names: Vec::from_iter(args.name),
+        partitions: Vec::from_iter(args.partition),
+        accounts: Vec::from_iter(args.account),
+        states: Some(states),
+        ..Filter::default()
+    };
+    let (jobs, client) = futures::try_join!(list(cluster, &filter), cluster.client())?;
+    let mut queues = BTreeMap::new();
+    for name in BTreeSet::from_iter(jobs.iter().map(|job| &job.queue)) {
+        queues.insert(name, client.jobs().get(name).await?);
+    }
+    let cancel = async |job: &Job| {
+        // People may share a credential, and then only this check keeps a mistyped number from a colleague's job.
+        let owner = &job.record.user;
+        ensure!(*owner == whose, "Access/permission denied: to cancel another's job, add --user={owner}");
+        let (queue, id) = (&queues[&job.queue], job.record.id.to_string());
+        let task =
+            await_task(&client, queue, &id).await?.context("it has yet to reach its partition; try again")?;
+        client.call(home(&queue.partitions, &id), CancelTask { job: queue.id, task: task.number }).await?;
+        Ok(())
+    };
+    // The waiting jobs go first, lest they start in the slots of the running ones.
+    let mut code = 0;
+    for state in [State::Pending, State::Running] {
+        let chosen = stream::iter(jobs.iter().filter(|job| job.status.state == state));
+        let mut outcomes =
+            chosen.map(async |job| (job.record.id, cancel(job).await)).buffer_unordered(AT_ONCE);
+        while let Some((id, outcome)) = outcomes.next().await {
+            if let Err(error) = outcome {
+                eprintln!("scancel: error: Kill job error on job id {id}: {error:#}");
+                code = 1;
+            }
+        }
+    }
+    Ok(code)
+}
