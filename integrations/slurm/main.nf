@@ -1,6 +1,7 @@
 // Splits numbers into parts, sums each part, and adds up the sums. Part 2 fails at its first attempt.
 params.parts = 6
 params.sleep = 0
+params.mark = "$launchDir/failed".toString()
 
 process split {
     output: path 'part*'
@@ -16,7 +17,7 @@ process sum {
     output: path '*.sum'
     script:
     """
-    [ $part != part02 ] || [ -e $launchDir/failed ] || { touch $launchDir/failed; exit 3; }
+    [ $part != part02 ] || [ -e $params.mark ] || { touch $params.mark; exit 3; }
     sleep ${params.sleep}
     awk '{ s += \$1 } END { print s }' $part > ${part}.sum
     """

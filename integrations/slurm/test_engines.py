@@ -117,7 +117,7 @@ def test_snakemake(status_command):
     run(
         *(ENGINES / "snakemake/bin/snakemake", "--snakefile", HERE / "Snakefile", "--executor=slurm"),
         *("--jobs=8", "--slurm-init-seconds-before-status-checks=2", "--seconds-between-status-checks=1"),
-        f"--slurm-status-command={status_command}",
+        *("--retries=1", f"--slurm-status-command={status_command}"),
     )
     assert total() == TOTAL
     assert states() == {"COMPLETED": 7, "FAILED": 1}
