@@ -144,6 +144,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [The mount](mount.md) | A file is a local draft until it is saved whole | reasoning |
 | [Copying trees](copying-trees.md) | Small files travel in batches, and a second run compares bytes. Three other schedules were lost in the noise | measured |
 | [Races for a file](finding-races.md) | `check` searches the graph from both sides, within a budget | measured |
+| [Temporary outputs](temporary-outputs.md) | A ticket for each goes round the partitions, and is held where a reader is pending | reasoning |
 | [Reusing outputs](reuse.md) | A program's outputs bear a hash of their making, and the worker compares it | reasoning |
 | [Decoding text](decoding-text.md) | One decoder for every file that people write, and no guessing of encodings | measured |
 | [The order of a mount's saves](mount-order.md) | The later write wins, and a save that an outage puts off holds back its session | reasoning |

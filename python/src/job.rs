@@ -15,6 +15,7 @@ use tablestack_client::growing::{self, Ended, Feeder, Value};
 use tablestack_client::jobs::NotFound;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::Name;
+use tablestack_protocol::Path;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Striped;
 use tablestack_protocol::encrypted::Encrypted;
@@ -33,6 +34,7 @@ pub struct Needs {
     priority: i8,
     retries: u32,
     reads: Paths,
+    temporary: Vec<Path>,
     of_worker: resources::Needs,
 }
 
@@ -45,11 +47,20 @@ impl Needs {
         priority: i8,
         retries: u32,
         reads: Vec<PyBackedStr>,
+        temporary: Vec<PyBackedStr>,
         of_worker: &str,
     ) -> PyResult<Needs> {
         reads.iter().try_for_each(|read| path(read).map(drop))?;
         let of_worker = tablestack_jobfile::parse_needs(of_worker).map_err(PyValueError::new_err)?;
-        Ok(Needs { slots, priority, retries, of_worker, reads: reads.iter().map(|read| &**read).collect() })
+        let temporary = temporary.iter().map(|output| path(output)).collect::<PyResult<_>>()?;
+        Ok(Needs {
+            slots,
+            priority,
+            retries,
+            of_worker,
+            temporary,
+            reads: reads.iter().map(|read| &**read).collect(),
+        })
     }
 }
 
@@ -62,12 +73,15 @@ pub enum What<'py> {
 
 impl Needs {
     pub fn task(&self, id: &str, what: What<'_>, after: Vec<PyBackedStr>) -> PyResult<NamedTask> {
-        let (work, reads) = match what {
-            What::Call(call) => {
-                (Work::Python { call: Bytes::copy_from_slice(call.as_bytes()) }, self.reads.clone())
-            }
+        let (mut work, reads) = match what {
+            What::Call(call) => (
+                Work::Python { call: Bytes::copy_from_slice(call.as_bytes()), temporary: Vec::new() },
+                self.reads.clone(),
+            ),
             What::Program(exec) => tablestack_jobfile::parse_exec(&exec).map_err(PyValueError::new_err)?,
         };
+        tablestack_jobfile::declare_temporary(&mut work, self.temporary.clone())
+            .map_err(PyValueError::new_err)?;
         let Needs { slots, priority, retries, .. } = *self;
         let after = after.iter().map(|id| Name::new(&**id)).collect();
         let task = NamedTask {

@@ -21,12 +21,13 @@ pub(crate) struct Exec {
     leftovers: Option<String>,
     inputs: Option<Named<String>>,
     outputs: Option<Named<String>>,
+    deletes: Option<Vec<Path>>,
 }
 
 impl Exec {
     /// The program, and the path of each of its inputs.
     pub fn into_program(self) -> Result<(Program, Paths), String> {
-        let Exec { argv, env, timeout_s, leftovers, inputs, outputs } = self;
+        let Exec { argv, env, timeout_s, leftovers, inputs, outputs, deletes } = self;
         let Named(env) = env.unwrap_or_default();
         let [Named(inputs), Named(outputs)] = [inputs, outputs].map(Option::unwrap_or_default);
         if argv.first().is_none_or(String::is_empty) {
@@ -57,7 +58,8 @@ impl Exec {
             inputs.into_iter().partition(|(name, _)| name.ends_with('/'));
         let reads = files.iter().map(|(_, path)| path.as_str()).collect();
         let inputs = files.into_iter().map(|(name, _)| name).collect();
-        Ok((Program { command, inputs, outputs, input_folders }, reads))
+        let deletes = deletes.unwrap_or_default();
+        Ok((Program { command, inputs, outputs, input_folders, deletes, temporary: Vec::new() }, reads))
     }
 }
 

@@ -81,6 +81,7 @@ fn paths_of(task: &Definition) -> Vec<(Name, Verb)> {
         }
         Work::Exec(program) => {
             program.input_folders.iter().for_each(|(_, path)| add(path, Verb::ReadsAll));
+            program.deletes.iter().for_each(|path| add(path, Verb::Removes));
             for (name, path) in &program.outputs {
                 add(path, if name.ends_with('/') { Verb::WritesAll } else { Verb::Writes });
             }

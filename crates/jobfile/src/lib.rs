@@ -31,6 +31,7 @@ pub mod threads;
 
 pub use exec::parse_exec;
 pub use flaw::{Error, Flaw, Problem};
+pub use line::declare_temporary;
 pub use needs::{parse_needs, require_known};
 pub use source::BLOCK_LINES;
 

@@ -7,6 +7,7 @@ use crate::source::check_length;
 use serde::Deserialize;
 use serde::de::{self, Deserializer, IgnoredAny, MapAccess, Visitor};
 use std::borrow::Cow;
+use std::collections::HashSet;
 use std::fmt;
 use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::path::Paths;
@@ -57,6 +58,8 @@ struct Fields<'a> {
     max_memory_mb: Option<Whole<u32>>,
     resources: Option<Named<Whole<u32>>>,
     labels: Option<Vec<Name>>,
+    #[serde(default, deserialize_with = "or_default")]
+    temporary: Vec<Path>,
     sim: Option<Object<Sim<'a>>>,
     collect: Option<Object<Collect<'a>>>,
     exec: Option<Box<Object<Exec>>>,
@@ -154,15 +157,17 @@ impl<'a> Fields<'a> {
             sends: sizes.collect(),
             renames: sim.renames.into_iter().map(|Object(rename)| (rename.from, rename.to)).collect(),
             deletes: sim.deletes,
+            temporary: Vec::new(),
         };
         let reads = || Paths::of(sim.reads.iter().map(|Str(path)| &**path));
-        let (work, reads) = match exec {
+        let (mut work, reads) = match exec {
             Some(exec) => {
                 exec.0.into_program().map(|(program, reads)| (Work::Exec(program.into()), reads))?
             }
             None if collects => (Work::Collect { outputs }, reads()),
             None => (Work::Sim { sleep_ms: sim.sleep_ms.unwrap_or_default().0, outputs }, reads()),
         };
+        declare_temporary(&mut work, self.temporary)?;
         let Fields { memory_mb, max_memory_mb, resources, labels, .. } = self;
         let definition = Definition {
             id: Name::new(&self.id.0),
@@ -181,6 +186,32 @@ impl<'a> Fields<'a> {
             receivers: sim.sends.into_iter().map(|Object(send)| send.to).collect(),
         })
     }
+}
+
+/// Each of the `paths` must be one of the task's outputs. A function's outputs are checked only when it has run.
+pub fn declare_temporary(work: &mut Work, mut paths: Vec<Path>) -> Result<(), String> {
+    if paths.is_empty() {
+        return Ok(());
+    }
+    let (temporary, outputs): (_, HashSet<&Path>) = match work {
+        Work::Sim { outputs, .. } | Work::Collect { outputs } => {
+            (&mut outputs.temporary, outputs.writes.iter().map(|(path, _)| path).collect())
+        }
+        Work::Exec(program) => {
+            (&mut program.temporary, program.outputs.iter().map(|(_, path)| path).collect())
+        }
+        Work::Python { temporary, .. } => (temporary, paths.iter().collect()),
+    };
+    if let Some(path) = paths.iter().find(|path| !outputs.contains(path)) {
+        return Err(format!(
+            "`temporary` has {:?}, which is not an output of the task",
+            shorten(path.as_str())
+        ));
+    }
+    paths.sort_unstable_by(|one, other| one.as_str().cmp(other.as_str()));
+    paths.dedup();
+    *temporary = paths;
+    Ok(())
 }
 
 impl<'a> TryFrom<Str<'a>> for Id<'a> {

@@ -70,7 +70,9 @@ class Transaction:
 
 @final
 class Needs:
-    def __new__(cls, slots: int, priority: int, retries: int, reads: list[str], of_worker: str) -> Needs: ...
+    def __new__(
+        cls, slots: int, priority: int, retries: int, reads: list[str], temporary: list[str], of_worker: str
+    ) -> Needs: ...
 
 @final
 class Job:

@@ -77,11 +77,14 @@ class Options:
         max_memory_mb: int | None = None,
         resources: Mapping[str, int] | None = None,
         labels: Iterable[str] = (),
+        temporary: Iterable[str] = (),
     ) -> None:
         if leftovers not in ("wait", "kill"):
             raise ValueError(f'`leftovers` is "wait" or "kill", and not {leftovers!r}')
         if isinstance(reads, str):
             raise TypeError("`reads` is a list of paths")
+        if isinstance(temporary, str):
+            raise TypeError("`temporary` is a list of paths")
         if isinstance(labels, str):
             raise TypeError("`labels` is a list of names")
         if id is not None and _MADE_UP_END.search(id):
@@ -93,7 +96,7 @@ class Options:
             memory = {"memory_mb": memory_mb, "max_memory_mb": max_memory_mb}
             fields = {**memory, "resources": dict(resources or {}), "labels": list(labels)}
             of_worker = json.dumps(fields, default=operator.index)
-        self.needs = _native.Needs(slots, priority, retries, self.reads, of_worker)
+        self.needs = _native.Needs(slots, priority, retries, self.reads, list(temporary), of_worker)
 
 
 DEFAULTS = Options()
@@ -143,16 +146,20 @@ class Caller:
         env: Mapping[str, str] | None,
         timeout: float | None,
         leftovers: Leftovers | None,
+        deletes: Iterable[str],
         options: Options,
     ) -> None:
         if isinstance(argv, str):
             raise TypeError('`argv` is a list of words; for a shell, use ["sh", "-c", command]')
+        if isinstance(deletes, str):
+            raise TypeError("`deletes` is a list of paths")
         if options.reads:
             raise ValueError("a program's files are named by `inputs`, and not by `reads`")
         files = {"inputs": dict(inputs or {}), "outputs": dict(outputs or {})}
         exec: dict[str, object] = {"argv": list(argv), "env": dict(env or {}), "timeout_s": timeout, **files}
         if (leftovers := leftovers or options.leftovers) != "wait":
             exec["leftovers"] = leftovers
+        exec["deletes"] = list(deletes)
         self._destination.add(id, json.dumps(exec), self._after(options), options.needs)
 
     def _after(self, options: Options) -> list[str]:

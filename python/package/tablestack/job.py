@@ -99,10 +99,11 @@ class Submitter:
         env: Mapping[str, str] | None = None,
         timeout: float | None = None,
         leftovers: Leftovers | None = None,
+        deletes: Iterable[str] = (),
     ) -> Future[None]:
         """Has a worker run a program in a fresh folder, like an `exec` task of a job file."""
         return self._add(
-            None, self._job._open_caller().program, argv, inputs, outputs, env, timeout, leftovers
+            None, self._job._open_caller().program, argv, inputs, outputs, env, timeout, leftovers, deletes
         )
 
     def _add(self, fn: object, add: Callable[..., None], *what: Any) -> Future[Any]:
@@ -161,6 +162,7 @@ class Job(Submitter, concurrent.futures.Executor):
         max_memory_mb: int | None = None,
         resources: Mapping[str, int] | None = None,
         labels: Iterable[str] = (),
+        temporary: Iterable[str] = (),
     ) -> Submitter:
         """Use it as `job.options(retries=2).submit(...)`.
 
@@ -168,7 +170,7 @@ class Job(Submitter, concurrent.futures.Executor):
         `after` adds tasks to wait for. `reads` lists the files that the task may open.
         The rest are as in a job file.
         """
-        needs = (memory_mb, max_memory_mb, resources, labels)
+        needs = (memory_mb, max_memory_mb, resources, labels, temporary)
         return Submitter(self, Options(id, after, slots, priority, retries, reads, leftovers, *needs))
 
     def future(self, id: str | TaskId) -> Future[Any]:

@@ -122,11 +122,13 @@ class Spawner:
         env: Mapping[str, str] | None = None,
         timeout: float | None = None,
         leftovers: Leftovers | None = None,
+        deletes: Iterable[str] = (),
     ) -> TaskId:
         """Like `Job.run`."""
         with self._task._line():
             id = self._next_id()
-            self._task._caller.program(id, argv, inputs, outputs, env, timeout, leftovers, self._options)
+            what = (argv, inputs, outputs, env, timeout, leftovers, deletes)
+            self._task._caller.program(id, *what, self._options)
         return TaskId(id)
 
     def _next_id(self) -> str:
@@ -163,9 +165,10 @@ class Task(Spawner):
         max_memory_mb: int | None = None,
         resources: Mapping[str, int] | None = None,
         labels: Iterable[str] = (),
+        temporary: Iterable[str] = (),
     ) -> Spawner:
         """Like `Job.options`."""
-        needs = (memory_mb, max_memory_mb, resources, labels)
+        needs = (memory_mb, max_memory_mb, resources, labels, temporary)
         return Spawner(self, Options(id, after, slots, priority, retries, reads, leftovers, *needs))
 
     def open(self, path: str) -> IO[bytes]:

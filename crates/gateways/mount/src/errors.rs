@@ -110,7 +110,7 @@ fn of_file(error: &FileError) -> Errno {
         FileError::Root => Errno::EPERM,
         FileError::Changed(_) => Errno::ESTALE,
         FileError::NotEmpty(_) => Errno::ENOTEMPTY,
-        FileError::TooLate => Errno::EIO,
+        FileError::TooLate | FileError::NotAnOutput(_) => Errno::EIO,
     }
 }
 

@@ -22,7 +22,7 @@ use tablestack_protocol::Name;
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::tasks::Work;
-use tree::Tree;
+use tree::{Place, Tree};
 
 /// Hashing waits for this many tasks, so that its waves are wide.
 const BATCH_TASKS: usize = 1 << 16;
@@ -74,6 +74,7 @@ impl Expected {
         }
         player.graph.finish()?;
         player.hash();
+        player.expected.tree.remove_temporaries(player.temporaries);
         Ok(Expected { indexes: player.graph.into_indexes(), ..player.expected })
     }
 
@@ -115,6 +116,7 @@ struct Player {
     waves: Vec<Vec<Sum>>,
     first_wave: u32,
     unhashed: usize,
+    temporaries: Vec<Place>,
 }
 
 impl Player {
@@ -156,6 +158,9 @@ impl Player {
             tree.write(path, written.len())?;
             written.push(Written { writer: index, size: *size, hash: [0; 32] });
             *file_bytes = file_bytes.saturating_add(*size);
+        }
+        for path in &outputs.temporary {
+            self.temporaries.push(tree.place_of(path)?);
         }
         outputs.renames.iter().try_for_each(|(from, to)| tree.rename(from, to))?;
         outputs.deletes.iter().try_for_each(|path| tree.delete(path))?;

@@ -17,6 +17,13 @@ enum Entry {
     Removed,
 }
 
+/// A file's name in its directory, wherever that directory moves.
+pub(super) struct Place {
+    directory: usize,
+    name: Name,
+    file: usize,
+}
+
 impl Default for Tree {
     fn default() -> Tree {
         Tree(vec![BTreeMap::new()])
@@ -47,6 +54,24 @@ impl Tree {
 
     pub fn delete(&mut self, path: &Path) -> Result<(), FileError> {
         self.remove(path).map(drop)
+    }
+
+    /// Removes these files from the directories in which they were written, if they are still there.
+    pub fn remove_temporaries(&mut self, temporaries: Vec<Place>) {
+        for Place { directory, name, file } in temporaries {
+            let entry = self.0[directory].get_mut(&name);
+            if let Some(entry) =
+                entry.filter(|entry| matches!(entry, Entry::File(it) if *it as usize == file))
+            {
+                *entry = Entry::Removed;
+            }
+        }
+    }
+
+    pub fn place_of(&mut self, path: &Path) -> Result<Place, FileError> {
+        let file = self.read(path.as_str())?;
+        let (directory, name) = self.find_directory(path.as_str(), false)?;
+        Ok(Place { directory, name: name.into(), file })
     }
 
     pub fn files(&self) -> impl Iterator<Item = (String, usize)> {
@@ -107,6 +132,15 @@ impl Tree {
         path: &'p str,
         make_parents: bool,
     ) -> Result<(&mut BTreeMap<Name, Entry>, &'p str), FileError> {
+        let (directory, name) = self.find_directory(path, make_parents)?;
+        Ok((&mut self.0[directory], name))
+    }
+
+    fn find_directory<'p>(
+        &mut self,
+        path: &'p str,
+        make_parents: bool,
+    ) -> Result<(usize, &'p str), FileError> {
         let (parent, name) = path::split(path).ok_or(FileError::Root)?;
         let mut directory = 0;
         for part in parent.split('/').skip(1) {
@@ -122,6 +156,6 @@ impl Tree {
                 None | Some(Entry::Removed) => return Err(FileError::NotFound(path.into())),
             };
         }
-        Ok((&mut self.0[directory], name))
+        Ok((directory, name))
     }
 }

@@ -20,12 +20,14 @@ mod procedures;
 mod repair;
 mod sharing;
 mod tables;
+mod temporaries;
 mod transaction;
 
 pub use messages::FileMessage;
-pub use namespace::{Attempt, Inputs, Namespace, Unapplied};
+pub use namespace::{Attempt, Committed, Inputs, Namespace, Unapplied};
 pub use repair::RepairMessage;
 pub use tables::*;
+pub use temporaries::Removal;
 
 use tablestack_engine::{Handle, Occasion, Sender, Service, Stored, System, Txn};
 use tablestack_protocol::files::{DateDirectory, GetDirectoryTimes, List, Transact};
@@ -112,6 +114,9 @@ impl Files {
                     self.woken.push(Woken::Start { job, task, parked: Some(timestamp) })
                 }
                 Purpose::Commit { session, lease_id } => self.woken.push(Woken::Commit { session, lease_id }),
+                Purpose::Removal { job, output } => {
+                    self.woken.push(Woken::Removal { job, output, parked: timestamp })
+                }
             }
         }
     }

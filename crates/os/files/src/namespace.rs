@@ -4,7 +4,7 @@
 //! service never calls back: when a wait ends, the caller finds that among the [`Woken`].
 
 use crate::sharing::likely_readers;
-use crate::tables::{Files, Input, Purpose, ReadSet, TxnTimestamp, Woken};
+use crate::tables::{Files, Input, Purpose, ReadSet, Temporary, TxnTimestamp, Woken};
 use crate::transaction::{Changes, Plan, Stop};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -21,7 +21,7 @@ use tablestack_tables::{Persist, Sweep};
 const FILES_SENT_HOME: usize = 1 << 10;
 
 /// The way to names. It gives no access to their tables.
-pub struct Namespace<'a>(&'a mut Files);
+pub struct Namespace<'a>(pub(crate) &'a mut Files);
 
 /// The files that a task's reads named when it started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +44,13 @@ pub enum Unapplied {
     Refused(FileError),
     /// The task's read at this position names another file than it did at the start.
     InputChanged(usize),
+}
+
+/// What an attempt's changes have come to.
+pub struct Committed {
+    /// Whether a changed name is at home elsewhere.
+    pub is_remote: bool,
+    pub temporaries: Vec<Temporary>,
 }
 
 /// An attempt that has ended.
@@ -100,7 +107,7 @@ impl Namespace<'_> {
     }
 
     /// Checks that an attempt's `reads` still name its inputs, and makes its changes, all or none. This is optimistic
-    /// validation (Kung and Robinson, 1981). Returns whether it changed a name whose home is elsewhere.
+    /// validation (Kung and Robinson, 1981).
     ///
     /// If it succeeds, the content in `ops` belongs to the file service.
     pub fn commit<'p, R: Iterator<Item = (&'p str, &'p Input)>>(
@@ -109,7 +116,7 @@ impl Namespace<'_> {
         attempt: Attempt<impl Iterator<Item = PartitionId> + Clone>,
         reads: impl Fn() -> R,
         ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
-    ) -> Result<bool, Unapplied> {
+    ) -> Result<Committed, Unapplied> {
         let Attempt { job, task, session, lease_id, parked, inputs, reuses, dependants } = attempt;
         let inputs_stand = self.0.names.cache().holds(&inputs.read_set, txn.ticks());
         let writer = (job, TaskRef { partition: txn.here(), number: task });
@@ -136,7 +143,8 @@ impl Namespace<'_> {
             }
             stop => stop,
         });
-        let changes = self.settle(txn, planned, parked, Purpose::Commit { session, lease_id })?;
+        let mut changes = self.settle(txn, planned, parked, Purpose::Commit { session, lease_id })?;
+        let temporaries = std::mem::take(&mut changes.temporaries);
         let readers =
             dependants.and_then(|it| readers_of_new_files(&changes, it, txn.here(), parked.is_some()));
         let leaving: Vec<_> = changes.files().take_while(|_| readers.is_some()).cloned().collect();
@@ -150,7 +158,7 @@ impl Namespace<'_> {
             }
             leaving.into_iter().for_each(|key| self.0.pass_around(txn, key, &readers));
         }
-        Ok(remote)
+        Ok(Committed { is_remote: remote, temporaries })
     }
 
     /// Says that a task has started. Its outputs are unknown until it ends, but are mostly beside its inputs. So the
@@ -167,6 +175,11 @@ impl Namespace<'_> {
         {
             self.0.pass_around_directories(txn, directory, &readers);
         }
+    }
+
+    /// How many transactions are parked.
+    pub fn parked(&self) -> usize {
+        self.0.parked.len()
     }
 
     /// Gives up a transaction, if it is parked.

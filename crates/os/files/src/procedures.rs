@@ -27,7 +27,7 @@ impl Run<Files> for Transact {
         txn.require_kind(PartitionKind::Work)?;
         let id = txn.call_id()?;
         for op in &self.ops {
-            ensure(!matches!(op, FileOp::Seal { .. }), FileMisuse::NotATask)?;
+            ensure(!matches!(op, FileOp::Seal { .. } | FileOp::Temporary { .. }), FileMisuse::NotATask)?;
             if let FileOp::Peek { directory, .. } = op {
                 ensure(txn.is_kind(directory.maker(), PartitionKind::Work), FileMisuse::NoSuchDirectory)?;
             }

@@ -2,7 +2,7 @@
 //!
 //! A retry begins a new *round*, and only reports of the current round count.
 
-use crate::messages::{PartOrder, Progressed, Tally};
+use crate::messages::{PartOrder, PartReport, Progressed, Tally};
 use crate::tables::{JobRow, Jobs};
 use tablestack_engine::{Handle, OrBroken, Run, Sender, Txn};
 use tablestack_protocol::cluster::PartitionKind;
@@ -90,6 +90,7 @@ impl Handle<Jobs> for Progressed {
         if report.halted && row.job.state == JobState::Running {
             row.cancel_after_loss(txn);
         }
+        row.allow_sweep(txn, from.partition, &report);
         jobs.reports.insert((job, from.partition), report);
         jobs.review(txn, job);
     }
@@ -109,7 +110,11 @@ impl Jobs {
         }
         let is_over =
             if row.job.grows { self.has_stopped_growing(&row) } else { row.job.sealed == Some(ended) };
-        if is_over && row.job.state == JobState::Running {
+        // Only the temporary outputs that wait for a reader which has failed outlast the job's end.
+        let (temporaries, held) = (self.reports_of(id))
+            .fold((0, 0), |(all, held), report| (all + report.temporaries, held + report.temporaries_held));
+        let is_swept = temporaries <= if done == ended { 0 } else { held };
+        if is_over && is_swept && row.job.state == JobState::Running {
             row.end(txn, if done == ended { JobState::Done } else { JobState::Failed });
             row.job.sealed = Some(ended);
         } else if halted < row.job.partitions.len() {
@@ -140,6 +145,13 @@ impl Jobs {
 }
 
 impl JobRow {
+    /// Tells a part whose temporary outputs wait for it that the job's file is wholly submitted.
+    pub(crate) fn allow_sweep(&self, txn: &mut Txn, partition: PartitionId, report: &PartReport) {
+        if report.awaits_submission && !self.job.grows && self.job.sealed.is_some() {
+            txn.send(partition, &PartOrder::Submitted(self.job.id, self.job.partitions.clone()));
+        }
+    }
+
     fn cancel_after_loss(&mut self, txn: &mut Txn) {
         if self.job.state == JobState::Running {
             self.end(txn, JobState::Cancelled);

@@ -24,6 +24,8 @@ pub enum PartOrder {
         round: u32,
     },
     Remove(JobId),
+    /// The job's file is wholly submitted, to these partitions. Only a part with temporary outputs is told.
+    Submitted(JobId, Vec<PartitionId>),
 }
 
 impl Message for PartOrder {
@@ -49,6 +51,15 @@ pub struct PartReport {
     pub progress: Progress,
     #[column(flatten)]
     pub tally: Tally,
+    /// How many temporary outputs that were written on that partition have yet to be deleted.
+    #[serde(with = "Since::<12>")]
+    pub temporaries: u64,
+    /// How many temporary outputs, of any partition, wait for a reader there.
+    #[serde(with = "Since::<12>")]
+    pub temporaries_held: u64,
+    /// Whether its temporary outputs wait for the job to be wholly submitted.
+    #[serde(with = "Since::<12>")]
+    pub awaits_submission: bool,
 }
 
 /// What the map partition needs in order to see that a growing job has ended.

@@ -79,6 +79,12 @@ impl Run<Jobs> for SealJob {
 
         row.job.sealed = Some(self.tasks);
         row.job.submitter_lost = false;
+        let row = row.clone();
+        for &partition in &row.job.partitions {
+            jobs.reports
+                .get(&(self.job, partition))
+                .inspect(|report| row.allow_sweep(txn, partition, report));
+        }
         jobs.submitters.remove(&self.job);
         jobs.review(txn, self.job);
         Ok(())

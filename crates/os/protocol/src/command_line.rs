@@ -58,7 +58,10 @@ mod tests {
     fn arguments_are_quoted_as_for_a_shell() {
         let line = command_line(&program(&["sh", "-c", "echo 'a b'", ""]));
         assert_eq!(line.unwrap(), r"sh -c 'echo '\''a b'\''' ''");
-        assert_eq!(command_line(&Encoded::new(&Work::Python { call: "call".into() })), None);
+        assert_eq!(
+            command_line(&Encoded::new(&Work::Python { call: "call".into(), temporary: Vec::new() })),
+            None
+        );
     }
 
     #[test]

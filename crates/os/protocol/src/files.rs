@@ -287,6 +287,8 @@ pub enum FileOp<C = NewContent> {
     Before(Time),
     /// Marks a file or directory as a program's output. Only a task may.
     Seal { path: Path, imprint: Box<Imprint> },
+    /// Has an output of this task deleted once its job's readers are done. Only a task may.
+    Temporary { path: Path },
 }
 
 /// One version of a file. A cluster that has been restored from a backup gives out inodes again, so the bytes have a part in it.
@@ -354,6 +356,7 @@ impl<C> FileOp<C> {
             | FileOp::ExpectFile { path, .. }
             | FileOp::ExpectVersion { path, .. }
             | FileOp::Seal { path, .. }
+            | FileOp::Temporary { path }
             | FileOp::Watch { path }
             | FileOp::DeleteWatched { path, .. } => (Some(path), None),
         };
@@ -381,6 +384,7 @@ impl<C> FileOp<C> {
             FileOp::Seal { path, imprint } => FileOp::Seal { path, imprint },
             FileOp::ExpectVersion { path, version } => FileOp::ExpectVersion { path, version },
             FileOp::Sign { path, signature, appends } => FileOp::Sign { path, signature, appends },
+            FileOp::Temporary { path } => FileOp::Temporary { path },
             FileOp::Watch { path } => FileOp::Watch { path },
             FileOp::DeleteWatched { path, watch } => FileOp::DeleteWatched { path, watch },
         })
@@ -429,6 +433,8 @@ refusals! {
         NotEmpty(String),
         #[error("the change came after its deadline")]
         TooLate,
+        #[error("{0}: is declared temporary, but the task has not written it")]
+        NotAnOutput(String),
     }
 }
 
@@ -440,7 +446,7 @@ refusals! {
         BadPath(String),
         #[error("a file has too many signatures")]
         TooManySignatures,
-        #[error("only a task can seal an output")]
+        #[error("only a task can seal an output, or declare it temporary")]
         NotATask,
     }
 }

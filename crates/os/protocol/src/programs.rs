@@ -20,6 +20,12 @@ pub struct Program {
     /// reads: its worker lists them.
     #[serde(with = "Since::<12>")]
     pub input_folders: Vec<(String, Path)>,
+    /// The files and directories that its commit deletes.
+    #[serde(with = "Since::<12>")]
+    pub deletes: Vec<Path>,
+    /// The outputs that are deleted once the job's readers are done.
+    #[serde(with = "Since::<12>")]
+    pub temporary: Vec<Path>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -95,6 +95,9 @@ pub enum Work {
     /// A call of a Python function, which only the interpreter understands.
     Python {
         call: Bytes,
+        /// See [`Outputs::temporary`].
+        #[serde(with = "Since::<12>")]
+        temporary: Vec<Path>,
     },
 }
 
@@ -150,6 +153,9 @@ pub struct Outputs {
     pub sends: Vec<u32>,
     pub renames: Vec<(Path, Path)>,
     pub deletes: Vec<Path>,
+    /// The writes that are deleted once the job's readers are done.
+    #[serde(with = "Since::<12>")]
+    pub temporary: Vec<Path>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

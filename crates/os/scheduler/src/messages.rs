@@ -1,6 +1,6 @@
 //! What the schedulers of two partitions tell each other, or one tells itself.
 
-use crate::tables::{EncodedMessage, Evidence, SearchId, Verdict, Want};
+use crate::tables::{EncodedMessage, Evidence, SearchId, Ticket, Verdict, Want};
 use serde::{Deserialize, Serialize};
 use tablestack_engine::streams::RawMessage;
 use tablestack_engine::{self as engine, Txn};
@@ -108,6 +108,20 @@ pub enum TurnMessage {
 impl engine::Message for TurnMessage {
     const TO: ServiceId = SCHEDULER;
     const NUMBER: u8 = 3;
+}
+
+/// About a job's temporary outputs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SweepMessage {
+    /// The next step, which a partition sends to itself.
+    Step(JobId),
+    /// The sender has no reader of these outputs. The `ring` is the job's partitions, unless the job grows.
+    Tickets { job: JobId, ring: Vec<PartitionId>, tickets: Vec<Ticket> },
+}
+
+impl engine::Message for SweepMessage {
+    const TO: ServiceId = SCHEDULER;
+    const NUMBER: u8 = 5;
 }
 
 /// A [`TaskMail`] as its receiver sees it.

@@ -38,7 +38,10 @@ impl Message for Count {
 impl Scheduler {
     pub(crate) fn on_phase(&mut self, cx: &mut Context, phase: Phase) {
         match phase {
-            Phase::End => self.end_all_sessions(cx),
+            Phase::End => {
+                self.end_all_sessions(cx);
+                self.put_off_removals(cx);
+            }
             // Tasks and turns may still arrive during `End`.
             Phase::Mend(0) if cx.txn.repair.follows_loss() => {
                 self.stop_unfinished_parts(cx);

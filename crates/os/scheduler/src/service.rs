@@ -1,7 +1,7 @@
 //! The scheduler as the database sees it: its procedures, its messages, and what it does in every entry.
 
 use crate::context::Context;
-use crate::messages::{ArrivedMail, SchedulerMessage, TaskMail, TurnMessage};
+use crate::messages::{ArrivedMail, SchedulerMessage, SweepMessage, TaskMail, TurnMessage};
 use crate::tables::{PartMut, Scheduler};
 use crate::tasks::OutOfNumbers;
 use bytes::Bytes;
@@ -52,6 +52,7 @@ impl Service for Scheduler {
         Stored::message::<PartOrder>(),
         Stored::message::<TurnMessage>(),
         Stored::message::<crate::repair::Count>(),
+        Stored::message::<SweepMessage>(),
     ];
     type Context<'a> = Context<'a>;
 
@@ -74,6 +75,7 @@ impl Service for Scheduler {
                 self.expire_sessions(cx);
                 self.free_slots_of_stuck_commits(cx.txn);
                 self.review_turns(cx.txn);
+                self.resume_sweeps(cx.txn);
                 self.review_stranded(cx.txn);
                 self.review_outages(cx.txn);
                 self.continue_rechecks();
@@ -204,7 +206,11 @@ impl Handle<Scheduler> for PartOrder {
                     part.reuses = reuses;
                 });
             }
-            PartOrder::Close(job) => scheduler.unless_freed(job, |part| part.growth.tally.closed = true),
+            PartOrder::Close(job) => scheduler.unless_freed(job, |part| {
+                part.growth.tally.closed = true;
+                part.wake_sweep(cx.txn);
+            }),
+            PartOrder::Submitted(job, ring) => scheduler.if_open(job, |part| part.allow_sweep(cx.txn, ring)),
             PartOrder::Stop(job, state) => scheduler.stop_part(&mut cx, job, state),
             PartOrder::Retry { job, round } => {
                 scheduler.unless_freed(job, |part| part.begin_round(cx.txn, round))
@@ -229,6 +235,7 @@ impl Scheduler {
                 }
                 Woken::Start { job, task, parked } => self.resume_start(cx, parked, job, task),
                 Woken::Commit { session, lease_id } => self.resume_commit(cx, session, lease_id),
+                Woken::Removal { job, output, parked } => self.resume_removal(cx, job, output, parked),
             }
         }
     }

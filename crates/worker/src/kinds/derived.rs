@@ -4,6 +4,8 @@
 use crate::attempt::{Attempt, AttemptError, Reader};
 use blake3::{Hasher, OutputReader};
 use std::mem;
+use tablestack_protocol::Path;
+use tablestack_protocol::files::FileOp;
 use tablestack_protocol::limits::MAX_MESSAGE_BYTES;
 use tablestack_protocol::mail::{Message, Receiver};
 use tablestack_protocol::tasks::Outputs;
@@ -30,7 +32,7 @@ pub async fn write_outputs(
     result: &[u8; 32],
     outputs: Outputs,
 ) -> Result<(), AttemptError> {
-    let Outputs { writes, sends, renames, deletes } = outputs;
+    let Outputs { writes, sends, renames, deletes, temporary } = outputs;
     let receivers = mem::take(&mut attempt.assignment.receivers);
     if receivers.len() != sends.len() {
         return Err(AttemptError::Failed("it was submitted without a receiver for each message".into()));
@@ -45,6 +47,7 @@ pub async fn write_outputs(
         let mut bytes = derive(result, b'f', index);
         attempt.write(path, size, |room| bytes.fill(room)).await?;
     }
+    declare_temporary(attempt, temporary).await?;
     for (from, to) in renames {
         attempt.rename(from, to).await?;
     }
@@ -55,6 +58,13 @@ pub async fn write_outputs(
         attempt
             .send(Receiver::Task(receiver), size as usize, |room| derive(result, b'm', index).fill(room))
             .await?;
+    }
+    Ok(())
+}
+
+pub async fn declare_temporary(attempt: &mut Attempt, paths: Vec<Path>) -> Result<(), AttemptError> {
+    for path in paths {
+        attempt.add_step(FileOp::Temporary { path }).await?;
     }
     Ok(())
 }

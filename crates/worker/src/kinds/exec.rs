@@ -1,12 +1,14 @@
 //! `exec`, a real program: its inputs are put into a fresh folder, it runs there, and its outputs are copied
 //! out. The outputs become files when the task's result is recorded. That result is a hash of them.
 
+use super::derived::declare_temporary;
 use super::input_folders::InputFolders;
 use super::recipe::{Product, Recipe};
 use super::reuse::{OldOutputs, spare_added_files};
 use super::{program_inputs, program_outputs, symptoms};
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
+use std::mem;
 use std::time::Duration;
 use tablestack_protocol::Path;
 use tablestack_protocol::exchange::Outcome;
@@ -16,8 +18,18 @@ const SIGKILL: u8 = 9;
 /// How much of the last line of standard error an error quotes.
 const QUOTED_BYTES: usize = 200;
 
-pub async fn run(attempt: &mut Attempt, program: Program) -> Result<Outcome, AttemptError> {
-    let Program { command, inputs, outputs, input_folders } = program;
+pub async fn run(attempt: &mut Attempt, mut program: Program) -> Result<Outcome, AttemptError> {
+    let (temporary, deletes) = (mem::take(&mut program.temporary), mem::take(&mut program.deletes));
+    let outcome = run_or_reuse(attempt, program).await?;
+    declare_temporary(attempt, temporary).await?;
+    for path in deletes {
+        attempt.delete(path).await?;
+    }
+    Ok(outcome)
+}
+
+async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome, AttemptError> {
+    let Program { command, inputs, outputs, input_folders, .. } = program;
     let mut names = inputs.iter().chain(outputs.iter().chain(&input_folders).map(|(name, _)| name));
     if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
         return Err(AttemptError::Failed("it was submitted without a good name for each file".into()));

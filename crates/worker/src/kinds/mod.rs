@@ -29,8 +29,9 @@ pub async fn run(attempt: &mut Attempt) -> Result<Outcome, AttemptError> {
             Box::pin(attempt.wind_up(outcome.is_err())).await;
             outcome
         }
-        Ok(Work::Python { call }) => {
-            let outcome = Box::pin(saving(attempt.live_log(), Box::pin(python::run(attempt, call)))).await;
+        Ok(Work::Python { call, temporary }) => {
+            let outcome =
+                Box::pin(saving(attempt.live_log(), Box::pin(python::run(attempt, call, temporary)))).await;
             Box::pin(attempt.wind_up(outcome.is_err())).await;
             outcome
         }

@@ -1,6 +1,6 @@
 //! `python`, a call of a function. An interpreter makes the call, and the attempt does as it asks.
 
-use super::derived::hasher_of;
+use super::derived::{declare_temporary, hasher_of};
 use super::symptoms;
 use crate::attempt::{Attempt, AttemptError};
 use crate::interpreters::Interpreter;
@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use tablestack_client::Error;
 use tablestack_client::content::batch_len;
 use tablestack_client::growing::Value;
+use tablestack_protocol::Path;
 use tablestack_protocol::exchange::{Assignment, Blame, Outcome};
 use tablestack_protocol::growing::ValueName;
 use tablestack_protocol::interpreter::{Sequel, ToInterpreter, ToWorker};
@@ -23,7 +24,7 @@ use tokio::time::Instant;
 /// An interpreter stays warm after a task that has asked for memory only if the task used no more than this.
 const WARM_BYTES: u64 = 256 << 20;
 
-pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptError> {
+pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Result<Outcome, AttemptError> {
     let host = attempt.host();
     let (Some(interpreters), Some(sandboxes)) = (&host.interpreters, &host.settings.sandboxes) else {
         return Err(AttemptError::Blamed(Blame::Unclear, "its worker cannot run Python".into()));
@@ -45,6 +46,9 @@ pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptE
         attempt.release_program();
         interpreters.give_back(interpreter);
         interpreters.turns.pass_on(turn);
+    }
+    if let Outcome::Done { .. } = outcome {
+        declare_temporary(attempt, temporary).await?;
     }
     Ok(outcome)
 }

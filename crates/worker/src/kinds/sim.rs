@@ -27,9 +27,9 @@ pub async fn run(attempt: &mut Attempt, sleep_ms: u64, outputs: Outputs) -> Resu
     Ok(Outcome::Done { result })
 }
 
-fn are_petty(Outputs { writes, sends, renames, deletes }: &Outputs) -> bool {
+fn are_petty(Outputs { writes, sends, renames, deletes, temporary }: &Outputs) -> bool {
     let sizes = writes.iter().map(|write| write.1).chain(sends.iter().copied().map(u64::from));
-    writes.len() + sends.len() + renames.len() + deletes.len() <= PETTY_EFFECTS
+    writes.len() + sends.len() + renames.len() + deletes.len() + temporary.len() <= PETTY_EFFECTS
         && sizes.fold(0, u64::saturating_add) <= PETTY_BYTES as u64
 }
 

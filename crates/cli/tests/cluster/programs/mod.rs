@@ -16,6 +16,7 @@ mod reuse;
 mod reuse_at_random;
 mod shared_inputs;
 mod stopping;
+mod temporary;
 mod trees;
 
 use crate::driving::Background;

@@ -153,7 +153,7 @@ fn grow_secrets(cluster: &Cluster) {
         retries: 0,
         after: Vec::new(),
         reads: Default::default(),
-        work: Encoded::new(&Work::Python { call: SECRET.into() }),
+        work: Encoded::new(&Work::Python { call: SECRET.into(), temporary: Vec::new() }),
         needs: Default::default(),
     };
     let constants = vec![(ConstantId::of(SECRET.as_bytes()), Body::Inline(SECRET.into()))];

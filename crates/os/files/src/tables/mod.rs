@@ -14,7 +14,9 @@ pub(crate) use loans::{IDLE_DIRECTORY_TICKS, Walked};
 pub use names::Names;
 pub(crate) use path_cache::{PathCache, ReadSet};
 pub(crate) use waiting::ParkedCalls;
-pub use waiting::{Asker, FileCopy, Input, Intent, IntentState, LockRequest, Parked, Purpose, Woken};
+pub use waiting::{
+    Asker, FileCopy, Input, Intent, IntentState, LockRequest, Parked, Purpose, Temporary, Woken,
+};
 
 use recent::Recent;
 use std::sync::Arc;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileOp, Node};
 use tablestack_protocol::procedure::CallId;
-use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, SessionId, TaskNumber};
+use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, Path, SessionId, TaskNumber};
 use tablestack_tables::Row;
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
@@ -82,6 +82,18 @@ pub enum Purpose {
     Start { job: JobId, task: TaskNumber },
     /// A finished attempt, whose effects wait in its lease.
     Commit { session: SessionId, lease_id: LeaseId },
+    /// The deletion of a temporary output.
+    Removal { job: JobId, output: Temporary },
+}
+
+/// An output that its task has declared temporary.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Temporary {
+    pub path: Path,
+    /// Whether that path has been found to name it no longer.
+    pub has_moved: bool,
+    pub(crate) directory: Inode,
+    pub(crate) inode: Inode,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
@@ -125,6 +137,8 @@ pub enum Woken {
     Start { job: JobId, task: TaskNumber, parked: Option<TxnTimestamp> },
     /// The names that the commit missed have arrived. It must be tried again, or be unparked.
     Commit { session: SessionId, lease_id: LeaseId },
+    /// The name of a temporary output has arrived. Its deletion must be tried again.
+    Removal { job: JobId, output: Temporary, parked: TxnTimestamp },
 }
 
 /// What a task knows about one of its inputs.

@@ -1,7 +1,7 @@
 //! The changes that a plan has worked out, and applying them.
 
 use crate::sharing::destroy;
-use crate::tables::{Files, Key, ReadSet, TxnTimestamp};
+use crate::tables::{Files, Key, ReadSet, Temporary, TxnTimestamp};
 use hashbrown::HashTable;
 use smallvec::SmallVec;
 use tablestack_engine::{OrBroken, Txn};
@@ -20,6 +20,7 @@ pub(crate) struct Changes {
     pub(super) loans_used: SmallVec<[Key; 2]>,
     pub(super) answers: Vec<Option<Node>>,
     pub(super) read_set: ReadSet,
+    pub temporaries: Vec<Temporary>,
 }
 
 impl Changes {

@@ -40,6 +40,7 @@ mod stale_folders;
 mod stored_tables;
 mod strangers;
 mod submissions;
+mod temporaries;
 mod two_names;
 mod uploads;
 mod values;

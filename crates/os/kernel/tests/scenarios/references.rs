@@ -35,7 +35,8 @@ const WITHOUT_REFERENCES: &str = "\
     spread_directories staged_totals staging_attempts storage stranded_inputs streams submitters system \
     task_attempts task_commands task_endings task_ids task_layout task_numbers task_seals task_sections \
     tasks_taken_over turn_queues turn_totals unlinked_uploads uploads walked_directories worker_chains \
-    worker_health worker_names workers";
+    worker_health worker_names workers \
+    held_temporaries part_temporaries paused_sweeps pending_reads queued_temporaries";
 
 const SMALL: NewContent = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
 const ALL: [usize; 3] = [MAP, HERE, THERE];

@@ -110,7 +110,7 @@ fn submit_secrets(scenario: &mut Scenario) {
     scenario.call(HERE, submit).unwrap();
 
     let mut additions = named(HERE, "function", &[0; 12]);
-    let call = Encoded::new(&Work::Python { call: SECRET.into() });
+    let call = Encoded::new(&Work::Python { call: SECRET.into(), temporary: Vec::new() });
     additions.tasks.iter_mut().for_each(|task| task.work = call.clone());
     additions.constants = (0..12).map(|id| (ConstantId([id; 16]), Body::Inline(SECRET.into()))).collect();
     scenario.call(HERE, Grow { job: JOB, additions }).unwrap();

@@ -9,14 +9,14 @@ use crate::tables::{Finished, Lease, PartMut, Pending, Scheduler, Stopped};
 use std::mem;
 use std::time::Duration;
 use tablestack_engine::{OrBroken, System, invariant};
-use tablestack_files::{Attempt, Unapplied};
+use tablestack_files::{Attempt, Committed, Unapplied};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome, Worked};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::{LeaseId, SessionId};
 
-/// Whether an attempt's changes to files have been made and, if so, whether a changed name is at home elsewhere.
-type Applied = Result<bool, Unapplied>;
+/// Whether an attempt's changes to files have been made.
+type Applied = Result<Committed, Unapplied>;
 
 impl Scheduler {
     /// Acts on the last report of a live lease.
@@ -150,6 +150,10 @@ impl PartMut<'_> {
             }
             outcome => outcome,
         };
+        let applied = applied.map(|Committed { is_remote, temporaries }| {
+            self.add_temporaries(cx.txn, temporaries);
+            is_remote
+        });
         match (applied, outcome) {
             (Ok(changed_remote_name), Some(Outcome::Done { result })) => {
                 let sent_remote_mail = self.publish(cx, number, mem::take(&mut effects));

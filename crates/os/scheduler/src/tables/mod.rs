@@ -33,6 +33,7 @@ mod staged;
 mod stranded;
 mod task;
 mod task_rows;
+mod temporaries;
 mod weight;
 mod worker_rows;
 
@@ -68,5 +69,7 @@ pub use staged::Staged;
 pub(crate) use stranded::Stranded;
 pub use task::{Fate, History, Pending, Task};
 pub use task_rows::TaskRows;
+pub(crate) use temporaries::Read;
+pub use temporaries::{Temporaries, Ticket};
 pub use weight::Weight;
 pub use worker_rows::{Presence, WorkerRow};

@@ -8,6 +8,7 @@ use super::roster::Roster;
 use super::sections::Sections;
 use super::task::{History, Pending, Task};
 use super::task_rows::TaskRows;
+use super::temporaries::Temporaries;
 use serde::{Deserialize, Serialize};
 use std::iter::successors;
 use tablestack_engine::{OrBroken, System};
@@ -108,6 +109,9 @@ pub struct Part {
     /// Whether the job reuses outputs.
     #[since(12)]
     pub(crate) reuses: bool,
+    #[tables]
+    #[since(12)]
+    pub(crate) temporaries: Temporaries,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
@@ -203,7 +207,10 @@ impl Part {
     }
 
     pub(crate) fn is_empty(&self) -> bool {
-        self.tasks.end() == 0 && self.chunks.is_empty() && self.growth.values.is_empty()
+        self.tasks.end() == 0
+            && self.chunks.is_empty()
+            && self.growth.values.is_empty()
+            && self.temporaries.is_idle()
     }
 
     /// Whether the part is small, and will hardly change again. Code that adds up leases, queues or messages relies on

@@ -82,6 +82,10 @@ pub struct Scheduler {
     pub(crate) fetching_jobs: u32,
     /// How many leases the partition has granted.
     pub(crate) leases_granted: u64,
+    /// The jobs whose temporary outputs wait for room in an outbox or among the parked transactions.
+    #[table(key(job))]
+    #[since(12)]
+    pub(crate) paused_sweeps: Tree<JobId, ()>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -272,6 +276,7 @@ impl Scheduler {
             && self.stranded.is_empty()
             && self.rechecks.is_empty()
             && self.referrals.is_empty()
+            && self.paused_sweeps.is_empty()
             && self.file_turns.is_idle()
             && self.sessions.iter().all(|(_, session)| session.leases.is_empty() && !session.draining)
     }

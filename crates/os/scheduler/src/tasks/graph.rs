@@ -27,6 +27,7 @@ impl PartMut<'_> {
         if let Some(pending) = task.pending_mut().or_broken("a task is defined before it is done") {
             pending.spec = spec;
         }
+        self.count_reads(new.number);
         self.reconsider(txn, new.number);
     }
 

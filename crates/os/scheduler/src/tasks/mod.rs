@@ -14,6 +14,7 @@ mod parts;
 mod records;
 mod reruns;
 mod results;
+mod temporaries;
 
 pub(crate) use growth::OutOfNumbers;
 pub(crate) use reruns::Loss;

@@ -101,6 +101,9 @@ impl Part {
             halted: self.is_halted(),
             progress: self.progress.clone(),
             tally: self.growth.tally.clone(),
+            temporaries: self.temporaries.undeleted,
+            temporaries_held: self.temporaries.held(),
+            awaits_submission: self.temporaries.undeleted > 0 && self.ring().is_empty(),
         }
     }
 }

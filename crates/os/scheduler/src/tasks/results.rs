@@ -77,6 +77,7 @@ impl PartMut<'_> {
         if matches!(kind, Some(Kind::Exec | Kind::Python)) {
             self.record_attempt(txn, number, AttemptOutcome::Done, None);
         }
+        self.uncount_reads(txn, number);
         let part: &mut Part = self;
         let task = part.tasks.edit(number);
         let done = Fate::Done { result, priority: task.priority(), retries: task.retries() };

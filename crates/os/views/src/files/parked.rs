@@ -18,7 +18,7 @@ view! {
         parked_at: Timestamp = row.timestamp.parked_at,
         /// Tells it from others that began to wait there at that time.
         serial: Integer = row.timestamp.serial,
-        /// A client's `call`, the `start` of a task that needs its inputs, or the `commit` of a task that has run.
+        /// A client's `call`, the `start` of a task that needs its inputs, the `commit` of a task that has run, or the `removal` of a temporary output.
         purpose: Text = describe(&row.parked.purpose),
         /// That task's job.
         job: Text = row.source.given.jobs.get(&row.task()?.0)?,
@@ -42,7 +42,7 @@ struct Row<'a> {
 impl Row<'_> {
     fn task(&self) -> Option<(JobId, TaskNumber)> {
         match self.parked.purpose {
-            Purpose::Call { .. } => None,
+            Purpose::Call { .. } | Purpose::Removal { .. } => None,
             Purpose::Start { job, task } => Some((job, task)),
             Purpose::Commit { session, lease_id } => {
                 let lease = self.source.snapshot.scheduler().lease(session, lease_id)?;
@@ -62,6 +62,7 @@ fn describe(purpose: &Purpose) -> &'static str {
         Purpose::Call { .. } => "call",
         Purpose::Start { .. } => "start",
         Purpose::Commit { .. } => "commit",
+        Purpose::Removal { .. } => "removal",
     }
 }
 

@@ -185,6 +185,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             FileOp::SetTime { path, at } => plan.set_time(path, *at),
             FileOp::Sign { path, signature, appends } => plan.sign(path, *signature, appends.clone()),
             FileOp::Seal { path, imprint } => plan.seal(path, **imprint),
+            FileOp::Temporary { path } => plan.declare_temporary(path),
             FileOp::Watch { path } => plan.watch(path),
             FileOp::DeleteWatched { path, watch } => plan.delete_watched(path, *watch),
             FileOp::Stat { path } => plan.stat(path),

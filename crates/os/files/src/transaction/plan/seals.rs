@@ -1,10 +1,10 @@
-//! Sealing a program's outputs, and replacing stale ones for a job that reuses.
+//! What only a task does to its outputs: sealing them, declaring them temporary, and replacing stale ones.
 
 use super::{Found, Halt, Plan};
-use crate::tables::{Key, Need};
+use crate::tables::{Key, Need, Temporary};
 use std::collections::BTreeSet;
 use tablestack_engine::OrBroken;
-use tablestack_protocol::files::{Mark, Node};
+use tablestack_protocol::files::{FileError, Mark, Node};
 use tablestack_protocol::seals::{Imprint, Sealed};
 use tablestack_protocol::{Inode, Path};
 
@@ -22,6 +22,17 @@ impl<'p> Plan<'_, 'p> {
         let is_input = self.replaces_stale_but.as_ref().is_some_and(|inputs| inputs.contains(&node.inode));
         let is_known = !is_directory || self.listed_folders.contains(&node.inode);
         Ok(node.is_directory() == is_directory && node.is_stale_for(job) && !is_input && is_known)
+    }
+
+    /// The task must have made the node at `path`, or have reused and sealed it, in this transaction.
+    pub(super) fn declare_temporary(&mut self, path: &'p Path) -> Result<(), Halt> {
+        let key = self.locate(path.as_str(), Need::Read)?;
+        let is_own = |node: &&Node| node.writer() == self.writer || node.sealed().is_some();
+        let node = self.changes.rows.get(&key).and_then(Option::as_ref).filter(is_own);
+        let inode = node.ok_or_else(|| FileError::NotAnOutput(path.to_string()))?.inode;
+        let output = Temporary { path: path.clone(), has_moved: false, directory: key.directory, inode };
+        self.changes.temporaries.push(output);
+        Ok(())
     }
 
     pub(super) fn seal(&mut self, path: &'p Path, imprint: Imprint) -> Result<(), Halt> {

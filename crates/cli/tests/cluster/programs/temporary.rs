@@ -1,0 +1,74 @@
+//! `temporary` and `deletes`: intermediate files go by themselves, and never before their readers.
+
+use super::script;
+use crate::harness::{Cluster, eventually};
+use serde_json::{Value, json};
+use std::fs;
+
+fn exists(cluster: &Cluster, path: &str) -> bool {
+    cluster.with_client(async |client| Ok(client.files().stat(&path.parse().unwrap()).await.is_ok()))
+}
+
+fn with(mut task: Value, field: &str, list: &[&str]) -> Value {
+    task[field] = list.into();
+    task
+}
+
+#[test]
+fn outputs_go_while_the_job_runs_but_stay_for_a_reader_that_has_failed() {
+    let cluster = &Cluster::start(&[]);
+    cluster.put("/old", b"old");
+    let [gate, mended] = ["gate", "mended"].map(|name| cluster.path(name));
+    let outputs =
+        json!({"outputs": {"a": "/w/a", "b": "/w/in/b", "d/": "/w/d", "k": "/w/kept"}, "deletes": ["/old"]});
+    let make = script("make", "mkdir d; echo 1 | tee a b k d/x", outputs);
+    let reader =
+        |id, command: &str, inputs| with(script(id, command, json!({"inputs": inputs})), "after", &["make"]);
+    let tasks = [
+        with(make, "temporary", &["/w/a", "/w/in/b", "/w/d"]),
+        reader("quick", "cat a", json!({"a": "/w/a"})),
+        reader("slow", &format!("until test -e {gate}; do sleep 0.05; done"), json!({"x": "/w/d/x"})),
+        reader("broken", &format!("test -e {mended} && cat in/b"), json!({"in/": "/w/in"})),
+    ];
+    cluster.with_job("submit", "job", tasks).ok();
+    eventually("the first output has gone", || exists(cluster, "/w/kept") && !exists(cluster, "/w/a"));
+    assert!(exists(cluster, "/w/d/x") && !exists(cluster, "/old"));
+
+    fs::write(gate, "").unwrap();
+    cluster.run(&["job", "wait", "job"]).fails(1, "failed");
+    assert!(!exists(cluster, "/w/d") && exists(cluster, "/w/in/b"));
+
+    fs::write(mended, "").unwrap();
+    cluster.run(&["job", "retry", "job"]).ok();
+    cluster.run(&["job", "wait", "job"]).ok();
+    assert!(!exists(cluster, "/w/in/b") && exists(cluster, "/w/kept"));
+}
+
+#[test]
+fn outputs_are_followed_into_a_moved_directory_and_may_be_read_there() {
+    let cluster = &Cluster::start(&[]);
+    let sample = |n| {
+        let [work, done] = ["work", "done"].map(|place| format!("/{place}/{n}"));
+        let [part, sum] = ["part", "sum"].map(|name| format!("{work}/{name}"));
+        let writes = json!([{"path": part, "bytes": 10}, {"path": sum, "bytes": 10}]);
+        [
+            json!({"id": format!("w{n}"), "temporary": [part], "sim": {"writes": writes}}),
+            json!({"id": format!("m{n}"), "after": [format!("w{n}")],
+                "sim": {"sleep_ms": 200, "renames": [{"from": work, "to": done}]}}),
+            json!({"id": format!("r{n}"), "after": [format!("m{n}")],
+                "sim": {"sleep_ms": 200, "reads": [format!("{done}/part")]}}),
+        ]
+    };
+    let file = cluster.path("job.jsonl");
+    fs::write(&file, String::from_iter((0..300).flat_map(sample).map(|task| format!("{task}\n")))).unwrap();
+    assert_eq!(cluster.run(&["run", &file, "--name", "moved", "--json"]).ok().json()["reruns"], 0);
+    assert!(!exists(cluster, "/done/7/part") && exists(cluster, "/done/7/sum"));
+    cluster.run(&["verify", &file, "--name", "moved"]).ok();
+}
+
+#[test]
+fn only_a_tasks_own_output_can_be_temporary() {
+    let cluster = &Cluster::start(&["--workers=0"]);
+    let task = json!({"id": "t", "temporary": ["/input"], "sim": {"reads": ["/input"]}});
+    cluster.with_job("run", "job", [task]).fails(2, "not an output of the task");
+}

@@ -1,0 +1,232 @@
+//! Deleting temporary outputs once their readers are done.
+//!
+//! Nobody knows where an output's readers are. But a job that is wholly submitted gains no reader, so a partition that
+//! has none left will never have one. Each output therefore gets a *ticket*, which travels round the job's partitions,
+//! and is held wherever a task has yet to read the output. A ticket that comes home has its output deleted.
+//!
+//! The tasks of a growing job can still spawn readers behind a ticket's back. So a ticket adds up the partitions'
+//! counts of additions, and goes round again until as many have been sent as the lap before had received. No addition
+//! was then on its way between the two laps (Mattern's four counters). A job from a file counts 0, and needs one lap.
+//!
+//! A task that moves or deletes a path counts as its reader. An output whose directory has moved may be read under a
+//! path that nobody knows, so its ticket goes round once more, and waits for every reader of anything.
+//!
+//! A part counts its tasks' reads only when it first has a ticket, so other jobs pay nothing.
+
+use crate::context::Context;
+use crate::messages::SweepMessage;
+use crate::tables::{Part, PartMut, Read, Scheduler, Ticket};
+use std::mem;
+use tablestack_engine::{Handle, Sender, Txn};
+use tablestack_files::{Removal, Temporary, TxnTimestamp};
+use tablestack_protocol::codec::Encoded;
+use tablestack_protocol::limits::MAX_PARTITION_MESSAGE_BYTES;
+use tablestack_protocol::tasks::Work;
+use tablestack_protocol::{JobId, PartitionId, Path, TaskNumber};
+
+const ROWS_A_STEP: usize = 1024;
+/// The most that a ticket's encoding adds to its path.
+const TICKET_BYTES: usize = 64;
+/// No more deletions begin while so many transactions are parked.
+const MAX_PARKED: usize = 16 << 10;
+
+impl Handle<Scheduler> for SweepMessage {
+    fn handle(self, scheduler: &mut Scheduler, mut cx: Context, _: Sender) {
+        match self {
+            SweepMessage::Step(job) => scheduler.sweep(&mut cx, job),
+            SweepMessage::Tickets { job, ring, tickets } => {
+                let Some(mut part) = scheduler.part_if_open(job) else { return };
+                cx.txn.spend(tickets.len());
+                tickets.into_iter().for_each(|ticket| part.temporaries.queue(ticket));
+                part.allow_sweep(cx.txn, ring);
+            }
+        }
+    }
+}
+
+impl Scheduler {
+    /// One bounded step: counts some tasks' reads, or else passes some tickets on.
+    fn sweep(&mut self, cx: &mut Context, job: JobId) {
+        let Some(mut part) = self.part_if_open(job) else { return };
+        let Some(next) = part.next_in_ring(cx.txn.here()) else { return };
+        if cx.txn.repair.is_under_way()
+            || cx.txn.streams.is_congested(next)
+            || cx.files.parked() >= MAX_PARKED
+        {
+            self.paused_sweeps.insert(job, ());
+            return;
+        }
+        part.temporaries.is_step_due = false;
+        match part.temporaries.counted_below {
+            TaskNumber::MAX => part.pass_tickets(cx, next),
+            _ => part.count_more_reads(cx.txn),
+        }
+        part.wake_sweep(cx.txn);
+    }
+
+    pub(crate) fn resume_sweeps(&mut self, txn: &mut Txn) {
+        for (job, ()) in mem::take(&mut self.paused_sweeps).iter() {
+            txn.send(txn.here(), &SweepMessage::Step(*job));
+        }
+    }
+
+    /// The name of a temporary output has arrived.
+    pub(crate) fn resume_removal(
+        &mut self,
+        cx: &mut Context,
+        job: JobId,
+        output: Temporary,
+        parked: TxnTimestamp,
+    ) {
+        let removal = cx.files.remove_temporary(cx.txn, job, output, Some(parked));
+        if let Some(mut part) = self.part_if_open(job) {
+            part.note_removal(cx.txn, removal);
+        }
+    }
+
+    /// A repair leaves no transaction parked. These deletions begin anew afterwards.
+    pub(crate) fn put_off_removals(&mut self, cx: &mut Context) {
+        for (job, output) in cx.files.unpark_removals(cx.txn) {
+            if let Some(mut part) = self.part_if_open(job) {
+                part.temporaries.queue(Ticket::new(output, cx.txn.here()));
+                part.wake_sweep(cx.txn);
+            }
+        }
+    }
+}
+
+impl PartMut<'_> {
+    /// Takes on the temporary outputs of a commit.
+    pub(crate) fn add_temporaries(&mut self, txn: &mut Txn, outputs: Vec<Temporary>) {
+        for output in outputs {
+            self.temporaries.undeleted += 1;
+            self.temporaries.queue(Ticket::new(output, txn.here()));
+        }
+        self.wake_sweep(txn);
+    }
+
+    /// The job is wholly submitted, and has these partitions.
+    pub(crate) fn allow_sweep(&mut self, txn: &mut Txn, ring: Vec<PartitionId>) {
+        self.temporaries.ring = ring;
+        self.wake_sweep(txn);
+    }
+
+    pub(crate) fn wake_sweep(&mut self, txn: &mut Txn) {
+        if self.temporaries.has_queued()
+            && self.next_in_ring(txn.here()).is_some()
+            && !mem::replace(&mut self.temporaries.is_step_due, true)
+        {
+            txn.send(txn.here(), &SweepMessage::Step(self.job));
+        }
+    }
+
+    /// A task has just been defined.
+    pub(crate) fn count_reads(&mut self, number: TaskNumber) {
+        if number < self.temporaries.counted_below {
+            self.declared_reads(number).into_iter().for_each(|read| self.temporaries.count_read(read));
+        }
+    }
+
+    /// A task is about to be done.
+    pub(crate) fn uncount_reads(&mut self, txn: &mut Txn, number: TaskNumber) {
+        if number < self.temporaries.counted_below {
+            self.declared_reads(number).into_iter().for_each(|read| self.temporaries.uncount_read(read));
+            self.wake_sweep(txn);
+        }
+    }
+
+    fn note_removal(&mut self, txn: &mut Txn, removal: Removal) {
+        match removal {
+            Removal::Ended => self.temporaries.undeleted -= 1,
+            Removal::Parked => {}
+            Removal::Moved(output) => {
+                self.temporaries.queue(Ticket::new(output, txn.here()));
+                self.wake_sweep(txn);
+            }
+        }
+    }
+
+    fn count_more_reads(&mut self, txn: &mut Txn) {
+        let (mut reads, mut next) = (Vec::new(), TaskNumber::MAX);
+        for (seen, (number, _)) in self.tasks.iter_from(self.temporaries.counted_below).enumerate() {
+            if seen + reads.len() >= ROWS_A_STEP {
+                next = number;
+                break;
+            }
+            reads.extend(self.declared_reads(number));
+        }
+        txn.spend(ROWS_A_STEP.max(reads.len()));
+        self.temporaries.counted_below = next;
+        reads.into_iter().for_each(|read| self.temporaries.count_read(read));
+    }
+
+    fn pass_tickets(&mut self, cx: &mut Context, next: PartitionId) {
+        let (here, job) = (cx.txn.here(), self.job);
+        let (sent, received) = (self.growth.tally.sent.values().sum::<u64>(), self.growth.tally.received);
+        let (mut tickets, mut bytes) = (Vec::new(), 0);
+        for _ in 0..ROWS_A_STEP {
+            if !self.temporaries.has_queued() || bytes > MAX_PARTITION_MESSAGE_BYTES / 2 {
+                break;
+            }
+            cx.txn.spend(1);
+            let Some(mut ticket) = self.temporaries.take_unless_read() else { continue };
+            if ticket.has_left && ticket.origin == here {
+                if ticket.sent == ticket.received_before {
+                    let removal = cx.files.remove_temporary(cx.txn, job, ticket.output, None);
+                    self.note_removal(cx.txn, removal);
+                    continue;
+                }
+                ticket = Ticket { received_before: ticket.received, ..Ticket::new(ticket.output, here) };
+            }
+            ticket.has_left = true;
+            ticket.sent += sent;
+            ticket.received += received;
+            bytes += TICKET_BYTES + ticket.output.path.as_str().len();
+            tickets.push(ticket);
+        }
+        if !tickets.is_empty() {
+            cx.txn.send(next, &SweepMessage::Tickets { job, ring: self.temporaries.ring.clone(), tickets });
+        }
+    }
+}
+
+impl Part {
+    /// The job's partitions, or none while programs may still add tasks here.
+    pub(crate) fn ring(&self) -> &[PartitionId] {
+        match self.growth.is_in_use() {
+            true if self.growth.tally.closed => &self.growth.homes,
+            true => &[],
+            false => &self.temporaries.ring,
+        }
+    }
+
+    fn next_in_ring(&self, here: PartitionId) -> Option<PartitionId> {
+        let ring = self.ring();
+        ring.iter().position(|&it| it == here).map(|position| ring[(position + 1) % ring.len()])
+    }
+
+    /// A task that is done or not yet defined has none.
+    fn declared_reads(&self, number: TaskNumber) -> Vec<Read> {
+        let task = self.tasks.get(number).filter(|task| task.is_defined());
+        let Some(pending) = task.and_then(|task| task.pending()) else { return Vec::new() };
+        let mut reads = Vec::from_iter(self.reads(number, pending).map(|(path, _)| (false, path.into())));
+        let work = match pending.spec.section {
+            None => pending.spec.work.decode(),
+            Some(_) => {
+                let stretches = Vec::from_iter(self.sections.of(number).map(|it| &it.work.bytes()[..]));
+                Encoded::from_bytes(stretches.concat().into()).decode()
+            }
+        };
+        let trees: Vec<&Path> = match &work {
+            Ok(Work::Sim { outputs, .. } | Work::Collect { outputs }) => {
+                outputs.renames.iter().map(|(from, _)| from).chain(&outputs.deletes).collect()
+            }
+            Ok(Work::Exec(program)) => {
+                program.input_folders.iter().map(|(_, path)| path).chain(&program.deletes).collect()
+            }
+            Ok(Work::Python { .. }) | Err(_) => Vec::new(),
+        };
+        reads.extend(trees.into_iter().map(|path| (true, path.as_str().into())));
+        reads
+    }
+}

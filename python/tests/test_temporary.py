@@ -1,0 +1,39 @@
+"""Temporary outputs of functions and programs."""
+
+import pytest
+
+import tablestack
+
+
+def test_a_temporary_file_waits_for_readers_that_are_added_or_spawned(cluster):
+    def read(more):
+        task = tablestack.current_task()
+        if more:
+            task.options(reads=["/temporary/part"]).spawn(read, more - 1)
+        with task.open("/temporary/part") as file:
+            return file.read()
+
+    def write():
+        tablestack.current_task().write("/temporary/part", b"part")
+
+    with cluster.executor() as job:
+        written = job.options(temporary=["/temporary/part"]).submit(write)
+        written.result()
+        assert job.options(reads=["/temporary/part"]).submit(read, 0).result() == b"part"
+        job.options(reads=["/temporary/part"]).submit(read, 5)
+    assert not cluster.files.exists("/temporary/part")
+
+
+def test_a_program_deletes_files(cluster):
+    cluster.files.pipe("/deleted/old", b"old")
+    with cluster.executor() as job:
+        outputs = {"new": "/deleted/new"}
+        job.options(temporary=["/deleted/new"]).run(["touch", "new"], outputs=outputs, deletes=["/deleted/old"])
+    assert cluster.files.ls("/deleted") == []
+
+
+def test_a_function_cannot_declare_a_strangers_file(cluster):
+    cluster.files.pipe("/precious/data", b"data")
+    with cluster.executor() as job, pytest.raises(tablestack.Error, match="has not written it"):
+        job.options(temporary=["/precious/data"]).submit(int).result()
+    assert cluster.files.cat("/precious/data") == b"data"
