@@ -28,7 +28,9 @@ def test_a_program_deletes_files(cluster):
     cluster.files.pipe("/deleted/old", b"old")
     with cluster.executor() as job:
         outputs = {"new": "/deleted/new"}
-        job.options(temporary=["/deleted/new"]).run(["touch", "new"], outputs=outputs, deletes=["/deleted/old"])
+        job.options(temporary=["/deleted/new"]).run(
+            ["touch", "new"], outputs=outputs, deletes=["/deleted/old"]
+        )
     assert cluster.files.ls("/deleted") == []
 
 
