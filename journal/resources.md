@@ -9,7 +9,7 @@ Only the chosen designs were built. The rivals lost by reasoning.
 | --- | --- | --- |
 | Where capacity is | The worker lends its memory and resources to its current session, as it lends slots. A session that drains releases what is free | *Only the worker counts, and returns what does not fit*: no snapshot adds up, and tasks bounce. *Memory as slots*: cannot express GPUs, and idles cores. *A worker with such tasks stays put*: one long GPU task strands all its cores |
 | Reservations | A reservation holds its amounts at once, and its slots later | *Never reserve such tasks*: each short task with `memory_mb` would wait for a commit |
-| Queues | By priority, width, a hash of resources and labels, and the power of two of memory; smallest first within a queue | *A queue for each amount*: Snakemake computes memory from each input's size, and a dispatch walks all queues. *One queue*: a task that fits nowhere blocks the rest |
+| Queues ([redesigned since](ready-queues.md)) | By priority, width, a hash of resources and labels, and the power of two of memory; smallest first within a queue | *A queue for each amount*: Snakemake computes memory from each input's size, and a dispatch walks all queues. *One queue*: a task that fits nowhere blocks the rest |
 | A large task's turn | Amounts are earmarked, scarcest first, and slots stay in use | *Keep the whole worker*, as for a wide task: a backlog for two GPUs would idle all other cores |
 | Across partitions | A want says how long it has waited. Other partitions earmark for the oldest, and send the worker when the amounts are free | *An earmarked worker may not move*: its free slots could not follow other partitions' backlogs |
 | More memory | Doubling up to `max_memory_mb`, at no retry | *Memory times the attempt's number*: a lost worker or an ordinary failure would raise it too |
@@ -47,8 +47,3 @@ The last job fills the memory, which probably leaves no room for reserves. That 
 
 - The cgroup path has no test in the tree. It was run once, in a virtual machine with Linux 6.1 and `--cgroup`: a kill, a child's kill under a shell that would have exited with 0, two doublings, and no cgroup left behind. Delegation by systemd was not run.
 - No real GPU was at hand. Discovery is tested against a mock of `nvidia-smi -L`.
-
-## For the redesign of the queues
-
-A dispatch still walks every queue, and a worker with free slots but no free memory keeps it from ending early. `Class` is the same in every job and partition, so queues can be merged across jobs by priority, width and class.
-Tasks without needs do not avoid the workers that have GPUs.

@@ -186,7 +186,7 @@ impl Job {
 }
 
 /// The credential that opened a job. Only that credential or an admin's may add to the job, or steer it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Owner(pub Option<Credential>);
 
 impl Owner {

@@ -17,6 +17,8 @@ impl Scheduler {
         let leased = self.check_sessions()?;
         self.check_staged()?;
         self.check_holds()?;
+        let parts = self.parts.iter().filter_map(|(&job, part)| Some((job, part.open()?)));
+        check!(self.queues.agrees_with(parts), "the queues disagree with the jobs' parts");
         for (id, WorkerRow { worker, .. }) in self.worker_rows.iter() {
             let is_found = self.worker_rows_named(&worker.name).any(|(found, _)| found == *id);
             check!(is_found, "worker row {} is not found by its name", worker.name);
@@ -34,6 +36,7 @@ impl Scheduler {
         let sessions = || self.sessions.iter().map(|(_, session)| session);
         vec![
             ("parts of jobs", self.parts.len() + self.empty_parts.len()),
+            ("rows of the queues", self.queues.rows()),
             ("deferred tasks", self.deferred.len()),
             ("outages", self.outages.len()),
             ("partitions with stranded inputs", self.stranded.len()),
@@ -118,7 +121,7 @@ fn check_tasks(job: JobId, part: &Part, leased: &Leased) -> Result<(), String> {
         "job {job} miscounts its tasks"
     );
     check!(part.messages().count() as u64 == part.unconsumed, "job {job} miscounts its mail");
-    for (place, ()) in part.ready.iter() {
+    for place in part.places() {
         let is_ready = part.tasks.get(place.number).is_some_and(|task| task.state == TaskState::Ready);
         check!(is_ready, "task {} of job {job} is queued, but not ready", place.number);
     }
@@ -147,7 +150,7 @@ fn check_memory(job: JobId, part: &Shared<Part>) -> Result<(), String> {
     let rows = || part.tasks.iter_from(0);
     let mentioned = rows().filter(|(_, task)| task.is_mentioned()).count();
     check!(rows().count() <= 4 * mentioned, "job {job} has far more rows than tasks");
-    let is_idle = part.leases == 0 && part.ready.is_empty() && part.unconsumed == 0;
+    let is_idle = part.leases == 0 && part.queued() == 0 && part.unconsumed == 0;
     check!(is_idle || part.open().is_some(), "job {job} is folded, and not at rest");
     check!(part.unreported || !part.is_empty(), "job {job} has a whole part, and no rows");
     Ok(())

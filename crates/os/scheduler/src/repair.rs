@@ -47,7 +47,8 @@ impl Scheduler {
                 self.stop_unfinished_parts(cx);
                 self.forget_turns(cx.txn);
                 self.report_all_again();
-                self.report_progress(cx.txn);
+                let changed = self.list_changed_jobs(cx);
+                self.report_progress(cx.txn, changed);
             }
             Phase::Count => cx.txn.send(cx.txn.here(), &Count(JobId::default(), Cursor::OpenBags(0))),
             _ => {}

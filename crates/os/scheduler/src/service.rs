@@ -70,7 +70,8 @@ impl Service for Scheduler {
                     self.close_drained_sessions(cx.txn);
                 }
             }
-            Occasion::FinishInRepair | Occasion::Upgraded { .. } => {}
+            Occasion::FinishInRepair => {}
+            Occasion::Upgraded { .. } => self.list_all_jobs(),
             Occasion::Tick => {
                 self.expire_sessions(cx);
                 self.free_slots_of_stuck_commits(cx.txn);
@@ -83,9 +84,12 @@ impl Service for Scheduler {
             Occasion::Resume => self.resume(cx),
             Occasion::Finish => {
                 self.promote_reservations(cx.txn);
+                self.release_waiting(cx.txn);
+                let mut changed = self.list_changed_jobs(cx);
                 let shortage = self.dispatch(cx);
+                changed.extend(self.list_changed_jobs(cx));
                 self.balance_workers(cx.txn, &shortage);
-                self.report_progress(cx.txn);
+                self.report_progress(cx.txn, changed);
             }
         }
     }

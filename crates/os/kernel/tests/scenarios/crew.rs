@@ -1,10 +1,13 @@
 //! Two partitions, and workers that go where they are sent. Their tasks end only when the test says so.
 
-use crate::scenario::{JOB, Kernel, Scenario, write};
+use crate::scenario::{JOB, Kernel, MAP, Scenario, write};
 use tablestack_engine::Header;
 use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Worked, Worker};
 use tablestack_protocol::files::Transact;
+use tablestack_protocol::jobs::OpenJob;
 use tablestack_protocol::limits::TICK;
+use tablestack_protocol::procedure::{CallId, Invocation};
+use tablestack_protocol::roles::{Credential, Role};
 use tablestack_protocol::streams::Trim;
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
 use tablestack_protocol::{JobId, Name, PartitionId, SessionId, TaskNumber, Time, WorkerId, codec};
@@ -76,6 +79,20 @@ impl Crew {
             .call(at, Submit { job: self.job, reuses: false, chunk: first, tasks, edges: Vec::new() })
             .unwrap();
         first
+    }
+
+    /// Opens a job with this credential, for the tasks that are submitted next.
+    pub fn open_job(&mut self, owner: u64) {
+        self.job = JobId(self.scenario.databases[MAP].os().jobs.rows.len() as u32 + 1);
+        let open = OpenJob { name: self.job.to_string().into(), block_lines: 1, user: None, reuses: false };
+        let call =
+            Invocation::new(Some(CallId { at: Time(0), nonce: u128::MAX - u128::from(self.job.0) }), &open);
+        let call = call.signed(Credential { role: Role::Submitter, number: owner }).unwrap();
+        let map = &mut self.scenario.databases[MAP];
+        map.begin(*map.header());
+        map.call(&call.0, None).unwrap();
+        map.finish();
+        [HERE, THERE].into_iter().for_each(|at| self.carry(MAP, at));
     }
 
     /// Makes a file whose name is [`HERE`].

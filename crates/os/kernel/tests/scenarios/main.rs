@@ -23,6 +23,7 @@ mod outages;
 mod priorities;
 mod proofs;
 mod puppet;
+mod queues;
 mod references;
 mod repairs;
 mod reserves;

@@ -6,7 +6,6 @@ use crate::tables::{Lease, PartMut, Scheduler, Stopped, Until};
 use tablestack_engine::OrBroken;
 use tablestack_protocol::jobs::JobState;
 use tablestack_protocol::{JobId, LeaseId, SessionId};
-use tablestack_tables::Tree;
 
 impl Scheduler {
     /// Removes a live lease and frees its slots, with whatever it had staged. Returns it with its job's part.
@@ -93,7 +92,7 @@ impl Scheduler {
     pub(crate) fn stop_part(&mut self, cx: &mut Context, job: JobId, state: JobState) {
         if let Some(mut part) = self.edit_part(job) {
             part.stopped = Some(state);
-            part.ready = Tree::default();
+            part.clear_queues();
             part.parked_starts = 0;
         }
         cx.files.unpark_starts(cx.txn, job);

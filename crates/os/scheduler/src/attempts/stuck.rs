@@ -43,6 +43,7 @@ impl Scheduler {
             part.uncount_lease(slots, is_reserved);
             part.count_lease(0, false);
             part.stuck_commits += 1;
+            self.queues.note_change(job);
             if is_reserved {
                 part.tasks.edit(task).take_slots(txn.now());
             }

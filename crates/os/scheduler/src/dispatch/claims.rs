@@ -48,16 +48,10 @@ impl Shortage {
 impl Scheduler {
     /// Drops the claims of empty queues, and the holds of jobs that have been stopped.
     pub(super) fn drop_void_claims(&mut self) {
-        let places = self
-            .claims
-            .queues
-            .iter()
-            .map(|&((job, priority, slots, class), _)| (job, QueueKey::new(priority, slots, class, 0)));
-        let is_void = |(job, first): &(JobId, QueueKey)| {
-            let head = self.parts.get(job).and_then(|part| part.first_ready_from(*first));
-            !head.is_some_and(|head| head.is_in_queue_of(first))
+        let is_void = |&(job, place): &(JobId, QueueKey)| {
+            !self.parts.get(&job).and_then(|part| part.open()).is_some_and(|part| part.has_one_like(place))
         };
-        for (job, place) in places.filter(is_void).collect::<Vec<_>>() {
+        for (job, place) in self.claims.places().filter(is_void).collect::<Vec<_>>() {
             self.claims.end(job, place);
         }
         let holds = self.claims.holds.iter().map(|&(key, _)| key);
@@ -92,7 +86,7 @@ impl Scheduler {
                 break;
             }
             self.wait_for_room(txn, dispatch, queue, &needs);
-            turns.leave_out();
+            turns.leave_out_shape(self);
         }
         if let Some(queue) = turns.first().filter(|queue| queue.width() > 1 || queue.has_needs()) {
             self.claims.make(queue.job, queue.head, txn.ticks());

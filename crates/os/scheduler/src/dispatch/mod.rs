@@ -1,6 +1,6 @@
 //! Granting leases, at the end of every entry, and finding the workers for that.
 //!
-//! From the bottom up: `turns` says whose turn it is, and `start` starts one task. `inquiries` and `searches` look
+//! From the bottom up: `listing` keeps the queues up to date, `turns` says whose turn it is, and `start` starts one task. `inquiries` and `searches` look
 //! after the tasks that must avoid some nodes. `pool` has the slots on offer, and `urgent` gives some of them up to
 //! other partitions. `needs` matches tasks to memory, resources and labels.
 //! `claims` keeps slots for tasks that cannot start at once, `reserves` leases tasks ahead of their slots,
@@ -9,6 +9,7 @@
 mod balancer;
 mod claims;
 mod inquiries;
+mod listing;
 mod needs;
 mod pool;
 mod reserves;

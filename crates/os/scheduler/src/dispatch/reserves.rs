@@ -82,7 +82,7 @@ impl Scheduler {
             }
             if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
                 dispatch.shortage.queues.push(queue);
-                turns.leave_out();
+                turns.leave_out_queue(self);
                 continue;
             }
             let needs = self.needs_at(job, head);
@@ -91,7 +91,7 @@ impl Scheduler {
             };
             let Some(roomiest) = dispatch.pool.iter().position(suits) else {
                 self.wait_for_room(cx.txn, dispatch, queue, &needs);
-                turns.leave_out();
+                turns.leave_out_shape(self);
                 continue;
             };
             if !self.task(job, head.number).is_some_and(Task::may_be_reserved) {

@@ -20,15 +20,18 @@ const TASKS_A_SEARCH: usize = 256;
 const SEARCHES_ASKED_FOR: usize = 4;
 
 impl Scheduler {
+    /// Queues the tasks whose wait is over.
+    pub(crate) fn release_waiting(&mut self, txn: &mut Txn) {
+        self.end_outages(txn);
+        self.release_deferred(txn);
+    }
+
     pub(crate) fn dispatch(&mut self, cx: &mut Context) -> Shortage {
-        self.end_outages(cx.txn);
-        self.release_deferred(cx.txn);
         if cx.txn.has_ticked() {
             self.staging = 0;
             self.count_fetching_jobs(cx.txn);
         }
-        let congested = cx.txn.streams.congested();
-        self.hold_back_growth(cx, &congested);
+        let congested = self.queues.congested.clone();
         self.drop_void_claims();
         let turns = Turns::new(self, cx.txn.ticks());
         if turns.is_empty() && self.referrals.is_empty() && self.claims.holds.is_empty()
@@ -38,7 +41,7 @@ impl Scheduler {
         }
 
         let wanted = self.balancer.requests.iter().map(|request| request.want.priority);
-        let lowest_priority = turns.priorities().chain(wanted).min().unwrap_or(i8::MAX);
+        let lowest_priority = wanted.chain(self.queues.levels.lowest_priority()).min().unwrap_or(i8::MAX);
         let pool = self.pool(cx.txn.ticks(), Session::on_offer);
         let mut dispatch = Dispatch::new(pool, self.rivals(cx.txn.ticks()), congested, lowest_priority);
         self.withhold_slots(cx.txn.ticks(), &mut dispatch);
@@ -66,7 +69,7 @@ impl Scheduler {
                 break;
             } else if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
                 dispatch.shortage.staging = true;
-                turns.leave_out();
+                turns.leave_out_queue(self);
             } else if let Some(fullest) = dispatch.pool.iter().rposition(fits) {
                 let chosen = self.choose_offer(cx.txn, job, head.number, fullest);
                 let has_slots = self.start_on(cx, dispatch, chosen, job, head);
@@ -78,7 +81,7 @@ impl Scheduler {
                 turns.advance(self, true);
             } else {
                 self.wait_for_room(cx.txn, dispatch, queue, &needs);
-                turns.leave_out();
+                turns.leave_out_shape(self);
             }
         }
         self.keep_promises(cx.txn, dispatch);
@@ -86,7 +89,7 @@ impl Scheduler {
             dispatch.shortage.staging = false;
             self.claim_next_turn(cx.txn, dispatch, &mut turns);
             self.fill_reserves(cx, dispatch, &mut turns);
-            dispatch.shortage.queues.extend(turns.into_queues());
+            dispatch.shortage.queues.extend(turns.into_queues(self));
         } else {
             dispatch.shortage.staging |= turns.first().is_some();
         }
@@ -193,24 +196,6 @@ impl Scheduler {
                     }
                     released += 1;
                 }
-            }
-        }
-    }
-
-    /// Decides for each active growing job whether its tasks may start. They do not name their receivers, so the job
-    /// starts nothing while any of its partitions is congested, or while the last jammed mailbox that it sent to stays
-    /// jammed.
-    fn hold_back_growth(&mut self, cx: &Context, congested: &[PartitionId]) {
-        for job in &self.active {
-            // A job that was removed in this entry stays listed until the entry ends.
-            let Some(part) = self.parts.get_mut(job) else { continue };
-            let is_jammed =
-                part.growth.jammed.as_ref().is_some_and(|mailbox| cx.mail.is_jammed(cx.txn, mailbox));
-            let held_back =
-                is_jammed || congested.iter().any(|partition| part.growth.homes.contains(partition));
-            // A write would copy a part that a snapshot shares.
-            if held_back != part.growth.held_back {
-                part.growth.held_back = held_back;
             }
         }
     }

@@ -51,7 +51,7 @@ impl Scheduler {
         let number = place.number;
         let serial = self.leases_granted + 1;
         let mut part = self.edit_part(job).or_broken("a queued task has a part")?;
-        part.ready.remove(&place);
+        part.leave_place(place);
         if part.put_aside(cx.txn, number, congested)? {
             return None;
         }
@@ -142,7 +142,7 @@ impl Scheduler {
     }
 
     pub(super) fn count_fetching_jobs(&mut self, txn: &Txn) {
-        let parts = self.active.iter().filter_map(|job| self.parts.get(job));
+        let parts = self.queues.watched().filter_map(|job| self.parts.get(&job));
         self.fetching_jobs = parts.filter(|part| part.fetching(txn.ticks()) > 0).count() as u32;
     }
 }

@@ -1,14 +1,18 @@
 //! Whose turn it is, during one dispatch.
 //!
-//! The highest priority goes first; within it the oldest [claim](super::claims), or else the job that holds the
-//! fewest slots; within that the task that comes first in its file, which finishes what has been started before starting more.
-//! There may be thousands of jobs, or of queues in one job, so both are kept in heaps.
+//! The highest priority goes first; within it the oldest [claim](super::claims); or else the owner that holds the fewest
+//! slots, and of its jobs the one that holds the fewest. Within a job the task that comes first in its file goes first,
+//! which finishes what has been started before starting more.
+//!
+//! Thousands of jobs may wait, and the [queues](crate::tables::Queues) have them in order for each shape and owner. A
+//! dispatch merges those lists in a heap for each owner. It *draws* a job only when its row comes to the top, and from
+//! then on follows the job's queues itself.
 
-use crate::tables::{Class, QueueKey, Scheduler};
+use crate::tables::{Class, QueueKey, QueueRow, Scheduler, Shape, Share};
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
-use std::collections::binary_heap::PeekMut;
-use std::mem;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+use std::iter::successors;
+use tablestack_protocol::jobs::Owner;
 use tablestack_protocol::{JobId, TaskNumber};
 
 #[derive(Clone, Copy)]
@@ -55,96 +59,230 @@ fn queue(job: JobId, ((priority, claim), Reverse(number), slots, class): Head) -
     }
 }
 
-/// A job that has a queue. The least goes first.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
+/// Something that may have a turn. The least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     precedence: Reverse<Precedence>,
-    /// Includes its reservations, and the slots that are kept or held for the job's tasks.
-    busy_slots: u64,
-    last_lease: u64,
+    /// Includes the job's reservations, and the slots that are kept or held for its tasks.
+    share: Share,
     job: JobId,
-    /// Its position in [`Turns::heads`].
-    heads: usize,
+    source: Source,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Source {
+    /// A job that has been drawn, by its position in [`Turns::heads`].
+    Drawn(usize),
+    /// The smallest task of a shape whose first task did not fit.
+    Smallest(Head),
+    /// It stands for the rows behind it too.
+    Listed(QueueRow),
+}
+
+struct Line {
+    share: Share,
+    ranks: BinaryHeap<Reverse<Rank>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Turns {
-    jobs: BinaryHeap<Reverse<Rank>>,
+    ticks: u64,
+    lines: BTreeMap<Owner, Line>,
+    drawn: BTreeSet<JobId>,
     heads: Vec<BinaryHeap<Head>>,
+    /// The shapes that fit nowhere.
+    unfit: BTreeSet<Shape>,
+    /// It is at the top of that owner's line.
+    first: Option<(Owner, Rank, Queue)>,
 }
 
 impl Turns {
     pub fn new(scheduler: &Scheduler, ticks: u64) -> Turns {
-        let mut turns = Turns::default();
-        for (&job, part) in scheduler.active.iter().filter_map(|job| Some((job, scheduler.parts.get(job)?))) {
-            if part.growth.held_back || part.has_too_many_stuck() {
-                continue;
-            }
-            let heads: BinaryHeap<_> =
-                part.heads().map(|place| head(place, scheduler.claims.since(job, place))).collect();
-            let Some(&(precedence, ..)) = heads.peek() else { continue };
-            let busy_slots =
-                part.busy_slots + part.reserved_slots + scheduler.claims.slots_held_for(job, ticks);
-            let last_lease = part.last_lease;
-            turns.jobs.push(Reverse(Rank {
-                precedence: Reverse(precedence),
-                busy_slots,
-                last_lease,
-                job,
-                heads: turns.heads.len(),
-            }));
-            turns.heads.push(heads);
-        }
+        let mut turns = Turns { ticks, ..Turns::default() };
+        scheduler.queues.firsts().for_each(|row| turns.add_row(scheduler, row));
+        scheduler.claims.places().for_each(|(job, _)| turns.draw(scheduler, job));
+        turns.settle(scheduler);
         turns
     }
 
     pub fn is_empty(&self) -> bool {
-        self.jobs.is_empty()
-    }
-
-    pub fn priorities(&self) -> impl Iterator<Item = i8> {
-        self.heads.iter().flatten().map(|&((priority, _), ..)| priority)
+        self.first.is_none()
     }
 
     pub fn first(&self) -> Option<Queue> {
-        let Reverse(rank) = self.jobs.peek()?;
-        Some(queue(rank.job, *self.heads[rank.heads].peek()?))
+        self.first.map(|(_, _, queue)| queue)
     }
 
     /// Moves the first queue past its head, which has started, been put aside, or had a worker kept for it.
-    pub fn advance(&mut self, scheduler: &Scheduler, holds_slots: bool) {
-        let Some(Queue { job, head, .. }) = self.first() else { return };
-        let after = QueueKey { number: head.number + 1, ..head };
-        let next = scheduler.parts.get(&job).and_then(|part| part.first_ready_from(after));
-        let lease = holds_slots.then_some((head.slots, scheduler.leases_granted));
-        self.replace_first(next.filter(|next| next.is_in_queue_of(&head)), lease);
+    pub fn advance(&mut self, scheduler: &mut Scheduler, holds_slots: bool) {
+        let Some((owner, mut rank, Queue { job, head: place, .. })) = self.take_first() else { return };
+        if let Some(line) = self.lines.get_mut(&owner).filter(|_| holds_slots) {
+            for share in [&mut rank.share, &mut line.share] {
+                *share = Share {
+                    slots: share.slots + u64::from(place.slots),
+                    last_lease: scheduler.leases_granted,
+                };
+            }
+        }
+        if let Source::Drawn(position) = rank.source {
+            let next = scheduler.parts.get(&job).and_then(|part| part.first_from(place.next()));
+            // A claim is for one task, so the next does not inherit it.
+            let is_another = |next: &QueueKey| (next.priority, next.class) != (place.priority, place.class);
+            let claim = next.filter(is_another).and_then(|next| scheduler.claims.since(job, next));
+            self.heads[position].extend(next.map(|next| head(next, claim)));
+            self.put_back(owner, rank, position);
+        } else if let Some(next) =
+            scheduler.smallest(place.shape()).filter(|it| (it.job, it.head) != (job, place))
+        {
+            self.add_smallest(scheduler, next);
+        }
+        self.settle(scheduler);
     }
 
     /// The first queue gets no further turn.
-    pub fn leave_out(&mut self) {
-        self.replace_first(None, None);
+    pub fn leave_out_queue(&mut self, scheduler: &Scheduler) {
+        self.drop_first();
+        self.settle(scheduler);
     }
 
-    pub fn into_queues(self) -> impl Iterator<Item = Queue> {
-        let Turns { jobs, mut heads } = self;
-        jobs.into_iter().flat_map(move |Reverse(rank)| {
-            mem::take(&mut heads[rank.heads]).into_iter().map(move |head| queue(rank.job, head))
-        })
-    }
-
-    fn replace_first(&mut self, next: Option<QueueKey>, lease: Option<(u32, u64)>) {
-        let Some(mut first) = self.jobs.peek_mut() else { return };
-        let Reverse(rank) = &mut *first;
-        let heads = &mut self.heads[rank.heads];
-        heads.pop();
-        heads.extend(next.map(|place| head(place, None)));
-        if let Some((slots, serial)) = lease {
-            rank.busy_slots += u64::from(slots);
-            rank.last_lease = serial;
+    /// The first task fits nowhere. So no other of its shape gets a turn, unless it needs less memory.
+    pub fn leave_out_shape(&mut self, scheduler: &mut Scheduler) {
+        let Some(Queue { head, .. }) = self.drop_first() else { return };
+        if self.unfit.insert(head.shape())
+            && let Some(smallest) = scheduler.smallest(head.shape()).filter(|it| it.head.class < head.class)
+        {
+            self.add_smallest(scheduler, smallest);
         }
-        match heads.peek() {
-            Some(&(precedence, ..)) => rank.precedence = Reverse(precedence),
-            None => _ = PeekMut::pop(first),
+        self.settle(scheduler);
+    }
+
+    /// For each shape that has not been left out, some queues: the first of each owner, and the one with the smallest task.
+    pub fn into_queues(self, scheduler: &mut Scheduler) -> Vec<Queue> {
+        let (mut queues, mut smallest) = (Vec::new(), Vec::new());
+        for Reverse(Rank { job, source, .. }) in self.lines.into_values().flat_map(|line| line.ranks) {
+            match source {
+                Source::Drawn(position) => {
+                    queues.extend(self.heads[position].iter().map(|&it| queue(job, it)))
+                }
+                Source::Smallest(head) => smallest.push(queue(job, head)),
+                Source::Listed(row) => {
+                    let mut rows = successors(Some(row), |&it| scheduler.queues.behind(it));
+                    let undrawn = rows.find(|row| !self.drawn.contains(&row.job));
+                    queues.extend(undrawn.and_then(|QueueRow { job, shape, .. }| {
+                        let head = scheduler.parts.get(&job)?.first_from(shape.first_place())?;
+                        Some(Queue { job, head, claimed_at: None })
+                    }));
+                }
+            }
+        }
+        queues.retain(|queue| !self.unfit.contains(&queue.head.shape()));
+        let with_memory = queues.iter().map(|queue| queue.head.shape()).filter(|it| it.class.has_memory());
+        smallest.extend(BTreeSet::from_iter(with_memory).into_iter().filter_map(|it| scheduler.smallest(it)));
+        queues.extend(smallest);
+        queues
+    }
+
+    fn line(&mut self, scheduler: &Scheduler, owner: Owner) -> &mut Line {
+        let new = || Line { share: scheduler.queues.share_of(owner), ranks: BinaryHeap::new() };
+        self.lines.entry(owner).or_insert_with(new)
+    }
+
+    fn add_row(&mut self, scheduler: &Scheduler, row @ QueueRow { priority, share, job, .. }: QueueRow) {
+        let rank = Rank { precedence: Reverse((priority.0, None)), share, job, source: Source::Listed(row) };
+        self.line(scheduler, row.owner).ranks.push(Reverse(rank));
+    }
+
+    fn add_smallest(&mut self, scheduler: &Scheduler, Queue { job, head: place, claimed_at }: Queue) {
+        let Some(part) = scheduler.parts.get(&job) else { return };
+        let head @ (precedence, ..) = head(place, claimed_at);
+        let rank = Rank {
+            precedence: Reverse(precedence),
+            share: Share::of(part),
+            job,
+            source: Source::Smallest(head),
+        };
+        self.line(scheduler, part.owner).ranks.push(Reverse(rank));
+    }
+
+    fn draw(&mut self, scheduler: &Scheduler, job: JobId) {
+        let part = self.drawn.insert(job).then(|| scheduler.parts.get(&job)).flatten();
+        let Some(part) = part.filter(|part| !part.is_blocked()) else { return };
+        let (mut share, held) = (Share::of(part), scheduler.claims.slots_held_for(job, self.ticks));
+        share.slots += held;
+        self.line(scheduler, part.owner).share.slots += held;
+        let position = self.heads.len();
+        self.heads.push(part.heads().map(|place| head(place, scheduler.claims.since(job, place))).collect());
+        let rank = Rank { precedence: Reverse((0, None)), share, job, source: Source::Drawn(position) };
+        self.put_back(part.owner, rank, position);
+    }
+
+    /// Puts a drawn job in line with the precedence of its first queue, if it has one left.
+    fn put_back(&mut self, owner: Owner, rank: Rank, position: usize) {
+        if let Some((&(precedence, ..), line)) = self.heads[position].peek().zip(self.lines.get_mut(&owner)) {
+            line.ranks.push(Reverse(Rank { precedence: Reverse(precedence), ..rank }));
+        }
+    }
+
+    /// Takes the first rank out of its line, and its head out of its job's.
+    fn take_first(&mut self) -> Option<(Owner, Rank, Queue)> {
+        let first @ (owner, rank, _) = self.first.take()?;
+        self.lines.get_mut(&owner)?.ranks.pop();
+        if let Source::Drawn(position) = rank.source {
+            self.heads[position].pop();
+        }
+        Some(first)
+    }
+
+    fn drop_first(&mut self) -> Option<Queue> {
+        let (owner, rank, queue) = self.take_first()?;
+        if let Source::Drawn(position) = rank.source {
+            self.put_back(owner, rank, position);
+        }
+        Some(queue)
+    }
+
+    /// Draws jobs and drops what cannot fit, until a task is at the top.
+    fn settle(&mut self, scheduler: &Scheduler) {
+        while self.first.is_none() {
+            let tops =
+                self.lines.iter_mut().filter_map(|(&owner, line)| Some((owner, line.ranks.peek()?.0, line)));
+            let Some((owner, rank, line)) = tops.min_by_key(|(_, top, line)| (top.precedence, line.share))
+            else {
+                return;
+            };
+            match rank.source {
+                Source::Smallest(head) => self.first = Some((owner, rank, queue(rank.job, head))),
+                Source::Drawn(position) => {
+                    self.first =
+                        self.heads[position].peek().map(|&head| (owner, rank, queue(rank.job, head)));
+                    if self.first().is_some_and(|queue| self.unfit.contains(&queue.head.shape())) {
+                        self.drop_first();
+                    }
+                }
+                Source::Listed(row) => {
+                    line.ranks.pop();
+                    if !self.unfit.contains(&row.shape) {
+                        scheduler.queues.behind(row).into_iter().for_each(|it| self.add_row(scheduler, it));
+                        self.draw(scheduler, row.job);
+                    }
+                }
+            }
+        }
+    }
+}
+
+impl Scheduler {
+    /// The task of this shape that needs the least memory, in any job.
+    fn smallest(&mut self, shape: Shape) -> Option<Queue> {
+        loop {
+            let (job, listed) = self.queues.smallest(shape)?;
+            match self.parts.get(&job).and_then(|part| part.smallest(shape)) {
+                Some(head) if (QueueKey { number: 0, ..head }) == listed => {
+                    return Some(Queue { job, head, claimed_at: self.claims.since(job, head) });
+                }
+                // This dispatch has started that task.
+                _ => self.list_job(job),
+            }
         }
     }
 }

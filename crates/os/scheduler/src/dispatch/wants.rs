@@ -2,15 +2,15 @@
 
 use super::pool::Shortage;
 use super::turns::Queue;
-use crate::tables::{Class, Need, QueueKey, Scheduler, SearchId, Want};
+use crate::tables::{Need, QueueKey, Scheduler, SearchId, Want};
 use std::cmp::Reverse;
 use tablestack_engine::System;
 use tablestack_protocol::resources::Needs;
 
 /// So many priorities get wants of their own. The last of them stands for all lower ones too.
 const PRIORITIES_ASKED_FOR: usize = 4;
-/// The tasks of a priority that is not the lowest are counted only this far.
-const URGENT_TASKS_COUNTED: usize = 256;
+/// The tasks of a priority that is not the lowest are asked for only this far.
+const URGENT_TASKS_ASKED_FOR: u64 = 256;
 /// So many queues with needs get wants at one tick.
 const NEEDS_ASKED_FOR: usize = 16;
 
@@ -42,7 +42,7 @@ impl Scheduler {
             let others = &mut queues[NEEDS_ASKED_FOR / 2..];
             others.rotate_left(ticks as usize * (NEEDS_ASKED_FOR / 2) % others.len());
         }
-        let tasks = self.count_queued();
+        let tasks = self.queues.levels.with_needs();
         let want = |queue: &Queue| {
             let (width, needs) = (queue.width(), self.needs_at(queue.job, queue.head));
             let kept =
@@ -102,22 +102,29 @@ impl Scheduler {
                 .queues
                 .iter()
                 .filter(|queue| !queue.has_needs() && (Some(queue.width()) <= widest) == fits);
-            self.add_wants(system, shortage, queues.copied().collect(), &mut wants);
+            self.add_wants(system, shortage, &Vec::from_iter(queues), &mut wants);
         }
         wants
     }
 
-    /// Adds a want for each priority of these queues, highest first.
-    fn add_wants(&self, system: &System, shortage: &Shortage, mut queues: Vec<Queue>, wants: &mut Vec<Want>) {
-        for level in 1..=PRIORITIES_ASKED_FOR {
-            let Some(priority) = queues.iter().map(Queue::priority).max() else { break };
-            let is_last = level == PRIORITIES_ASKED_FOR;
-            let own: Vec<_> =
-                queues.extract_if(.., |queue| is_last || queue.priority() == priority).collect();
-            let width = own.iter().map(Queue::width).min().unwrap_or(1);
-            let tasks = if queues.is_empty() { self.count_queued() } else { self.count_urgent(priority) };
+    /// Adds a want for each priority, from the highest of these queues down. Tasks of lower priorities may stand behind
+    /// any queue's first.
+    fn add_wants(&self, system: &System, shortage: &Shortage, queues: &[&Queue], wants: &mut Vec<Want>) {
+        let Some(highest) = queues.iter().map(|queue| queue.priority()).max() else { return };
+        let levels = || self.queues.levels.plain().filter(move |&(priority, _)| priority <= highest);
+        let last = levels().take(PRIORITIES_ASKED_FOR).count();
+        for (level, (priority, count)) in (1..=last).zip(levels()) {
+            let narrowest = |is_own: &dyn Fn(i8) -> bool| {
+                queues.iter().filter(|queue| is_own(queue.priority())).map(|queue| queue.width()).min()
+            };
+            let own = narrowest(&|other| other == priority || level == last && other < priority);
+            let width = own.or_else(|| narrowest(&|other| other > priority)).unwrap_or(1);
+            let tasks = match level == last {
+                true => levels().map(|(_, count)| count).sum(),
+                false => count.min(URGENT_TASKS_ASKED_FOR),
+            };
             let kept = || shortage.kept.iter().filter(|kept| kept.priority == priority && kept.free < width);
-            let is_each_kept_for = || kept().count() as u64 >= self.count_urgent(priority);
+            let is_each_kept_for = || kept().count() as u64 >= count.min(URGENT_TASKS_ASKED_FOR);
             let gathered = kept().map(|kept| kept.free).min().filter(|_| is_each_kept_for()).unwrap_or(0);
             wants.push(Want { gathered, ..self.want(system, width, tasks * u64::from(width), priority) });
         }
@@ -144,18 +151,5 @@ impl Scheduler {
             needs,
             waited: 0,
         }
-    }
-
-    fn count_queued(&self) -> u64 {
-        self.active.iter().filter_map(|job| self.parts.get(job)).map(|part| part.queued() as u64).sum()
-    }
-
-    fn count_urgent(&self, priority: i8) -> u64 {
-        let first = QueueKey::new(priority, 0, Class::default(), 0);
-        let parts = self.active.iter().filter_map(|job| self.parts.get(job));
-        let tasks = parts.flat_map(|part| {
-            part.ready.iter_from(&first).take_while(|(place, ())| place.priority == first.priority)
-        });
-        tasks.take(URGENT_TASKS_COUNTED).count() as u64
     }
 }

@@ -105,7 +105,7 @@ impl Scheduler {
         let part = self.parts.get(&job)?;
         let task = part.tasks.get(number)?;
         let pending = task.pending()?;
-        let is_queued = || part.ready.contains(&QueueKey::of(number, task));
+        let is_queued = || part.is_queued(QueueKey::of(number, task));
         let waits_for_room = || {
             let mut receivers = pending.spec.receivers.iter();
             receivers.any(|to| self.deferred.contains(&(Until::Room(to.partition), job, number)))
@@ -178,7 +178,7 @@ impl Scheduler {
 
     /// Includes every job that has a ready task.
     pub fn active_jobs(&self) -> impl Iterator<Item = JobId> {
-        self.active.iter().copied()
+        self.queues.jobs()
     }
 
     fn knows_of_set_aside(&self) -> bool {

@@ -2,7 +2,7 @@
 
 use super::guards::{require_not_stopped, require_task_ref};
 use crate::context::Context;
-use crate::tables::Scheduler;
+use crate::tables::{Part, Scheduler};
 use tablestack_engine::{OrBroken, Run, System};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::ids::require_name;
@@ -10,6 +10,7 @@ use tablestack_protocol::jobs::{JobMisuse, JobRefusal};
 use tablestack_protocol::limits::MAX_TASK_NUMBER;
 use tablestack_protocol::tasks::{Backlog, NewTask, Section, Submit, TaskMisuse};
 use tablestack_protocol::{JobId, Path, Refusal, ensure};
+use tablestack_tables::Shared;
 
 /// A backlog counts no more jobs than this, so that a crowd of them does not slow each call.
 const JOBS_COUNTED: usize = 64;
@@ -25,7 +26,7 @@ impl Run<Scheduler> for Submit {
         let (jobs, unfinished) = scheduler.backlog(self.job);
         let mut part = scheduler.part_unless_removed(self.job).ok_or(JobRefusal::NoSuchJob)?;
         ensure(!part.growth.is_in_use(), JobMisuse::Grows)?;
-        let ready = part.ready.len() as u32;
+        let ready = part.queued() as u32;
         let backlog = Backlog { ready, running: part.leases, ended: part.progress.ended(), jobs, unfinished };
         if part.chunks.contains(&self.chunk) {
             return Ok(backlog);
@@ -69,8 +70,10 @@ impl Scheduler {
     /// Counts the active jobs, and their tasks that have not ended. The job that `asks` always counts, even if it is no
     /// longer active because all its tasks are running.
     fn backlog(&self, asks: JobId) -> (u32, u64) {
-        let others = self.active.iter().take(JOBS_COUNTED).filter(|&&job| job != asks);
-        let parts = others.chain([&asks]).filter_map(|job| self.parts.get(job));
+        let others = self.queues.jobs().take(JOBS_COUNTED).filter(|&job| job != asks);
+        let is_active = |part: &&Shared<Part>| part.unreported || part.queued() > 0;
+        let parts =
+            others.filter_map(|job| self.parts.get(&job)).filter(is_active).chain(self.parts.get(&asks));
         let unfinished = parts.map(|part| part.progress.tasks.saturating_sub(part.progress.ended()));
         unfinished.fold((0, 0), |(jobs, tasks), more| (jobs + 1, tasks + more))
     }

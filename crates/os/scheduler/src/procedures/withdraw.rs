@@ -56,7 +56,7 @@ impl PartMut<'_> {
             self.referrals.remove_task(need.id(), job, number);
             return Some(());
         }
-        if self.ready.remove(&place).is_some() || self.file_turns.awaited.remove(&(job, number)).is_some() {
+        if self.leave_place(place) || self.file_turns.awaited.remove(&(job, number)).is_some() {
             return Some(());
         }
         let mut until = self.deferred.first()?.0.0;

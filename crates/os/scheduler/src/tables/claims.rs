@@ -28,11 +28,11 @@ pub(crate) struct Hold {
 }
 
 fn key(job: JobId, place: QueueKey) -> (JobId, i8, u32, Class) {
-    (job, place.priority.0, place.slots, place.class.least())
+    (job, place.priority.0, place.slots, place.class)
 }
 
 impl Claims {
-    /// The tick since which this place's queue has had a claim.
+    /// The tick since which the job's tasks like this one have had a claim.
     pub(crate) fn since(&self, job: JobId, place: QueueKey) -> Option<u64> {
         self.queues.get(&key(job, place)).copied()
     }
@@ -47,6 +47,12 @@ impl Claims {
         if self.since(job, place).is_some() {
             self.queues.remove(&key(job, place));
         }
+    }
+
+    /// Each claim's job, and its tasks' place but for their numbers.
+    pub(crate) fn places(&self) -> impl Iterator<Item = (JobId, QueueKey)> {
+        let keys = self.queues.iter().map(|&(key, _)| key);
+        keys.map(|(job, priority, slots, class)| (job, QueueKey::new(priority, slots, class, 0)))
     }
 
     /// The width of each queue that has a claim, and the tick of that.

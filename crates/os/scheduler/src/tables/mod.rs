@@ -3,10 +3,10 @@
 //! From the bottom up:
 //!
 //! - `bag` and `failures` lie in a `task`'s row, and `task_rows` holds those.
-//! - With `attempts`, `queue`, `sections`, `roster` and `growth`, they make a job's `part`. `mailbags` and `lookups` read across a
+//! - With `attempts`, `queue`, `levels`, `sections`, `roster` and `growth`, they make a job's `part`. `ready`, `mailbags` and `lookups` read across a
 //!   part's tables, and an `empty_part` stands in for a part without rows.
 //! - `weight`, `session`, `staged`, `stranded`, `worker_rows` and `health` are about workers and their attempts.
-//! - `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
+//! - `queues` orders all jobs' ready tasks, `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
 //! - `scheduler` gathers them all.
 
 mod activity;
@@ -20,10 +20,13 @@ mod file_turns;
 mod growth;
 mod health;
 mod lapse;
+mod levels;
 mod lookups;
 mod mailbags;
 mod part;
 mod queue;
+mod queues;
+mod ready;
 mod referrals;
 mod roster;
 mod scheduler;
@@ -56,7 +59,9 @@ pub(crate) use health::Standing;
 pub use health::{Health, Verdict};
 pub(crate) use part::OtherLog;
 pub use part::Part;
-pub(crate) use queue::{Class, QueueKey};
+pub(crate) use queue::{Class, QueueKey, Shape};
+pub use queues::Queues;
+pub(crate) use queues::{QueueRow, Share};
 pub use referrals::{Evidence, Question, Referrals, SearchId};
 pub(crate) use referrals::{Inquiry, Need};
 pub use roster::Roster;

@@ -3,14 +3,14 @@
 use super::attempts::AttemptRow;
 use super::bag::Bag;
 use super::growth::Growth;
-use super::queue::QueueKey;
+use super::levels::Levels;
+use super::queue::{QueueKey, SizeKey};
 use super::roster::Roster;
 use super::sections::Sections;
 use super::task::{History, Pending, Task};
 use super::task_rows::TaskRows;
 use super::temporaries::Temporaries;
 use serde::{Deserialize, Serialize};
-use std::iter::successors;
 use tablestack_engine::{OrBroken, System};
 use tablestack_protocol::TaskNumber;
 use tablestack_protocol::command_line::command_line;
@@ -68,7 +68,11 @@ pub struct Part {
     pub(crate) ids: Tree<u64, ()>,
     /// The ready tasks that are queued for slots.
     #[table(name = "ready_tasks", key(..))]
-    pub(crate) ready: Tree<QueueKey, ()>,
+    pub(super) ready: Tree<QueueKey, ()>,
+    /// An index by size of those that need memory.
+    #[table(name = "ready_sizes", key(slots, class, priority, number))]
+    #[since(12)]
+    pub(super) ready_sizes: Tree<SizeKey, ()>,
     /// The chunks of the job's file that have been saved.
     #[table(name = "saved_chunks", key(chunk))]
     pub(crate) chunks: Tree<u32, ()>,
@@ -112,6 +116,9 @@ pub struct Part {
     #[tables]
     #[since(12)]
     pub(crate) temporaries: Temporaries,
+    /// How many tasks of each priority are queued.
+    #[since(12)]
+    pub(super) levels: Levels,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
@@ -129,23 +136,6 @@ impl Fold for Part {
 }
 
 impl Part {
-    /// How many of its tasks are queued for slots.
-    pub fn queued(&self) -> usize {
-        self.ready.len()
-    }
-
-    /// The first place of each of its queues.
-    pub(crate) fn heads(&self) -> impl Iterator<Item = QueueKey> {
-        let first = self.ready.first().map(|&(first, ())| first);
-        successors(first, |head| self.first_ready_from(head.end_of_queue()))
-    }
-
-    /// The largest task of each queue whose tasks do not fit every worker.
-    pub fn demanding_tasks(&self) -> impl Iterator<Item = &Task> {
-        let heads = self.heads().filter(|head| head.slots > 1 || head.class.has_needs());
-        heads.filter_map(|head| self.tasks.get(self.ready.floor(&head.end_of_queue())?.0.number))
-    }
-
     pub fn running(&self) -> u32 {
         self.leases - self.reservations
     }
@@ -191,6 +181,11 @@ impl Part {
             Some(pending) => command_line(&pending.spec.work),
             None => self.commands.get(&number).cloned(),
         }
+    }
+
+    /// Whether none of its tasks may start for now.
+    pub(crate) fn is_blocked(&self) -> bool {
+        self.growth.held_back || self.has_too_many_stuck()
     }
 
     pub(crate) fn is_open(&self) -> bool {
@@ -242,17 +237,5 @@ impl Part {
     #[track_caller]
     pub(crate) fn history_mut(&mut self, number: TaskNumber) -> Option<&mut History> {
         self.tasks.edit(number).history_mut().or_broken("a task that is queued, parked or leased is not done")
-    }
-
-    pub(crate) fn enqueue(&mut self, number: TaskNumber) {
-        let task = self.tasks.edit(number);
-        if task.pending().or_broken("a task that becomes ready is not done").is_some() {
-            self.ready.insert(QueueKey::of(number, task), ());
-            task.state = TaskState::Ready;
-        }
-    }
-
-    pub(crate) fn first_ready_from(&self, from: QueueKey) -> Option<QueueKey> {
-        self.ready.iter_from(&from).next().map(|&(place, ())| place)
     }
 }

@@ -1,19 +1,20 @@
 //! The order of a job's ready tasks.
 //!
-//! Only the first task of a queue is offered to workers, so no task may stand behind one that is harder to place. Tasks
-//! of one priority, width, and set of resources and labels therefore form a queue. Each task may ask for a different amount
-//! of memory, and a queue for each amount would make a dispatch slow. So amounts between two powers of two share a queue,
-//! in which the smallest goes first.
+//! Tasks that are about equally hard to place have one [`Shape`]. A job's tasks of one shape form a *queue*, by priority
+//! and then in the order of the file. So if the first of a queue fits nowhere, a dispatch need not look at the others.
+//!
+//! Each task may ask for a different amount of memory, and a shape for each amount would make a dispatch slow. So
+//! amounts between two powers of two have one shape, and its smallest task is offered when its first does not fit.
 
 use super::task::Task;
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use tablestack_protocol::resources::Needs;
 use tablestack_protocol::{Since, TaskNumber, codec};
 use tablestack_tables::Row;
 
-/// A ready task's place among its job's.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Row)]
+/// A ready task's place among its job's. Places are ordered by shape, priority and number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Row)]
 pub(crate) struct QueueKey {
     /// The task's priority.
     pub(crate) priority: Reverse<i8>,
@@ -36,6 +37,36 @@ pub(crate) struct Class {
     memory_mb: u32,
 }
 
+/// What the tasks of a queue have in common.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Row)]
+pub(crate) struct Shape {
+    /// The slots that each task occupies.
+    pub slots: u32,
+    #[column(flatten)]
+    pub class: Class,
+}
+
+impl Shape {
+    /// The least shape that is greater. No task need have it.
+    pub fn next(self) -> Option<Shape> {
+        let Shape { slots, class: Class { kind, memory_mb } } = self;
+        let larger = memory_mb.checked_mul(2).map(|twice| Class { kind, memory_mb: twice.max(1) });
+        match larger.or_else(|| Some(Class { kind: kind.checked_add(1)?, memory_mb: 0 })) {
+            Some(class) => Some(Shape { slots, class }),
+            None => Some(Shape { slots: slots.checked_add(1)?, class: Class::default() }),
+        }
+    }
+
+    pub fn first_place(self) -> QueueKey {
+        QueueKey::new(i8::MAX, self.slots, self.class, 0)
+    }
+
+    pub fn last_size(self) -> SizeKey {
+        let memory_mb = self.class.memory_mb | self.class.memory_mb.saturating_sub(1);
+        (self.slots, Class { memory_mb, ..self.class }, Reverse(i8::MIN), TaskNumber::MAX)
+    }
+}
+
 impl Class {
     pub fn of(needs: &Needs) -> Class {
         let named = (&needs.amounts.resources, &needs.labels);
@@ -48,13 +79,13 @@ impl Class {
         self != Class::default()
     }
 
-    /// The first class of the same queue.
-    pub fn least(self) -> Class {
-        Class { memory_mb: self.memory_mb.checked_ilog2().map_or(0, |power| 1 << power), ..self }
+    pub fn has_memory(self) -> bool {
+        self.memory_mb > 0
     }
 
-    fn greatest(self) -> Class {
-        Class { memory_mb: self.memory_mb | self.least().memory_mb.saturating_sub(1), ..self }
+    /// The first class of the same shape.
+    pub fn least(self) -> Class {
+        Class { memory_mb: self.memory_mb.checked_ilog2().map_or(0, |power| 1 << power), ..self }
     }
 }
 
@@ -67,12 +98,39 @@ impl QueueKey {
         QueueKey::new(task.priority(), task.slots, Class::of(task.needs()), number)
     }
 
-    pub(crate) fn is_in_queue_of(&self, other: &QueueKey) -> bool {
-        self.end_of_queue() == other.end_of_queue()
+    pub fn shape(&self) -> Shape {
+        Shape { slots: self.slots, class: self.class.least() }
     }
 
-    /// A place behind all the tasks of this place's queue.
-    pub(crate) fn end_of_queue(&self) -> QueueKey {
-        QueueKey { class: self.class.greatest(), number: TaskNumber::MAX, ..*self }
+    /// No place lies between this one and that.
+    pub fn next(&self) -> QueueKey {
+        QueueKey { class: self.class.least(), number: self.number + 1, ..*self }
+    }
+
+    pub fn by_size(&self) -> SizeKey {
+        (self.slots, self.class, self.priority, self.number)
+    }
+
+    pub fn from_size(&(slots, class, priority, number): &SizeKey) -> QueueKey {
+        QueueKey { priority, slots, class, number }
+    }
+}
+
+/// A place in the order that has the smallest task of each shape first.
+pub(crate) type SizeKey = (u32, Class, Reverse<i8>, TaskNumber);
+
+impl Ord for QueueKey {
+    fn cmp(&self, other: &QueueKey) -> Ordering {
+        if (self.slots, self.class) == (other.slots, other.class) {
+            return (self.priority, self.number).cmp(&(other.priority, other.number));
+        }
+        let key = |place: &QueueKey| (place.shape(), place.priority, place.number, place.class);
+        key(self).cmp(&key(other))
+    }
+}
+
+impl PartialOrd for QueueKey {
+    fn partial_cmp(&self, other: &QueueKey) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }

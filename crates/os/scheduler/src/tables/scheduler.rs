@@ -7,6 +7,7 @@ use super::empty_part::EmptyPart;
 use super::file_turns::FileTurns;
 use super::health::Health;
 use super::part::Part;
+use super::queues::Queues;
 use super::referrals::{Need, Referrals};
 use super::roster::{WorkerNames, named};
 use super::session::{Lease, Session};
@@ -59,6 +60,9 @@ pub struct Scheduler {
     #[table(key(until), value(job, number))]
     pub(crate) rechecks: Tree<Until, (JobId, TaskNumber)>,
     #[tables]
+    #[since(12)]
+    pub queues: Queues,
+    #[tables]
     pub claims: Claims,
     #[tables]
     pub referrals: Referrals,
@@ -72,8 +76,8 @@ pub struct Scheduler {
     pub(crate) balancer: Balancer,
     /// The newest job that the map partition has announced or removed. An older one without a part was removed.
     pub(crate) newest_job: JobId,
-    /// The jobs that may have ready tasks, or news for the map partition.
-    pub(crate) active: BTreeSet<JobId>,
+    /// The jobs that may have news for the map partition.
+    pub(crate) unreported: BTreeSet<JobId>,
     /// A worker's stay that began no later than this may have had a session here, and been forgotten since.
     pub(crate) worker_row_horizon: Time,
     /// How many tasks were parked for their inputs in this tick, and still are.
@@ -143,9 +147,15 @@ impl Scheduler {
         };
         if !part.unreported {
             part.unreported = true;
-            self.active.insert(job);
+            self.unreported.insert(job);
         }
+        self.queues.note_change(job);
         Some(PartMut { job, part, deferred, referrals, file_turns, health, outages, stranded, worker_rows })
+    }
+
+    /// Brings the job's entries in the queues up to date.
+    pub(crate) fn list_job(&mut self, job: JobId) {
+        self.queues.list(job, self.parts.get(&job).and_then(Shared::open));
     }
 
     /// `None` means that the job has been stopped or removed, so whatever has come for it is late.
@@ -270,7 +280,8 @@ impl Scheduler {
 
     /// Whether no task runs or waits its turn, and no worker is on its way out.
     pub(crate) fn is_idle(&self) -> bool {
-        self.active.is_empty()
+        self.unreported.is_empty()
+            && self.queues.jobs().next().is_none()
             && self.deferred.is_empty()
             && self.outages.is_empty()
             && self.stranded.is_empty()

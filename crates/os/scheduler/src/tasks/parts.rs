@@ -2,13 +2,14 @@
 
 use crate::messages::SchedulerMessage;
 use crate::tables::{EmptyPart, Failures, Part, PartMut, Scheduler};
+use std::collections::BTreeSet;
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_jobs::{PartReport, Progressed};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::jobs::Owner;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, PartitionId, TaskNumber, Time};
-use tablestack_tables::Tree;
+use tablestack_tables::Shared;
 
 const ROWS_A_STEP: usize = 4096;
 const BAGS_A_STEP: usize = 256;
@@ -64,7 +65,7 @@ impl PartMut<'_> {
     /// Marks the part as removed. Leases refer to task rows, so the rows are freed only after the last lease has ended.
     pub(crate) fn remove(&mut self, txn: &mut Txn) {
         self.removed = true;
-        self.ready = Tree::default();
+        self.clear_queues();
         self.free_if_abandoned(txn);
     }
 
@@ -113,7 +114,10 @@ impl Scheduler {
         match self.parts.get_mut(&job) {
             None => self.empty_parts.get_or_insert_with(&job, EmptyPart::default).owner = owner,
             // A write would unfold a part that is folded.
-            Some(part) if owner != Owner::default() => part.owner = owner,
+            Some(part) if owner != Owner::default() => {
+                part.owner = owner;
+                self.queues.note_change(job);
+            }
             Some(_) => {}
         }
         self.newest_job = self.newest_job.max(job);
@@ -141,28 +145,44 @@ impl Scheduler {
         txn.free(contents);
     }
 
+    /// Builds the queues of a partition that has come from format 11.
+    pub(crate) fn list_all_jobs(&mut self) {
+        for (&job, part) in self.parts.iter_mut().filter(|(_, part)| part.open().is_some()) {
+            part.sort_queues();
+            self.queues.note_change(job);
+        }
+    }
+
     /// Reports each changed part to the map partition: every few ticks, and at once when the job may have ended.
-    pub(crate) fn report_progress(&mut self, txn: &mut Txn) {
+    /// Only those that have `changed` in this entry can have come to that.
+    pub(crate) fn report_progress(&mut self, txn: &mut Txn, changed: BTreeSet<JobId>) {
+        if txn.is_stalled(PartitionId::MAP) {
+            return;
+        }
         let is_due = txn.is_time_for(REPORT_EVERY_TICKS);
-        let is_heard = !txn.is_stalled(PartitionId::MAP);
-        self.active.retain(|&job| {
-            // A job that has been removed has nobody to report to.
-            let Some(part) = self.parts.get_mut(&job).filter(|part| !part.removed) else { return false };
-            let is_quiet = part.progress.ended() == part.progress.tasks || part.is_halted();
-            if part.unreported && is_heard && (is_due || is_quiet) {
-                part.unreported = false;
-                txn.send(PartitionId::MAP, &Progressed(job, part.standing()));
+        for job in if is_due { self.unreported.clone() } else { changed } {
+            if self.report_part(txn, job, is_due) {
+                self.unreported.remove(&job);
             }
-            if part.unreported || !part.ready.is_empty() {
-                return true;
-            }
-            if part.is_empty() {
-                self.empty_parts.insert(job, EmptyPart::of(part));
-                self.parts.remove(&job);
-            } else if part.is_worth_folding() {
-                part.fold();
-            }
-            false
-        });
+        }
+    }
+
+    /// Returns whether the job has no news left.
+    fn report_part(&mut self, txn: &mut Txn, job: JobId, is_due: bool) -> bool {
+        // A job that has been removed has nobody to report to. A write would unfold a part that is folded.
+        let has_news = |part: &&mut Shared<Part>| part.open().is_some_and(|it| it.unreported && !it.removed);
+        let Some(part) = self.parts.get_mut(&job).filter(has_news) else { return true };
+        if !is_due && part.progress.ended() < part.progress.tasks && !part.is_halted() {
+            return false;
+        }
+        part.unreported = false;
+        txn.send(PartitionId::MAP, &Progressed(job, part.standing()));
+        if part.is_empty() {
+            self.empty_parts.insert(job, EmptyPart::of(part));
+            self.parts.remove(&job);
+        } else if part.is_worth_folding() {
+            part.fold();
+        }
+        true
     }
 }

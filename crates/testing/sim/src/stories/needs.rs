@@ -8,6 +8,7 @@ use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::jobs::{Job, JobState};
+use tablestack_protocol::tasks::TaskState;
 use tokio::time::{sleep, timeout};
 
 /// There are three workers of 16 slots, with 1,000, 2,000 and 3,000 MB. The first has two GPUs, and the last a label.
@@ -94,5 +95,27 @@ fn tasks_of_many_sizes_fill_the_memory() {
         // They need 600 times 350 MB for a second, and there are 6,000 MB: 35 s at best.
         let line = |number: u32| json!({"memory_mb": 50 + number * 91 % 600, "sim": {"sleep_ms": 500 + number * 37 % 1000}});
         is_done_within(client, &start(client, "sizes", 600, line).await, 44.0).await;
+    });
+}
+
+#[test]
+fn a_task_does_not_wait_for_the_later_tasks_that_need_less_memory() {
+    tell(async |client| {
+        // The first fits no worker, and the sixth needs nearly twice as much as all the others.
+        let memory_mb =
+            |number| [(0, 4000), (5, 2000)].iter().find(|it| it.0 == number).map_or(1100, |it| it.1);
+        let line = |number| json!({"memory_mb": memory_mb(number), "sim": {"sleep_ms": 200}});
+        let job = start(client, "peers", 300, line).await;
+        sleep(Duration::from_secs(4)).await;
+        assert_eq!(client.jobs().explain(&job, "5").await.unwrap().explanation.task.state, TaskState::Done);
+    });
+}
+
+#[test]
+fn a_task_that_fits_no_worker_holds_up_none_that_needs_a_little_less() {
+    tell(async |client| {
+        start(client, "unfit", 12, |_| json!({"memory_mb": 3001, "priority": 9, "sim": {}})).await;
+        let line = |number| json!({"memory_mb": 3000 - number * 7, "sim": {}});
+        is_done_within(client, &start(client, "fitting", 60, line).await, 5.0).await;
     });
 }

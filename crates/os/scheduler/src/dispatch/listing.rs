@@ -1,0 +1,38 @@
+//! Keeping the [queues](crate::tables::Queues) up to date, for each dispatch and after it.
+
+use crate::context::Context;
+use crate::tables::Scheduler;
+use std::collections::BTreeSet;
+use tablestack_protocol::JobId;
+
+impl Scheduler {
+    /// Lists anew the jobs that have changed, or whose surroundings have, and returns them.
+    pub(crate) fn list_changed_jobs(&mut self, cx: &Context) -> BTreeSet<JobId> {
+        let congested = cx.txn.streams.congested();
+        let exposed: Vec<_> = match congested == self.queues.congested {
+            true => self.queues.watched().collect(),
+            false => self.queues.jobs().collect(),
+        };
+        self.queues.congested = congested;
+        let mut changed = self.queues.take_changed();
+        changed.iter().for_each(|&job| _ = self.hold_back_growth(cx, job));
+        changed.extend(exposed.into_iter().filter(|&job| self.hold_back_growth(cx, job)));
+        changed.iter().for_each(|&job| self.list_job(job));
+        changed
+    }
+
+    /// Decides whether a growing job's tasks may start, and returns whether that has changed. They do not name their
+    /// receivers, so the job starts nothing while any of its partitions is congested, or while the last jammed mailbox
+    /// that it sent to stays jammed.
+    fn hold_back_growth(&mut self, cx: &Context, job: JobId) -> bool {
+        let Some(part) = self.parts.get_mut(&job).filter(|part| part.open().is_some()) else { return false };
+        let is_jammed = part.growth.jammed.as_ref().is_some_and(|mailbox| cx.mail.is_jammed(cx.txn, mailbox));
+        let held_back = is_jammed || self.queues.congested.iter().any(|it| part.growth.homes.contains(it));
+        let has_changed = held_back != part.growth.held_back;
+        // A write would copy a part that a snapshot shares.
+        if has_changed {
+            part.growth.held_back = held_back;
+        }
+        has_changed
+    }
+}

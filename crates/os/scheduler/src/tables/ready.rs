@@ -1,0 +1,105 @@
+//! One job's [queues](super::queue) of ready tasks.
+
+use super::part::Part;
+use super::queue::{QueueKey, Shape};
+use super::task::Task;
+use std::iter::successors;
+use std::mem;
+use tablestack_engine::OrBroken;
+use tablestack_protocol::TaskNumber;
+use tablestack_protocol::tasks::TaskState;
+
+impl Part {
+    /// How many of its tasks are queued for slots.
+    pub fn queued(&self) -> usize {
+        self.ready.len()
+    }
+
+    pub(crate) fn places(&self) -> impl Iterator<Item = QueueKey> {
+        self.ready.iter().map(|&(place, ())| place)
+    }
+
+    pub(crate) fn is_queued(&self, place: QueueKey) -> bool {
+        self.ready.contains(&place)
+    }
+
+    pub(crate) fn enqueue(&mut self, number: TaskNumber) {
+        let task = self.tasks.edit(number);
+        if task.pending().or_broken("a task that becomes ready is not done").is_some() {
+            task.state = TaskState::Ready;
+            let place = QueueKey::of(number, task);
+            self.take_place(place);
+        }
+    }
+
+    fn take_place(&mut self, place: QueueKey) {
+        if self.ready.insert(place, ()).is_none() {
+            self.levels.add((place.class.has_needs(), place.priority.0), 1);
+            if place.class.has_memory() {
+                self.ready_sizes.insert(place.by_size(), ());
+            }
+        }
+    }
+
+    /// Returns whether the task was queued.
+    pub(crate) fn leave_place(&mut self, place: QueueKey) -> bool {
+        let was_queued = self.ready.remove(&place).is_some();
+        if was_queued {
+            self.levels.add((place.class.has_needs(), place.priority.0), -1);
+            if place.class.has_memory() {
+                self.ready_sizes.remove(&place.by_size());
+            }
+        }
+        was_queued
+    }
+
+    pub(crate) fn clear_queues(&mut self) {
+        (self.ready, self.ready_sizes, self.levels) = Default::default();
+    }
+
+    /// Format 11 had the places in another order, and no counts.
+    pub(crate) fn sort_queues(&mut self) {
+        let unsorted = mem::take(&mut self.ready);
+        self.clear_queues();
+        unsorted.iter().for_each(|&(place, ())| self.take_place(place));
+    }
+
+    /// The first place of each of its queues.
+    pub(crate) fn heads(&self) -> impl Iterator<Item = QueueKey> {
+        let first = self.ready.first().map(|&(first, ())| first);
+        successors(first, |head| Some(self.ready.iter_from(&head.shape().next()?.first_place()).next()?.0))
+    }
+
+    /// The first place of the same queue, from this one on.
+    pub(crate) fn first_from(&self, from: QueueKey) -> Option<QueueKey> {
+        self.ready.iter_from(&from).next().map(|&(place, ())| place).filter(|it| it.shape() == from.shape())
+    }
+
+    /// The task of this shape that needs the least memory, if they need any.
+    pub(crate) fn smallest(&self, shape: Shape) -> Option<QueueKey> {
+        let (key, ()) = self.ready_sizes.iter_from(&shape.first_place().by_size()).next()?;
+        Some(QueueKey::from_size(key)).filter(|place| place.shape() == shape)
+    }
+
+    /// Whether a queued task differs from this place in its number at most.
+    pub(crate) fn has_one_like(&self, place: QueueKey) -> bool {
+        let first = QueueKey { number: 0, ..place };
+        let found = match place.class.has_memory() {
+            true => {
+                self.ready_sizes.iter_from(&first.by_size()).next().map(|(key, ())| QueueKey::from_size(key))
+            }
+            false => self.first_from(first),
+        };
+        found.is_some_and(|found| QueueKey { number: 0, ..found } == first)
+    }
+
+    /// The largest task of each queue whose tasks do not fit every worker.
+    pub fn demanding_tasks(&self) -> impl Iterator<Item = &Task> {
+        let largest = |head: QueueKey| {
+            let last = self.ready_sizes.floor(&head.shape().last_size()).filter(|_| head.class.has_memory());
+            last.map_or(head, |(key, ())| QueueKey::from_size(key))
+        };
+        let heads = self.heads().filter(|head| head.slots > 1 || head.class.has_needs());
+        heads.filter_map(move |head| self.tasks.get(largest(head).number))
+    }
+}
