@@ -101,6 +101,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Retired stores](retired-stores.md) | The cluster calls them, they greet before they serve, and a client asks witnesses | reasoning |
 | [Overload](overload.md) | A backlog waits in the leader's queue, where renewals and queries pass it, and a starved store hands over | measured |
 | [Slow stores](slow-stores.md) | Each store times itself, and a slow leader hands over | reasoning |
+| [Load moves no leader](load-moves-no-leader.md) | Stores compare their waits for CPU, and a busy one may be late. A night had 22 hand-overs, and has none | measured |
 | [Partial cuts](partial-cuts.md) | A stream goes by way of a third store | reasoning |
 | [Overdue requests](overdue-requests.md) | A client asks who leads, and does not send again | reasoning |
 | [A worker's connections](worker-connections.md) | A bounded number, and cheap handshakes | measured |

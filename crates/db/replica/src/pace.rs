@@ -26,15 +26,34 @@ const PAUSE: Duration = Duration::from_millis(100);
 const STUTTER: Duration = Duration::from_millis(600);
 const PAUSE_MEMORY: Duration = Duration::from_secs(5);
 
-/// Whether a store gets the CPU that it asks for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Cpu {
-    #[default]
-    Enough,
-    /// Its threads wait for other programs, though it may ask for too little for that to matter.
-    Crowded,
-    /// It has work that it cannot do for lack of CPU, or had that and is still crowded.
-    Starved,
+/// How a store is doing for CPU. Its *crowding* is how long its threads wait for other programs, in percent of the time
+/// that they run. Stores that share a machine, or a load, are all crowded, so only a comparison says anything.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cpu {
+    /// Whether a thread that every commit passes has work most of the time.
+    pub is_busy: bool,
+    /// The worst crowding of late.
+    pub crowding: u16,
+    /// The least crowding of late, if the store has had more work than CPU and has been crowded ever since. Else zero.
+    pub starvation: u16,
+}
+
+impl Cpu {
+    /// Crowding below this harms nobody.
+    pub const HARMLESS: u16 = 100;
+
+    pub(crate) fn is_starved_beside(self, other: Cpu) -> bool {
+        other.is_far_below(self.starvation)
+    }
+
+    /// Whether this store's delays may come of its load alone. The load would follow a leadership to the `other` store.
+    pub(crate) fn is_only_busy_beside(self, other: Cpu) -> bool {
+        self.is_busy && !other.is_far_below(self.crowding)
+    }
+
+    fn is_far_below(self, crowding: u16) -> bool {
+        crowding > self.crowding.saturating_mul(3).saturating_add(Cpu::HARMLESS)
+    }
 }
 
 #[derive(Default)]

@@ -1,79 +1,104 @@
 //! Watches whether this store gets the CPU that it asks for.
 //!
 //! A store that shares its cores with a greedy neighbour answers pings about as fast as one that is only busy. The
-//! kernel knows the difference: a busy store's threads wait for each other, and so use its cores in full. A starved
-//! store's threads wait while it uses far less, and others use the rest.
+//! kernel knows the difference: a busy store's threads wait for each other, and a starved store's threads wait while
+//! other programs use the cores. This module only measures. Each leader compares [the measures](Cpu) with a follower's.
 
 use crate::node::{Input, Node};
+use std::collections::BTreeMap;
+use std::ffi::OsString;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 use tablestack_replica::Cpu;
 
 const INTERVAL: Duration = Duration::from_millis(400);
-/// A store that uses this share of its cores is busy, and not starved.
-const BUSY_SHARE: f64 = 0.7;
-/// Threads that wake together wait for each other too. But then the cores are idle for more than this share.
-const IDLE_SHARE: f64 = 0.15;
+/// How the names begin of the threads that every commit passes. Other threads may wait without harm, and those of
+/// queries are meant to.
+const VITAL_THREADS: [&str; 3] = ["sockets", "replicas-", "writer-"];
+/// A thread is busy if it runs, or waits for a core, for this share of the time.
+const BUSY_SHARE: f64 = 0.5;
 /// The unit of the times in `/proc/stat`.
 const JIFFY: Duration = Duration::from_millis(10);
-/// A store has enough again after this many intervals. On a machine where all are crowded, one lucky interval must not
-/// attract a leadership.
-const MEMORY: u32 = 3;
+/// So many intervals are remembered. On a machine where all are crowded, one lucky interval must not attract a
+/// leadership.
+const MEMORY: usize = 3;
 
-/// How long all threads of this process have run, how long they have waited for a core, and how long its cores
-/// have been idle.
+/// How long a thread has run, and how long it has waited for a core.
 #[derive(Clone, Copy, Default)]
-struct Times {
+struct ThreadTimes {
     ran: Duration,
     waited: Duration,
+    is_vital: bool,
+}
+
+/// The kernel's counts at one moment. They are zero on a system that does not tell.
+struct Reading {
+    at: Instant,
+    threads: BTreeMap<OsString, ThreadTimes>,
+    /// How long this process's cores have been idle.
     idle: Duration,
+}
+
+/// What one interval showed.
+#[derive(Clone, Copy, Default)]
+struct Interval {
+    is_busy: bool,
+    crowding: u16,
+    /// Whether the store was crowded, and asked for enough for that to matter.
+    went_short: bool,
 }
 
 /// Judges one interval after another.
 #[derive(Default)]
 struct Judge {
-    verdict: Cpu,
-    /// Whether the store went short in the interval before.
-    went_short: bool,
-    /// For how many more intervals it counts as crowded.
-    crowded_for: u32,
+    /// The latest interval comes first.
+    intervals: [Interval; MEMORY],
+    is_starved: bool,
 }
 
 pub async fn watch(node: Arc<Node>) {
-    let (mut judge, mut before) = (Judge::default(), (Instant::now(), Times::now()));
+    let (mut judge, mut before, mut told) = (Judge::default(), Reading::now(), Cpu::default());
     loop {
         tokio::time::sleep(INTERVAL).await;
-        let (now, was) = ((Instant::now(), Times::now()), judge.verdict);
+        let now = Reading::now();
         let cores = thread::available_parallelism().map_or(1, usize::from);
-        let cpu = judge.judge(now.1.since(before.1), now.0 - before.0, cores);
-        if cpu != was {
+        let idle = now.idle.saturating_sub(before.idle);
+        let cpu = judge.judge(Interval::of(&now.threads_since(&before), idle, now.at - before.at, cores));
+        if cpu != told {
             node.inboxes().for_each(|inbox| inbox.push(Input::Cpu(cpu)));
         }
-        before = now;
+        (before, told) = (now, cpu);
     }
 }
 
-impl Times {
-    /// They are zero on a system that does not tell.
-    fn now() -> Times {
-        let mut times = Times { idle: idle_time().unwrap_or_default(), ..Times::default() };
-        for thread in fs::read_dir("/proc/self/task").into_iter().flatten().flatten() {
-            let line = fs::read_to_string(thread.path().join("schedstat")).unwrap_or_default();
+impl Reading {
+    fn now() -> Reading {
+        let read = |thread: fs::DirEntry| {
+            let file = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
+            let (name, line) = (file("comm"), file("schedstat"));
             let mut fields = line.split(' ').map(|nanos| Duration::from_nanos(nanos.parse().unwrap_or(0)));
-            times.ran += fields.next().unwrap_or_default();
-            times.waited += fields.next().unwrap_or_default();
-        }
-        times
+            let times = ThreadTimes {
+                ran: fields.next().unwrap_or_default(),
+                waited: fields.next().unwrap_or_default(),
+                is_vital: VITAL_THREADS.iter().any(|start| name.starts_with(start)),
+            };
+            (thread.file_name(), times)
+        };
+        let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten().map(read).collect();
+        Reading { at: Instant::now(), threads, idle: idle_time().unwrap_or_default() }
     }
 
-    /// A thread that ends takes its times along, so they may seem to go back.
-    fn since(self, before: Times) -> Times {
-        Times {
-            ran: self.ran.saturating_sub(before.ran),
-            waited: self.waited.saturating_sub(before.waited),
-            idle: self.idle.saturating_sub(before.idle),
-        }
+    fn threads_since(&self, before: &Reading) -> Vec<ThreadTimes> {
+        let since = |(id, now): (&OsString, &ThreadTimes)| {
+            let was = before.threads.get(id).copied().unwrap_or_default();
+            ThreadTimes {
+                ran: now.ran.saturating_sub(was.ran),
+                waited: now.waited.saturating_sub(was.waited),
+                ..*now
+            }
+        };
+        self.threads.iter().map(since).collect()
     }
 }
 
@@ -99,65 +124,90 @@ fn idle_time_of(allowed: &str, stat: &str) -> Option<Duration> {
     Some(JIFFY.mul_f64(stat.lines().filter_map(idle_jiffies).sum::<u64>() as f64))
 }
 
+impl Interval {
+    fn of(threads: &[ThreadTimes], idle: Duration, elapsed: Duration, cores: usize) -> Interval {
+        let vital = || threads.iter().filter(|thread| thread.is_vital);
+        let ran: Duration = vital().map(|thread| thread.ran).sum();
+        let waited: Duration = vital().map(|thread| thread.waited).sum();
+        // The threads wait for each other too, above all when they wake together. So other programs are blamed only
+        // for the share of the cores that they have used.
+        let not_theirs = idle + threads.iter().map(|thread| thread.ran).sum::<Duration>();
+        let theirs = (1.0 - not_theirs.div_duration_f64(elapsed) / cores as f64).max(0.0);
+        let crowding = (100.0 * theirs * waited.div_duration_f64(ran.max(Duration::from_millis(1)))) as u16;
+        Interval {
+            is_busy: vital().any(|thread| thread.ran + thread.waited >= elapsed.mul_f64(BUSY_SHARE)),
+            // Coarse steps spare a store at rest the news.
+            crowding: crowding - crowding % (Cpu::HARMLESS / 4),
+            went_short: crowding > Cpu::HARMLESS && waited > elapsed,
+        }
+    }
+}
+
 impl Judge {
     /// A store is starved once it has gone short twice in a row. It asks for less after it has given up its
     /// leaderships, so it stays starved for as long as its cores are crowded.
-    fn judge(&mut self, Times { ran, waited, idle }: Times, elapsed: Duration, cores: usize) -> Cpu {
-        let share = |time: Duration| time.div_duration_f64(elapsed) / cores as f64;
-        let is_crowded = waited > 2 * ran && share(ran) < BUSY_SHARE && share(idle) < IDLE_SHARE;
-        let goes_short = is_crowded && waited > elapsed;
-        self.crowded_for = if is_crowded { MEMORY } else { self.crowded_for.saturating_sub(1) };
-        self.verdict = match self.crowded_for {
-            0 => Cpu::Enough,
-            _ if self.verdict == Cpu::Starved || (goes_short && self.went_short) => Cpu::Starved,
-            _ => Cpu::Crowded,
-        };
-        self.went_short = goes_short;
-        self.verdict
+    fn judge(&mut self, latest: Interval) -> Cpu {
+        self.intervals.rotate_right(1);
+        self.intervals[0] = latest;
+        let before = self.intervals[1];
+        let crowding = self.intervals.iter().map(|it| it.crowding).max().unwrap_or(0);
+        self.is_starved =
+            (latest.went_short && before.went_short) || (self.is_starved && crowding > Cpu::HARMLESS);
+        Cpu {
+            is_busy: self.intervals.iter().any(|it| it.is_busy),
+            crowding,
+            starvation: if self.is_starved { latest.crowding.min(before.crowding) } else { 0 },
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use Cpu::{Crowded, Enough, Starved};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// Eight threads that together have run and waited for so many milliseconds.
+    fn threads((ran, waited): (u64, u64), is_vital: bool) -> [ThreadTimes; 8] {
+        let [ran, waited] = [ran, waited].map(|millis| Duration::from_millis(millis) / 8);
+        [ThreadTimes { ran, waited, is_vital }; 8]
+    }
 
     /// The verdicts on a store of two cores that are never idle, for so many milliseconds run and waited in each second.
     fn verdicts<const N: usize>(seconds: [(u64, u64); N]) -> [Cpu; N] {
         let mut judge = Judge::default();
-        seconds.map(|(ran, waited)| {
-            let times = Times {
-                ran: Duration::from_millis(ran),
-                waited: Duration::from_millis(waited),
-                idle: Duration::ZERO,
-            };
-            judge.judge(times, Duration::from_secs(1), 2)
-        })
+        seconds.map(|times| judge.judge(Interval::of(&threads(times, true), Duration::ZERO, SECOND, 2)))
     }
 
     #[test]
-    fn a_store_whose_threads_wait_for_each_other_is_not_starved() {
-        assert_eq!(verdicts([(1_900, 9_000); 3]), [Enough; 3]);
+    fn a_store_whose_threads_wait_for_each_other_is_only_busy() {
+        assert_eq!(verdicts([(1_900, 6_000); 3]), [Cpu { is_busy: true, ..Cpu::default() }; 3]);
     }
 
     #[test]
     fn a_store_whose_cores_are_often_idle_is_not_crowded() {
         let stat = "cpu  9 9 9 900 9\ncpu0 1 1 1 40 10 1\ncpu1 1 1 1 700 0 1\ncpu2 1 1 1 50 0 1\nctxt 5";
         let idle = idle_time_of("0,2-3", stat).unwrap();
-        assert_eq!(idle, Duration::from_secs(1));
-        let times = Times { ran: idle, waited: 4 * idle, idle };
-        assert_eq!(Judge::default().judge(times, Duration::from_secs(1), 2), Enough);
+        assert_eq!(idle, SECOND);
+        assert_eq!(Interval::of(&threads((1_000, 4_000), true), idle, SECOND, 2).crowding, 0);
+    }
+
+    #[test]
+    fn queries_that_wait_for_a_core_do_not_count() {
+        let threads = [threads((100, 0), true), threads((100, 7_000), false)].concat();
+        let interval = Interval::of(&threads, Duration::ZERO, SECOND, 2);
+        assert_eq!((interval.is_busy, interval.crowding), (false, 0));
     }
 
     #[test]
     fn a_store_that_asks_for_little_is_only_crowded() {
-        assert_eq!(verdicts([(50, 500); 3]), [Crowded; 3]);
+        assert_eq!(verdicts([(50, 500); 3]), [Cpu { crowding: 975, ..Cpu::default() }; 3]);
     }
 
     #[test]
     fn a_starved_store_stays_so_until_its_neighbour_has_gone() {
         let [short, idle, free] = [(600, 4_000), (50, 500), (50, 5)];
-        let verdicts = verdicts([short, short, idle, free, free, free]);
-        assert_eq!(verdicts, [Crowded, Starved, Starved, Starved, Starved, Enough]);
+        let verdicts = verdicts([short, short, idle, idle, free, free, free, idle, idle]);
+        assert_eq!(verdicts.map(|cpu| cpu.starvation), [0, 450, 450, 975, 0, 0, 0, 0, 0]);
     }
 }

@@ -8,12 +8,12 @@
 //! 4. this store does not hear the partition's learner, though that is up;
 //! 5. the map's preferred replica has kept up for a while, which keeps the stores evenly loaded.
 //!
-//! Between "much slower" and "fast enough to lead again" lies a wide gap, so the leadership does not flap.
+//! Load is no reason, since it would follow the leadership. Between "much slower" and "fast enough to lead again" lies a wide gap,
+//! so the leadership does not flap.
 
 use super::followers::{Follower, Followers};
 use crate::context::Context;
 use crate::log::Raft;
-use crate::pace::Cpu;
 use crate::peer::Readiness;
 use std::time::Duration;
 use tablestack_wire::NodeId;
@@ -180,7 +180,11 @@ impl LeadershipTransfer {
         }
         // A ping finds its way through a thin link, or past a store's crowd of clients, long before an entry does.
         let delay = cx.pace.delay.max(awaited_commit.saturating_sub(BUSY_COMMIT));
-        self.weigh_slowness(cx, delay, its.standing.delay());
+        // In a busy store, pings and commits wait behind its own work, and long polls look like pauses. Only a delay that
+        // comes near to costing an election says more than that.
+        let is_only_busy = cx.pace.cpu.is_only_busy_beside(its.standing.cpu);
+        let excused = if is_only_busy { cx.config.election } else { Duration::ZERO };
+        self.weigh_slowness(cx, delay.saturating_sub(excused), its.standing.delay());
         if self.slow_for >= cx.config.slow_timeout {
             tracing::info!(?delay, "this store is slow; transferring a leadership to store {transferee}");
             cx.pace.mark_slow(cx.now);
@@ -189,12 +193,12 @@ impl LeadershipTransfer {
         // If all stores are starved, all have paused. And under a load that makes any leader stutter, all are soon
         // marked slow. In neither case is there a steady transferee.
         let is_steady = !its.standing.has_paused && its.standing.readiness == Readiness::Willing;
-        if let Some(pause) = cx.pace.stutter().filter(|_| is_steady) {
+        if let Some(pause) = cx.pace.stutter().filter(|&pause| is_steady && pause > excused) {
             tracing::info!(?pause, "this store stutters; transferring a leadership to store {transferee}");
             cx.pace.mark_slow(cx.now);
             return Some((transferee, false));
         }
-        if cx.pace.cpu == Cpu::Starved && its.standing.cpu == Cpu::Enough && is_steady {
+        if cx.pace.cpu.is_starved_beside(its.standing.cpu) && is_steady {
             tracing::info!("this store is starved of CPU; transferring a leadership to store {transferee}");
             cx.pace.mark_slow(cx.now);
             return Some((transferee, false));
@@ -231,7 +235,7 @@ impl LeadershipTransfer {
         let is_fit = followers.fit(cx).any(|(node, Follower { standing, .. })| {
             node == preferred
                 && standing.readiness == Readiness::Willing
-                && (standing.cpu != Cpu::Starved || cx.pace.cpu != Cpu::Enough)
+                && !standing.cpu.is_starved_beside(cx.pace.cpu)
                 && is_about_as_fast(cx, standing.delay(), cx.pace.delay)
         });
         if !is_fit || !followers.keeps_up(cx, preferred) {
@@ -257,10 +261,11 @@ fn transferee<'a>(cx: &Context, raft: &Raft, followers: &'a Followers) -> Option
     let members = &raft.store().members;
     let able = || able(cx, raft, followers);
     let fastest = able().map(|(_, it)| it.standing.delay()).min()?;
+    let is_starved = able().any(|(_, it)| cx.pace.cpu.is_starved_beside(it.standing.cpu));
     able().min_by_key(|(node, it)| {
         let rank = members.replicas.iter().position(|voter| voter == node);
         let is_slow = !is_about_as_fast(cx, it.standing.delay(), fastest);
-        let is_crowded = cx.pace.cpu == Cpu::Starved && it.standing.cpu != Cpu::Enough;
+        let is_crowded = is_starved && !cx.pace.cpu.is_starved_beside(it.standing.cpu);
         (is_slow, it.standing.readiness, it.standing.has_paused, is_crowded, rank)
     })
 }

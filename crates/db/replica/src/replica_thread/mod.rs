@@ -272,7 +272,7 @@ impl ReplicaThread {
         self.cx.room = Some(room);
     }
 
-    /// A store that is starved gives its leaderships to stores that have enough CPU.
+    /// A store that is starved gives its leaderships to stores that are far less crowded.
     pub fn set_cpu(&mut self, cpu: Cpu) {
         self.cx.pace.cpu = cpu;
     }

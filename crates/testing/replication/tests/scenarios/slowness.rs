@@ -90,11 +90,24 @@ fn leadership_leaves_a_starved_store_for_one_with_enough_cpu_and_returns_when_it
         cluster.run(seconds(1.0));
         cluster.leader()
     };
-    assert_eq!(set(&mut cluster, B, Cpu::Crowded), Some(A));
-    assert_eq!(set(&mut cluster, C, Cpu::Crowded), Some(A));
-    assert_eq!(set(&mut cluster, A, Cpu::Starved), Some(A));
-    assert_eq!(set(&mut cluster, C, Cpu::Enough), Some(C));
+    let starved = |crowding| Cpu { is_busy: true, crowding, starvation: crowding };
+    assert_eq!(set(&mut cluster, B, Cpu { crowding: 400, ..Cpu::default() }), Some(A));
+    assert_eq!(set(&mut cluster, C, Cpu { crowding: 150, ..Cpu::default() }), Some(A));
+    assert_eq!(set(&mut cluster, A, starved(500)), Some(A));
+    assert_eq!(set(&mut cluster, A, starved(1_000)), Some(C));
     cluster.run(seconds(30.0));
-    assert_eq!(set(&mut cluster, A, Cpu::Enough), Some(C));
+    assert_eq!(set(&mut cluster, A, Cpu::default()), Some(C));
     cluster.run_until(|cluster| cluster.leader() == Some(A));
+}
+
+#[test]
+fn a_store_that_is_late_because_it_is_busy_leads_on_unless_it_is_far_more_crowded() {
+    let mut cluster = Cluster::of(3);
+    let term = cluster.statuses(HOME)[&B].term;
+    cluster.replica_thread(A).set_cpu(Cpu { is_busy: true, ..Cpu::default() });
+    run_slowly(&mut cluster, A, false, 10.0);
+    assert_eq!(cluster.statuses(HOME)[&B].term, term);
+    cluster.replica_thread(A).set_cpu(Cpu { is_busy: true, crowding: 500, starvation: 0 });
+    run_slowly(&mut cluster, A, false, 4.0);
+    assert_eq!(cluster.leader(), Some(B));
 }
