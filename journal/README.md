@@ -67,7 +67,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [A partition that is only slow](holding-tasks.md) | The worker holds its tasks still, and does not give them back | measured |
 | [Where a task goes](placement.md) | With its group, up to 2,048 tasks, and then with a neighbour in the graph | rivals |
 | [Where a writer goes](placing-writers.md) | To its first output's directory, for 512 writers | rivals |
-| [Pacing the submitter](submitter-pacing.md) | It stays just ahead of the workers | reasoning |
+| [Pacing the submitter](submitter-pacing.md) | It stays just ahead of the workers, and of the stores. That took the night's p99 wait from 13 s to 0.6 | measured |
 | [One submitter](one-submitter.md) | Pins run ahead, by as much as hides their round trip | measured |
 | [Looking ahead](looking-ahead.md) | A block waits for the lines of the tasks that it names | measured |
 | [What a task costs its worker](worker-cost.md) | A small task is done in its worker's turn, and waits in a queue | measured |

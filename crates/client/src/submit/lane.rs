@@ -4,6 +4,7 @@ use crate::Prepared;
 use std::collections::VecDeque;
 use std::mem;
 use std::ops::RangeInclusive;
+use std::time::Duration;
 use tablestack_jobfile::plan;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::tasks::{Backlog, Submit};
@@ -29,6 +30,13 @@ impl From<plan::Chunk> for Chunk {
     }
 }
 
+/// What a partition has last answered, and how long that answer took.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Sighting {
+    pub backlog: Backlog,
+    pub took: Option<Duration>,
+}
+
 #[derive(Default)]
 pub(super) struct Lane {
     queue: VecDeque<Chunk>,
@@ -41,7 +49,7 @@ pub(super) struct Lane {
     pub waiting_since: Option<Instant>,
     is_looking: bool,
     /// The latest answer.
-    answer: Option<Backlog>,
+    answer: Option<Sighting>,
 }
 
 impl Lane {
@@ -62,7 +70,7 @@ impl Lane {
         Some(chunk)
     }
 
-    pub fn saved(&mut self, chunk: Chunk, answer: Backlog) {
+    pub fn saved(&mut self, chunk: Chunk, answer: Sighting) {
         self.in_flight -= 1;
         self.bytes_in_flight -= chunk.bytes;
         self.bytes -= chunk.bytes;
@@ -82,7 +90,7 @@ impl Lane {
         self.has_saved_all() && !mem::replace(&mut self.is_looking, true)
     }
 
-    pub fn end_look(&mut self, answer: Option<Backlog>) {
+    pub fn end_look(&mut self, answer: Option<Sighting>) {
         (self.is_looking, self.answer) = (false, answer.or(self.answer));
     }
 
@@ -92,9 +100,10 @@ impl Lane {
     }
 
     /// The tasks that are on their way to the partition count as its own.
-    pub fn backlog(&self) -> Backlog {
-        let saved = self.answer.unwrap_or_default();
-        Backlog { unfinished: saved.unfinished + self.tasks as u64, ..saved }
+    pub fn sighting(&self) -> Sighting {
+        let mut sighting = self.answer.unwrap_or_default();
+        sighting.backlog.unfinished += self.tasks as u64;
+        sighting
     }
 }
 
@@ -135,11 +144,14 @@ mod tests {
     fn tasks_count_toward_the_backlog_until_they_are_saved() {
         let mut lane = lane(&[CALL_BYTES; 10]);
         let mut calls = launch_all(&mut lane);
-        assert_eq!(lane.backlog().unfinished, 10);
+        assert_eq!(lane.sighting().backlog.unfinished, 10);
         lane.repeat(calls.remove(0));
-        assert_eq!(lane.backlog().unfinished, 10);
-        lane.saved(calls.remove(0), Backlog { unfinished: 500, ..Backlog::default() });
-        assert_eq!(lane.backlog().unfinished, 509);
+        assert_eq!(lane.sighting().backlog.unfinished, 10);
+        lane.saved(
+            calls.remove(0),
+            Sighting { backlog: Backlog { unfinished: 500, ..Backlog::default() }, took: None },
+        );
+        assert_eq!(lane.sighting().backlog.unfinished, 509);
     }
 
     /// An empty chunk under the first one's number would otherwise take its place, and its tasks would be lost.
@@ -148,12 +160,12 @@ mod tests {
         assert!(!Lane::default().has_saved_all());
         let mut lane = lane(&[100; 2]);
         let Ok([first, second]) = <[_; 2]>::try_from(launch_all(&mut lane)) else { panic!("both fit") };
-        lane.saved(second, Backlog::default());
+        lane.saved(second, Sighting::default());
         assert!(!lane.has_saved_all());
         lane.repeat(first);
         assert!(!lane.has_saved_all());
         let first = lane.launch().unwrap();
-        lane.saved(first, Backlog::default());
+        lane.saved(first, Sighting::default());
         assert!(lane.has_saved_all());
     }
 }

@@ -213,12 +213,12 @@ impl<'a> Submission<'a> {
             if let Some(turn) = pacer.turn(tasks) {
                 window.during(sleep_until(turn)).await?;
             }
-            while let Some(next_look) = pacer.hold(window.backlogs()) {
+            while let Some(next_look) = pacer.hold(window.sightings()) {
                 window.ask_for_backlogs(&self.job.partitions);
                 window.during(sleep_until(next_look)).await?;
             }
             window.add(chunks).await?;
-            let spared = pacing::behind(window.backlogs(), self.job.block_lines);
+            let spared = pacing::behind(window.sightings(), self.job.block_lines);
             // A spared partition gets no chunks, so no answer would show that it has caught up. It must be asked.
             let wanted: Vec<_> = spared.iter().map(|&at| self.job.partitions[usize::from(at)]).collect();
             window.ask_for_backlogs(&wanted);

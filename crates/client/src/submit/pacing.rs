@@ -1,17 +1,23 @@
 //! When the next block may go.
 //!
-//! Tasks that are saved long before they can run only cost the stores memory and checkpoints. So a
-//! submitter that is going to wait for its job anyway stays just ahead of the workers. It holds back
-//! only while plenty of tasks are ready and others are seen to be ending, so it can starve no slot, and
-//! cannot end up waiting for tasks that it has not sent.
+//! Tasks that are saved long before they can run only cost the stores memory and checkpoints. So a submitter that is
+//! going to wait for its job anyway stays just ahead of the workers. It holds back while most partitions are *fed*:
+//!
+//! - A partition with plenty of ready tasks is fed.
+//! - Each ready task may have a whole graph behind it. And if the stores are the limit, hardly a task is ready: the
+//!   queue is of leased tasks, whose reports wait. So once the unfinished tasks exceed some seconds' worth of ends, which
+//!   is the *allowance*, a few ready tasks are enough. So are many short tasks that run, if the partition answers late.
+//!
+//! The allowance alone holds nothing back, since long tasks, deep graphs and shuffled lines all need more. And the
+//! submitter holds back only while tasks are seen to be ending, so it cannot wait for tasks that it has not sent.
 //!
 //! That also leaves it time to see which partitions are slow, and to give those less.
 
+use super::lane::Sighting;
 use std::num::NonZeroU32;
 use std::time::Duration;
 use tablestack_jobfile::BLOCK_LINES;
 use tablestack_protocol::jobs::Spared;
-use tablestack_protocol::tasks::Backlog;
 use tokio::time::Instant;
 
 /// A paced file is cut into this many blocks a second, to keep its bursts small.
@@ -20,7 +26,20 @@ const PACED_BLOCKS: u32 = 64;
 const CATCH_UP: Duration = Duration::from_millis(500);
 /// A backlog is ample if its ready tasks number at least the job's share of this, and a quarter of those running.
 const AMPLE_TASKS: u32 = 1024;
-/// Jobs on one partition divide [`AMPLE_TASKS`] and the rate of looks among them, into at most this many shares.
+/// The allowance is the job's share of so many tasks, or else the tasks that end in so much time.
+const LEAST_ALLOWANCE: u64 = 64_000;
+const ALLOWED_TIME: Duration = Duration::from_secs(2);
+/// Beyond the allowance, the job's share of so many ready tasks feeds a partition.
+const FEW_READY: u32 = 32;
+/// So does its share of so many running tasks, if the partition answers late and the tasks are short.
+const MANY_RUNNING: u32 = 256;
+/// An answer is late if it takes this much longer than the quickest. So a distant cluster is not taken for a busy one.
+const LATE: Duration = Duration::from_millis(40);
+/// Tasks are short if they are leased for less than this on average. Longer ones are no burden to the stores.
+const SHORT_TASK: Duration = Duration::from_secs(5);
+/// The rate of ends is measured this often, and each measure has half the weight.
+const MEASURE_EVERY: Duration = Duration::from_millis(250);
+/// Jobs on one partition divide these counts of tasks and the rate of looks among them, into at most this many shares.
 const MOST_SHARES: u32 = 12;
 /// The pause between two looks at the backlogs is this, times the mean number of shares on a partition.
 const LOOK_EVERY: Duration = Duration::from_millis(15);
@@ -51,17 +70,48 @@ pub(super) struct Pacer {
     /// Tasks that an earlier submission has saved. There is no point in pacing their repeats.
     saved_before: u64,
     next_turn: Option<Instant>,
-    /// How many tasks had ended at the last look, and when that last changed.
-    ended: (u64, Instant),
+    /// The tasks that have had their turn, with the repeats.
+    sent: u64,
+    ends: Ends,
+    quickest_answer: Duration,
+}
+
+/// How the job's tasks are ending.
+struct Ends {
+    count: u64,
+    changed_at: Instant,
+    per_second: f64,
+    /// The count when the rate was last measured, and that time.
+    measured: (u64, Instant),
+}
+
+impl Ends {
+    fn note(&mut self, count: u64, now: Instant) {
+        if count != self.count {
+            (self.count, self.changed_at) = (count, now);
+        }
+        let (before, since) = self.measured;
+        if now - since >= MEASURE_EVERY {
+            let latest = count.saturating_sub(before) as f64 / (now - since).as_secs_f64();
+            (self.per_second, self.measured) = ((self.per_second + latest) / 2.0, (count, now));
+        }
+    }
+
+    fn expected_in(&self, time: Duration) -> u64 {
+        (self.per_second * time.as_secs_f64()) as u64
+    }
 }
 
 impl Pacer {
     pub fn new(pace: Pace, saved_before: u64) -> Pacer {
-        Pacer { pace, saved_before, next_turn: None, ended: (0, Instant::now()) }
+        let now = Instant::now();
+        let ends = Ends { count: 0, changed_at: now, per_second: 0.0, measured: (0, now) };
+        Pacer { pace, saved_before, next_turn: None, sent: 0, ends, quickest_answer: Duration::MAX }
     }
 
     /// When the rate lets a block of so many tasks go, unless that is now.
     pub fn turn(&mut self, tasks: u32) -> Option<Instant> {
+        self.sent += u64::from(tasks);
         let repeats = self.saved_before.min(tasks.into());
         self.saved_before -= repeats;
         let duration = Duration::from_secs(u64::from(tasks) - repeats) / self.pace.rate?.get();
@@ -72,28 +122,38 @@ impl Pacer {
     }
 
     /// When to look again, if the submitter should hold back. Workers move to where the backlog is, so
-    /// it is enough that most partitions have one.
-    pub fn hold(&mut self, backlogs: impl Iterator<Item = Backlog>) -> Option<Instant> {
-        let (now, mut partitions, mut ample, mut all_shares, mut ended) = (Instant::now(), 0, 0, 0, 0);
-        for backlog in backlogs {
-            let shares = backlog.jobs.clamp(1, MOST_SHARES);
-            partitions += 1;
-            ample += u32::from(backlog.ready >= (AMPLE_TASKS / shares).max(backlog.running / 4));
-            all_shares += shares;
-            ended += backlog.ended;
-        }
-        if ended != self.ended.0 {
-            self.ended = (ended, now);
-        }
-        let is_worked_off = now < self.ended.1 + STALLED_AFTER;
-        (self.pace.follow_workers && 2 * ample > partitions && is_worked_off)
-            .then(|| now + LOOK_EVERY * all_shares / partitions)
+    /// it is enough that most partitions are fed.
+    pub fn hold(&mut self, sightings: impl Iterator<Item = Sighting>) -> Option<Instant> {
+        let (now, all) = (Instant::now(), Vec::from_iter(sightings));
+        self.ends.note(all.iter().map(|it| it.backlog.ended).sum(), now);
+        self.quickest_answer = all.iter().filter_map(|it| it.took).fold(self.quickest_answer, Duration::min);
+
+        let shares = |it: &Sighting| it.backlog.jobs.clamp(1, MOST_SHARES);
+        let mean_shares = f64::from(all.iter().map(shares).sum::<u32>()) / all.len().max(1) as f64;
+        let allowance =
+            ((LEAST_ALLOWANCE as f64 / mean_shares) as u64).max(self.ends.expected_in(ALLOWED_TIME));
+        // A backlog's own count of unfinished tasks has those of other jobs, which may not be running at all.
+        let is_far_ahead = self.sent.saturating_sub(self.ends.count) > allowance;
+        // By Little's law, a lease lasts as long as it takes for as many tasks to end as are running.
+        let running: u64 = all.iter().map(|it| u64::from(it.backlog.running)).sum();
+        let are_short = running < self.ends.expected_in(SHORT_TASK);
+
+        let is_fed = |it: &&Sighting| {
+            let (backlog, shares) = (it.backlog, shares(it));
+            let is_late = it.took.is_some_and(|took| took - self.quickest_answer > LATE);
+            let is_swamped = is_late && are_short && backlog.running >= MANY_RUNNING / shares;
+            backlog.ready >= (AMPLE_TASKS / shares).max(backlog.running / 4)
+                || (is_far_ahead && (backlog.ready >= FEW_READY / shares || is_swamped))
+        };
+        let is_worked_off = now < self.ends.changed_at + STALLED_AFTER;
+        (self.pace.follow_workers && is_worked_off && 2 * all.iter().filter(is_fed).count() > all.len())
+            .then(|| now + LOOK_EVERY.mul_f64(mean_shares))
     }
 }
 
 /// The partitions that have more to do than most: by a quarter, and by what one block may bring them.
-pub(super) fn behind(backlogs: impl Iterator<Item = Backlog>, block_lines: u32) -> Spared {
-    let unfinished: Vec<_> = backlogs.map(|backlog| backlog.unfinished).collect();
+pub(super) fn behind(sightings: impl Iterator<Item = Sighting>, block_lines: u32) -> Spared {
+    let unfinished: Vec<_> = sightings.map(|it| it.backlog.unfinished).collect();
     let mut sorted = unfinished.clone();
     sorted.sort_unstable();
     let usual = sorted.get(sorted.len().saturating_sub(1) / 2).copied().unwrap_or(0);
@@ -104,16 +164,75 @@ pub(super) fn behind(backlogs: impl Iterator<Item = Backlog>, block_lines: u32) 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tokio::time::sleep_until;
+    use tablestack_protocol::tasks::Backlog;
+    use tokio::time::{sleep, sleep_until};
 
-    fn backlogs(ready: [u32; 3], ended: u64) -> impl Iterator<Item = Backlog> {
-        ready.into_iter().map(move |ready| Backlog {
-            ready,
-            running: 64,
-            ended,
-            jobs: 1,
-            unfinished: ready.into(),
-        })
+    fn sighted(backlog: Backlog) -> Sighting {
+        Sighting { backlog, took: None }
+    }
+
+    fn backlogs(ready: [u32; 3], ended: u64) -> impl Iterator<Item = Sighting> {
+        let backlog = move |ready| Backlog { ready, running: 100, ended, jobs: 1, unfinished: ready.into() };
+        ready.into_iter().map(backlog).map(sighted)
+    }
+
+    /// One partition in a steady state. Its quickest answer took `distance_ms`, and the others `delay_ms` more.
+    #[derive(Clone, Copy)]
+    struct Steady {
+        unfinished: u32,
+        ends_a_second: u32,
+        ready: u32,
+        running: u32,
+        jobs: u32,
+        distance_ms: u64,
+        delay_ms: u64,
+    }
+
+    /// The stores are the limit.
+    const SWAMPED: Steady = Steady {
+        unfinished: 400_000,
+        ends_a_second: 100_000,
+        ready: 0,
+        running: 50_000,
+        jobs: 1,
+        distance_ms: 2,
+        delay_ms: 100,
+    };
+
+    async fn holds(steady: Steady) -> bool {
+        let Steady { unfinished, ends_a_second, ready, running, jobs, distance_ms, delay_ms } = steady;
+        let (mut pacer, mut holds) = (Pacer::new(Pace { follow_workers: true, ..Pace::default() }, 0), false);
+        pacer.turn(unfinished);
+        for tenth in 0..30 {
+            let ended = u64::from(tenth * ends_a_second / 10);
+            let took = Some(Duration::from_millis(distance_ms + delay_ms * u64::from(tenth > 0)));
+            let backlog = Backlog { ready, running, ended, jobs, unfinished: 10_000_000 };
+            holds = pacer.hold([Sighting { backlog, took }].into_iter()).is_some();
+            pacer.turn(ends_a_second / 10);
+            sleep(Duration::from_millis(100)).await;
+        }
+        holds
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn beyond_its_allowance_it_yields_to_busy_stores_or_full_workers() {
+        assert!(holds(SWAMPED).await);
+        assert!(holds(Steady { ready: 50, delay_ms: 0, ..SWAMPED }).await);
+        assert!(!holds(Steady { unfinished: 150_000, ..SWAMPED }).await);
+        let one_of_many = Steady { unfinished: 30_000, ends_a_second: 5_000, running: 2_000, ..SWAMPED };
+        assert!(!holds(one_of_many).await && holds(Steady { jobs: 10, ..one_of_many }).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_allowance_keeps_no_work_from_idle_workers() {
+        let deep_graph = Steady { delay_ms: 5, ..SWAMPED };
+        let distant_cluster = Steady { distance_ms: 150, ..deep_graph };
+        let long_tasks = Steady { ends_a_second: 100, ..SWAMPED };
+        let shuffled_lines = Steady { running: 100, ..SWAMPED };
+        let none_can_start = Steady { ready: 50, ends_a_second: 0, ..SWAMPED };
+        for steady in [deep_graph, distant_cluster, long_tasks, shuffled_lines, none_can_start] {
+            assert!(!holds(steady).await);
+        }
     }
 
     #[test]
@@ -152,7 +271,7 @@ mod tests {
         let pause = |jobs: [u32; 3]| {
             let backlogs = jobs.map(|jobs| Backlog { ready: 9000, jobs, ..Backlog::default() });
             let mut pacer = Pacer::new(Pace { follow_workers: true, ..Pace::default() }, 0);
-            pacer.hold(backlogs.into_iter()).unwrap() - Instant::now()
+            pacer.hold(backlogs.into_iter().map(sighted)).unwrap() - Instant::now()
         };
         assert_eq!([[0; 3], [6; 3], [60; 3]].map(pause), [1, 6, MOST_SHARES].map(|jobs| LOOK_EVERY * jobs));
         assert_eq!([[10, 10, 1], [1, 10, 10]].map(pause), [LOOK_EVERY * 7; 2]);

@@ -9,7 +9,7 @@
 //!
 //! A *look* asks an idle partition for its backlog. That is only advice, so nothing waits for it, and it may fail.
 
-use super::lane::{Chunk, Lane};
+use super::lane::{Chunk, Lane, Sighting};
 use super::room::Room;
 use crate::task::Owned;
 use crate::{Client, Error, Result};
@@ -34,9 +34,9 @@ pub(super) struct Window<'a> {
     job: JobId,
     room: Room,
     lanes: BTreeMap<PartitionId, Lane>,
-    calls: FuturesUnordered<Owned<(Chunk, Result<Backlog>)>>,
+    calls: FuturesUnordered<Owned<(Chunk, Result<Sighting>)>>,
     /// At most one for each lane.
-    looks: FuturesUnordered<Owned<(PartitionId, Option<Backlog>)>>,
+    looks: FuturesUnordered<Owned<(PartitionId, Option<Sighting>)>>,
 }
 
 impl<'a> Window<'a> {
@@ -90,8 +90,8 @@ impl<'a> Window<'a> {
     }
 
     /// In the order of the job's partitions.
-    pub fn backlogs(&self) -> impl Iterator<Item = Backlog> {
-        self.lanes.values().map(Lane::backlog)
+    pub fn sightings(&self) -> impl Iterator<Item = Sighting> {
+        self.lanes.values().map(Lane::sighting)
     }
 
     /// Asks each idle partition among `wanted` for its backlog. The request is an empty repeat of chunk 0, which
@@ -102,8 +102,9 @@ impl<'a> Window<'a> {
                 let call =
                     Submit { job: self.job, reuses: false, chunk: 0, tasks: Vec::new(), edges: Vec::new() };
                 let client = self.client.clone();
-                self.looks
-                    .push(Owned::spawn(async move { (partition, client.call(partition, call).await.ok()) }));
+                self.looks.push(Owned::spawn(async move {
+                    (partition, timed(client.call(partition, call)).await.ok())
+                }));
             }
         }
     }
@@ -125,10 +126,10 @@ impl<'a> Window<'a> {
         self.launch(partition);
     }
 
-    fn settle(&mut self, chunk: Chunk, answer: Result<Backlog>, may_repeat: bool) -> Result<()> {
+    fn settle(&mut self, chunk: Chunk, answer: Result<Sighting>, may_repeat: bool) -> Result<()> {
         let (partition, lane) = (chunk.partition, self.lanes.entry(chunk.partition).or_default());
         match answer {
-            Ok(backlog) => lane.saved(chunk, backlog),
+            Ok(sighting) => lane.saved(chunk, sighting),
             Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) if may_repeat => lane.repeat(chunk),
             Err(error) if self.room.waits_after(&error) => lane.repeat(chunk),
             Err(error) => return Err(error),
@@ -142,9 +143,14 @@ impl<'a> Window<'a> {
         while let Some(chunk) = lane.launch() {
             let client = self.client.clone();
             self.calls.push(Owned::spawn(async move {
-                let answer = client.call_prepared(partition, &chunk.call).await;
+                let answer = timed(client.call_prepared(partition, &chunk.call)).await;
                 (chunk, answer)
             }));
         }
     }
+}
+
+async fn timed(call: impl Future<Output = Result<Backlog>>) -> Result<Sighting> {
+    let began = Instant::now();
+    Ok(Sighting { backlog: call.await?, took: Some(began.elapsed()) })
 }
