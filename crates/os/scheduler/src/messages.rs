@@ -48,6 +48,8 @@ pub enum SchedulerMessage {
     SeemsDown(PartitionId),
     /// Like `Satisfied`, from a task that has a seal to pass on.
     SatisfiedWithSeal { job: JobId, task: TaskNumber, seal: Seal },
+    /// The sender runs so many tasks on so few workers, and some of them move many bytes.
+    Load { tasks: u64, workers: u64 },
 }
 
 impl engine::Message for SchedulerMessage {

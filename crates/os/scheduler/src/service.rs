@@ -80,6 +80,7 @@ impl Service for Scheduler {
                 self.review_stranded(cx.txn);
                 self.review_outages(cx.txn);
                 self.continue_rechecks();
+                self.tell_load(cx.txn);
             }
             Occasion::Resume => self.resume(cx),
             Occasion::Finish => {
@@ -176,6 +177,7 @@ impl Handle<Scheduler> for SchedulerMessage {
                 scheduler.answer_searches(cx.txn, from, &wants);
                 scheduler.balancer.note(from, wants, cx.txn.ticks());
             }
+            Self::Load { tasks, workers } => scheduler.share_load(cx.txn, from, (tasks, workers)),
             Self::HasIdleSlots => scheduler.balancer.put_off_reserving(cx.txn.ticks()),
             Self::Searched { search, knows_one } => scheduler.referrals.on_answer(from, search, knows_one),
             Self::Evidence(search, evidence) => scheduler.referrals.on_evidence(from, search, &evidence),

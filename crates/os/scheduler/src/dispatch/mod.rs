@@ -4,7 +4,7 @@
 //! after the tasks that must avoid some nodes. `pool` has the slots on offer, and `urgent` gives some of them up to
 //! other partitions. `needs` matches tasks to memory, resources and labels.
 //! `claims` keeps slots for tasks that cannot start at once, `reserves` leases tasks ahead of their slots,
-//! and `slots` gives out all free slots. `wants` says what is still lacking, and the `balancer` asks for it.
+//! and `slots` gives out all free slots, with `spreading` for tasks that move many bytes. `wants` says what is still lacking, and the `balancer` asks for it.
 
 mod balancer;
 mod claims;
@@ -15,6 +15,7 @@ mod pool;
 mod reserves;
 mod searches;
 mod slots;
+mod spreading;
 mod start;
 mod turns;
 mod urgent;

@@ -1,7 +1,8 @@
 //! Giving free slots to ready tasks, at the end of every entry.
 //!
 //! Tasks take [turns](super::turns). Each goes to the fullest worker that it fits, so that reports arrive in batches
-//! and whole workers stay free. When a wide task's turn comes and it fits nowhere, it makes a [claim](super::claims).
+//! and whole workers stay free, unless it moves [many bytes](super::spreading).
+//! When a wide task's turn comes and it fits nowhere, it makes a [claim](super::claims).
 //! Tasks that have failed and are referred elsewhere go before others of their priority. When no slot is left, tasks
 //! go on into [reserves](super::reserves).
 
@@ -71,7 +72,9 @@ impl Scheduler {
                 dispatch.shortage.staging = true;
                 turns.leave_out_queue(self);
             } else if let Some(fullest) = dispatch.pool.iter().rposition(fits) {
-                let chosen = self.choose_offer(cx.txn, job, head.number, fullest);
+                let chosen = self.scatter(cx.txn, job, head.number, fullest);
+                let chosen = chosen.filter(|&it| fits(&dispatch.pool[it]));
+                let chosen = chosen.or_else(|| self.spread(job, &dispatch.pool, fits)).unwrap_or(fullest);
                 let has_slots = self.start_on(cx, dispatch, chosen, job, head);
                 turns.advance(self, has_slots);
                 turns_left -= 1;
@@ -161,14 +164,9 @@ impl Scheduler {
     }
 
     /// Poison tasks are spread over all the offers that fit them, so that one which kills its worker takes few with it.
-    /// Any other task takes the `fullest`.
-    fn choose_offer(&self, system: &System, job: JobId, number: TaskNumber, fullest: usize) -> usize {
-        match self.task(job, number) {
-            Some(task) if task.is_poison() => {
-                (u64::from(number) + task.draw(system)) as usize % (fullest + 1)
-            }
-            _ => fullest,
-        }
+    fn scatter(&self, system: &System, job: JobId, number: TaskNumber, fullest: usize) -> Option<usize> {
+        let task = self.task(job, number).filter(|task| task.is_poison())?;
+        Some((u64::from(number) + task.draw(system)) as usize % (fullest + 1))
     }
 
     fn release_deferred(&mut self, system: &System) {

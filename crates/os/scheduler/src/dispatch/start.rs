@@ -75,6 +75,8 @@ impl Scheduler {
         let messages = part.begin_attempt(cx, number, id.worker, is_reserved)?;
         part.count_lease(place.slots, is_reserved);
         part.last_lease = serial;
+        part.read_bytes =
+            inputs.files.iter().fold(part.read_bytes, |sum, it| sum.saturating_add(it.1.size()));
         self.leases_granted = serial;
         self.claims.end(job, place);
 

@@ -119,6 +119,9 @@ pub struct Part {
     /// How many tasks of each priority are queued.
     #[since(12)]
     pub(super) levels: Levels,
+    /// The sizes of the inputs of all its leases so far.
+    #[since(12)]
+    pub(crate) read_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

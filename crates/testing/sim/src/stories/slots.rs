@@ -7,6 +7,7 @@ use crate::workers::Workers;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::jobs::JobState;
@@ -17,6 +18,8 @@ const SLOTS: u32 = 64;
 #[derive(Debug, Default)]
 struct Run {
     seconds: f64,
+    /// The share of the tasks that the busiest worker has run.
+    most: f64,
 }
 
 fn run(
@@ -54,7 +57,12 @@ fn measure(sim: &Sim) -> Run {
     let tasks = Vec::from_iter(parts.flat_map(|part| part.tasks.iter_from(0)).map(|(_, task)| task));
     let first = tasks.iter().filter_map(|task| task.started_at()).min().unwrap();
     let last = tasks.iter().filter_map(|task| task.ended_at()).max().unwrap();
-    Run { seconds: last.since(first).as_secs_f64() }
+    let seconds = last.since(first).as_secs_f64();
+    let mut counts = BTreeMap::<_, f64>::new();
+    for task in &tasks {
+        *counts.entry(task.worker).or_default() += 1.0 / tasks.len() as f64;
+    }
+    Run { seconds, most: counts.into_values().fold(0.0, f64::max) }
 }
 
 /// So many chains of 30 tasks.
@@ -70,4 +78,19 @@ fn chains(partitions: u16, workers: usize, chains: u32, priorities: u32) -> Run 
 fn priorities_cost_no_time_while_slots_are_plenty() {
     let [plain, mixed] = [1, 19].map(|priorities| chains(8, 3, 100, priorities).seconds);
     assert!(mixed < 1.15 * plain, "{mixed} s against {plain}");
+}
+
+#[test]
+fn tasks_that_move_many_bytes_are_spread_over_the_workers_of_all_partitions() {
+    // All the tasks are on one partition, and would fit one worker.
+    let share_of_busiest = |bytes: u32| {
+        let line = |number: u32, _: &mut SmallRng| {
+            let after = Vec::from_iter(number.checked_sub(16).map(|it| it.to_string()));
+            let writes = [json!({"path": format!("/out/{number}"), "bytes": bytes})];
+            json!({"group": "all", "after": after, "sim": {"sleep_ms": 200 + number * 37 % 100, "writes": writes}})
+        };
+        run(4, 8, 320, line).most
+    };
+    let [small, large] = [100, 70_000].map(share_of_busiest);
+    assert!(small > 0.9 && large < 0.25, "{small} and {large}");
 }
