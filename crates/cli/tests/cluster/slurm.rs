@@ -103,6 +103,7 @@ fn scancel_stops_only_the_callers_jobs() {
     slurm.says("USER=bob sbatch --wrap 'sleep 999'; sbatch -J long --wrap 'sleep 999'");
     slurm.await_states("1|RUNNING; 2|RUNNING");
     slurm.says("sbatch -a 1-2 --wrap 'touch ran'; scancel 3_2");
+    slurm.shell("scancel 3_2 77").fails(1, "77: Invalid job id");
     slurm.shell("scancel 1").fails(1, "add --user=bob");
     slurm.0.run(&["credentials", "issue", "observer", "watcher"]).ok();
     let as_watcher = "export TABLESTACK_CLUSTER=../watcher.toml";
@@ -144,6 +145,18 @@ fn a_lost_workers_job_runs_again_unless_it_may_not() {
     slurm.0.heal();
     slurm.await_states("1|COMPLETED; 2|NODE_FAIL");
     assert_eq!(slurm.says("wc -l < runs1; wc -l < runs2"), "2; 1");
+}
+
+#[test]
+fn a_broken_worker_costs_a_job_nothing_even_without_requeueing() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    let scratch = slurm.0.path("scratch");
+    fs::create_dir(&scratch).unwrap();
+    let _broken = slurm.0.start_worker(&["--name=broken", "--scratch", &scratch]);
+    slurm.says("sbatch -W --wrap true; rm -r ../scratch; touch ../scratch; sbatch --no-requeue --wrap true");
+    eventually("it has failed there", || slurm.0.session().query("select count(*) > 1 from attempts") == "t");
+    let _sound = slurm.0.start_worker(&["--name=sound"]);
+    assert_eq!(slurm.says("sbatch -QW -d afterok:2 --wrap true; sacct -nP -j 2 -o state"), "COMPLETED");
 }
 
 #[test]

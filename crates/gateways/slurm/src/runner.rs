@@ -51,7 +51,7 @@ pub fn run(record: &str) -> u8 {
 fn run_script(record: &str) -> Result<Status> {
     let (record, launch): (Record, _) = (serde_json::from_str(record)?, Launch::unpack()?);
     let attempt = env::var("TABLESTACK_ATTEMPT").ok().and_then(|it| it.parse().ok()).unwrap_or(1);
-    if attempt > 1 && !launch.may_requeue {
+    if attempt > 1 && !launch.may_requeue && may_have_started(&record, &launch) {
         return Ok(Status::new(State::NodeFail, 0, 0));
     }
     let node = rustix::system::uname().nodename().to_string_lossy().into_owned();
@@ -88,6 +88,15 @@ fn run_script(record: &str) -> Result<Status> {
         let _ = writeln!(stderr, "*** JOB {id} ON {node} CANCELLED AT {at} DUE TO TIME LIMIT ***");
     }
     Ok(status)
+}
+
+/// A broken or draining worker uses up an attempt without starting the script. Each start makes the output file first,
+/// so the absence of that file proves that none has happened, if the file is in the folder that all workers share.
+fn may_have_started(record: &Record, launch: &Launch) -> bool {
+    let [output, elsewhere] =
+        ["a", "b"].map(|node| Path::new(&launch.folder).join(record.fill(&launch.streams[1], node)));
+    let is_shared = output == elsewhere && output.starts_with(&launch.folder);
+    !is_shared || fs::exists(output).unwrap_or(true)
 }
 
 fn create(path: &Path, appends: bool) -> Result<File> {

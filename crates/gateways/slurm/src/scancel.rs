@@ -72,7 +72,16 @@ pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<u8>
         states: Some(states),
         ..Filter::default()
     };
-    let (jobs, client) = futures::try_join!(list(cluster, &filter), cluster.client())?;
+    // A job that is named is looked for in any state, to tell a mistyped number from a job that has ended.
+    let named = Filter { ids: filter.ids.clone(), ..Filter::default() };
+    let wanted = if filter.ids.is_empty() { &filter } else { &named };
+    let (mut jobs, client) = futures::try_join!(list(cluster, wanted), cluster.client())?;
+    let mut code = 0;
+    for &id in filter.ids.iter().filter(|&&id| !jobs.iter().any(|job| job.record.answers_to(id))) {
+        eprintln!("scancel: error: Kill job error on job id {id}: Invalid job id specified");
+        code = 1;
+    }
+    jobs.retain(|job| filter.admits(job));
     let mut queues = BTreeMap::new();
     for name in BTreeSet::from_iter(jobs.iter().map(|job| &job.queue)) {
         queues.insert(name, client.jobs().get(name).await?);
@@ -88,7 +97,6 @@ pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<u8>
         Ok(())
     };
     // The waiting jobs go first, lest they start in the slots of the running ones.
-    let mut code = 0;
     for state in [State::Pending, State::Running] {
         let chosen = stream::iter(jobs.iter().filter(|job| job.status.state == state));
         let mut outcomes =
