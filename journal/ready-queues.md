@@ -15,5 +15,8 @@ A dispatch merges the first entries of each shape and owner in heaps, and looks 
 
 Owners are a level of their own, with a row that sums their jobs' slots. The time of an owner's last lease breaks ties: without it, a thousand jobs that have never run would all go before another owner's second task.
 
+**What went wrong.** Seeds 10 and 277 with `--needs` never ended. The smallest task of a shape could have an older claim than the shape's first, and ask for the only worker with it.
+The first has its turn before, and would yield that worker to the next partition. Both seeds end since the smallest task's claim counts as no older than the first's.
+
 **What remains.** An entry still costs one lookup for each shape and owner that waits, and one for each claim, also when no slot is free. A job with tasks of 64 widths moves 64 entries when its share changes.
 Owners get even shares within each partition. Workers are shared evenly between the partitions that have a backlog, so an owner whose tasks all lie on one partition gets less than one whose tasks lie on all.

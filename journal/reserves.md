@@ -33,5 +33,4 @@ So the slot was lent to a third session, and the task's own never had one to pro
 The first `night` and both `uneven` runs are of a release build from before that mend, and the other two of a debug build after it. Without the high priority, at a load of 500, a commit took 100 ms,
 and the gain was lost: 34.5 and 64.9% in two runs, against 49.9% in one run before.
 
-**What remains.** A worker idles slots while it gathers them for a wide task, as it always has, and a few tasks of seconds then keep it waiting. That is probably most of what `uneven` loses. Filling those gaps needs tasks' lengths,
-which nobody declares. A program's inputs are not fetched while it is reserved, and its outputs are uploaded while it holds its slots.
+**What remains.** What `uneven` loses to wide tasks has [an entry of its own](wide-tasks.md). A program's inputs are not fetched while it is reserved, and its outputs are uploaded while it holds its slots.

@@ -18,6 +18,7 @@ pub mod command_line;
 pub mod encrypted;
 pub mod exchange;
 pub mod files;
+pub mod gaps;
 pub mod growing;
 pub mod ids;
 pub mod interpreter;

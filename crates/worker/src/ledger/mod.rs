@@ -23,23 +23,21 @@
 mod pace;
 mod reserve;
 mod session;
+mod starts;
 #[cfg(test)]
 mod tests;
 
 pub use session::Dispatch;
 
-use crate::outfit::Gpus;
 use crate::piece::Piece;
 use pace::Pace;
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use session::Session;
-use std::cmp::Reverse;
 use std::time::Duration;
-use tablestack_protocol::exchange::{Assignment, Assignments, Opening, SessionProof, Worker, WorkerKey};
-use tablestack_protocol::planted::Bug;
-use tablestack_protocol::resources::{Equipment, GPU};
+use tablestack_protocol::exchange::{Assignments, Opening, Worker, WorkerKey};
+use tablestack_protocol::resources::Equipment;
 use tablestack_protocol::{Inode, Name, PartitionId, SessionId, Time};
 use tokio::time::Instant;
 
@@ -230,50 +228,6 @@ impl<T: Task> Ledger<T> {
             self.owes_farewell = true;
             self.leave();
         }
-    }
-
-    /// Starts waiting tasks for as long as the next one fits: by priority, and then by age. None overtakes a wide one.
-    ///
-    /// A task may take a slot that is still lent to a session that drains. So no slot idles while the worker moves. Its
-    /// own session is lent that slot later. The current session releases nothing, so its slots are for its own tasks.
-    pub fn start_waiting(
-        &mut self,
-        now: Instant,
-        mut start: impl FnMut(PartitionId, SessionProof, Assignment, Gpus) -> T,
-    ) {
-        while let Some(position) = self.next_to_start() {
-            let count =
-                self.sessions[position].next_waiting().map_or(0, |next| next.needs.amounts.count(GPU));
-            let gpus = Gpus::first_free(count, self.sessions.iter().flat_map(Session::taken_gpus));
-            let session = &mut self.sessions[position];
-            let partition = session.partition;
-            let proof = SessionProof { session: session.id, key: session.key };
-            session.start_next(now, gpus, |assignment| start(partition, proof, assignment, gpus));
-        }
-    }
-
-    /// The position of the session whose first waiting task is to start now.
-    fn next_to_start(&self) -> Option<usize> {
-        let slots = u64::from(self.identity.slots);
-        let (current, earlier) = match self.sessions.split_last() {
-            Some((last, earlier)) if last.is_current() => (last.held(), earlier),
-            _ => (0, &self.sessions[..]),
-        };
-        let for_earlier = slots.saturating_sub(current);
-        let candidates = self.sessions.iter().enumerate().filter_map(|(position, session)| {
-            let next = session.next_waiting()?;
-            (session.is_current() || u64::from(next.slots) <= for_earlier).then_some((position, next))
-        });
-        let (position, next) = candidates.min_by_key(|(_, next)| Reverse(next.priority))?;
-        let mut free = slots.saturating_sub(self.sessions.iter().map(Session::busy).sum());
-        if position < earlier.len() {
-            free = free.min(for_earlier.saturating_sub(earlier.iter().map(Session::busy).sum()));
-        }
-        let needed =
-            || self.sessions.iter().fold(next.needs.amounts.clone(), |sum, it| sum.plus(&it.busy_amounts));
-        let has_amounts = next.needs.is_empty() || self.identity.equipment.amounts.covers(&needed());
-        (u64::from(next.slots) <= free && has_amounts || Bug::StartWithoutSlots.is_planted())
-            .then_some(position)
     }
 
     pub fn report(&mut self, session: SessionId, piece: Piece, now: Instant) {

@@ -19,6 +19,8 @@ pub struct Pace {
     /// The slots that have come free lately, and the sum of the seconds for which each was held, both as of `noted_at`.
     freed: f64,
     held: f64,
+    /// The sum of the squares of the widths in which they came free.
+    squares: f64,
     noted_at: Option<Instant>,
     /// How many seconds an exchange takes.
     round_trip: f64,
@@ -29,6 +31,7 @@ impl Pace {
         let kept = self.kept(now);
         self.freed = self.freed * kept + f64::from(slots);
         self.held = self.held * kept + f64::from(slots) * held.as_secs_f64();
+        self.squares = self.squares * kept + f64::from(slots).powi(2);
         self.noted_at = Some(now);
     }
 
@@ -38,13 +41,18 @@ impl Pace {
 
     /// The reserve for a worker with so many `slots`, whose reports wait for `linger`.
     pub fn reserve(&self, slots: u32, linger: Duration, now: Instant) -> u32 {
+        if self.noted_at.is_none() {
+            return 0;
+        }
         let seen = self.freed * self.kept(now) / MEMORY.as_secs_f64();
         // Long tasks that end in a wave look like a high rate, which their length belies.
         let rate = seen.min(f64::from(slots) * self.freed / self.held);
         // A report may wait for the exchange before it, and then takes a round trip of its own.
         let needed = rate * (2.0 * self.round_trip + linger.as_secs_f64());
         let startable = rate * RESERVE_PATIENCE.as_secs_f64() / 2.0;
-        (needed + MARGIN * needed.sqrt()).ceil().min(startable) as u32
+        // Wide tasks free their slots in lumps, so the count is a compound Poisson one.
+        let variance = needed * self.squares / self.freed;
+        (needed + MARGIN * variance.sqrt()).ceil().min(startable) as u32
     }
 
     /// The share of what was noted that still counts.

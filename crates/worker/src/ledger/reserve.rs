@@ -22,12 +22,12 @@ impl Reserve {
         self.next_review.get_or_insert(now + RESERVE_PATIENCE);
     }
 
-    pub fn first(&self) -> Option<&Assignment> {
-        self.waiting.front().map(|(assignment, _)| assignment)
+    pub fn iter(&self) -> impl Iterator<Item = &Assignment> {
+        self.waiting.iter().map(|(assignment, _)| assignment)
     }
 
-    pub fn take_first(&mut self) -> Option<Assignment> {
-        self.waiting.pop_front().map(|(assignment, _)| assignment)
+    pub fn take(&mut self, position: usize) -> Option<Assignment> {
+        self.waiting.remove(position).map(|(assignment, _)| assignment)
     }
 
     /// Returns whether the task was waiting here.

@@ -330,12 +330,18 @@ impl<T: Task> Session<T> {
         }
     }
 
-    pub fn next_waiting(&self) -> Option<&Assignment> {
-        self.reserve.first()
+    /// By priority, and then by age.
+    pub fn waiting(&self) -> impl Iterator<Item = &Assignment> {
+        self.reserve.iter()
     }
 
-    pub fn start_next(&mut self, now: Instant, gpus: Gpus, start: impl FnOnce(Assignment) -> T) {
-        if let Some(assignment @ Assignment { lease_id, slots, .. }) = self.reserve.take_first() {
+    pub fn running_widths(&self) -> impl Iterator<Item = u32> {
+        self.running.values().map(|started| started.slots)
+    }
+
+    /// Starts the waiting task at this position.
+    pub fn start(&mut self, position: usize, now: Instant, gpus: Gpus, start: impl FnOnce(Assignment) -> T) {
+        if let Some(assignment @ Assignment { lease_id, slots, .. }) = self.reserve.take(position) {
             self.busy += slots;
             let needs = assignment.needs.clone();
             if !needs.is_empty() {
@@ -355,7 +361,7 @@ impl<T: Task> Session<T> {
     }
 
     fn return_all(&mut self) {
-        while let Some(assignment) = self.reserve.take_first() {
+        while let Some(assignment) = self.reserve.take(0) {
             self.give_back(assignment.lease_id);
         }
     }

@@ -7,7 +7,7 @@ use std::iter;
 use std::ops::Range;
 use std::rc::Rc;
 use tablestack_protocol::codec::Encoded;
-use tablestack_protocol::exchange::{Exchange, Outcome};
+use tablestack_protocol::exchange::{Assignment, Exchange, Outcome};
 use tablestack_protocol::limits::{HEARTBEAT, RESERVE_PATIENCE, SELF_FENCE};
 use tablestack_protocol::{JobId, LeaseId};
 

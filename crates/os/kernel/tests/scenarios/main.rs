@@ -47,3 +47,4 @@ mod uploads;
 mod values;
 mod versions;
 mod watches;
+mod widths;

@@ -29,6 +29,9 @@ const EVENING_AT_ONCE: usize = 2;
 const SLOTS_FROM_EACH: u64 = 32;
 /// How long a worker stays at a partition that needs it, before another that needs it gets a turn.
 const TURN: Duration = Duration::from_millis(50);
+/// The same for a worker with wide tasks, if the other partition has nothing but a long backlog of them. After each move,
+/// the worker's slots must gather anew.
+const WIDE_TURN: Duration = Duration::from_secs(1);
 
 struct Movable {
     id: SessionId,
@@ -36,6 +39,8 @@ struct Movable {
     idle: u32,
     /// Whether this partition has nothing for the worker to do.
     spare: bool,
+    /// Whether it has wide tasks, and has not had a [`WIDE_TURN`] yet.
+    is_descending: bool,
 }
 
 impl Balancer {
@@ -146,6 +151,7 @@ impl Scheduler {
                 capacity: session.capacity,
                 idle: session.capacity - session.busy,
                 spare,
+                is_descending: now.since(session.opened_at) < WIDE_TURN && session.has_wide_lease(),
             })
         };
         let available =
@@ -173,7 +179,7 @@ impl Scheduler {
             // It is given the workers whose slots come free, as they do.
             Some(own) if request.outranks(own.priority, false) => 0,
             Some(own) if want.priority > own.priority => want.slots.div_ceil(4).min(own.has.div_ceil(4)),
-            Some(own) if want.priority < own.priority => 0,
+            Some(own) if want.priority < own.priority || want.is_patient && worker.is_descending => 0,
             Some(own)
                 if want.has == 0 || evens_out && own.has >= 2 * (want.has + u64::from(worker.capacity)) =>
             {

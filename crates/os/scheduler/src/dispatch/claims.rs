@@ -11,7 +11,7 @@
 //! A task that must fetch the names of its inputs gives up its turn, and the names may have gone again by the next. So
 //! its slots are *held* meanwhile, and it comes back with a claim.
 
-use super::pool::{Dispatch, Shortage};
+use super::pool::{Dispatch, Offer, Shortage};
 use super::turns::{Queue, Turns};
 use crate::tables::{Hold, QueueKey, Scheduler, Session, Task};
 use tablestack_engine::{System, Txn};
@@ -67,7 +67,13 @@ impl Scheduler {
                 offer.capacity >= queue.width() && self.has_room(&dispatch.shortage, offer.session, needs)
             });
             let Some(emptiest) = emptiest else { break };
+            let offer = dispatch.pool[emptiest];
             dispatch.keep(emptiest, queue.priority(), queue.width());
+            let kept = self.sessions.get(&offer.session).map_or(0, |it| it.slots_to_keep(queue.width()));
+            if offer.free > kept {
+                dispatch.shortage.earmark(offer.session, &needs.amounts);
+                dispatch.gaps.push(Offer { free: offer.free - kept, ..offer });
+            }
         }
         self.claims.make(queue.job, queue.head, txn.ticks());
     }

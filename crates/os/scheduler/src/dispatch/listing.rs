@@ -3,7 +3,7 @@
 use crate::context::Context;
 use crate::tables::Scheduler;
 use std::collections::BTreeSet;
-use tablestack_protocol::JobId;
+use tablestack_protocol::{JobId, Time};
 
 impl Scheduler {
     /// Lists anew the jobs that have changed, or whose surroundings have, and returns them.
@@ -17,8 +17,19 @@ impl Scheduler {
         let mut changed = self.queues.take_changed();
         changed.iter().for_each(|&job| _ = self.hold_back_growth(cx, job));
         changed.extend(exposed.into_iter().filter(|&job| self.hold_back_growth(cx, job)));
-        changed.iter().for_each(|&job| self.list_job(job));
+        for &job in &changed {
+            self.renew_descent(cx.txn.now(), job);
+            self.list_job(job);
+        }
         changed
+    }
+
+    fn renew_descent(&mut self, now: Time, job: JobId) {
+        if let Some(part) = self.parts.get_mut(&job)
+            && let Some(descent) = part.open().and_then(|part| part.next_descent(now))
+        {
+            part.descent = descent;
+        }
     }
 
     /// Decides whether a growing job's tasks may start, and returns whether that has changed. They do not name their

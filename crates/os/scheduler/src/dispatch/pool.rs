@@ -56,11 +56,14 @@ pub(super) struct Dispatch {
     pub rivals: Vec<Request>,
     /// The workers that go to other partitions once this pool has been used.
     pub promises: Vec<(SessionId, PartitionId)>,
+    /// The [gaps](super::gaps) on the workers that are kept.
+    pub gaps: Vec<Offer>,
     pub congested: Vec<PartitionId>,
     pub shortage: Shortage,
 }
 
 /// A session with free slots, or with room in its reserve.
+#[derive(Clone, Copy)]
 pub(super) struct Offer {
     pub session: SessionId,
     pub free: u32,
@@ -96,6 +99,7 @@ impl Dispatch {
             yielded_above: None,
             lowest_priority,
             rivals,
+            gaps: Vec::new(),
             promises: Vec::new(),
             congested,
             shortage: Shortage::default(),

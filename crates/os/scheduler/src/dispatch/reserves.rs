@@ -107,6 +107,10 @@ impl Scheduler {
         }
         self.keep_promises(cx.txn, dispatch);
         dispatch.pool.clear();
+        if turns.first().is_some_and(|queue| queue.width() > 1) {
+            let gaps = self.pool(cx.txn.ticks(), Session::room_for_fillers);
+            self.fill_gaps(cx, dispatch, gaps, true);
+        }
     }
 
     fn pool_reserves(&mut self, txn: &mut Txn, dispatch: &mut Dispatch, queue: Queue) {

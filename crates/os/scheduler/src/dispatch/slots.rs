@@ -12,6 +12,7 @@ use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
 use crate::tables::{Class, Need, QueueKey, Scheduler, SearchId, Session, Until};
+use std::mem;
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::{JobId, PartitionId, TaskNumber};
 
@@ -52,6 +53,8 @@ impl Scheduler {
         before.iter().for_each(|search| self.dispatch_search(cx, &mut dispatch, search));
         self.dispatch_queues(cx, &mut dispatch, turns);
         after.iter().for_each(|search| self.dispatch_search(cx, &mut dispatch, search));
+        let gaps = mem::take(&mut dispatch.gaps);
+        self.fill_gaps(cx, &mut dispatch, gaps, false);
         self.review_searches(cx.txn, &mut dispatch.shortage);
         dispatch.shortage
     }

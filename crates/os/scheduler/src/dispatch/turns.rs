@@ -2,14 +2,15 @@
 //!
 //! The highest priority goes first; within it the oldest [claim](super::claims); or else the owner that holds the fewest
 //! slots, and of its jobs the one that holds the fewest. Within a job the task that comes first in its file goes first,
-//! which finishes what has been started before starting more.
+//! which finishes what has been started before starting more. But in a *descent* the widest takes the turns of the narrower.
 //!
 //! Thousands of jobs may wait, and the [queues](crate::tables::Queues) have them in order for each shape and owner. A
 //! dispatch merges those lists in a heap for each owner. It *draws* a job only when its row comes to the top, and from
 //! then on follows the job's queues itself.
 
-use crate::tables::{Class, QueueKey, QueueRow, Scheduler, Shape, Share};
+use crate::tables::{QueueKey, QueueRow, Scheduler, Shape, Share};
 use std::cmp::Reverse;
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::iter::successors;
 use tablestack_protocol::jobs::Owner;
@@ -43,19 +44,25 @@ impl Queue {
 }
 
 /// The first task of a queue. The greatest goes first.
-type Head = (Precedence, Reverse<TaskNumber>, u32, Class);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Head {
+    precedence: Precedence,
+    /// Its number. In a descent, it takes the turn of any narrower task that comes before it.
+    turn: Reverse<TaskNumber>,
+    /// The wider goes first.
+    place: QueueKey,
+}
+
 /// A priority, and the tick of a claim.
 type Precedence = (i8, Option<Reverse<u64>>);
 
-fn head(place: QueueKey, claimed_at: Option<u64>) -> Head {
-    ((place.priority.0, claimed_at.map(Reverse)), Reverse(place.number), place.slots, place.class)
-}
+impl Head {
+    fn new(place: QueueKey, claimed_at: Option<u64>, turn: TaskNumber) -> Head {
+        Head { precedence: (place.priority.0, claimed_at.map(Reverse)), turn: Reverse(turn), place }
+    }
 
-fn queue(job: JobId, ((priority, claim), Reverse(number), slots, class): Head) -> Queue {
-    Queue {
-        job,
-        head: QueueKey::new(priority, slots, class, number),
-        claimed_at: claim.map(|Reverse(at)| at),
+    fn of(self, job: JobId) -> Queue {
+        Queue { job, head: self.place, claimed_at: self.precedence.1.map(|Reverse(at)| at) }
     }
 }
 
@@ -87,20 +94,28 @@ struct Line {
 #[derive(Default)]
 pub(crate) struct Turns {
     ticks: u64,
+    widest: u32,
     lines: BTreeMap<Owner, Line>,
     drawn: BTreeSet<JobId>,
     heads: Vec<BinaryHeap<Head>>,
-    /// The shapes that fit nowhere.
-    unfit: BTreeSet<Shape>,
+    /// The shapes that fit nowhere, each with the queue that showed it.
+    unfit: BTreeMap<Shape, Queue>,
     /// It is at the top of that owner's line.
-    first: Option<(Owner, Rank, Queue)>,
+    first: Option<(Owner, Rank, Head)>,
 }
 
 impl Turns {
     pub fn new(scheduler: &Scheduler, ticks: u64) -> Turns {
-        let mut turns = Turns { ticks, ..Turns::default() };
-        scheduler.queues.firsts().for_each(|row| turns.add_row(scheduler, row));
-        scheduler.claims.places().for_each(|(job, _)| turns.draw(scheduler, job));
+        Turns::up_to(u32::MAX, scheduler, ticks)
+    }
+
+    /// Only the tasks of at most so many slots get turns.
+    pub fn up_to(widest: u32, scheduler: &Scheduler, ticks: u64) -> Turns {
+        let mut turns = Turns { ticks, widest, ..Turns::default() };
+        let firsts = scheduler.queues.firsts().take_while(|row| row.shape.slots <= widest);
+        firsts.for_each(|row| turns.add_row(scheduler, row));
+        let claims = scheduler.claims.places().filter(|(_, place)| place.slots <= widest);
+        claims.for_each(|(job, _)| turns.draw(scheduler, job));
         turns.settle(scheduler);
         turns
     }
@@ -110,12 +125,15 @@ impl Turns {
     }
 
     pub fn first(&self) -> Option<Queue> {
-        self.first.map(|(_, _, queue)| queue)
+        self.first.map(|(_, rank, head)| head.of(rank.job))
     }
 
     /// Moves the first queue past its head, which has started, been put aside, or had a worker kept for it.
     pub fn advance(&mut self, scheduler: &mut Scheduler, holds_slots: bool) {
-        let Some((owner, mut rank, Queue { job, head: place, .. })) = self.take_first() else { return };
+        let Some((owner, mut rank, Head { place, turn: Reverse(turn), .. })) = self.take_first() else {
+            return;
+        };
+        let job = rank.job;
         if let Some(line) = self.lines.get_mut(&owner).filter(|_| holds_slots) {
             for share in [&mut rank.share, &mut line.share] {
                 *share = Share {
@@ -125,14 +143,18 @@ impl Turns {
             }
         }
         if let Source::Drawn(position) = rank.source {
-            let next = scheduler.parts.get(&job).and_then(|part| part.first_from(place.next()));
-            // A claim is for one task, so the next does not inherit it.
-            let is_another = |next: &QueueKey| (next.priority, next.class) != (place.priority, place.class);
-            let claim = next.filter(is_another).and_then(|next| scheduler.claims.since(job, next));
-            self.heads[position].extend(next.map(|next| head(next, claim)));
+            if let Some(part) = scheduler.parts.get(&job)
+                && let Some(next) = part.first_from(place.next())
+            {
+                // A claim is for one task, so the next does not inherit it.
+                let is_another = (next.priority, next.class) != (place.priority, place.class);
+                let claim = is_another.then(|| scheduler.claims.since(job, next)).flatten();
+                let inherits = turn < place.number && part.is_in_descent(&next);
+                self.heads[position].push(Head::new(next, claim, if inherits { turn } else { next.number }));
+            }
             self.put_back(owner, rank, position);
-        } else if let Some(next) =
-            scheduler.smallest(place.shape()).filter(|it| (it.job, it.head) != (job, place))
+        } else if let Some(&first) = self.unfit.get(&place.shape())
+            && let Some(next) = scheduler.smallest(first).filter(|it| (it.job, it.head) != (job, place))
         {
             self.add_smallest(scheduler, next);
         }
@@ -147,9 +169,10 @@ impl Turns {
 
     /// The first task fits nowhere. So no other of its shape gets a turn, unless it needs less memory.
     pub fn leave_out_shape(&mut self, scheduler: &mut Scheduler) {
-        let Some(Queue { head, .. }) = self.drop_first() else { return };
-        if self.unfit.insert(head.shape())
-            && let Some(smallest) = scheduler.smallest(head.shape()).filter(|it| it.head.class < head.class)
+        let Some(first @ Queue { head, .. }) = self.drop_first() else { return };
+        if let Entry::Vacant(unfit) = self.unfit.entry(head.shape())
+            && let Some(smallest) =
+                scheduler.smallest(*unfit.insert(first)).filter(|it| it.head.class < head.class)
         {
             self.add_smallest(scheduler, smallest);
         }
@@ -161,10 +184,8 @@ impl Turns {
         let (mut queues, mut smallest) = (Vec::new(), Vec::new());
         for Reverse(Rank { job, source, .. }) in self.lines.into_values().flat_map(|line| line.ranks) {
             match source {
-                Source::Drawn(position) => {
-                    queues.extend(self.heads[position].iter().map(|&it| queue(job, it)))
-                }
-                Source::Smallest(head) => smallest.push(queue(job, head)),
+                Source::Drawn(position) => queues.extend(self.heads[position].iter().map(|&it| it.of(job))),
+                Source::Smallest(head) => smallest.push(head.of(job)),
                 Source::Listed(row) => {
                     let mut rows = successors(Some(row), |&it| scheduler.queues.behind(it));
                     let undrawn = rows.find(|row| !self.drawn.contains(&row.job));
@@ -175,9 +196,10 @@ impl Turns {
                 }
             }
         }
-        queues.retain(|queue| !self.unfit.contains(&queue.head.shape()));
-        let with_memory = queues.iter().map(|queue| queue.head.shape()).filter(|it| it.class.has_memory());
-        smallest.extend(BTreeSet::from_iter(with_memory).into_iter().filter_map(|it| scheduler.smallest(it)));
+        queues.retain(|queue| !self.unfit.contains_key(&queue.head.shape()));
+        let with_memory = queues.iter().filter(|queue| queue.head.class.has_memory());
+        let firsts = BTreeMap::from_iter(with_memory.map(|&queue| (queue.head.shape(), queue)));
+        smallest.extend(firsts.into_values().filter_map(|first| scheduler.smallest(first)));
         queues.extend(smallest);
         queues
     }
@@ -194,7 +216,7 @@ impl Turns {
 
     fn add_smallest(&mut self, scheduler: &Scheduler, Queue { job, head: place, claimed_at }: Queue) {
         let Some(part) = scheduler.parts.get(&job) else { return };
-        let head @ (precedence, ..) = head(place, claimed_at);
+        let head @ Head { precedence, .. } = Head::new(place, claimed_at, place.number);
         let rank = Rank {
             precedence: Reverse(precedence),
             share: Share::of(part),
@@ -211,20 +233,33 @@ impl Turns {
         share.slots += held;
         self.line(scheduler, part.owner).share.slots += held;
         let position = self.heads.len();
-        self.heads.push(part.heads().map(|place| head(place, scheduler.claims.since(job, place))).collect());
+        // The narrowest comes first.
+        let mut earliest = TaskNumber::MAX;
+        let head = |place: QueueKey| {
+            let is_in_descent = part.is_in_descent(&place);
+            earliest = if is_in_descent { earliest.min(place.number) } else { earliest };
+            Head::new(
+                place,
+                scheduler.claims.since(job, place),
+                if is_in_descent { earliest } else { place.number },
+            )
+        };
+        self.heads.push(part.heads().take_while(|place| place.slots <= self.widest).map(head).collect());
         let rank = Rank { precedence: Reverse((0, None)), share, job, source: Source::Drawn(position) };
         self.put_back(part.owner, rank, position);
     }
 
     /// Puts a drawn job in line with the precedence of its first queue, if it has one left.
     fn put_back(&mut self, owner: Owner, rank: Rank, position: usize) {
-        if let Some((&(precedence, ..), line)) = self.heads[position].peek().zip(self.lines.get_mut(&owner)) {
+        if let Some((&Head { precedence, .. }, line)) =
+            self.heads[position].peek().zip(self.lines.get_mut(&owner))
+        {
             line.ranks.push(Reverse(Rank { precedence: Reverse(precedence), ..rank }));
         }
     }
 
     /// Takes the first rank out of its line, and its head out of its job's.
-    fn take_first(&mut self) -> Option<(Owner, Rank, Queue)> {
+    fn take_first(&mut self) -> Option<(Owner, Rank, Head)> {
         let first @ (owner, rank, _) = self.first.take()?;
         self.lines.get_mut(&owner)?.ranks.pop();
         if let Source::Drawn(position) = rank.source {
@@ -234,11 +269,11 @@ impl Turns {
     }
 
     fn drop_first(&mut self) -> Option<Queue> {
-        let (owner, rank, queue) = self.take_first()?;
+        let (owner, rank, head) = self.take_first()?;
         if let Source::Drawn(position) = rank.source {
             self.put_back(owner, rank, position);
         }
-        Some(queue)
+        Some(head.of(rank.job))
     }
 
     /// Draws jobs and drops what cannot fit, until a task is at the top.
@@ -251,17 +286,16 @@ impl Turns {
                 return;
             };
             match rank.source {
-                Source::Smallest(head) => self.first = Some((owner, rank, queue(rank.job, head))),
+                Source::Smallest(head) => self.first = Some((owner, rank, head)),
                 Source::Drawn(position) => {
-                    self.first =
-                        self.heads[position].peek().map(|&head| (owner, rank, queue(rank.job, head)));
-                    if self.first().is_some_and(|queue| self.unfit.contains(&queue.head.shape())) {
+                    self.first = self.heads[position].peek().map(|&head| (owner, rank, head));
+                    if self.first().is_some_and(|queue| self.unfit.contains_key(&queue.head.shape())) {
                         self.drop_first();
                     }
                 }
                 Source::Listed(row) => {
                     line.ranks.pop();
-                    if !self.unfit.contains(&row.shape) {
+                    if !self.unfit.contains_key(&row.shape) {
                         scheduler.queues.behind(row).into_iter().for_each(|it| self.add_row(scheduler, it));
                         self.draw(scheduler, row.job);
                     }
@@ -272,13 +306,22 @@ impl Turns {
 }
 
 impl Scheduler {
-    /// The task of this shape that needs the least memory, in any job.
-    fn smallest(&mut self, shape: Shape) -> Option<Queue> {
+    /// The task that needs the least memory in the shape of this `first` one, in any job.
+    ///
+    /// Its turn comes only after the first's, so its claim counts as no older. Otherwise it could win a worker from
+    /// another partition, which the first would yield again at once.
+    fn smallest(&mut self, first: Queue) -> Option<Queue> {
+        let shape = first.head.shape();
         loop {
             let (job, listed) = self.queues.smallest(shape)?;
             match self.parts.get(&job).and_then(|part| part.smallest(shape)) {
                 Some(head) if (QueueKey { number: 0, ..head }) == listed => {
-                    return Some(Queue { job, head, claimed_at: self.claims.since(job, head) });
+                    let claims = self.claims.since(job, head).zip(first.claimed_at);
+                    return Some(Queue {
+                        job,
+                        head,
+                        claimed_at: claims.map(|(own, firsts)| own.max(firsts)),
+                    });
                 }
                 // This dispatch has started that task.
                 _ => self.list_job(job),

@@ -11,6 +11,8 @@ use tablestack_protocol::resources::Needs;
 const PRIORITIES_ASKED_FOR: usize = 4;
 /// The tasks of a priority that is not the lowest are asked for only this far.
 const URGENT_TASKS_ASKED_FOR: u64 = 256;
+/// A job with so many ready tasks here is in no hurry for its next turn.
+const LONG_BACKLOG: usize = 256;
 /// So many queues with needs get wants at one tick.
 const NEEDS_ASKED_FOR: usize = 16;
 
@@ -77,6 +79,7 @@ impl Scheduler {
             question: self.referrals.question(*id).cloned().map(Box::new),
             needs: need.needs.clone(),
             waited: 0,
+            is_patient: false,
         })
     }
 
@@ -112,6 +115,9 @@ impl Scheduler {
     fn add_wants(&self, system: &System, shortage: &Shortage, queues: &[&Queue], wants: &mut Vec<Want>) {
         let Some(highest) = queues.iter().map(|queue| queue.priority()).max() else { return };
         let levels = || self.queues.levels.plain().filter(move |&(priority, _)| priority <= highest);
+        let is_long =
+            |queue: &&Queue| self.parts.get(&queue.job).is_some_and(|part| part.queued() >= LONG_BACKLOG);
+        let is_patient = queues.iter().any(|queue| queue.width() > 1) && queues.iter().all(is_long);
         let last = levels().take(PRIORITIES_ASKED_FOR).count();
         for (level, (priority, count)) in (1..=last).zip(levels()) {
             let narrowest = |is_own: &dyn Fn(i8) -> bool| {
@@ -126,7 +132,11 @@ impl Scheduler {
             let kept = || shortage.kept.iter().filter(|kept| kept.priority == priority && kept.free < width);
             let is_each_kept_for = || kept().count() as u64 >= count.min(URGENT_TASKS_ASKED_FOR);
             let gathered = kept().map(|kept| kept.free).min().filter(|_| is_each_kept_for()).unwrap_or(0);
-            wants.push(Want { gathered, ..self.want(system, width, tasks * u64::from(width), priority) });
+            wants.push(Want {
+                gathered,
+                is_patient,
+                ..self.want(system, width, tasks * u64::from(width), priority)
+            });
         }
     }
 
@@ -150,6 +160,7 @@ impl Scheduler {
             question: None,
             needs,
             waited: 0,
+            is_patient: false,
         }
     }
 }

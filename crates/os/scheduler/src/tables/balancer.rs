@@ -32,6 +32,9 @@ pub struct Want {
     /// If they have needs: for how many ticks the first of them has had a claim.
     #[serde(with = "Since::<12>")]
     pub(crate) waited: u64,
+    /// Whether the asker has only long backlogs, with wide tasks in them. Those can wait for a longer turn.
+    #[serde(with = "Since::<12>")]
+    pub(crate) is_patient: bool,
 }
 
 impl Want {

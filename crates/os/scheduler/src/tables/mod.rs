@@ -3,7 +3,7 @@
 //! From the bottom up:
 //!
 //! - `bag` and `failures` lie in a `task`'s row, and `task_rows` holds those.
-//! - With `attempts`, `queue`, `levels`, `sections`, `roster` and `growth`, they make a job's `part`. `ready`, `mailbags` and `lookups` read across a
+//! - With `attempts`, `queue`, `levels`, `descent`, `sections`, `roster` and `growth`, they make a job's `part`. `ready`, `mailbags` and `lookups` read across a
 //!   part's tables, and an `empty_part` stands in for a part without rows.
 //! - `weight`, `session`, `staged`, `stranded`, `worker_rows` and `health` are about workers and their attempts.
 //! - `queues` orders all jobs' ready tasks, `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
@@ -14,6 +14,7 @@ mod attempts;
 mod bag;
 mod balancer;
 mod claims;
+mod descent;
 mod empty_part;
 mod failures;
 mod file_turns;

@@ -2,6 +2,7 @@
 
 use super::attempts::AttemptRow;
 use super::bag::Bag;
+use super::descent::Descent;
 use super::growth::Growth;
 use super::levels::Levels;
 use super::queue::{QueueKey, SizeKey};
@@ -122,6 +123,9 @@ pub struct Part {
     /// The sizes of the inputs of all its leases so far.
     #[since(12)]
     pub(crate) read_bytes: u64,
+    /// When the latest descent through its wide tasks began, and the number below which they lie.
+    #[since(12)]
+    pub(crate) descent: Descent,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

@@ -1,13 +1,14 @@
 //! One job's [queues](super::queue) of ready tasks.
 
+use super::descent::Descent;
 use super::part::Part;
 use super::queue::{QueueKey, Shape};
 use super::task::Task;
 use std::iter::successors;
 use std::mem;
 use tablestack_engine::OrBroken;
-use tablestack_protocol::TaskNumber;
 use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::{TaskNumber, Time};
 
 impl Part {
     /// How many of its tasks are queued for slots.
@@ -73,6 +74,19 @@ impl Part {
     /// The first place of the same queue, from this one on.
     pub(crate) fn first_from(&self, from: QueueKey) -> Option<QueueKey> {
         self.ready.iter_from(&from).next().map(|&(place, ())| place).filter(|it| it.shape() == from.shape())
+    }
+
+    pub(crate) fn is_in_descent(&self, place: &QueueKey) -> bool {
+        Descent::could_have(place)
+            && self.tasks.get(place.number).is_some_and(|task| self.descent.has(place.number, task))
+    }
+
+    /// A new descent, if the last has nothing left to put in order, and a new one would.
+    pub(crate) fn next_descent(&self, now: Time) -> Option<Descent> {
+        let wide = || self.heads().filter(Descent::could_have);
+        let is_due =
+            wide().filter(|head| self.is_in_descent(head)).nth(1).is_none() && wide().nth(1).is_some();
+        is_due.then(|| Some(Descent::new(wide().map(|head| head.number).min()?, now)))?
     }
 
     /// The task of this shape that needs the least memory, if they need any.

@@ -13,6 +13,7 @@ use std::mem;
 use tablestack_files::{Inputs, TxnTimestamp};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome, Worked};
+use tablestack_protocol::gaps::{self, slots_to_keep};
 use tablestack_protocol::limits::{LEASE_TICKS, MAX_RESERVE_A_SLOT, QUIET_TICKS};
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::resources::{Amounts, Needs};
@@ -99,6 +100,16 @@ pub(crate) struct Reservation {
     priority: i8,
 }
 
+impl gaps::Waiting for Reservation {
+    fn slots(self) -> u32 {
+        self.slots
+    }
+
+    fn priority(self) -> i8 {
+        self.priority
+    }
+}
+
 /// What an attempt has reported, and that has not yet taken effect.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Finished {
@@ -158,10 +169,45 @@ impl Session {
     /// The room in its reserve for tasks of this priority. They go ahead of lower ones, so those leave them room.
     pub(crate) fn room_in_reserve(&self, priority: i8) -> u32 {
         let behind = self.reservations.iter().rev().take_while(|other| other.priority < priority);
+        let (fillers, most_fillers) = self.fillers();
         let ahead = self.reserved - behind.map(|other| other.slots).sum::<u32>();
+        self.reserve.saturating_sub(ahead.saturating_sub(fillers.min(most_fillers))).min(self.most_room())
+    }
+
+    /// The room in its reserve for tasks of one slot, to run in the gaps beside the wide ones.
+    pub(crate) fn room_for_fillers(&self) -> u32 {
+        let (fillers, most_fillers) = self.fillers();
+        most_fillers.saturating_sub(fillers).min(self.most_room())
+    }
+
+    /// How many reservations have one slot, and how many of those the last wide reservation's gaps call for.
+    fn fillers(&self) -> (u32, u32) {
+        if self.reserved as usize == self.reservations.len() {
+            return (self.reserved, 0);
+        }
+        let widths = || self.reservations.iter().map(|other| other.slots);
+        let gap = widths().rfind(|&slots| slots > 1).map_or(0, |slots| self.capacity % slots);
+        let most = (u64::from(self.reserve) * u64::from(gap)).div_ceil(2 * u64::from(self.capacity));
+        (widths().filter(|&slots| slots == 1).count() as u32, most as u32)
+    }
+
+    fn most_room(&self) -> u32 {
         // The last task may overshoot by up to the capacity, and the count must still fit.
         let most = self.capacity.saturating_mul(MAX_RESERVE_A_SLOT).min(u32::MAX - self.capacity);
-        self.reserve.saturating_sub(ahead).min(most.saturating_sub(self.reserved))
+        most.saturating_sub(self.reserved)
+    }
+
+    /// How many free slots a task of this width needs while it waits here.
+    pub(crate) fn slots_to_keep(&self, width: u32) -> u32 {
+        slots_to_keep(self.capacity, width, self.running_widths())
+    }
+
+    pub(crate) fn has_wide_lease(&self) -> bool {
+        self.busy as usize + self.reserved as usize > self.leases.len()
+    }
+
+    fn running_widths(&self) -> impl Iterator<Item = u32> {
+        self.leases.iter().filter(|lease| !lease.is_reserved).map(|lease| lease.slots)
     }
 
     /// The width and the priority of the reservation that will start last.
@@ -170,13 +216,22 @@ impl Session {
     }
 
     pub(crate) fn can_promote(&self) -> bool {
-        self.reservations.front().is_some_and(|first| first.slots <= self.free())
+        self.next_to_promote().is_some()
     }
 
-    /// Gives the first reservation its slots, if they are free.
+    fn next_to_promote(&self) -> Option<LeaseId> {
+        let (&first, free) = (self.reservations.front()?, self.free());
+        let (all, fits) = (self.reservations.iter().copied(), |it: Reservation| it.slots <= free);
+        let next =
+            gaps::next_to_start(first, all, (self.capacity, free), self.running_widths(), fits, |_| true);
+        next.map(|it| it.lease_id)
+    }
+
+    /// Gives the next reservation its slots, if they are free.
     pub(crate) fn promote(&mut self) -> Option<&Lease> {
-        let Reservation { lease_id, slots, .. } =
-            self.can_promote().then(|| self.reservations.pop_front())??;
+        let lease_id = self.next_to_promote()?;
+        let position = self.reservations.iter().position(|it| it.lease_id == lease_id)?;
+        let Reservation { slots, .. } = self.reservations.remove(position)?;
         self.reserved -= slots;
         self.busy += slots;
         self.release_free_slots();

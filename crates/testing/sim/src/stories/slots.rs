@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::jobs::JobState;
+use tablestack_protocol::tasks::TaskState;
 use tokio::time::sleep;
 
 const SLOTS: u32 = 64;
@@ -18,6 +19,8 @@ const SLOTS: u32 = 64;
 #[derive(Debug, Default)]
 struct Run {
     seconds: f64,
+    /// The share of the slots' time in which tasks ran.
+    busy: f64,
     /// The share of the tasks that the busiest worker has run.
     most: f64,
 }
@@ -54,15 +57,22 @@ fn run(
 fn measure(sim: &Sim) -> Run {
     let world = sim.world();
     let parts = world.work_databases().flat_map(|database| os(database).scheduler.parts.values());
-    let tasks = Vec::from_iter(parts.flat_map(|part| part.tasks.iter_from(0)).map(|(_, task)| task));
+    let rows = parts.flat_map(|part| part.tasks.iter_from(0)).map(|(_, task)| task);
+    let tasks = Vec::from_iter(rows.filter(|task| task.state == TaskState::Done));
     let first = tasks.iter().filter_map(|task| task.started_at()).min().unwrap();
     let last = tasks.iter().filter_map(|task| task.ended_at()).max().unwrap();
     let seconds = last.since(first).as_secs_f64();
-    let mut counts = BTreeMap::<_, f64>::new();
+    let (mut work, mut counts) = (0.0, BTreeMap::<_, f64>::new());
     for task in &tasks {
+        let held = task.ended_at().unwrap().since(task.started_at().unwrap());
+        work += f64::from(task.slots) * held.as_secs_f64();
         *counts.entry(task.worker).or_default() += 1.0 / tasks.len() as f64;
     }
-    Run { seconds, most: counts.into_values().fold(0.0, f64::max) }
+    Run {
+        seconds,
+        busy: work / seconds / sim.scenario.slots() as f64,
+        most: counts.into_values().fold(0.0, f64::max),
+    }
 }
 
 /// So many chains of 30 tasks.
@@ -93,4 +103,14 @@ fn tasks_that_move_many_bytes_are_spread_over_the_workers_of_all_partitions() {
     };
     let [small, large] = [100, 70_000].map(share_of_busiest);
     assert!(small > 0.9 && large < 0.25, "{small} and {large}");
+}
+
+#[test]
+fn a_backlog_with_wide_tasks_keeps_nine_slots_in_ten_busy() {
+    let line = |_, random: &mut SmallRng| {
+        let slots = if random.random_ratio(1, 20) { random.random_range(2..=SLOTS) } else { 1 };
+        json!({"slots": slots, "sim": {"sleep_ms": random.random_range(20..=200)}})
+    };
+    let busy = run(2, 2, 5000, line).busy;
+    assert!(busy > 0.9, "{busy}");
 }
