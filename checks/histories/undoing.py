@@ -42,7 +42,8 @@ def night(cluster, options, seed):
     assert cluster.insist(f"submit {path} --name {name}")
     yield
     if cluster.insist(f"job wait {name}"):
-        cluster.recorder.end(id)
+        [[reruns]] = cluster.rows(f"select count(*) from tasks where job = '{name}' and attempts > 1", 300)
+        cluster.recorder.end(id, reruns=int(reruns))
         cluster.insist(f"verify {path} --name {name} --allow-reruns --sample-files 50")
 
 

@@ -99,7 +99,7 @@ def number(n):
 
 def request(id, ask):
     """The frame of a request with an empty stamp."""
-    body = number(id) + b"\0\0" + ask
+    body = number(id) + b"\0\0\0" + ask
     return struct.pack("<II", len(body), zlib.crc32(body)) + body
 
 

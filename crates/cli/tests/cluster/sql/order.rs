@@ -150,12 +150,17 @@ fn saves_stay_in_order_and_queries_are_answered_though_a_process_cannot_ask_for_
         let mut answers = Vec::new();
         thread::scope(|scope| {
             scope.spawn(|| tablestack::block_on(save_in_order(pair)).unwrap());
-            session.await_rows(&in_order, "t");
-            eventually("queries are answered", || {
-                answers.extend((0..40).flat_map(|_| session.try_query(&in_order)));
-                answers.len() >= 40
+            let asker = scope.spawn(|| {
+                session.await_rows(&in_order, "t");
+                eventually("queries are answered", || {
+                    answers.extend((0..40).flat_map(|_| session.try_query(&in_order)));
+                    answers.len() >= 40
+                });
             });
+            // The writer must stop also if the queries fail.
+            let asked = asker.join();
             is_over.store(true, Relaxed);
+            asked.unwrap();
         });
         assert!(answers.iter().all(|answer| answer == "t"), "{answers:?}");
     }
