@@ -144,6 +144,8 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Python functions](python-functions.md) | Warm interpreters, with many more slots than those | measured |
 | [A function's clean start](functions-start-clean.md) | Undo what a task has left, or else end its interpreter: about 55 µs a call | measured |
 | [A Snakemake job's attempts](snakemake-attempts.md) | The plugin copies `update` outputs, and a launcher brings the submitter's environment | reasoning |
+| [Slurm's commands](slurm-commands.md) | Each user has one growing job, each `sbatch` adds a task, and SQL lists them | reasoning |
+| [Drivers for SQL](sql-drivers.md) | One URL for libpq, SQLAlchemy and asyncpg, and four tables of `pg_catalog` | tried with each driver |
 | [Removing an empty directory](removing-directories.md) | List it under a watch that any new name ends | reasoning |
 | [The mount](mount.md) | A file is a local draft until it is saved whole | reasoning |
 | [Copying trees](copying-trees.md) | Small files travel in batches, and a second run compares bytes. Three other schedules were lost in the noise | measured |

@@ -12,4 +12,4 @@
 **A wrong guess.** We took pgwire's decoder to be safe from strangers. It trusts every length and count, so a short message made it panic, or read on into the next.
 To catch the panic would have left the second, and a line in the log for each try. So each message is now cut out and checked before pgwire sees it.
 
-**The price.** Tools that browse `pg_catalog` do not work. psql's `\dt` and `\d` are recognised and rewritten.
+**The price.** Tools that browse more than [a little](sql-drivers.md) of `pg_catalog` do not work. psql's `\dt` and `\d` are recognised and rewritten.

@@ -21,11 +21,19 @@ pub struct Args {
     #[arg(long, value_enum, default_value = "table")]
     format: Format,
     /// Print a connection string for psql and other PostgreSQL clients. It holds a password
-    #[arg(long, conflicts_with = "query")]
-    url: bool,
+    #[arg(long, value_name = "DRIVER", num_args = 0..=1, require_equals = true, default_missing_value = "libpq")]
+    #[arg(conflicts_with = "query")]
+    url: Option<Driver>,
     /// Run psql, with the password in its environment and with the arguments that follow
     #[arg(long, num_args = 0.., allow_hyphen_values = true, value_name = "ARGUMENT", conflicts_with_all = ["query", "url"])]
     psql: Option<Vec<String>>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Driver {
+    Libpq,
+    Node,
+    Jdbc,
 }
 
 struct Console {
@@ -47,13 +55,18 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
                 psql.arg(directions.url(false)).args(arguments).env("PGPASSWORD", directions.password).exec();
             bail!("cannot run psql ({error}); install PostgreSQL's client, or leave out --psql");
         }
-        match args.query {
-            _ if args.url => {
-                let url = directions().await?.url(true);
+        match (args.url, args.query) {
+            (Some(driver), _) => {
+                let directions = directions().await?;
+                let url = match driver {
+                    Driver::Libpq => directions.url(true),
+                    Driver::Node => directions.node_url(),
+                    Driver::Jdbc => directions.jdbc_url(),
+                };
                 if global.json { output::json(&serde_json::json!({ "url": url })) } else { output::line(url) }
             }
-            Some(query) => console.run_once(&query).await,
-            None => console.read_statements().await,
+            (_, Some(query)) => console.run_once(&query).await,
+            (_, None) => console.read_statements().await,
         }
     })
 }

@@ -46,22 +46,44 @@ struct Offer {
     is_in_touch: bool,
 }
 
-/// How libpq gets in.
+/// How other clients get in.
 pub struct Directions {
-    /// Of every store that answers.
-    addresses: String,
+    /// The host and SQL port of every store that answers, in the order in which to try them.
+    addresses: Vec<(String, u16)>,
     /// Those stores' HTTP ports, as `host:port`.
     pub http: Vec<String>,
     pub password: String,
 }
 
 impl Directions {
+    /// For libpq, SQLAlchemy and asyncpg. SQLAlchemy can read several hosts only among the parameters.
     pub fn url(&self, with_password: bool) -> String {
         let password = if with_password { format!(":{}", self.password) } else { String::new() };
-        let (user, addresses) = (user_of(&self.password), &self.addresses);
+        let hosts = self.list(|host, _| host.trim_matches(['[', ']']).into());
+        let (user, ports) = (user_of(&self.password), self.list(|_, port| port.to_string()));
         format!(
-            "postgresql://{user}{password}@{addresses}/{DATABASE}?sslmode=require&channel_binding=require"
+            "postgresql://{user}{password}@/{DATABASE}?host={hosts}&port={ports}&sslmode=require&channel_binding=require"
         )
+    }
+
+    /// For node-postgres. It takes one host, and with `sslmode=require` it would want a certificate for that host's name.
+    pub fn node_url(&self) -> String {
+        let first = self.addresses.first().map_or(String::new(), |(host, port)| format!("{host}:{port}"));
+        format!(
+            "postgresql://{}:{}@{first}/{DATABASE}?sslmode=no-verify",
+            user_of(&self.password),
+            self.password
+        )
+    }
+
+    pub fn jdbc_url(&self) -> String {
+        let (addresses, password) = (self.list(|host, port| format!("{host}:{port}")), &self.password);
+        let login = format!("user={}&password={password}", user_of(password));
+        format!("jdbc:postgresql://{addresses}/{DATABASE}?{login}&sslmode=require&channelBinding=require")
+    }
+
+    fn list(&self, item: impl Fn(&str, u16) -> String) -> String {
+        Vec::from_iter(self.addresses.iter().map(|(host, port)| item(host, *port))).join(",")
     }
 }
 
@@ -85,13 +107,10 @@ pub async fn directions(access: &Access, patience: Duration) -> Result<Direction
     // libpq tries them in this order.
     logins.sort_by_key(|offer| !offer.is_in_touch);
     let password = logins.first().map_or("", |offer| &offer.login.password);
-    let at = |port: fn(&Login) -> u16| {
-        let agreeing = logins.iter().filter(|offer| offer.login.password == password);
-        agreeing.map(|Offer { host, login, .. }| format!("{host}:{}", port(login))).collect::<Vec<_>>()
-    };
+    let agreeing = || logins.iter().filter(|offer| offer.login.password == password);
     Ok(Directions {
-        addresses: at(|it| it.port).join(","),
-        http: at(|it| it.http_port),
+        addresses: agreeing().map(|Offer { host, login, .. }| (host.clone(), login.port)).collect(),
+        http: agreeing().map(|Offer { host, login, .. }| format!("{host}:{}", login.http_port)).collect(),
         password: password.into(),
     })
 }

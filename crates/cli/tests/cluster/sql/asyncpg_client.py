@@ -88,7 +88,7 @@ async def answers(*url, **where):
 
 
 theirs = asyncio.run(answers(host=os.environ["POSTGRES"].split()[0].removeprefix("host="), user="postgres"))
-ours = asyncio.run(answers(os.environ["URL"].removesuffix("&channel_binding=require")))
+ours = asyncio.run(answers(os.environ["URL"]))
 differences = [
     f"{case}: {ours[case]}, and not {theirs[case]}"
     for case in theirs

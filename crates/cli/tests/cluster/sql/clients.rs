@@ -27,7 +27,7 @@ fn psql(url: &str, command: &str) -> Outcome {
 fn psql_lists_and_describes_tables_and_needs_tls_and_the_password() {
     let cluster = Cluster::with_stuck_night();
     let url = url(&cluster);
-    assert!(url.contains(&format!("127.0.0.1:{}", cluster.node("store-2").ports[1])));
+    assert!(url.contains(&cluster.node("store-2").ports[1].to_string()));
     for (command, expected) in [
         (r"\dt", "public|tasks|table|"),
         (r"\dt work*", "public|workers|table|tablestack\n(1 row)"),
@@ -45,7 +45,8 @@ fn psql_lists_and_describes_tables_and_needs_tls_and_the_password() {
     psql(&url, r"\d loans").fails(1, "Did not find");
     psql(&url, r"\d nothing").fails(1, "Did not find");
     psql(&url.replacen("@", "x@", 1), "select 1").fails(2, "authentication failed");
-    psql(&format!("{}?sslmode=disable", url.split('?').next().unwrap()), "select 1").fails(2, "needs TLS");
+    psql(&format!("{}&sslmode=disable", url.split("&sslmode").next().unwrap()), "select 1")
+        .fails(2, "needs TLS");
     cluster.kill(&["store-1"]);
     psql(&url, "select 1").ok();
 }
@@ -78,7 +79,11 @@ fn what_would_differ_from_postgresql_is_mended_or_refused() {
     );
     session.fails("select 'abc' similar to 'b'", "0A000");
     session.fails("explain (analyze) select 1", "42000");
+    assert_eq!(session.query("set time zone 'UTC'; show time zone"), "UTC");
+    session.fails("set time zone 'Europe/Paris'", "42000");
     session.fails("savepoint here", "0A000");
+    session.fails("begin; savepoint a; savepoint b; release a; release b", "42000");
+    session.fails("rollback; begin; savepoint a; rollback to a", "0A000");
 }
 
 #[test]
@@ -87,6 +92,12 @@ fn psycopg_passes_parameters_keeps_a_snapshot_and_cancels() {
     let script = include_bytes!("psycopg_client.py");
     let mut python = Command::new("/usr/bin/python3");
     Outcome::of(python.arg("-").env("URL", url(&cluster)), script).ok();
+}
+
+#[test]
+fn sqlalchemy_connects_and_lists_tables() {
+    let cluster = Cluster::with_stuck_night();
+    Outcome::of(&mut python(&cluster, "sqlalchemy_client.py"), &[]).ok();
 }
 
 #[test]

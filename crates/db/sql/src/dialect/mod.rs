@@ -26,7 +26,7 @@ mod values;
 pub use aggregates::is_running_total;
 pub use calls::{decode_function, encode_function};
 pub use columns::Column;
-pub use functions::SERVER_VERSION;
+pub use functions::{DATABASE, PUBLIC_OIDS, SERVER_VERSION, TYPES};
 pub use headings::heading;
 pub use syntax::{SHARED_MARK, Tables, translate};
 pub use types::Type;

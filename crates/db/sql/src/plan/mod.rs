@@ -12,6 +12,7 @@ mod join_order;
 mod memory;
 mod once;
 mod operators;
+mod pg_catalog;
 mod recursion;
 mod remote;
 mod repeats;
@@ -26,7 +27,7 @@ pub use remote::run_fragment;
 pub use scan::Local;
 
 use crate::catalog::Catalog;
-use crate::dialect;
+use crate::dialect::{self, DATABASE};
 use crate::error::Result;
 use crate::snapshot::GlobalSnapshot;
 use crate::view::{PUBLIC, SYS};
@@ -44,8 +45,6 @@ use datafusion::sql::sqlparser::ast;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::SystemTime;
-
-const DATABASE: &str = "tablestack";
 
 pub struct Engine {
     pub catalog: &'static Catalog,
@@ -118,12 +117,16 @@ impl Engine {
 
 fn provide(catalog: &'static Catalog) -> Result<Arc<dyn CatalogProvider>> {
     let schemas = MemoryCatalogProvider::new();
-    for name in [PUBLIC, SYS] {
+    for name in [PUBLIC, SYS, pg_catalog::NAME] {
         let schema = MemorySchemaProvider::new();
         for &view in catalog.views().iter().filter(|view| view.shape.schema == name) {
             schema.register_table(view.shape.name.into(), Arc::new(scan::Provider { catalog, view }))?;
         }
-        schemas.register_schema(name, Arc::new(schema))?;
+        let schema: Arc<dyn SchemaProvider> = match name {
+            SYS => Arc::new(schema),
+            _ => Arc::new(pg_catalog::WithPgCatalog { catalog, own: schema }),
+        };
+        schemas.register_schema(name, schema)?;
     }
     Ok(Arc::new(schemas))
 }

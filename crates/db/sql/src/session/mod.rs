@@ -34,6 +34,7 @@ use tokio::time::Instant;
 
 /// How often a query takes a new snapshot. Each failover costs it one.
 const RESTARTS: usize = 8;
+const SAVEPOINTS: usize = 64;
 
 pub type Rows = BoxStream<'static, Result<RecordBatch>>;
 
@@ -46,6 +47,8 @@ pub struct Session {
     after_commit: Settings,
     after_rollback: Settings,
     transaction: Transaction,
+    /// The transaction's savepoints, oldest first. Drivers set and release them. None can be rolled back to.
+    savepoints: Vec<String>,
     /// When the transaction began, or else the exchange of messages. This is `now()` until that ends.
     begun_at: OnceCell<SystemTime>,
 }
@@ -88,6 +91,7 @@ impl Session {
             cluster,
             caller,
             transaction: Transaction::None,
+            savepoints: Vec::new(),
             begun_at: OnceCell::new(),
         }
     }
@@ -219,8 +223,27 @@ impl Session {
                     self.settings = self.after_commit.clone();
                 }
                 self.settings.read_only = None;
+                self.savepoints.clear();
                 self.end_implicit_transaction();
                 Ok(if is_undone { "ROLLBACK" } else { "COMMIT" })
+            }
+            Statement::Savepoint(_) | Statement::Release(_)
+                if matches!(self.transaction, Transaction::None) =>
+            {
+                Err(Error::Unsupported)
+            }
+            Statement::Savepoint(_) if self.savepoints.len() >= SAVEPOINTS => Err(Error::Refused(format!(
+                "a transaction has at most {SAVEPOINTS} savepoints; release some"
+            ))),
+            Statement::Savepoint(name) => {
+                self.savepoints.push(name.clone());
+                Ok("SAVEPOINT")
+            }
+            Statement::Release(name) => {
+                let unknown = || Error::Invalid(format!("there is no savepoint {name}"));
+                self.savepoints
+                    .truncate(self.savepoints.iter().rposition(|it| it == name).ok_or_else(unknown)?);
+                Ok("RELEASE")
             }
             Statement::Set { name, value, is_local } => self.set(name, value, *is_local).map(|()| "SET"),
             Statement::Reset(name) => {

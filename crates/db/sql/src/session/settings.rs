@@ -13,8 +13,8 @@ const WITHOUT_EFFECT: [&str; 4] =
 /// The settings that can change, and that outlast a transaction.
 pub const OF_THE_SESSION: [&str; 3] =
     ["statement_timeout", "tablestack.snapshot", "default_transaction_read_only"];
-/// What a login has beside its settings.
-const OF_THE_LOGIN: [&str; 2] = ["user", "database"];
+/// What a login has beside its settings. A driver that does not know `channel_binding` passes it on from our URL.
+const OF_THE_LOGIN: [&str; 3] = ["user", "database", "channel_binding"];
 
 #[derive(Clone)]
 pub struct Settings {

@@ -22,6 +22,8 @@ pub enum Statement {
     },
     Commit,
     Rollback,
+    Savepoint(String),
+    Release(String),
     Set {
         name: String,
         value: String,
@@ -50,8 +52,18 @@ pub enum Statement {
 /// How a pool of asyncpg cleans a connection. No session here has advisory locks or listens, so two parts are left out.
 const POOLS_CLEANING: &str = "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;";
 
+/// How psycopg looks up a type, which SQLAlchemy has it do at each connection. There is no `regtype` here.
+const TYPE_LOOKUP: &str = "SELECT typname AS name, oid, typarray AS array_oid, oid::regtype::text AS regtype, \
+    typdelim AS delimiter FROM pg_type t WHERE t.oid = to_regtype($1) ORDER BY t.oid";
+const OUR_TYPE_LOOKUP: &str = "SELECT typname AS name, oid, typarray AS array_oid, \
+    format_type(oid, null) AS regtype, typdelim AS delimiter FROM pg_type WHERE $1::text IN (typname, format_type(oid, null))";
+
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
-    let text = if text == POOLS_CLEANING { "CLOSE ALL; RESET ALL" } else { text };
+    let text = match text {
+        POOLS_CLEANING => "CLOSE ALL; RESET ALL",
+        _ if text.split_whitespace().eq(TYPE_LOOKUP.split_whitespace()) => OUR_TYPE_LOOKUP,
+        _ => text,
+    };
     let translated = psql::translate(text);
     let text = translated.as_deref().unwrap_or(text);
     size::check_text(text)?;
@@ -92,11 +104,17 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
         }
         Parsed::Commit { chain: false, .. } => Statement::Commit,
         Parsed::Rollback { chain: false, savepoint: None } => Statement::Rollback,
+        Parsed::Savepoint { name } => Statement::Savepoint(folded(&name)),
+        Parsed::ReleaseSavepoint { name } => Statement::Release(folded(&name)),
         Parsed::Set(Set::SingleAssignment { scope, variable, values, .. }) => {
             let values: Vec<_> =
                 values.iter().map(|value| text_of(value).unwrap_or_else(|| value.to_string())).collect();
             let is_local = scope == Some(ContextModifier::Local);
             Statement::Set { name: variable.to_string().to_lowercase(), value: values.join(", "), is_local }
+        }
+        Parsed::Set(Set::SetTimeZone { local, value }) => {
+            let value = text_of(&value).unwrap_or_else(|| value.to_string());
+            Statement::Set { name: "timezone".into(), value, is_local: local }
         }
         Parsed::Set(Set::SetTransaction { modes, snapshot: None, session }) => {
             let (name, value) = match is_read_only(&modes) {
@@ -109,7 +127,7 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
         }
         Parsed::ShowVariable { variable } => {
             let words: Vec<_> = variable.iter().map(|word| word.value.to_lowercase()).collect();
-            Statement::Show(words.join("."))
+            Statement::Show(if words == ["time", "zone"] { "timezone".into() } else { words.join(".") })
         }
         Parsed::Call(call) => Statement::Call(Box::new(call)),
         Parsed::Deallocate { name, .. } => Statement::Deallocate(
@@ -119,7 +137,6 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
         | Parsed::Discard { .. }
         | Parsed::Commit { .. }
         | Parsed::Rollback { .. }
-        | Parsed::Savepoint { .. }
         | Parsed::Prepare { .. }
         | Parsed::Execute { .. }
         | Parsed::ShowTables { .. } => return Err(Error::Unsupported),

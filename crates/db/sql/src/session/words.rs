@@ -103,6 +103,7 @@ fn end_of_first_value(list: &[&Token]) -> Option<usize> {
 fn misread(first: &str, rest: &[&Token]) -> Option<&'static str> {
     match (first, rest) {
         ("isnull", _) => Some("write IS NULL"),
+        ("current_schema", [Token::LParen, Token::RParen, ..]) => None,
         ("current_role" | "current_schema", _) => Some("if it is a column, put it in double quotes"),
         ("interval", [Token::LParen, ..]) => Some("write interval '1.5 seconds', without a precision"),
         ("trim", [Token::LParen, side, rest @ ..])

@@ -147,3 +147,9 @@ select id from tasks where slots in ((select slots from tasks), 3) -- fails
 select k, grouping(k), count(*) from (select slots % 2 as k from tasks) t group by rollup (k)
 select id from tasks where slots = 3 or 10 / nullif(slots - 3, 0) > 0
 select id from tasks where case when slots = 3 then true else 10 / (slots - 3) > 0 end
+select n, n = any (array[1, 2.5]), n <> all (array[2, null::int]), not n = any (array[-1, 3]) from (values (1), (2), (3), (null)) t(n) order by n
+select count(*) from tasks where id = any (array['t1', 't2', null]) and id <> all (array['a'::text, 'b' || 'c'])
+select 1 + 1 = any (array[2]) is true
+select 1 = any (array['1']) -- fails
+select 1.5 = any (array[1, '1.5']) -- fails
+select oid::bigint, typname::text, typarray::bigint, format_type(oid, null) from pg_type where typname in ('bool', 'int2', 'int4', 'int8', 'numeric', 'float8', 'text', 'date', 'timestamp', 'timestamptz', 'interval') order by 1

@@ -42,11 +42,13 @@ mod catalog;
 mod choices;
 mod numbers;
 mod patterns;
+mod system;
 mod texts;
 mod times;
 mod to_char;
 
 pub use catalog::Function;
+pub use system::{DATABASE, PUBLIC_OIDS, TYPES};
 pub use texts::SERVER_VERSION;
 
 use catalog::Catalog;
@@ -54,7 +56,16 @@ use std::sync::LazyLock;
 
 pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let mut catalog = Catalog::default();
-    for add in [casts::add, choices::add, numbers::add, patterns::add, texts::add, times::add, to_char::add] {
+    for add in [
+        casts::add,
+        choices::add,
+        numbers::add,
+        patterns::add,
+        system::add,
+        texts::add,
+        times::add,
+        to_char::add,
+    ] {
         add(&mut catalog);
     }
     catalog

@@ -55,6 +55,7 @@ impl VisitorMut for Translator {
         if precedence::needs_parentheses(expression) {
             return ControlFlow::Break(refuse("such chain of operators", "add parentheses"));
         }
+        operators::array_as_list(expression);
         if let Some(number) = signed_number(expression) {
             *expression = Expr::value(Value::Number(number, false));
         }

@@ -1,0 +1,111 @@
+//! The part of `pg_catalog` that drivers read to connect, and to list tables and columns.
+//!
+//! Any other table or column of that schema is an error, and never an empty answer.
+
+use crate::catalog::Catalog;
+use crate::dialect::{PUBLIC_OIDS, TYPES, Type};
+use crate::view::{Column, Kind, PUBLIC, SYS, Shape};
+use async_trait::async_trait;
+use datafusion::arrow::array::{
+    ArrayRef, BooleanArray, Int16Array, Int32Array, Int64Array, RecordBatch, StringArray,
+};
+use datafusion::catalog::{MemTable, MemorySchemaProvider, SchemaProvider, TableProvider};
+use datafusion::error::Result;
+use std::fmt;
+use std::sync::Arc;
+
+pub const NAME: &str = "pg_catalog";
+const SCHEMAS: [(i64, &str); 3] = [(11, NAME), (2200, PUBLIC), (2201, SYS)];
+
+/// The tables of `pg_catalog`, and behind them a schema's `own`. That is the order of PostgreSQL's search path.
+pub struct WithPgCatalog {
+    pub catalog: &'static Catalog,
+    pub own: MemorySchemaProvider,
+}
+
+#[async_trait]
+impl SchemaProvider for WithPgCatalog {
+    fn table_names(&self) -> Vec<String> {
+        self.own.table_names()
+    }
+
+    async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
+        let Some(columns) = columns_of(name, self.catalog.shapes()) else {
+            return self.own.table(name).await;
+        };
+        let rows =
+            RecordBatch::try_from_iter_with_nullable(columns.into_iter().map(|(name, it)| (name, it, true)))?;
+        Ok(Some(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]])?)))
+    }
+
+    fn table_exist(&self, name: &str) -> bool {
+        self.own.table_exist(name) || columns_of(name, &[]).is_some()
+    }
+}
+
+impl fmt::Debug for WithPgCatalog {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.own.fmt(f)
+    }
+}
+
+/// Makes each column from each of the rows.
+macro_rules! table {
+    ($rows:expr, |$row:pat_param| $($name:ident: $array:ident = $value:expr),*) => {
+        vec![$({
+            #[allow(unused_variables)]
+            let values = $rows.map(|$row| Some($value));
+            (stringify!($name), Arc::new($array::from_iter(values)) as ArrayRef)
+        }),*]
+    };
+}
+
+fn columns_of(table: &str, shapes: &[Shape]) -> Option<Vec<(&'static str, ArrayRef)>> {
+    let first_oid = |shape: &Shape| if shape.schema == PUBLIC { PUBLIC_OIDS.start } else { PUBLIC_OIDS.end };
+    let tables = || (0..).zip(shapes).map(|(position, shape)| (first_oid(shape) + position, shape));
+    let columns = || tables().flat_map(|(oid, shape)| (1..).zip(shape.columns).map(move |it| (oid, it)));
+    let schema_oid = |name: &str| SCHEMAS.iter().find(|it| it.1 == name).map_or(0, |it| it.0);
+    Some(match table {
+        "pg_namespace" => {
+            table!(SCHEMAS.into_iter(), |(oid, name)| oid: Int64Array = oid, nspname: StringArray = name)
+        }
+        "pg_class" => table!(tables(), |(oid, shape)|
+            oid: Int64Array = oid,
+            relname: StringArray = shape.name,
+            relnamespace: Int64Array = schema_oid(shape.schema),
+            relkind: StringArray = "r",
+            relpersistence: StringArray = "p",
+            relispartition: BooleanArray = false
+        ),
+        "pg_attribute" => table!(columns(), |(oid, (number, column))|
+            attrelid: Int64Array = oid,
+            attname: StringArray = column.name,
+            atttypid: Int64Array = type_oid(column),
+            attnum: Int16Array = number,
+            atttypmod: Int32Array = -1,
+            attnotnull: BooleanArray = false,
+            atthasdef: BooleanArray = false,
+            attisdropped: BooleanArray = false
+        ),
+        "pg_type" => table!(TYPES.into_iter(), |(kind, oid, array, _)|
+            oid: Int64Array = oid,
+            typname: StringArray = kind.name(),
+            typnamespace: Int64Array = schema_oid(NAME),
+            typtype: StringArray = "b",
+            typdelim: StringArray = ",",
+            typarray: Int64Array = array
+        ),
+        _ => return None,
+    })
+}
+
+fn type_oid(column: &Column) -> i64 {
+    let kind = match column.kind {
+        Kind::Text => Type::Text,
+        Kind::Integer => Type::Int8,
+        Kind::Real => Type::Float,
+        Kind::Boolean => Type::Bool,
+        Kind::Timestamp => Type::Timestamptz,
+    };
+    TYPES.iter().find(|it| it.0 == kind).map_or(0, |it| it.1)
+}

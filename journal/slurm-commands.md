@@ -1,0 +1,38 @@
+# Slurm's commands: one growing job for each user
+
+**Problem.** Workflow engines drive Slurm, and nobody rewrites a pipeline to try a scheduler. They call `sbatch` for each step, and poll `squeue` or `sacct`.
+
+**What a Slurm job is.** The options were weighed by reading, and only the last was built.
+
+1. *A job for each `sbatch`*, which was the first guess. It has a number for free. But no task can wait for another job, each job is announced to every partition, and an `sbatch` that dies between its three calls leaves a job open.
+2. *A daemon that keeps the queue.* It could offer every kind of dependency, but would be state outside the database, with a failover of its own.
+3. *A task of the user's growing job.* Chosen. `afterok` is `after`, a waiting job costs a row, and users share the slots evenly.
+
+**Where its record is.** A file or a message for each job would be a second commit, and could outlive its task or be missing. So the record is an argument of the task, which `tasks.command` keeps,
+and the script and environment are variables, which queries mask. The exit status rides in the last line of standard error, which the task's `error` quotes.
+Listings use SQL, since its snapshot also has the tasks that are on their way to a partition. An engine takes a job that `squeue` omits for dead.
+
+**Numbers** come from a mailbox's state, by compare and swap. A repeated number would pass for a repeated task and never run, so a missing counter is rebuilt from the tasks.
+
+**The price.** A failed task skips its dependants, so there is no `afterany`, `afternotok` or `%` limit on arrays. Those need a task that waits for another's end, whatever its outcome.
+`scancel` has no grace period, since a cancelled task is killed.
+
+**Wrong guesses.**
+
+- `--no-requeue`, which Nextflow always passes, first failed any second attempt. But a worker without a scratch folder used nine attempts of one job and started none. A job now counts as started only if its output file exists.
+- Nextflow's `-resume` kept 1 step of 8. Its local executor did the same: the test's pipeline named a folder, whose time Nextflow hashes.
+- A Snakemake rule's own `retries` left no failed job, apparently because the Snakemake inside the job retries too. The test passes `--retries`.
+
+**Engines.** `scripts/test-slurm-engines` has eight cases: Nextflow 24.10.0 (retry and `-resume`, arrays, Ctrl-C, the death of a worker and a store), Snakemake's plugin 2.8.0 with `sacct` and with `squeue`, Cromwell and Toil.
+All pass, on one machine with a local folder. No real Slurm was at hand as a control.
+
+**Times**, in ms, as medians of 100 calls of `sbatch` and 5 of the others. The build was the debug one, the stores kept their data in memory, and the load on 32 cores was about 75.
+
+| | 200 jobs or fewer | 10,200 waiting |
+| --- | --- | --- |
+| `sbatch --version`, which only starts the binary | 18 | 23 |
+| `sbatch --wrap true` | 54 | 45 |
+| `squeue` | 253 | 148 |
+| `scontrol show job` | 247 | 373 |
+
+In single runs, an array of 20,000 took 1.5 s to submit and 0.7 s to cancel.
