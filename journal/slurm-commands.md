@@ -6,7 +6,7 @@
 
 1. *A job for each `sbatch`*, which was the first guess. It has a number for free. But no task can wait for another job, each job is announced to every partition, and an `sbatch` that dies between its three calls leaves a job open.
 2. *A daemon that keeps the queue.* It could offer every kind of dependency, but would be state outside the database, with a failover of its own.
-3. *A task of the user's growing job.* Chosen. `afterok` is `after`, a waiting job costs a row, and users share the slots evenly.
+3. *A task of the user's growing job.* Chosen. `afterok` is `after`, and a waiting job costs a row.
 
 **Where its record is.** A file or a message for each job would be a second commit, and could outlive its task or be missing. So the record is an argument of the task, which `tasks.command` keeps,
 and the script and environment are variables, which queries mask. The exit status rides in the last line of standard error, which the task's `error` quotes.
@@ -36,3 +36,9 @@ All pass, on one machine with a local folder. No real Slurm was at hand as a con
 | `scontrol show job` | 247 | 373 |
 
 In single runs, an array of 20,000 took 1.5 s to submit and 0.7 s to cancel.
+
+**The goal of 30 ms for `sbatch` is not shown.** The release build, with the stores on a busy disk and a load of 80 to 105, had medians of 152 and 44 ms on an almost empty queue, and 49 and 48 ms with 7,128 jobs waiting.
+So the length of the queue makes no visible difference. Starting the binary took 12 ms of that, and the rest includes two commits in a row: the counter's and the task's. No quiet machine was at hand.
+
+**Faults**, in one run of the debug build. Four loops submitted 1,244 jobs while each store in turn was killed and started again. No command failed, each job ran once, and none of 180 calls of `squeue` omitted a job.
+The commands are not part of `scripts/faults`.
