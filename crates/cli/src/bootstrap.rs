@@ -28,8 +28,8 @@ pub struct Partitioning {
     /// Partitions for tasks, mail, names and small files [default: two for each store up to 64, at least 16, and at least one for each store]
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
     pub partitions: Option<u16>,
-    /// Partitions for the blocks of large files [default: two for each store, or one if they share a machine]
-    #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
+    /// Has no effect. Scripts that were written for format 11 may pass it
+    #[arg(long, hide = true)]
     pub bulk_partitions: Option<u16>,
 }
 
@@ -38,7 +38,9 @@ pub struct Partitioning {
 pub struct StoreFile {
     replicas: u16,
     partitions: u16,
-    bulk_partitions: u16,
+    /// Only a cluster that began in format 11 or earlier has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    bulk_partitions: Option<u16>,
     /// The hosts and zones of the initial stores, which decided where the replicas began.
     places: Vec<Location>,
     /// The stores' credential. It lists the initial stores, in the order of their numbers.
@@ -93,7 +95,12 @@ impl StoreFile {
             ..Store::new(NodeId(number), address, &place.zone)
         };
         let stores = (1..).zip(&self.access.stores).zip(&self.places).map(store).collect();
-        ClusterMap::bootstrap(stores, self.replicas.into(), self.partitions, self.bulk_partitions)
+        ClusterMap::bootstrap(
+            stores,
+            self.replicas.into(),
+            self.partitions,
+            self.bulk_partitions.unwrap_or(0),
+        )
     }
 }
 
@@ -151,14 +158,12 @@ impl NewCluster {
             host: Store::host_of(address).into(),
             zone: zones.get(position).cloned().unwrap_or_default(),
         };
-        let places: Vec<_> = stores.iter().enumerate().map(place).collect();
-        // A partition has one connection to each follower, and that alone does not fill a network's link.
-        let bulk_each = if places.iter().all(|place| place.host == places[0].host) { 1 } else { 2 };
+        let places = stores.iter().enumerate().map(place).collect();
         let store_file = StoreFile {
             places,
             replicas,
             partitions: partitioning.partitions.unwrap_or((2 * count).clamp(16, 64).max(count)),
-            bulk_partitions: partitioning.bulk_partitions.unwrap_or(count.saturating_mul(bulk_each).max(2)),
+            bulk_partitions: None,
             access: authority.issue(Role::Store, stores)?,
             moved: BTreeMap::new(),
         };

@@ -63,8 +63,8 @@ pub struct Tuning {
     /// Refuse new work while the disk has less room than this [default: 1G]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub disk_reserve: Option<u64>,
-    /// How much of the page cache the blocks of large files may take [default: 1G]
-    #[arg(long, value_name = "SIZE", value_parser = size)]
+    /// Has no effect. Units that were written for format 11 may pass it
+    #[arg(long, value_parser = size, hide = true)]
     pub cache: Option<u64>,
     /// Write a partition's checkpoint after about this much log [default: 128M]
     #[arg(long, value_name = "SIZE", value_parser = size)]
@@ -177,7 +177,6 @@ impl Tuning {
             replica_threads: tuning.replica_threads.map_or(1, usize::from),
             memory_limit: tuning.memory_limit.unwrap_or(u64::MAX),
             disk_reserve: tuning.disk_reserve.unwrap_or(1 << 30),
-            cache_bytes: tuning.cache.unwrap_or(1 << 30),
             scrub_rest: tuning.scrub_rest.unwrap_or(Duration::from_secs(3600)),
             replica: Config {
                 catch_up_rate: tuning.catch_up_rate.unwrap_or(defaults.catch_up_rate),
@@ -205,7 +204,7 @@ impl Tuning {
             replica_threads,
             memory_limit,
             disk_reserve,
-            cache,
+            cache: _,
             checkpoint_after,
             kept_log,
             scrub_rest,
@@ -219,7 +218,6 @@ impl Tuning {
             replica_threads.map(|count| format!("--replica-threads={count}")),
             memory_limit.map(|bytes| format!("--memory-limit={bytes}")),
             disk_reserve.map(|bytes| format!("--disk-reserve={bytes}")),
-            cache.map(|bytes| format!("--cache={bytes}")),
             checkpoint_after.map(|bytes| format!("--checkpoint-after={bytes}")),
             kept_log.map(|bytes| format!("--kept-log={bytes}")),
             scrub_rest.map(|rest| format!("--scrub-rest={}", rest.as_secs_f64())),

@@ -25,15 +25,12 @@ pub struct Settings {
     pub data: PathBuf,
     /// Where to listen, if not at the store's address in the map.
     pub listen: Option<String>,
-    /// Threads that run work partitions; half as many run bulk ones. Each has its own log, so a data
-    /// folder keeps the number that it was made with.
+    /// Threads that run work partitions. Each has its own log, so a data folder keeps the number that it was made with.
     pub replica_threads: usize,
     /// New work is refused while the process holds more memory than this.
     pub memory_limit: u64,
     /// New work is refused while the disk has less room than this.
     pub disk_reserve: u64,
-    /// How much of the blocks of uploads may stay in the page cache.
-    pub cache_bytes: u64,
     /// The pause between two passes of the scrub.
     pub scrub_rest: Duration,
     pub replica: Config,

@@ -125,7 +125,7 @@ pub enum PartitionKind {
     Map,
     /// The services' rows, and small content.
     Work,
-    /// The blocks of large content, kept apart so that they never queue ahead of a small call.
+    /// The owner of large content that was saved in format 11. A new cluster has none.
     Bulk,
 }
 

@@ -28,7 +28,7 @@ use std::mem;
 use std::time::Duration;
 use tablestack_engine::{Database, Header};
 use tablestack_tables::Sample;
-use tablestack_wire::cluster::{ClusterMap, PartitionKind};
+use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::cost::{Class, Cost};
 use tablestack_wire::membership::TendMap;
 use tablestack_wire::procedure::Invocation;
@@ -65,7 +65,6 @@ pub(crate) struct Leader {
     interregnum: u8,
     quiesced_until: Duration,
     partition: PartitionId,
-    bulk: bool,
     queues: Queues,
     pipeline: pipeline::Pipeline,
     /// The epoch of the last entry that it has logged.
@@ -96,7 +95,6 @@ impl Leader {
         database: &Database,
         log_grew_at: Duration,
     ) -> Leader {
-        let kind = cx.map.partitions.get(&partition).map(|partition| partition.kind);
         let mut queues = Queues::default();
         if partition == PartitionId::MAP && cx.map.version > database.map().version {
             // A map from a bootstrap or an unsafe recovery must reach the database before any call makes another map of
@@ -113,7 +111,6 @@ impl Leader {
             interregnum: ticker::interregnum(cx.since(log_grew_at)),
             quiesced_until: cx.now,
             partition,
-            bulk: kind == Some(PartitionKind::Bulk),
             queues,
             pipeline: pipeline::Pipeline::default(),
             logged_epoch: Epoch::default(),
@@ -165,7 +162,7 @@ impl Leader {
         {
             return Err(shortage.into());
         }
-        if cost.class == Class::Vital && !can_wait && !self.bulk {
+        if cost.class == Class::Vital && !can_wait {
             cx.cadence.note_call(&cx.config, asker.connection, invocation.0.len());
         }
         let caller = Caller::Client { asker, subscriber: cost.subscriber, _reservation: reservation };
@@ -219,8 +216,7 @@ impl Leader {
         if self.leadership_transfer.is_under_way() {
             return;
         }
-        // Blocks take long on the wire, so twice as many are needed to keep the disks busy too.
-        let limit = cx.config.entries_in_flight * if self.bulk { 2 } else { 1 };
+        let limit = cx.config.entries_in_flight;
         let may_jump = self.pipeline.not_full() < limit + TICKS_IN_FLIGHT;
         if cx.ticks > 0 && may_jump {
             self.tick(cx, raft, database);
@@ -286,7 +282,7 @@ impl Leader {
     fn propose(&mut self, cx: &Context, raft: &mut Raft, database: &Database) {
         let ticks = mem::take(&mut self.ticks);
         let busy = self.queues.is_pressing() || database.has_chores();
-        let growth_bytes = if self.bulk { cx.config.entry_bytes } else { cx.config.entry_growth_bytes };
+        let growth_bytes = cx.config.entry_growth_bytes;
         let is_backed_up = self.queues.is_backed_up(&cx.config);
         let is_full = is_backed_up && self.pipeline.has_room_for_a_full_entry(cx);
         let mut batch = match is_backed_up && !is_full {
@@ -359,7 +355,7 @@ impl Leader {
                 Some(Caller::Nobody) | None => {}
             }
         }
-        if let Some((address, _)) = body.placement.filter(|_| own && !self.bulk) {
+        if let Some((address, _)) = body.placement.filter(|_| own) {
             self.blob_log.remember(cx, address, entry.blobs.clone());
         }
         self.routes.push(cx, database, &self.blob_log, notices);

@@ -24,7 +24,6 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_engine::Database;
-use tablestack_wire::cluster::PartitionKind;
 use tablestack_wire::content::{Address, Segment};
 use tablestack_wire::{NodeId, PartitionId, Time};
 
@@ -182,10 +181,7 @@ impl Replica {
         if !checkpoints.sending.is_empty() {
             return may_free || logged > checkpoints.kept_log_bytes(cx);
         }
-        // Bulk partitions are exempt: their entries take no time to run, and a follower that needs a checkpoint must be
-        // sent every block.
-        let is_slow_to_run = self.members().kind != PartitionKind::Bulk
-            && logged > config.checkpoint_bytes / BUSY_DIVISOR
+        let is_slow_to_run = logged > config.checkpoint_bytes / BUSY_DIVISOR
             && self.database.stamp().time.since(checkpoints.saved_until)
                 > config.checkpoint_busy.mul_f64(stretch);
         is_slow_to_run

@@ -6,19 +6,16 @@
 //! Keeping large values out of the tables like this is key-value separation (Lu et al., "WiscKey", 2016). Unlike in
 //! WiscKey, live blobs never move: space comes back by punching holes and deleting dead segments.
 
-use super::IoThrottle;
 use super::bad_pages;
-use super::direct::DirectWriter;
 use super::listing::list;
 use crate::error::{At, Result, is_unreadable};
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::{Advice, FallocateFlags, SeekFrom};
 use rustix::io::ReadWriteFlags;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, IoSliceMut};
 use std::mem;
-use std::num::NonZeroU64;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -30,10 +27,6 @@ use tablestack_wire::content::{Address, Extent, Segment};
 const OPEN_SEGMENTS: usize = 64;
 const GENTLE_BYTES: u64 = 4 << 20;
 const DISK_BLOCK_BYTES: u64 = 4 << 10;
-/// The page cache drops only whole pages, and its largest are this big.
-const CACHE_PAGE_BYTES: u64 = 2 << 20;
-/// A write of this size to a bulk blob log goes around the cache.
-const DIRECT_BYTES: usize = 64 << 10;
 
 /// A range of one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,25 +48,14 @@ impl From<Extent> for Span {
     }
 }
 
-/// How a bulk partition's blob log shares the machine.
-#[derive(Clone)]
-pub struct Bulk {
-    /// How much of the blob log may stay in the page cache.
-    pub cache_bytes: u64,
-    pub throttle: Arc<IoThrottle>,
-}
-
 pub struct BlobLog {
     folder: PathBuf,
-    /// Set for a bulk partition. The caching of any other blob log is left to the operating system.
-    bulk: Option<Bulk>,
     state: Mutex<State>,
     /// Shared while a segment is opened, and held alone while one is deleted. Or the handle of a deleted file could be
     /// kept, and later be written to.
     naming: RwLock<()>,
     /// Held through a sync, so that a second one cannot return before the first has finished.
     syncing: Mutex<()>,
-    direct: Mutex<DirectWriter>,
 }
 
 #[derive(Default)]
@@ -85,51 +67,25 @@ struct State {
     settled: BTreeSet<Segment>,
     /// Whether a file may have been made since the folder was last synced.
     new_names: bool,
-    /// What has passed through the page cache, oldest first.
-    cached: VecDeque<Span>,
-    cached_bytes: u64,
 }
 
 impl BlobLog {
-    pub fn open(folder: PathBuf, bulk: Option<Bulk>) -> Result<BlobLog> {
+    pub fn open(folder: PathBuf) -> Result<BlobLog> {
         private::create_folder(&folder).at(&folder)?;
-        Ok(BlobLog {
-            folder,
-            bulk,
-            state: Mutex::default(),
-            naming: RwLock::default(),
-            syncing: Mutex::default(),
-            direct: Mutex::default(),
-        })
+        Ok(BlobLog { folder, state: Mutex::default(), naming: RwLock::default(), syncing: Mutex::default() })
     }
 
     pub fn folder(&self) -> &Path {
         &self.folder
     }
 
-    pub fn is_bulk(&self) -> bool {
-        self.bulk.is_some()
-    }
-
     /// The bytes are readable at once, and durable after the next [`sync`](Self::sync).
     pub fn write(&self, address: Address, bytes: &[u8]) -> Result<()> {
         let file = self.file(address.segment, true).at(&self.folder)?;
-        let direct = self.bulk.as_ref().filter(|_| bytes.len() >= DIRECT_BYTES);
-        let written = match direct {
-            Some(Bulk { throttle, .. }) => {
-                let path = self.path(address.segment);
-                self.direct.lock().write(&path, &file, address.offset.into(), bytes, throttle)
-            }
-            None => bad_pages::write_over(&*file, address.offset.into(), bytes),
-        };
-        written.at(&self.folder)?;
+        bad_pages::write_over(&*file, address.offset.into(), bytes).at(&self.folder)?;
         let mut state = self.state.lock();
         state.unsynced.insert(address.segment, file);
         state.unsynced_bytes += bytes.len() as u64;
-        drop(state);
-        if direct.is_none() {
-            self.note_cached(Span { address, len: bytes.len() as u32 });
-        }
         Ok(())
     }
 
@@ -186,7 +142,7 @@ impl BlobLog {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
             file => file.at(&self.folder)?,
         };
-        match self.read_in_turns(&file, span.range().start, &mut bytes) {
+        match file.read_exact_at(&mut bytes, span.range().start) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
             Err(error) if is_unreadable(&error) => {
                 tracing::warn!(
@@ -197,17 +153,7 @@ impl BlobLog {
             }
             read => read.at(&self.folder)?,
         }
-        self.note_cached(span);
         Ok(bytes)
-    }
-
-    fn read_in_turns(&self, file: &File, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-        let Some(Bulk { throttle, .. }) = &self.bulk else { return file.read_exact_at(bytes, offset) };
-        let piece_bytes = throttle.piece_bytes();
-        bytes.chunks_mut(piece_bytes).zip((offset..).step_by(piece_bytes)).try_for_each(|(piece, at)| {
-            let _turn = throttle.turn_to_read();
-            file.read_exact_at(piece, at)
-        })
     }
 
     /// Reads only if that needs no wait for the disk.
@@ -286,7 +232,7 @@ impl BlobLog {
     }
 
     /// The segments' files, in order.
-    fn segments(&self) -> Result<Vec<(Segment, PathBuf)>> {
+    pub(super) fn segments(&self) -> Result<Vec<(Segment, PathBuf)>> {
         let mut segments = list(&self.folder, parse_name)?;
         segments.sort_unstable();
         Ok(segments)
@@ -302,10 +248,6 @@ impl BlobLog {
         }
         let (path, _naming) = (self.path(segment), self.naming.read());
         let file = OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(path)?;
-        if self.is_bulk() {
-            // Reading ahead would fill the cache with bytes that nobody counts.
-            let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        }
         let mut state = self.state.lock();
         // Whoever made the file, another thread or a store that was killed, may not have synced its name.
         state.new_names = true;
@@ -313,28 +255,6 @@ impl BlobLog {
             state.open.pop_first();
         }
         Ok(state.open.entry(segment).or_insert(file.into()).clone())
-    }
-
-    /// Counts a span against the cache's bound, and drops the oldest that are beyond it.
-    fn note_cached(&self, span: Span) {
-        let Some(Bulk { cache_bytes: bound, .. }) = self.bulk else { return };
-        let cost = |span: Span| u64::from(span.len).max(DISK_BLOCK_BYTES);
-        let mut state = self.state.lock();
-        state.cached.push_back(span);
-        state.cached_bytes += cost(span);
-        // Unsynced pages cannot be dropped, so they come on top.
-        while state.cached_bytes > bound + state.unsynced_bytes
-            && let Some(oldest) = state.cached.pop_front()
-        {
-            state.cached_bytes -= cost(oldest);
-            drop(state);
-            if let Ok(file) = self.file(oldest.address.segment, false) {
-                let start = oldest.range().start / CACHE_PAGE_BYTES * CACHE_PAGE_BYTES;
-                let len = NonZeroU64::new(oldest.range().end.next_multiple_of(CACHE_PAGE_BYTES) - start);
-                let _ = rustix::fs::fadvise(file, start, len, Advice::DontNeed);
-            }
-            state = self.state.lock();
-        }
     }
 }
 

@@ -39,7 +39,7 @@ impl Layout {
         let mut by_replica_thread = BTreeMap::<_, Vec<_>>::new();
         for (&id, partition) in &map.partitions {
             let bulk = partition.kind == PartitionKind::Bulk;
-            let count = if bulk { replica_threads / 2 } else { replica_threads }.max(1);
+            let count = if bulk { 1 } else { replica_threads.max(1) };
             // Leaders are dealt round the stores, and partitions round the threads. Skipping a thread whenever the two
             // rounds meet keeps one store's leaders from all falling on the same thread.
             let meeting = (1..).map(|rounds| rounds * map.stores.len()).find(|step| step % count == 0);

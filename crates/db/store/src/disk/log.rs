@@ -135,7 +135,7 @@ impl Log {
         let mut blobs = BTreeMap::<PartitionId, Vec<(Address, &[u8])>>::new();
         for write in writes {
             for entry in &write.entries {
-                if let Some((address, _)) = entry.placement() {
+                if let Some((address, _)) = entry.placement().filter(|_| !entry.blobs.is_empty()) {
                     blobs.entry(write.partition).or_default().push((address, &entry.blobs));
                 }
             }

@@ -12,23 +12,23 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `listing`, `atomic_file`, `bad_pages`, `throttle` and `direct` are ways to read and write files.
+//! - `listing`, `atomic_file` and `bad_pages` are ways to read and write files.
 //! - `blob_log` has the blobs. `runs` reads and checks them, and `unverified` says which are unchecked or missing.
 //! - `packs` and `checkpoints` have the tables.
 //! - `engine_flaws`, `serial`, `copied`, `spares`, `engine_files` and `read_only` adapt raft-engine, and `log` uses it.
 //! - `formats` finds what this release cannot open, and `folder` names the files.
-//! - `recovery` opens and checks them all.
+//! - `inheritance` gives format 11's large files to the store's holder, and `recovery` opens and checks the rest.
 
 pub(crate) mod atomic_file;
 mod bad_pages;
 mod blob_log;
 mod checkpoints;
 mod copied;
-mod direct;
 mod engine_files;
 mod engine_flaws;
 mod folder;
 mod formats;
+mod inheritance;
 mod listing;
 mod log;
 mod packs;
@@ -39,15 +39,14 @@ mod serial;
 mod spares;
 #[cfg(test)]
 pub(crate) mod tests;
-mod throttle;
 mod unverified;
 
-pub use blob_log::{BlobLog, Bulk, Span};
+pub use blob_log::{BlobLog, Span};
 pub use checkpoints::Checkpoints;
 pub use engine_flaws::{explain_panic, is_survivable};
 pub use folder::{Folder, Layout};
+pub use inheritance::hand_over_bulk_segments;
 pub use log::Log;
 pub use recovery::{Partition, ReplicaThreadDisk, Verified, tolerate};
 pub use runs::runs;
-pub use throttle::IoThrottle;
 pub use unverified::{Gap, Unverified};

@@ -3,7 +3,7 @@
 //! Every byte that a replica will start from is checked first. What is damaged is set aside, and the
 //! replica starts as if from an old or empty disk, which it must assume at every start anyway.
 
-use super::{BlobLog, Bulk, Checkpoints, Folder, Log, Unverified};
+use super::{BlobLog, Checkpoints, Folder, Log, Unverified};
 use crate::error::{Result, StoreError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -31,6 +31,8 @@ pub struct Partition {
     pub unverified: Unverified,
     /// The size of the latest checkpoint's pages.
     pub checkpoint_bytes: AtomicU64,
+    /// The blobs of a bulk partition's entries [belong to the holder](super::inheritance).
+    is_bulk: bool,
 }
 
 /// What this incarnation of the store has verified while receiving a checkpoint: the blob log has every extent before
@@ -69,15 +71,13 @@ impl ReplicaThreadDisk {
         Log::open(folder.log(replica_thread))?.append(&writes, |_| unreachable!("there are no blobs"))
     }
 
-    /// Opens and checks the files, and returns what each replica starts from. Every bulk partition gets a clone of
-    /// `bulk`.
+    /// Opens and checks the files, and returns what each replica starts from.
     pub fn recover(
         application: &'static Application,
         folder: &Folder,
         replica_thread: usize,
         partitions: &[PartitionId],
         map: &ClusterMap,
-        bulk: &Bulk,
     ) -> Result<(ReplicaThreadDisk, Vec<(PartitionId, Start)>)> {
         let log = Log::open(folder.log(replica_thread)).or_else(|error| {
             tolerate(error, partitions, map)?;
@@ -87,10 +87,7 @@ impl ReplicaThreadDisk {
         let mut disk = ReplicaThreadDisk { log, partitions: BTreeMap::new(), has_copied_log: false.into() };
         let (mut starts, mut damaged) = (Vec::new(), Vec::new());
         for &id in partitions {
-            let is_bulk =
-                map.partitions.get(&id).is_some_and(|partition| partition.kind == PartitionKind::Bulk);
-            let checkpoint =
-                disk.open_partition(application, folder, id, map, is_bulk.then(|| bulk.clone()))?;
+            let checkpoint = disk.open_partition(application, folder, id, map)?;
             let log = disk.check_log(id, checkpoint.as_ref().map(|it| &it.mark)).or_else(|error| {
                 damaged.push(id);
                 tolerate(error, &[id], map).map(|()| None)
@@ -140,8 +137,10 @@ impl ReplicaThreadDisk {
     pub fn read_log(&self, read: &LogRead, mend: impl Fn(&mut Entry) -> Result<()>) -> Result<Vec<Entry>> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
         for logged in self.log.read(read.partition, read.range.clone(), read.max_bytes)? {
-            let mut entry = logged.entry;
-            let apart = logged.apart.filter(|_| read.follower.is_some());
+            let (mut entry, mut apart) = (logged.entry, logged.apart.filter(|_| read.follower.is_some()));
+            if self.partitions[&read.partition].is_bulk {
+                (entry.blobs, apart) = Default::default();
+            }
             bytes += entry.size() + apart.map_or(0, |(span, _)| span.len as usize);
             if bytes > read.max_bytes && !entries.is_empty() {
                 break;
@@ -163,7 +162,6 @@ impl ReplicaThreadDisk {
         folder: &Folder,
         id: PartitionId,
         map: &ClusterMap,
-        bulk: Option<Bulk>,
     ) -> Result<Option<Checkpoint>> {
         let open = || Checkpoints::open(folder.checkpoints(id), Database::blank(application));
         let checked = self.check_continuity(id, &folder.checkpoints(id));
@@ -172,7 +170,7 @@ impl ReplicaThreadDisk {
             folder.set_aside(&folder.checkpoints(id))?;
             open()
         })?;
-        let blob_log = BlobLog::open(folder.blob_log(id), bulk)?;
+        let blob_log = BlobLog::open(folder.blob_log(id))?;
         let unverified =
             Unverified::below(loaded.as_ref().map(|(mark, _)| mark.blob_log).unwrap_or_default());
         let files = Partition {
@@ -182,6 +180,7 @@ impl ReplicaThreadDisk {
             receiving: Mutex::default(),
             logged_bytes: AtomicU64::default(),
             unverified,
+            is_bulk: map.of_kind(PartitionKind::Bulk).any(|bulk| bulk == id),
         };
         self.partitions.insert(id, files);
         Ok(loaded.map(|(mark, database)| Checkpoint { mark, database: Arc::new(database) }))
@@ -204,7 +203,7 @@ impl ReplicaThreadDisk {
     fn check_log(&self, id: PartitionId, checkpoint: Option<&Mark>) -> Result<Option<LogState>> {
         let (saved, released) = checkpoint.map(|mark| (mark.index, mark.blob_log)).unwrap_or_default();
         let Some(state) = self.log.state(id)? else { return Ok(None) };
-        let (blob_log, mut unread) = (&self.partitions[&id].blob_log, state.range());
+        let (Partition { blob_log, is_bulk, .. }, mut unread) = (&self.partitions[&id], state.range());
         while !unread.is_empty() {
             let batch = self.log.read(id, unread.clone(), CHECK_BYTES)?;
             if batch.is_empty() {
@@ -212,7 +211,7 @@ impl ReplicaThreadDisk {
                 return Err(StoreError::damaged(self.log.folder(), why));
             }
             unread.start += batch.len() as u64;
-            for logged in batch.iter().filter(|logged| logged.entry.index > saved) {
+            for logged in batch.iter().filter(|logged| logged.entry.index > saved && !is_bulk) {
                 if let Some((span, checksum)) = logged.apart {
                     let is_released = span.address < released;
                     if is_released || has_checksum(&blob_log.read(span)?, checksum) {

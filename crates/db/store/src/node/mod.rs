@@ -17,7 +17,7 @@ pub use suspicions::Suspicions;
 
 use crate::Settings;
 use crate::admission::Admission;
-use crate::disk::{Folder, IoThrottle, Layout, Partition, ReplicaThreadDisk};
+use crate::disk::{Folder, Layout, Partition, ReplicaThreadDisk};
 use crate::error::{Result, StoreError};
 use intake::Intake;
 pub use maps::Maps;
@@ -32,7 +32,7 @@ use std::thread;
 use std::time::{Instant, SystemTime};
 use tablestack_engine::Database;
 use tablestack_net::Gate;
-use tablestack_wire::cluster::{Ailment, ClusterMap, PartitionKind, ReplicaStatus, Resource};
+use tablestack_wire::cluster::{Ailment, ClusterMap, ReplicaStatus, Resource};
 use tablestack_wire::histogram::Histogram;
 use tablestack_wire::repair::Consent;
 use tablestack_wire::{PartitionId, Stamp};
@@ -44,7 +44,6 @@ pub struct Node {
     /// Drawn at random, to tell this start of the store from all others.
     pub incarnation: u64,
     pub folder: Folder,
-    pub throttle: Arc<IoThrottle>,
     pub maps: Arc<Maps>,
     pub layout: Layout,
     pub replica_threads: Vec<Port>,
@@ -112,7 +111,6 @@ impl Node {
             space: Space::default(),
             tunnels: Tunnels::default(),
             incarnation: RandomState::new().hash_one(SystemTime::now()),
-            throttle: Arc::default(),
             short_of: Mutex::default(),
             disk_bytes: Mutex::default(),
             is_stopping: false.into(),
@@ -198,13 +196,5 @@ impl Node {
                 .send(replica_thread.database(partition).map(|(applied, database)| look(applied, database)));
         })));
         answered.recv().ok()?
-    }
-
-    /// Each bulk partition's share of the cache.
-    pub fn cache_share(&self) -> u64 {
-        // Replicas come and go, so assume that this store has an even share of them.
-        let map = self.maps.kept();
-        let replicas = map.of_kind(PartitionKind::Bulk).count() * usize::from(map.copies);
-        self.settings.cache_bytes / replicas.div_ceil(map.members().count().max(1)).max(1) as u64
     }
 }

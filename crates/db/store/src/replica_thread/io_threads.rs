@@ -72,9 +72,7 @@ impl IoThreads {
         let (saver, saves) = channel();
         let (reader, reads) = channel();
         let (delta_sender, deltas) = channel();
-        node.spawn(format!("writer-{number}"), move |node| {
-            write(node, &node.replica_threads[number], work, saver)
-        });
+        node.spawn(format!("writer-{number}"), move |node| write(&node.replica_threads[number], work, saver));
         node.spawn(format!("saver-{number}"), move |node| {
             tidy::between(&saves).try_for_each(|work| save(node, &node.replica_threads[number], work))
         });
@@ -117,7 +115,7 @@ fn send_deltas(node: &Arc<Node>, deltas: Receiver<DeltaJob>) -> Result<()> {
     Ok(())
 }
 
-fn write(node: &Node, port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Result<()> {
+fn write(port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Result<()> {
     let (disk, inbox) = (port.disk.wait(), &port.inbox);
     let (mut writes, mut saves) = (Vec::new(), Vec::new());
     for first in tidy::between(&work) {
@@ -145,9 +143,6 @@ fn write(node: &Node, port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<
             disk.log.append(&writes, |partition| &disk.partitions[&partition].blob_log)?;
             inbox.push(Input::Written(last.number));
             port.syncs.lock().record(began.elapsed());
-            if !disk.partitions[&last.partition].blob_log.is_bulk() {
-                node.throttle.work_was_synced(began);
-            }
             writes.clear();
         }
         saves.drain(..).for_each(|save| drop(saver.send(save)));
@@ -259,7 +254,7 @@ fn purge(port: &Port) -> Result<()> {
 mod tests {
     use super::*;
     use crate::disk::tests::flip_byte;
-    use crate::disk::tests::recovery::{BULK, Disk, LARGE, SMALL, append};
+    use crate::disk::tests::recovery::{Disk, LARGE, SMALL, WORK, append};
     use tablestack_wire::NodeId;
 
     fn open(disk: &Disk) -> Port {
@@ -274,7 +269,7 @@ mod tests {
         purge(&port).unwrap();
         let mut inputs = Vec::new();
         port.inbox.take(&mut inputs, Instant::now(), false);
-        assert!(matches!(inputs[..], [Input::LogDamaged(BULK)]) && port.suspicions.take_for_log());
+        assert!(matches!(inputs[..], [Input::LogDamaged(WORK)]) && port.suspicions.take_for_log());
 
         let last = disk.entries.last().unwrap().index;
         append(&port.disk.wait().log, last, last + 1..last + 3);
@@ -290,7 +285,7 @@ mod tests {
         let disk = Disk::with_blocks(&[LARGE, SMALL]);
         let first = disk.entries.iter().find(|entry| entry.placement().is_some()).unwrap().index;
         let goes_on = |follower, is_applied| {
-            let read = LogRead { partition: BULK, range: first..first + 1, max_bytes: 1, follower };
+            let read = LogRead { partition: WORK, range: first..first + 1, max_bytes: 1, follower };
             let error = StoreError::damaged("blob_logs".as_ref(), "an entry's blobs have changed");
             do_without(&open(&disk), &read, error, is_applied).is_ok()
         };

@@ -5,7 +5,7 @@
 
 mod io_threads;
 
-use crate::disk::{Bulk, ReplicaThreadDisk};
+use crate::disk::ReplicaThreadDisk;
 use crate::error::{Result, StoreError};
 use crate::machine::wall_clock;
 use crate::node::{Input, Node, Outbox, Report, SnapshotReply};
@@ -44,9 +44,8 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     let partitions = &node.layout.replica_threads[number];
     let origin = Instant::now();
     let map = node.maps.kept();
-    let bulk = Bulk { cache_bytes: node.cache_share(), throttle: node.throttle.clone() };
     let (disk, starts) =
-        ReplicaThreadDisk::recover(settings.application, &node.folder, number, partitions, &map, &bulk)?;
+        ReplicaThreadDisk::recover(settings.application, &node.folder, number, partitions, &map)?;
     port.disk.get_or_init(|| disk);
 
     let mut replica_thread = ReplicaThread::new(

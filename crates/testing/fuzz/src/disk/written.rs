@@ -15,7 +15,7 @@ use tablestack_protocol::content::{NewContent, PutBlock};
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::{PartitionId, UploadId, codec};
 use tablestack_replica::{Config, ConnectionId, Effect, Entry, Mark, Start};
-use tablestack_store::disk::{Bulk, Folder, Layout, Log, ReplicaThreadDisk};
+use tablestack_store::disk::{Folder, Layout, Log, ReplicaThreadDisk};
 
 const WORK: PartitionId = PartitionId(1);
 /// Enough for a checkpoint of many pages.
@@ -61,9 +61,8 @@ pub fn start(path: &Path) -> Started {
         Ok(kept) => assert!(kept.is_none_or(|kept| kept == map()), "the map has changed"),
         Err(error) => assert!(error.is_damage(), "{error}"),
     }
-    let bulk = Bulk { cache_bytes: 1 << 20, throttle: Default::default() };
     let (disk, starts) =
-        ReplicaThreadDisk::recover(&OS, &folder, 0, &layout.replica_threads[0], &map(), &bulk).unwrap();
+        ReplicaThreadDisk::recover(&OS, &folder, 0, &layout.replica_threads[0], &map()).unwrap();
     Started { disk, starts, folder }
 }
 

@@ -1,4 +1,4 @@
-use super::{bulk, files};
+use super::files;
 use crate::disk::{BlobLog, Span};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -23,8 +23,8 @@ fn write(blob_log: &BlobLog, spans: impl IntoIterator<Item = Span>) {
 #[test]
 fn bytes_stay_at_their_addresses_and_the_rest_is_zeros() {
     let folder = tempfile::tempdir().unwrap();
-    write(&BlobLog::open(folder.path().into(), None).unwrap(), [span(1, 2), span(1, 0)]);
-    let blob_log = BlobLog::open(folder.path().into(), None).unwrap();
+    write(&BlobLog::open(folder.path().into()).unwrap(), [span(1, 2), span(1, 0)]);
+    let blob_log = BlobLog::open(folder.path().into()).unwrap();
     assert_eq!(blob_log.read(span(1, 2)).unwrap(), bytes(span(1, 2)));
     for unwritten in [span(1, 1), span(1, 3), span(2, 0)] {
         assert_eq!(blob_log.read(unwritten).unwrap(), [0; LEN as usize]);
@@ -35,7 +35,7 @@ fn bytes_stay_at_their_addresses_and_the_rest_is_zeros() {
 #[test]
 fn a_release_frees_what_is_dead_and_below_and_nothing_else() {
     let folder = tempfile::tempdir().unwrap();
-    let blob_log = BlobLog::open(folder.path().into(), None).unwrap();
+    let blob_log = BlobLog::open(folder.path().into()).unwrap();
     write(&blob_log, (1..=4).flat_map(|term| (0..8).map(move |slot| span(term, slot))));
     let live = [span(0, 0), span(2, 1), span(2, 2), span(2, 6), span(3, 1)];
     for _again in 0..2 {
@@ -53,32 +53,18 @@ fn a_release_frees_what_is_dead_and_below_and_nothing_else() {
 }
 
 #[test]
-fn neither_the_bound_on_the_cache_nor_that_on_open_files_loses_bytes() {
+fn the_bound_on_open_files_loses_no_bytes() {
     let folder = tempfile::tempdir().unwrap();
-    let blob_log = BlobLog::open(folder.path().into(), Some(bulk(LEN.into()))).unwrap();
+    let blob_log = BlobLog::open(folder.path().into()).unwrap();
     write(&blob_log, (0..100).map(|term| span(term, 0)));
     (0..100).for_each(|term| assert_eq!(blob_log.read(span(term, 0)).unwrap(), bytes(span(term, 0))));
-}
-
-#[test]
-fn large_writes_to_a_bulk_blob_log_come_back_whatever_their_alignment() {
-    let folder = tempfile::tempdir().unwrap();
-    let blob_log = BlobLog::open(folder.path().into(), Some(bulk(1 << 20))).unwrap();
-    let (mut address, mut written) = (Address::default(), Vec::new());
-    for len in [1 << 20, 300_001, 5, (5 << 20) + 7, 262_144] {
-        let bytes: Vec<_> = (0..len).map(|position| (position % 251) as u8).collect();
-        blob_log.write(address, &bytes).unwrap();
-        address.offset += len;
-        written.extend(bytes);
-    }
-    assert!(blob_log.read(Span { address: Address::default(), len: address.offset }).unwrap() == written);
 }
 
 /// The reader opens the segment as often as it can, so that some deletion falls between its opening and its keeping.
 #[test]
 fn a_read_that_races_a_deletion_keeps_no_handle_that_would_swallow_a_later_write() {
     let folder = tempfile::tempdir().unwrap();
-    let (blob_log, done) = (BlobLog::open(folder.path().into(), None).unwrap(), AtomicBool::new(false));
+    let (blob_log, done) = (BlobLog::open(folder.path().into()).unwrap(), AtomicBool::new(false));
     let byte = Span { len: 1, ..span(1, 0) };
     let is_written = |_| {
         blob_log.close_segments();

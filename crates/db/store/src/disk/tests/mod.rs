@@ -2,6 +2,7 @@ mod blob_log;
 mod checkpoints;
 mod folder;
 mod formats;
+mod inheritance;
 pub mod recovery;
 
 use crate::disk::listing::list;
@@ -19,8 +20,4 @@ pub fn flip_byte(path: &Path, position: usize) {
     let mut bytes = fs::read(path).unwrap();
     bytes[position] ^= 0x55;
     fs::write(path, bytes).unwrap();
-}
-
-fn bulk(cache_bytes: u64) -> super::Bulk {
-    super::Bulk { cache_bytes, throttle: Default::default() }
 }

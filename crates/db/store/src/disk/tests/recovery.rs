@@ -1,4 +1,4 @@
-//! A real replica writes the logs here: that of a lone store's bulk partition.
+//! A real replica writes the logs here: that of a lone store's work partition.
 
 use super::folder::map;
 use super::{files, flip_byte};
@@ -17,20 +17,18 @@ use tablestack_replica::{
 };
 use tablestack_tables::Tables;
 use tablestack_wire::cluster::FolderId;
-use tablestack_wire::codec;
-use tablestack_wire::content::PutBlock;
+use tablestack_wire::content::TouchUploads;
 use tablestack_wire::frames::{Ask, Request};
 use tablestack_wire::procedure::Invocation;
 use tablestack_wire::roles::Role;
-use tablestack_wire::{NodeId, PartitionId, Stamp, UploadId};
+use tablestack_wire::{NodeId, PartitionId, Stamp};
 use tempfile::TempDir;
 
-pub const BULK: PartitionId = PartitionId(2);
+pub const WORK: PartitionId = PartitionId(1);
 pub const SMALL: usize = 1_000;
 pub const LARGE: usize = LARGE_BLOBS_BYTES;
 const HEADER_BYTES: usize = 69;
 
-/// An application with no services has uploads and blocks all the same.
 static BARE: LazyLock<Application> = LazyLock::new(|| Application::of::<NoTables>("bare").build());
 
 #[derive(Clone, Default, Tables)]
@@ -40,18 +38,18 @@ pub struct Disk {
     pub folder: Folder,
     /// All that the replica has written.
     pub entries: Vec<Entry>,
+    partition: PartitionId,
     path: TempDir,
 }
 
 impl Disk {
     /// A disk with a log that is empty and complete, so that its replica can begin without any other.
-    fn bootstrapped() -> Disk {
+    fn bootstrapped(partition: PartitionId) -> Disk {
         let path = tempfile::tempdir().unwrap();
         let folder = Folder::lock(path.path()).unwrap();
-        let first =
-            Write { number: 0, partition: BULK, clear: false, entries: vec![], state: Default::default() };
+        let first = Write { number: 0, partition, clear: false, entries: vec![], state: Default::default() };
         Log::open(folder.log(0)).unwrap().append(&[first], |_| unreachable!()).unwrap();
-        Disk { folder, entries: Vec::new(), path }
+        Disk { folder, entries: Vec::new(), partition, path }
     }
 
     /// Logs a block of each size, in an entry of its own.
@@ -61,14 +59,18 @@ impl Disk {
 
     /// Begins a new file of the log after each of the first blocks.
     pub fn in_files(sizes: &[usize], files: usize) -> Disk {
-        let mut this = Disk::bootstrapped();
+        Disk::of(WORK, sizes, files)
+    }
+
+    pub fn of(partition: PartitionId, sizes: &[usize], files: usize) -> Disk {
+        let mut this = Disk::bootstrapped(partition);
         let (disk, start) = this.recover(1).unwrap();
         let (mut replica_thread, mut now) =
             (ReplicaThread::new(&BARE, Config::default(), NodeId(1), 1, map(1, 1)), Duration::ZERO);
-        replica_thread.start(now, BULK, start);
+        replica_thread.start(now, partition, start);
         for request in [None; 5].into_iter().chain(sizes.iter().enumerate().map(Some)) {
             if let Some((block, &size)) = request {
-                replica_thread.request(now, ConnectionId(0), put_block(block, size));
+                replica_thread.request(now, ConnectionId(0), call_with_blob(partition, block, size));
                 if (1..files).contains(&block) {
                     disk.log.begin_new_file();
                 }
@@ -106,36 +108,34 @@ impl Disk {
     }
 
     pub fn recover(&self, replicas: usize) -> Result<(ReplicaThreadDisk, Start)> {
-        let (disk, mut starts) = ReplicaThreadDisk::recover(
-            &BARE,
-            &self.folder,
-            0,
-            &[BULK],
-            &map(replicas, 1),
-            &super::bulk(1 << 20),
-        )?;
+        let (disk, mut starts) =
+            ReplicaThreadDisk::recover(&BARE, &self.folder, 0, &[self.partition], &map(replicas, 1))?;
         Ok((disk, starts.remove(0).1))
     }
 
-    fn spans(&self) -> Vec<Span> {
+    pub fn spans(&self) -> Vec<Span> {
         self.entries.iter().filter_map(Entry::placement).map(|(address, len)| Span { address, len }).collect()
     }
 
     /// What a follower would be sent after a restart.
-    fn recovered_entries(&self) -> Option<Vec<Entry>> {
+    pub fn recovered_entries(&self) -> Option<Vec<Entry>> {
         let (disk, Start { log, .. }) = self.recover(3).unwrap();
-        let read =
-            LogRead { partition: BULK, range: log?.range(), max_bytes: 1 << 30, follower: Some(NodeId(2)) };
+        let read = LogRead {
+            partition: self.partition,
+            range: log?.range(),
+            max_bytes: 1 << 30,
+            follower: Some(NodeId(2)),
+        };
         Some(disk.read_log(&read, |_| panic!("blobs have changed")).unwrap())
     }
 
     /// As if the replica had stopped before it learnt that any entry is committed.
     pub fn forget_commits(&self) {
         let log = Log::open(self.folder.log(0)).unwrap();
-        let mut state = serde_json::to_value(log.state(BULK).unwrap()).unwrap();
+        let mut state = serde_json::to_value(log.state(self.partition).unwrap()).unwrap();
         state["committed"] = 0.into();
         let state = serde_json::from_value(state).unwrap();
-        let write = Write { number: 0, partition: BULK, clear: false, entries: vec![], state };
+        let write = Write { number: 0, partition: self.partition, clear: false, entries: vec![], state };
         log.append(&[write], |_| unreachable!()).unwrap();
     }
 
@@ -154,22 +154,22 @@ impl Disk {
     }
 }
 
-fn content(block: usize, size: usize) -> Vec<u8> {
+pub fn content(block: usize, size: usize) -> Vec<u8> {
     vec![0xa0 + block as u8; size]
 }
 
-fn put_block(block: usize, size: usize) -> Weighed {
-    let (blob, upload) = (content(block, size), UploadId::new(PartitionId(1), 1));
-    let call = PutBlock { upload, block: block as u64, checksum: codec::checksum(&blob) };
-    let (invocation, blob) = (Invocation::new(None, &call), blob.into());
-    let ask = Ask::Call { partition: BULK, can_wait: false, proof: Default::default(), invocation, blob };
+/// The log keeps the blob of any call.
+fn call_with_blob(partition: PartitionId, block: usize, size: usize) -> Weighed {
+    let invocation = Invocation::new(None, &TouchUploads { uploads: Vec::new() });
+    let blob = content(block, size).into();
+    let ask = Ask::Call { partition, can_wait: false, proof: Default::default(), invocation, blob };
     Weighed::new(&BARE, Role::Submitter, Request { id: block as u64, stamp: Stamp::default(), ask })
 }
 
 #[test]
 fn a_bootstrap_log_outlasts_restarts_and_a_lost_log_is_not_taken_for_one() {
-    let disk = Disk::bootstrapped();
-    ReplicaThreadDisk::bootstrap(&disk.folder, 0, &[BULK], FolderId(7)).unwrap();
+    let disk = Disk::bootstrapped(WORK);
+    ReplicaThreadDisk::bootstrap(&disk.folder, 0, &[WORK], FolderId(7)).unwrap();
     for _restart in 0..2 {
         assert_eq!(disk.recover(3).unwrap().1.log, Some(LogState::bootstrap(FolderId(7))));
     }
@@ -188,10 +188,10 @@ fn entries_come_back_whole_and_large_blobs_are_written_once() {
 #[test]
 fn small_blobs_that_never_reached_the_blob_log_are_written_again() {
     let disk = Disk::with_blocks(&[SMALL, SMALL]);
-    fs::remove_dir_all(disk.folder.blob_log(BULK)).unwrap();
+    fs::remove_dir_all(disk.folder.blob_log(WORK)).unwrap();
     let (recovered, _) = disk.recover(1).unwrap();
     for (block, span) in disk.spans().into_iter().enumerate() {
-        assert_eq!(recovered.partitions[&BULK].blob_log.read(span).unwrap(), content(block, SMALL));
+        assert_eq!(recovered.partitions[&WORK].blob_log.read(span).unwrap(), content(block, SMALL));
     }
 }
 
@@ -262,7 +262,7 @@ fn a_damaged_log_is_dropped_unless_it_is_the_only_one() {
     let harms: [fn(&Disk); 2] = [
         |disk| flip_byte(&disk.log_file(), disk.position_of(0)),
         |disk| {
-            flip_byte(&files(&disk.folder.blob_log(BULK), ".segment")[0], SMALL + 1);
+            flip_byte(&files(&disk.folder.blob_log(WORK), ".segment")[0], SMALL + 1);
             disk.forget_commits();
         },
     ];
@@ -300,7 +300,7 @@ fn a_log_is_healthy_after_a_power_cut_has_dropped_the_header_of_an_empty_file() 
     engine.purge_manager().must_rewrite_append_queue(None, None);
     drop(engine);
     let log = Log::open(disk.folder.log(0)).unwrap();
-    assert_eq!(log.read(BULK, 1..2, usize::MAX).unwrap().len(), 1);
+    assert_eq!(log.read(WORK, 1..2, usize::MAX).unwrap().len(), 1);
 }
 
 #[test]
@@ -319,7 +319,7 @@ fn a_log_opens_as_soon_as_another_process_has_let_go_of_its_lock() {
         std::thread::sleep(Duration::from_millis(1));
     }
     drop(lock);
-    assert_eq!(opening.join().unwrap().unwrap().read(BULK, 1..2, usize::MAX).unwrap().len(), 1);
+    assert_eq!(opening.join().unwrap().unwrap().read(WORK, 1..2, usize::MAX).unwrap().len(), 1);
 }
 
 /// The copies are the only ones, and no later write is in their file.
@@ -384,13 +384,13 @@ pub fn append(log: &Log, base: u64, indexes: std::ops::Range<u64>) {
     let state = holding(base, indexes.end - 1);
     let entry = |index| Entry { index, term: 0, body: Default::default(), blobs: Default::default() };
     let write =
-        Write { number: 0, partition: BULK, clear: false, entries: indexes.map(entry).collect(), state };
+        Write { number: 0, partition: WORK, clear: false, entries: indexes.map(entry).collect(), state };
     log.append(&[write], |_| unreachable!()).unwrap();
 }
 
 #[test]
 fn old_copies_that_a_start_brings_back_leave_no_hole() {
-    let disk = Disk::bootstrapped();
+    let disk = Disk::bootstrapped(WORK);
     let log = Log::open(disk.folder.log(0)).unwrap();
     append(&log, 0, 1..4);
     log.move_to_new_files().unwrap();
@@ -411,35 +411,35 @@ fn old_copies_that_a_start_brings_back_leave_no_hole() {
     }
     drop(log);
     append(&Log::open(disk.folder.log(0)).unwrap(), 6, 7..9);
-    assert_eq!(Log::open(disk.folder.log(0)).unwrap().read(BULK, 7..9, 1 << 20).unwrap().len(), 2);
+    assert_eq!(Log::open(disk.folder.log(0)).unwrap().read(WORK, 7..9, 1 << 20).unwrap().len(), 2);
 }
 
 #[test]
 fn an_entry_that_came_with_zeros_for_released_bytes_may_be_mended_without_harming_the_log() {
     let disk = Disk::with_blocks(&[LARGE]);
     let (opened, Start { log, .. }) = disk.recover(3).unwrap();
-    let blob_log = &opened.partitions[&BULK].blob_log;
+    let blob_log = &opened.partitions[&WORK].blob_log;
     let with_zeros = |entry: &Entry| Entry { blobs: vec![0; entry.blobs.len()].into(), ..entry.clone() };
     let entries = disk.entries.iter().map(with_zeros).collect();
-    let write = Write { number: 0, partition: BULK, clear: false, entries, state: log.clone().unwrap() };
+    let write = Write { number: 0, partition: WORK, clear: false, entries, state: log.clone().unwrap() };
     opened.log.append(&[write], |_| blob_log).unwrap();
     blob_log.write(disk.spans()[0].address, &content(0, LARGE)).unwrap();
     drop(opened);
 
     let (opened, start) = disk.recover(3).unwrap();
     assert_eq!(start.log, log);
-    assert!(!opened.partitions[&BULK].unverified.is_empty());
+    assert!(!opened.partitions[&WORK].unverified.is_empty());
 }
 
 #[test]
 fn a_committed_entry_with_a_damaged_blob_is_left_to_the_refill_and_sent_to_nobody_unmended() {
     let disk = Disk::with_blocks(&[SMALL, LARGE, SMALL]);
-    flip_byte(&files(&disk.folder.blob_log(BULK), ".segment")[0], SMALL + 1);
+    flip_byte(&files(&disk.folder.blob_log(WORK), ".segment")[0], SMALL + 1);
     let (opened, Start { log, .. }) = disk.recover(3).unwrap();
-    let (unread, _) = opened.partitions[&BULK].unverified.unread();
+    let (unread, _) = opened.partitions[&WORK].unverified.unread();
     assert!(unread.contains(&disk.spans()[1].address));
     let range = log.unwrap().range();
-    let read = LogRead { partition: BULK, range, max_bytes: 1 << 30, follower: Some(NodeId(2)) };
+    let read = LogRead { partition: WORK, range, max_bytes: 1 << 30, follower: Some(NodeId(2)) };
     let mend = |entry: &mut Entry| {
         entry.blobs = content(1, LARGE).into();
         Ok(())
@@ -461,23 +461,23 @@ fn a_move_to_new_files_that_meets_damage_fails_and_works_once_that_entry_is_drop
     log.move_to_new_files().unwrap();
     drop(log);
     assert_eq!(
-        Log::open(disk.folder.log(0)).unwrap().read(BULK, last + 1..last + 3, 1 << 20).unwrap().len(),
+        Log::open(disk.folder.log(0)).unwrap().read(WORK, last + 1..last + 3, 1 << 20).unwrap().len(),
         2
     );
 }
 
 #[test]
 fn entries_that_keep_moving_are_not_taken_for_damaged() {
-    let disk = Disk::bootstrapped();
+    let disk = Disk::bootstrapped(WORK);
     let log = Log::open(disk.folder.log(0)).unwrap();
     let entry = |index| Entry { index, term: 0, body: Default::default(), blobs: vec![0; 2 << 10].into() };
     let (entries, state) = ((1..4000).map(entry).collect(), holding(0, 3999));
-    log.append(&[Write { number: 0, partition: BULK, clear: false, entries, state }], |_| unreachable!())
+    log.append(&[Write { number: 0, partition: WORK, clear: false, entries, state }], |_| unreachable!())
         .unwrap();
     std::thread::scope(|scope| {
         let mover = scope.spawn(|| (0..40).for_each(|_| log.move_to_new_files().unwrap()));
         while !mover.is_finished() {
-            assert_eq!(log.read(BULK, 1..4000, usize::MAX).unwrap().len(), 3999);
+            assert_eq!(log.read(WORK, 1..4000, usize::MAX).unwrap().len(), 3999);
         }
     });
 }

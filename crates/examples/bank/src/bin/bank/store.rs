@@ -56,7 +56,6 @@ fn settings(folder: &Path, node: NodeId) -> anyhow::Result<Settings> {
         replica_threads: 1,
         memory_limit: 1 << 30,
         disk_reserve: 64 << 20,
-        cache_bytes: 64 << 20,
         scrub_rest: Duration::from_secs(3600),
         replica: Config::default(),
     })
