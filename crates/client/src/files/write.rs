@@ -44,8 +44,9 @@ impl Files<'_> {
         let expected_size = if has_more { options.expected_size } else { Some(first.len() as u64) };
         let uploads = Uploads::new(self.0, partition);
         let content = uploads.write(blocks_from(first, source), expected_size, WINDOW).await?;
+        let size = if let NewContent::Uploaded { size, .. } = content { size } else { 0 };
         self.run(partition, link(content), Bytes::new()).await?;
-        Ok(if let NewContent::Uploaded { size, .. } = content { size } else { 0 })
+        Ok(size)
     }
 
     /// Checks the path first, to avoid a long upload that could only be refused. The transaction that links the

@@ -145,7 +145,7 @@ impl Uploads {
         window: usize,
     ) -> Result<NewContent> {
         let stripes = &self.choose_stripes(expected_size).await?;
-        let begin = BeginUpload { stripes: stripes.clone() };
+        let begin = BeginUpload { stripes: stripes.clone(), size: 0 };
         let upload = self.call(self.partition, 0, begin, Bytes::new()).await.map_err(Error::harmless)?;
         lock(&self.begun).push(upload);
         let share = expected_size.unwrap_or(0) / stripes.len() as u64;

@@ -357,7 +357,9 @@ fn patience(ask: &Ask, is_growth: bool) -> (Duration, Duration) {
             (Duration::ZERO, lost + transfer_time(size(ask)))
         }
         Ask::Read { wait_ms, .. } => (Duration::from_millis((*wait_ms).into()), LOST),
-        Ask::Fetch { .. } | Ask::Status { .. } | Ask::Confirm { .. } => (Duration::ZERO, LOST),
+        Ask::Fetch { .. } | Ask::Status { .. } | Ask::Confirm { .. } | Ask::Put { .. } | Ask::Get { .. } => {
+            (Duration::ZERO, LOST)
+        }
     }
 }
 

@@ -135,6 +135,7 @@ impl Application {
             Ask::Call { invocation, blob, proof, .. } => weigh(invocation, true, blob.len(), &proof[..]),
             Ask::Read { read, .. } => weigh(read, false, 0, &[]),
             Ask::Fetch { .. } | Ask::Status { .. } | Ask::Confirm { .. } => Ok(Cost::default()),
+            Ask::Put { .. } | Ask::Get { .. } => Err(Misuse::NotForLeader.into()),
         }
     }
 

@@ -1,12 +1,20 @@
 //! The database's own procedures, which every application has.
 
 use crate::cluster::{AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
-use crate::content::{BeginUpload, Extent, IsLive, LocateBlocks, PutBlock, TouchUploads};
+use crate::content::{BeginUpload, Extent, IsLive, LocateBlocks as LocateOnBulk, PutBlock, TouchUploads};
 use crate::cost::{Class, Tally};
+use crate::holders::{
+    GetProtection, Heartbeat, Holder, ListHolders, Protection, ReportHoldings, Review, Reviewed,
+    SetHolderState, Standing,
+};
+use crate::limits::{HOLDER_NAME, REVIEW_FILES, VOLUME_LIST};
 use crate::membership::TendMap;
 use crate::procedure::{Answer, Call, CallId, Read, ServiceId};
 use crate::streams::{Deliver, Trim};
-use crate::{Epoch, Refusal, UploadId, procedures};
+use crate::volumes::{
+    GetSites, LocateBlocks, Located, NoteBlocks, OpenVolume, OpenedVolume, Site, TouchVolumes, VolumeId,
+};
+use crate::{Epoch, HolderId, Refusal, UploadId, procedures};
 use serde::{Deserialize, Serialize};
 
 pub const BUILTIN: ServiceId = ServiceId(0);
@@ -29,10 +37,21 @@ procedures! {
     7: AwaitAnswer -> Answer, needs Read to "wait for a call";
     8: GetMap -> ClusterMap, needs Read to "read the map";
     9: GetEpoch -> Epoch, needs Read to "read the epoch";
-    10: LocateBlocks -> Vec<(u64, Extent)>, needs Read to "read data";
+    10: LocateOnBulk -> Vec<(u64, Extent)>, needs Read to "read data";
     11: AnnounceUnsureSave -> bool, needs Write to "save anything";
     12: HoldUnsureSaves -> u64, needs Replicate to "act as a store";
     13: IsLive -> bool, needs Read to "read data";
+    14: OpenVolume -> OpenedVolume, needs Write to "upload data";
+    15: TouchVolumes -> Vec<VolumeId>, needs Write to "upload data";
+    16: NoteBlocks -> (), needs Write to "upload data";
+    17: LocateBlocks -> Located, needs Read to "read data";
+    18: GetSites -> Vec<Site>, needs Read to "read data";
+    19: Heartbeat -> Standing, needs Hold to "act as a holder";
+    20: Review -> Reviewed, needs Hold to "act as a holder";
+    21: ReportHoldings -> (), needs Hold to "act as a holder";
+    22: ListHolders -> Vec<(HolderId, Holder)>, needs Watch to "look at the holders";
+    23: GetProtection -> Protection, needs Watch to "look at the holders";
+    24: SetHolderState -> (), needs Administer to "change the holders";
 }
 
 macro_rules! vital_and_idempotent {
@@ -68,8 +87,92 @@ impl Call for PutBlock {
     const IDEMPOTENT: bool = true;
 }
 
+/// A repeat opens another volume, which closes unused.
+impl Call for OpenVolume {
+    const IDEMPOTENT: bool = true;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        HOLDER_NAME.check(self.machine.len())?;
+        VOLUME_LIST.check(self.shun.len() + self.avoid.len())?;
+        Ok(Tally::default())
+    }
+}
+
+impl Call for TouchVolumes {
+    const IDEMPOTENT: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        tally_list(self.touch.len() + self.close.len())
+    }
+}
+
+impl Call for NoteBlocks {
+    const IDEMPOTENT: bool = true;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        tally_list(self.blocks.len())
+    }
+}
+
+impl Call for Heartbeat {
+    const IDEMPOTENT: bool = true;
+    const SIGNED: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        let names = [&self.name, &self.address, &self.zone, &self.machine];
+        names.iter().try_for_each(|name| HOLDER_NAME.check(name.len()))?;
+        Ok(Tally::default())
+    }
+}
+
+impl Call for ReportHoldings {
+    const IDEMPOTENT: bool = true;
+    const SIGNED: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        tally_list(self.findings.len())
+    }
+}
+
+impl Call for SetHolderState {
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
+
+fn tally_list(rows: usize) -> Result<Tally, Refusal> {
+    VOLUME_LIST.check(rows).map(|()| Tally::rows(rows))
+}
+
+impl Read for GetSites {
+    fn weigh(&self) -> Result<usize, Refusal> {
+        VOLUME_LIST.check(self.holders.len()).map(|()| 0)
+    }
+}
+
+impl Read for Review {
+    fn weigh(&self) -> Result<usize, Refusal> {
+        VOLUME_LIST.with_max(REVIEW_FILES).check(self.files.len()).map(|()| 0)
+    }
+}
+
 impl Read for AwaitAnswer {}
 impl Read for GetMap {}
 impl Read for GetEpoch {}
+impl Read for LocateOnBulk {}
 impl Read for LocateBlocks {}
+impl Read for ListHolders {}
+impl Read for GetProtection {}
 impl Read for IsLive {}

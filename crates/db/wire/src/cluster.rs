@@ -168,7 +168,13 @@ impl Store {
 
     /// Its state and health, in one word.
     pub fn condition(&self) -> &'static str {
-        match (self.state, self.health) {
+        self.state.condition(self.health)
+    }
+}
+
+impl StoreState {
+    pub(crate) fn condition(self, health: Health) -> &'static str {
+        match (self, health) {
             (StoreState::Removed, _) => "removed",
             (_, Health::Dead) => "dead",
             (_, Health::Silent) => "silent",

@@ -8,7 +8,8 @@
 //! partitions.
 
 use crate::limits::BLOCK_BYTES;
-use crate::{PartitionId, Time, UploadId, codec};
+use crate::volumes::{Hint, Placed};
+use crate::{PartitionId, Since, Time, UploadId, codec};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_schema::Row;
@@ -56,8 +57,11 @@ pub struct Striped {
     /// Tells this upload from another with the same number, which a restored backup has undone.
     pub linked_at: Time,
     pub size: u64,
-    /// Block `n` is on `stripes[n % stripes.len()]`.
+    /// The owner of block `n` is `stripes[n % stripes.len()]`. Only content from format 11 has several.
     pub stripes: Vec<PartitionId>,
+    /// It saves most readers a lookup. Content from format 11 has none.
+    #[serde(with = "Since::<12>")]
+    pub hint: Option<Hint>,
 }
 
 /// The checksum of a value. What a disk lacks reads as zeros, so only zeros may have the checksum of zeros.
@@ -97,7 +101,7 @@ impl Striped {
 }
 
 /// Content as a caller offers it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NewContent {
     Empty,
     /// A range of this call's blob.
@@ -111,12 +115,18 @@ pub enum NewContent {
         upload: UploadId,
         size: u64,
     },
+    /// All its blocks in order, in open volumes of this partition. All but the last have [`BLOCK_BYTES`].
+    Placed(Box<[Placed]>),
 }
 
 /// Begins an upload, on the work partition that will link it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginUpload {
+    /// Empty, if the blocks go to holders.
     pub stripes: Vec<PartitionId>,
+    /// The expected size, or 0. The call is refused as full if the holders have no room for that.
+    #[serde(with = "Since::<12>")]
+    pub size: u64,
 }
 
 /// Keeps uploads from being abandoned.

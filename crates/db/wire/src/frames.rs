@@ -1,8 +1,9 @@
-//! The frames between a client and a store.
+//! The frames between a client and a store or a holder.
 
 use crate::content::Extent;
 use crate::procedure::{Answer, Invocation};
-use crate::{PartitionId, Stamp};
+use crate::volumes::{Secret, VolumeId};
+use crate::{HolderId, PartitionId, Stamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +43,18 @@ pub enum Ask {
     /// The client has looked for a newer map, as [`Unconfirmed`](crate::Refusal::Unconfirmed) asks, and is still sent
     /// to this leader. The confirmation holds for this connection only.
     Confirm { partition: PartitionId },
+    /// A holder answers, with no bytes, once it has synced all the blocks. A repeat does no harm.
+    Put { holder: HolderId, volume: VolumeId, secret: Secret, blocks: Vec<BlockAt> },
+    /// A holder answers with the bare bytes, which it has checked against the checksum.
+    Get { holder: HolderId, volume: VolumeId, offset: u32, len: u32, checksum: u32 },
+}
+
+/// A block on its way into a volume.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BlockAt {
+    pub offset: u32,
+    pub checksum: u32,
+    pub bytes: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,6 +27,8 @@ numbers! {
     NodeId(u32);
     /// A large value that is stored in blocks. The top 16 bits are the partition that began its upload.
     UploadId(u64);
+    /// A process that holds volumes. A store's holder has the store's number.
+    HolderId(u64);
 }
 
 impl PartitionId {
@@ -41,6 +43,17 @@ impl UploadId {
 
     pub const fn maker(self) -> PartitionId {
         PartitionId((self.0 >> 48) as u16)
+    }
+}
+
+impl HolderId {
+    pub const fn of_store(node: NodeId) -> HolderId {
+        HolderId(node.0 as u64)
+    }
+
+    /// The store that it is a part of, if any.
+    pub fn store(self) -> Option<NodeId> {
+        self.0.try_into().ok().map(NodeId)
     }
 }
 

@@ -10,7 +10,7 @@
 //! - [`codec`] encodes values, [`streams`] carries them between partitions, [`repair`] names the phases of an unsafe
 //!   recovery, and [`cluster`] is the map.
 //! - [`refusal`] says why a request is refused, and [`limits`] when.
-//! - [`content`], [`membership`], [`placement`] and [`procedure`] are what requests are made of.
+//! - [`content`], [`volumes`], [`holders`], [`membership`], [`placement`] and [`procedure`] are what requests are made of.
 //! - [`cost`] weighs a request, [`builtin`] has the database's own procedures, and [`frames`] carries them all.
 
 pub mod builtin;
@@ -23,6 +23,7 @@ pub mod format;
 pub mod frames;
 pub mod histogram;
 pub mod history;
+pub mod holders;
 pub mod ids;
 pub mod limits;
 pub mod membership;
@@ -34,9 +35,10 @@ pub mod repair;
 pub mod roles;
 pub mod streams;
 pub mod time;
+pub mod volumes;
 
 pub use format::{FORMAT_VERSION, Format, Since};
-pub use ids::{Name, NodeId, PartitionId, UploadId};
+pub use ids::{HolderId, Name, NodeId, PartitionId, UploadId};
 pub use limits::Limit;
 pub use refusal::{Misuse, Refusal, ensure};
 pub use time::{Clock, Epoch, Stamp, Time};

@@ -32,8 +32,24 @@ pub const MAX_BLOB_CONTENT_BYTES: usize = 64 << 10;
 pub const BLOCK_BYTES: usize = 1 << 20;
 /// The most bulk partitions that one upload is striped over.
 pub const MAX_STRIPES: usize = 8;
-/// An upload that is neither touched nor linked for this many ticks is abandoned.
+/// An upload that is neither touched nor linked for this many ticks is abandoned. An open volume is then closed.
 pub const UPLOAD_TICKS: u64 = 300;
+/// A volume that must move stays open for so long, so that its writer can link the blocks that are already there.
+pub const RETIRING_TICKS: u64 = 3000;
+/// The size of a volume.
+pub const VOLUME_BYTES: u32 = 64 << 20;
+/// Blocks begin at multiples of this, so that each can give its disk space back alone.
+pub const BLOCK_ALIGNMENT: u32 = 4 << 10;
+/// The call that links content can list this many blocks of it. Longer content needs an upload.
+pub const MAX_LISTED_BLOCKS: usize = 64;
+/// How often a holder sends a heartbeat.
+pub const BEAT: Duration = Duration::from_secs(2);
+/// A holder that has sent none for this many ticks is silent, and gets no new volume.
+pub const SILENT_TICKS: u64 = 70;
+/// All the holders that a cluster has ever had.
+pub const MAX_HOLDERS: usize = 1 << 16;
+/// The files that a holder lists in one review.
+pub const REVIEW_FILES: usize = 1024;
 
 /// Senders cut their work into calls of about this size, blob included.
 pub const CALL_BYTES: usize = 1 << 20;
@@ -96,6 +112,9 @@ limits! {
     ARGUMENTS: "a call without its blob", MAX_ARGUMENT_BYTES, "bytes", "send it in several";
     VALUES: "a call", MAX_CALL_VALUES, "values in its lists", "send it in several";
     ROWS: "a call", MAX_CALL_ROWS, "rows to touch", "send it in several";
+    LISTED_BLOCKS: "content that is linked without an upload", MAX_LISTED_BLOCKS, "blocks", "begin an upload";
+    VOLUME_LIST: "a request about volumes or holders", PAGE_ROWS, "items in a list", "send it in several";
+    HOLDER_NAME: "a holder's name, address, zone or machine", 255, "bytes", "shorten it";
     WEIGHT: "a call", CALL_WEIGHT, "bytes of weight", "send it in several, or give the stores more memory";
 }
 

@@ -73,6 +73,9 @@ pub enum Refusal {
     /// The request was not acted on.
     #[error("the cluster is being repaired after an unsafe recovery; `tablestack status` shows the progress")]
     Repairing,
+    /// It says nothing of the holder that was meant.
+    #[error("another holder has this address now")]
+    WrongHolder,
 }
 
 /// An enum of reasons to refuse. [`refusals!`](crate::refusals) implements this.

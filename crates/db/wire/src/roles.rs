@@ -32,6 +32,8 @@ pub enum Right {
     Administer,
     /// To act as a store.
     Replicate,
+    /// To act as a holder.
+    Hold,
 }
 
 /// What a certificate or a password proves. It is no secret, and is written as `observer-3f9a0c17d2b4e865`.
@@ -60,7 +62,7 @@ impl Role {
             Role::Observer => matches!(right, Right::Read | Right::Watch),
             Role::Submitter => matches!(right, Right::Read | Right::Watch | Right::Write | Right::Submit),
             Role::Worker => matches!(right, Right::Read | Right::Write | Right::Work),
-            Role::Admin => right != Right::Replicate,
+            Role::Admin => !matches!(right, Right::Replicate | Right::Hold),
             // A store holds the rows, so nothing could be kept from it.
             Role::Store => true,
         }

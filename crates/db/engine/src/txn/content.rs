@@ -70,11 +70,17 @@ impl Adoption<'_> {
                 self.extents.push(extent);
                 Ok(Content::Small { partition: self.txn.here(), extent })
             }
+            NewContent::Placed(_) => Err(Refusal::UploadExpired),
             NewContent::Uploaded { upload, size } => {
                 let row = self.txn.content.uploads.get(&upload).ok_or(Refusal::UploadExpired)?;
                 ensure(self.uploads.insert(upload), Misuse::LinkedTwice)?;
-                let striped =
-                    Striped { upload, linked_at: self.txn.now(), size, stripes: row.stripes.clone() };
+                let striped = Striped {
+                    upload,
+                    linked_at: self.txn.now(),
+                    size,
+                    stripes: row.stripes.clone(),
+                    hint: None,
+                };
                 Ok(Content::Large(Arc::new(striped)))
             }
         }

@@ -128,7 +128,9 @@ impl ReplicaThread {
                 leader.confirmed.insert(from);
                 cx.answer(asker, Ok(Default::default()));
             }),
-            Ask::Fetch { .. } | Ask::Status { .. } => Err(Misuse::NotForLeader.into()),
+            Ask::Fetch { .. } | Ask::Status { .. } | Ask::Put { .. } | Ask::Get { .. } => {
+                Err(Misuse::NotForLeader.into())
+            }
         };
         if let Err(refusal) = taken {
             self.cx.answer(asker, Err(refusal));

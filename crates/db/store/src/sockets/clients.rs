@@ -95,6 +95,7 @@ impl Client {
                 Ask::Call { partition, .. } | Ask::Read { partition, .. } => {
                     self.pass_on(partition, request, cost, bytes).await;
                 }
+                Ask::Put { .. } | Ask::Get { .. } => {}
                 Ask::Confirm { partition } => self.pass_on(partition, request, cost, bytes).await,
                 Ask::Fetch { partition, extents } => self.fetcher.fetch(request.id, partition, extents).await,
                 Ask::Status { known_map } => self.outbox.send(&status(&self.node, request.id, known_map)),

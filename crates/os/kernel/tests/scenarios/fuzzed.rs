@@ -49,7 +49,7 @@ fn a_task_that_peeks_into_a_directory_fails() {
 #[test]
 fn an_upload_that_is_mailed_as_empty_is_freed_with_its_job() {
     let mut scenario = one_task();
-    let begun = scenario.call(WORK, BeginUpload { stripes: vec![PartitionId(BULK as u16)] });
+    let begun = scenario.call(WORK, BeginUpload { stripes: vec![PartitionId(BULK as u16)], size: 0 });
     let upload = codec::decode(&begun.unwrap()).unwrap();
     scenario.blob_bytes = 1;
     scenario.call(BULK, PutBlock { upload, block: 0, checksum: 0 }).unwrap();

@@ -43,7 +43,7 @@ impl Scenario {
     }
 
     fn upload(&mut self, maker: usize) -> (UploadId, NewContent) {
-        let begun = self.call(maker, BeginUpload { stripes: vec![PartitionId(BULK as u16)] });
+        let begun = self.call(maker, BeginUpload { stripes: vec![PartitionId(BULK as u16)], size: 0 });
         let upload = codec::decode(&begun.unwrap()).unwrap();
         self.call(BULK, PutBlock { upload, block: 0, checksum: 0 }).unwrap();
         (upload, NewContent::Uploaded { upload, size: 1 })

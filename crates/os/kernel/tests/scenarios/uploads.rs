@@ -27,7 +27,7 @@ fn cluster() -> Scenario {
 }
 
 fn begin(scenario: &mut Scenario) -> UploadId {
-    let begun = scenario.call(MAKER, BeginUpload { stripes: vec![PartitionId(BULK as u16)] });
+    let begun = scenario.call(MAKER, BeginUpload { stripes: vec![PartitionId(BULK as u16)], size: 0 });
     codec::decode(&begun.unwrap()).unwrap()
 }
 

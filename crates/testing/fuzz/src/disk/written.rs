@@ -106,8 +106,11 @@ fn write(
 fn calls(round: usize, bytes: &[u8]) -> [(PartitionId, Call); 2] {
     let checksum = codec::checksum(bytes);
     let content = NewContent::InBlob { offset: 0, len: bytes.len() as u32, checksum };
-    let write =
-        |name| FileOp::Write { path: format!("/{round}/{name}").parse().unwrap(), content, replace: false };
+    let write = |name| FileOp::Write {
+        path: format!("/{round}/{name}").parse().unwrap(),
+        content: content.clone(),
+        replace: false,
+    };
     let ops = (0..if round == 0 { NAMES } else { 1 }).map(write).collect();
     let block = PutBlock { upload: UploadId::new(WORK, 1), block: round as u64, checksum };
     [(WORK, Transact { ops }.into()), (BULK, block.into())]

@@ -42,7 +42,11 @@ pub fn try_mutants(database: &Database, request: &Request, timeout_ticks: u64) {
                 let read = Invocation(garble(&read.0, random).into());
                 let _ = copy.application().prepare(&read).map(|read| copy.read(&read));
             }
-            Ask::Fetch { .. } | Ask::Status { .. } | Ask::Confirm { .. } => {}
+            Ask::Fetch { .. }
+            | Ask::Status { .. }
+            | Ask::Confirm { .. }
+            | Ask::Put { .. }
+            | Ask::Get { .. } => {}
         }
     }
     // Some harm shows only after a timeout.

@@ -272,7 +272,7 @@ impl Store {
                 }
                 return incarnation.replica_thread.request(now, from, weighed);
             }
-            Ask::Confirm { .. } => {
+            Ask::Confirm { .. } | Ask::Put { .. } | Ask::Get { .. } => {
                 return incarnation.replica_thread.request(now, from, weighed);
             }
             Ask::Fetch { partition, .. }

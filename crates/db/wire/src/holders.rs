@@ -1,0 +1,226 @@
+//! What a holder says to the database, and what it is told.
+//!
+//! A *holder* is a process with a disk, which keeps copies of [volumes](crate::volumes). Every store contains one. A
+//! holder sends [`Heartbeat`]s to the map partition, and asks each owner in turn for a [`Review`]. It deletes only what
+//! a [`Verdict`] names, and it finishes deleting before it asks that owner again.
+
+use crate::cluster::{Health, StoreState};
+use crate::volumes::{self, Site, Span, VolumeId};
+use crate::{HolderId, Name, NodeId, refusals};
+use serde::{Deserialize, Serialize};
+use std::ops::Range;
+use tablestack_schema::Row;
+
+/// How a holder proves who it is.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Identity {
+    /// Only a store's credential may say this.
+    Store(NodeId),
+    /// A random number, which a separate holder keeps in its folder.
+    Key(u128),
+}
+
+/// Registers a holder, and keeps it up. It goes to the map partition, every [`BEAT`](crate::limits::BEAT).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub identity: Identity,
+    /// A store's holder has the store's own name, address and zone, whatever these three say.
+    pub name: Name,
+    pub address: Name,
+    pub zone: Name,
+    pub machine: Name,
+    pub disk_bytes: u64,
+    /// How much more it would take. It is 0 if the holder refuses blocks.
+    pub room_bytes: u64,
+    /// What it has yet to read back since it started.
+    pub unchecked_bytes: u64,
+    /// After so long a silence its volumes are copied elsewhere. A store's holder dies with the store instead.
+    pub dead_after_ticks: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub state: StoreState,
+    /// The map lists the revoked credentials.
+    pub map_version: u64,
+}
+
+/// A row of the table of holders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, Row)]
+pub struct Holder {
+    /// Its name, such as `store-1`.
+    pub name: Name,
+    /// `host:port`
+    pub address: Name,
+    /// Holders in one zone are likely to fail together.
+    pub zone: Name,
+    /// Its machine's own name.
+    pub machine: Name,
+    /// What the operator wants of it.
+    pub state: StoreState,
+    /// Whether partition 0 hears it.
+    pub health: Health,
+    /// The size of its disk.
+    pub disk_bytes: u64,
+    /// How much more it would take. Only partition 0 has the latest figure.
+    pub room_bytes: u64,
+    /// What it has yet to read back since it started. Only partition 0 has the latest figure.
+    pub unchecked_bytes: u64,
+}
+
+/// Reads a page of the table of holders, on any partition. An empty page is the last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ListHolders {
+    pub after: Option<HolderId>,
+}
+
+/// Drains a separate holder, takes that back, or gives the holder up for good, **with any block that only it has**. It
+/// goes to the map partition. A store's holder has the store's state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetHolderState {
+    pub holder: HolderId,
+    pub state: StoreState,
+}
+
+/// Asks an owner what a holder should do.
+///
+/// The answer covers the volumes that have changed since the last review, and a range of serial numbers. The changes
+/// make the holder prompt. The ranges make it right, so it keeps passing over all of them, a page at a time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Review {
+    pub holder: HolderId,
+    /// [`Reviewed::revision`] of the last review that the holder has acted on, or 0. `u64::MAX` asks for no changes.
+    pub changed_after: u64,
+    pub serials: Range<u64>,
+    /// All the holder's files of this owner within that range, in order, and at most
+    /// [`REVIEW_FILES`](crate::limits::REVIEW_FILES). Each comes with the revision of the last verdict that the holder has
+    /// carried out in full, or 0.
+    pub files: Vec<(VolumeId, u64)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reviewed {
+    /// They leave out the listed files whose revision is the latest, and may name volumes of which the holder has no file.
+    pub verdicts: Vec<(VolumeId, Verdict)>,
+    /// The changes are covered up to this revision.
+    pub revision: u64,
+    /// More changes are waiting, so the holder should ask again at once.
+    pub has_more: bool,
+    /// Some changes are forgotten, so the holder should pass over all its files without a pause.
+    pub missed_changes: bool,
+    /// The range is covered below this serial number.
+    pub covered_below: u64,
+    /// The peers that the verdicts name.
+    pub sites: Vec<Site>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    /// Delete the file. The volume has no block left, or enough other holders have it whole.
+    Delete,
+    /// The writer may still add to the volume. Free only these blocks.
+    Open {
+        revision: u64,
+        number: u64,
+        freed: Vec<Span>,
+    },
+    Closed(Listing),
+    /// Other holders should have the volume, but not all do yet. Keep the file, and [offer](Finding::Offer) it.
+    Offer,
+    /// The owner has never issued this name. Keep the file, and warn.
+    Unknown,
+}
+
+/// All that a closed volume contains. The holder frees the rest of its file, and fetches what it lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub revision: u64,
+    /// The number of this holder's holding, which its reports must repeat.
+    pub number: u64,
+    /// Whether the owner takes this copy for whole. If not, the holder checks it, fills it and says so.
+    pub is_whole: bool,
+    /// The holder is being drained, so it need not fetch anything.
+    pub is_leaving: bool,
+    /// In order of offset.
+    pub blocks: Vec<Span>,
+    /// The volume's other holders. Whole copies come first.
+    pub peers: Vec<HolderId>,
+}
+
+/// Tells an owner about some of its volumes. A repeat does no harm, and a report that is out of date is ignored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReportHoldings {
+    pub identity: Identity,
+    pub findings: Vec<(VolumeId, Finding)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Finding {
+    /// Every block of the [`Listing`] with this number is synced here.
+    Whole { number: u64 },
+    /// Some block is missing or damaged here. The holding gets a new number, which the next review tells.
+    Lacking { number: u64 },
+    /// The blocks at these offsets are missing here, and every peer has denied having them.
+    Lost { number: u64, offsets: Vec<u32> },
+    /// The answer to [`Verdict::Offer`].
+    Offer,
+}
+
+/// Asks an owner how well its volumes are protected.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct GetProtection {
+    pub holder: Option<HolderId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Protection {
+    pub volumes: u64,
+    /// The size of their blocks, without the copies.
+    pub live_bytes: u64,
+    /// The volumes that are short of a whole copy, or are moving.
+    pub unsettled: u64,
+    /// Those of them with a block that no holder has.
+    pub with_lost_blocks: u64,
+    /// The volumes that name the holder that was asked about.
+    pub held: u64,
+    /// Whether the owner could still give that holder another. A holder is drained once no owner holds or could.
+    pub could_place: bool,
+}
+
+refusals! {
+    pub enum HolderRefusal as Declined {
+        #[error("there is no holder {0}")]
+        NoSuchHolder(HolderId),
+        #[error("{0} has been removed; empty its folder to join it as a new holder")]
+        Removed(Name),
+        #[error("{0} is a store's holder; drain or remove the store")]
+        PartOfStore(Name),
+        #[error("only a store may speak for a store's holder")]
+        NotAStore,
+        #[error("the cluster has had too many holders")]
+        TooMany,
+    }
+}
+
+impl Identity {
+    pub fn holder(self) -> HolderId {
+        match self {
+            Identity::Store(node) => HolderId::of_store(node),
+            // Ids have 63 bits, so that SQL shows them as they are. The top one keeps them apart from the stores'.
+            Identity::Key(key) => HolderId(volumes::hash(key) >> 2 | 1 << 62),
+        }
+    }
+}
+
+impl std::fmt::Debug for Identity {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "holder {}", self.holder())
+    }
+}
+
+impl Holder {
+    /// Its state and health, in one word.
+    pub fn condition(&self) -> &'static str {
+        self.state.condition(self.health)
+    }
+}
