@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::content::{Address, Extent};
-use tablestack_wire::{Misuse, PartitionId, Refusal, Time, UploadId, ensure};
+use tablestack_wire::{Misuse, PartitionId, Refusal, Since, Time, UploadId, ensure};
 
 /// The count of uploads.
 #[derive(Clone, Default, Tables)]
@@ -54,6 +54,12 @@ pub struct Upload {
     pub stripes: Vec<PartitionId>,
     /// The tick at which it was last touched.
     pub touched: u64,
+    /// The size of the blocks that have been noted.
+    #[serde(with = "Since::<12>")]
+    pub bytes: u64,
+    /// Where the last of those blocks ends. They leave no gap if this equals `bytes`.
+    #[serde(with = "Since::<12>")]
+    pub end: u64,
 }
 
 impl Storage {
@@ -102,22 +108,8 @@ impl Storage {
         };
     }
 
-    pub(crate) fn blocks_of(&self, upload: UploadId, from: u64) -> impl Iterator<Item = (u64, Extent)> {
+    pub fn blocks_of(&self, upload: UploadId, from: u64) -> impl Iterator<Item = (u64, Extent)> {
         let rows = self.blocks.iter_from(&(upload, from));
         rows.map_while(move |&((owner, block), extent)| (owner == upload).then_some((block, extent)))
-    }
-
-    /// Drops one reference to an upload.
-    pub(crate) fn release_upload(&mut self, upload: UploadId) {
-        match self.shared_uploads.remove(&upload) {
-            Some(references @ 2..) => _ = self.shared_uploads.insert(upload, references - 1),
-            _ => self.free_blocks(upload),
-        }
-    }
-
-    pub(crate) fn free_blocks(&mut self, upload: UploadId) {
-        self.unlinked.remove(&upload);
-        let free = |_, extent: Extent| _ = self.blobs.remove(&extent.address);
-        self.blocks.drain_from(&(upload, 0), |&(owner, _)| owner == upload, free);
     }
 }

@@ -9,7 +9,8 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `header`, [`invariant`], [`events`], `dedup`, [`streams`], [`content`] and [`repair`] are the database's own tables.
+//! - `header`, [`invariant`], [`events`], `dedup`, [`streams`], [`content`], [`holders`], [`volumes`] and [`repair`] are the
+//!   database's own tables.
 //! - `system` gathers those, and `txn` is how a procedure changes them.
 //! - `service` says what a service is, and `builtin` is the service of the database's own procedures.
 //! - `upgrade` says how data of the format before is opened.
@@ -22,6 +23,7 @@ mod database;
 mod dedup;
 pub mod events;
 mod header;
+pub mod holders;
 pub mod invariant;
 pub mod repair;
 mod service;
@@ -29,6 +31,7 @@ pub mod streams;
 mod system;
 mod txn;
 mod upgrade;
+pub mod volumes;
 
 pub use application::{Application, Listed};
 pub use database::{Database, PreparedRead};

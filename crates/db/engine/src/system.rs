@@ -3,15 +3,21 @@
 use crate::content::Storage;
 use crate::dedup::Dedup;
 use crate::events::Events;
+use crate::holders::Holders;
 use crate::repair::Repair;
 use crate::streams::Streams;
+use crate::volumes::{Policy, Volume, Volumes};
 use crate::{Header, Outbox, check};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_tables::{LoadError, Source, Tables, load_value};
-use tablestack_wire::cluster::{ClusterMap, PartitionKind};
+use tablestack_wire::cluster::{ClusterMap, Health, PartitionKind, StoreState};
+use tablestack_wire::content::Extent;
+use tablestack_wire::holders::Protection;
 use tablestack_wire::limits::{CRAMPED_DIVISOR, MAX_BATCH_BYTES};
-use tablestack_wire::{Format, Misuse, PartitionId, Refusal, Stamp, Time, ensure};
+use tablestack_wire::volumes::{Place, Site, VolumeId};
+use tablestack_wire::{Format, HolderId, Misuse, PartitionId, Refusal, Stamp, Time, ensure};
 
 /// A partition that has left a batch unconfirmed for this long is probably down.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
@@ -44,6 +50,12 @@ pub struct System {
     #[tables]
     #[since(12)]
     pub repair: Repair,
+    #[tables]
+    #[since(12)]
+    pub holders: Holders,
+    #[tables]
+    #[since(12)]
+    pub volumes: Volumes,
 }
 
 impl System {
@@ -148,6 +160,69 @@ impl System {
         self.header.unsafe_recoveries > 0
     }
 
+    /// How many holders each volume should have.
+    pub fn copies(&self) -> usize {
+        self.map.copies.max(1).into()
+    }
+
+    pub(crate) fn policy(&self) -> Policy<'_> {
+        Policy { holders: &self.holders, copies: self.copies(), ticks: self.all_ticks }
+    }
+
+    pub(crate) fn volumes_mut(&mut self) -> (&mut Volumes, Policy<'_>) {
+        let policy = Policy { holders: &self.holders, copies: self.copies(), ticks: self.all_ticks };
+        (&mut self.volumes, policy)
+    }
+
+    pub fn volume(&self, id: VolumeId) -> Option<&Volume> {
+        self.volumes
+            .volumes
+            .get(&id.serial)
+            .filter(|volume| volume.lock == id.lock && id.owner == self.partition)
+    }
+
+    /// Where a row of `blocks` points.
+    pub fn place_of(&self, extent: Extent) -> Option<(Place, &Volume)> {
+        let serial = extent.address.segment.serial();
+        let row = self.volumes.volumes.get(&serial)?;
+        let volume = VolumeId { owner: self.partition, serial, lock: row.lock };
+        Some((Place { volume, span: extent.into() }, row))
+    }
+
+    /// The holders that may have the volume's blocks. Those with a whole copy come first.
+    pub fn holders_of(&self, volume: &Volume) -> Vec<HolderId> {
+        volume.holders().filter(|&holder| !self.holders.is_removed(holder)).collect()
+    }
+
+    /// How to reach each of these holders, unless it is unknown or removed.
+    pub(crate) fn sites(&self, holders: impl IntoIterator<Item = HolderId>) -> Vec<Site> {
+        let site = |holder: HolderId| {
+            let (address, machine, health) = match self.holders.holders.get(&holder) {
+                Some(row) if row.state == StoreState::Removed => return None,
+                Some(row) => (&row.address, &row.machine, row.health),
+                None => {
+                    let store = self.map.stores.get(&holder.store()?)?;
+                    (&store.address, &store.host, Health::Silent)
+                }
+            };
+            Some(Site { holder, address: address.clone(), machine: machine.clone(), health })
+        };
+        BTreeSet::from_iter(holders).into_iter().filter_map(site).collect()
+    }
+
+    /// It reads no more than a few rows.
+    pub fn protection(&self, holder: Option<HolderId>) -> Protection {
+        let volumes = &self.volumes;
+        Protection {
+            volumes: volumes.volumes.len() as u64,
+            live_bytes: volumes.live_bytes,
+            unsettled: (volumes.unsettled_volumes.len() as u64).max(volumes.is_scanning().into()),
+            with_lost_blocks: volumes.lost_volumes.len() as u64,
+            held: holder.and_then(|holder| volumes.holding_counts.get(&holder)).map_or(0, |&count| count),
+            could_place: holder.is_some_and(|holder| self.holders.stays(holder)),
+        }
+    }
+
     pub(crate) fn holds_unsure_saves(&self) -> bool {
         self.ticks() < self.unsure_saves_held_until
     }
@@ -158,7 +233,16 @@ impl System {
             let largest = outbox.iter_from(0).map(|batch| batch.messages.len()).max().unwrap_or(0);
             check!(largest <= MAX_BATCH_BYTES, "a batch for partition {to} has {largest} bytes");
         }
-        Ok(())
+        let mut named = Vec::from_iter(self.content.blocks.iter().map(|&(_, extent)| extent));
+        named.retain(|extent| {
+            !(self.is_kind(self.partition, PartitionKind::Bulk)
+                && self.content.blobs.contains(&extent.address))
+        });
+        named.sort_unstable();
+        let live = self.volumes.volume_blocks.iter().filter(|(_, row)| !row.is_freed);
+        let live = live.map(|&(address, row)| Extent { address, len: row.len, checksum: row.checksum });
+        check!(live.eq(named), "the uploads' blocks are not those of the volumes");
+        self.volumes.check()
     }
 
     pub(crate) fn census(&self) -> Vec<(&'static str, usize)> {
@@ -167,6 +251,7 @@ impl System {
             ("blobs", content.blobs.len()),
             ("uploads", content.uploads.len()),
             ("blocks", content.blocks.len()),
+            ("volumes", self.volumes.volumes.len()),
             ("unlinked uploads", content.unlinked.len()),
             ("shared uploads", content.shared_uploads.len()),
             ("fragments of partition messages", streams.fragments.len()),

@@ -1,8 +1,11 @@
 //! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
 
+mod holders;
 mod references;
+mod review;
 mod step;
 mod uploads;
+mod volumes;
 
 use crate::dedup::MARK_EVERY_TICKS;
 use crate::txn::SystemMessage;
@@ -13,12 +16,16 @@ use tablestack_wire::cluster::{
     AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, PartitionKind,
 };
 use tablestack_wire::content::{BeginUpload, IsLive, LocateBlocks, PutBlock, TouchUploads};
+use tablestack_wire::holders::{
+    GetProtection, Heartbeat, ListHolders, ReportHoldings, Review, SetHolderState,
+};
 use tablestack_wire::limits::KEPT_ANSWER_BYTES;
 use tablestack_wire::membership::TendMap;
 use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::repair::Phase;
 use tablestack_wire::streams::{Deliver, Trim};
-use tablestack_wire::{Epoch, Refusal, ensure};
+use tablestack_wire::volumes::{self as wire, GetSites, NoteBlocks, OpenVolume, TouchVolumes};
+use tablestack_wire::{Epoch, PartitionId, Refusal, ensure};
 
 /// Long enough for a query to open an epoch, and for the partition to hear of it.
 const HOLD_TICKS: u64 = 10;
@@ -37,6 +44,17 @@ impl Service for Builtin {
         Stored::call::<BeginUpload>(),
         Stored::call::<TouchUploads>(),
         Stored::call::<PutBlock>(),
+        Stored::call::<OpenVolume>(),
+        Stored::call::<TouchVolumes>(),
+        Stored::call::<NoteBlocks>(),
+        Stored::call::<Heartbeat>(),
+        Stored::call::<ReportHoldings>(),
+        Stored::call::<SetHolderState>(),
+        Stored::read::<wire::LocateBlocks>(),
+        Stored::read::<GetSites>(),
+        Stored::read::<Review>(),
+        Stored::read::<ListHolders>(),
+        Stored::read::<GetProtection>(),
         Stored::read::<AwaitAnswer>(),
         Stored::read::<GetMap>(),
         Stored::read::<GetEpoch>(),
@@ -53,6 +71,11 @@ impl Service for Builtin {
             Occasion::Tick => {
                 uploads::review(txn);
                 review_answers(txn);
+                if txn.here() == PartitionId::MAP {
+                    txn.watch_holders();
+                }
+                let (volumes, policy) = txn.system.volumes_mut();
+                volumes.on_tick(&policy);
             }
             // Before the first election there is no history that could have been undone.
             Occasion::Elected { last_term: 1.. } => step::on_election(txn),
@@ -79,17 +102,20 @@ impl Handle<Builtin> for SystemMessage {
             | SystemMessage::UploadFreed(_)
             | SystemMessage::RepeatUploadFreed(..)
             | SystemMessage::UploadFreedAgain(_)
+            | SystemMessage::FreeRest(_)
             | SystemMessage::UploadDoubted(..)
             | SystemMessage::UploadAbandoned(..)
                 if is_repairing => {}
             SystemMessage::FreeExtent(address) => content.free_extent(address),
             SystemMessage::UploadLinked(upload) => _ = content.unlinked.remove(&upload),
-            SystemMessage::UploadFreed(upload) => content.release_upload(upload),
+            SystemMessage::UploadFreed(upload) => txn.release_upload(upload),
+            SystemMessage::FreeRest(upload) => txn.free_blocks(upload),
+            SystemMessage::Holder(holder, row) => txn.on_holder(holder, row),
             SystemMessage::RepeatUploadFreed(upload, stripes) => {
                 stripes.into_iter().for_each(|to| txn.send(to, &SystemMessage::UploadFreedAgain(upload)))
             }
             SystemMessage::UploadFreedAgain(upload) if content.shared_uploads.contains(&upload) => {}
-            SystemMessage::UploadFreedAgain(upload) => content.free_blocks(upload),
+            SystemMessage::UploadFreedAgain(upload) => txn.free_blocks(upload),
             SystemMessage::UploadDoubted(upload, _) if content.uploads.contains(&upload) => {}
             SystemMessage::UploadDoubted(upload, asked_at) => {
                 txn.send(from.partition, &SystemMessage::UploadAbandoned(upload, asked_at))

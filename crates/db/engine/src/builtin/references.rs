@@ -2,28 +2,33 @@
 //!
 //! The counts are set to zero, the services [count](Txn::count) what their rows hold, and whatever is still at zero is
 //! freed. Small values are counted in their own rows, so they need no more memory. A large value takes one small row on
-//! each of its bulk partitions, until the sweep.
+//! each of its owners, until the sweep.
 
 use super::Builtin;
 use crate::repair::{ROWS_A_STEP, step_of};
 use crate::txn::repair::Reference;
 use crate::{Handle, Message, Sender, System, Txn};
 use serde::{Deserialize, Serialize};
-use tablestack_wire::UploadId;
 use tablestack_wire::builtin::BUILTIN;
 use tablestack_wire::cluster::PartitionKind;
 use tablestack_wire::content::Address;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::ServiceId;
 use tablestack_wire::repair::Phase;
+use tablestack_wire::{PartitionId, UploadId};
 
 const RESET: Phase = Phase::Mend(0);
+const SEND_HOLDERS: Phase = Phase::Mend(1);
+const DOUBT_VOLUMES: Phase = Phase::Mend(2);
+/// Doubting a volume costs about as much as this many rows.
+const ROWS_A_VOLUME: usize = 8;
 
 /// The next step of a scan, which a partition sends to itself. The phase says what the scan does.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Scan {
     Blobs(Address),
     Uploads(UploadId),
+    Volumes(u64),
 }
 
 impl Message for Scan {
@@ -32,20 +37,35 @@ impl Message for Scan {
 }
 
 pub(super) fn on_phase(txn: &mut Txn, phase: Phase) {
-    let is_bulk = txn.is_kind(txn.here(), PartitionKind::Bulk);
-    let System { content, repair, .. } = &mut txn.system;
+    let (here, is_bulk) = (txn.here(), txn.is_kind(txn.here(), PartitionKind::Bulk));
+    let System { content, repair, volumes, holders, .. } = &mut txn.system;
     match phase {
         Phase::End => {
             content.uploads_begun = repair.leap(content.uploads_begun);
-            // Blocks that were acknowledged may be gone, so no upload from before may be linked.
+            // Holders have seen the numbers of the lost time, and must look at all their files again.
+            (volumes.issued, volumes.revision) = (repair.leap(volumes.issued), repair.leap(volumes.revision));
+            volumes.forgotten_through = volumes.revision;
+            // Holders may have freed blocks in the lost time, so no upload from before may be linked.
             if !Bug::LinkAfterLoss.is_planted() {
                 content.uploads = Default::default();
             }
         }
-        RESET if is_bulk => (content.unlinked, content.shared_uploads) = Default::default(),
-        Phase::Free | Phase::Check if is_bulk => txn.send(txn.here(), &Scan::Uploads(UploadId::default())),
-        RESET | Phase::Free | Phase::Check => txn.send(txn.here(), &Scan::Blobs(Address::default())),
+        RESET => {
+            (content.unlinked, content.shared_uploads) = Default::default();
+            if here != PartitionId::MAP {
+                *holders = Default::default();
+            }
+        }
+        SEND_HOLDERS if here == PartitionId::MAP => {
+            Vec::from_iter(txn.other_partitions()).into_iter().for_each(|to| txn.send_holders(to));
+        }
+        DOUBT_VOLUMES => txn.send(here, &Scan::Volumes(0)),
+        Phase::Free | Phase::Check => txn.send(here, &Scan::Uploads(UploadId::default())),
+        Phase::Serve => txn.forgive_silence(),
         _ => {}
+    }
+    if matches!(phase, RESET | Phase::Free | Phase::Check) && !is_bulk {
+        txn.send(here, &Scan::Blobs(Address::default()));
     }
 }
 
@@ -80,10 +100,13 @@ impl Handle<Builtin> for Reference {
 
 impl Handle<Builtin> for Scan {
     fn handle(self, _: &mut Builtin, txn: &mut Txn, _: Sender) {
-        let Some(phase @ (RESET | Phase::Free | Phase::Check)) = txn.repair.phase() else { return };
+        let Some(phase @ (RESET | DOUBT_VOLUMES | Phase::Free | Phase::Check)) = txn.repair.phase() else {
+            return;
+        };
         let next = match self {
             Scan::Blobs(from) => scan_blobs(txn, phase, from).map(Scan::Blobs),
             Scan::Uploads(from) => scan_uploads(txn, phase, from).map(Scan::Uploads),
+            Scan::Volumes(from) => scan_volumes(txn, from).map(Scan::Volumes),
         };
         next.iter().for_each(|next| txn.send(txn.here(), next));
     }
@@ -116,20 +139,28 @@ fn scan_uploads(txn: &mut Txn, phase: Phase, mut from: UploadId) -> Option<Uploa
     let mut rows = 0;
     while rows < ROWS_A_STEP {
         let &((upload, _), _) = txn.content.blocks.iter_from(&(from, 0)).next()?;
-        let sizes = txn.content.blocks_of(upload, 0).map(|(_, extent)| u64::from(extent.len));
-        let (blocks, bytes) = sizes.fold((0, 0), |(blocks, bytes), size| (blocks + 1, bytes + size));
+        txn.spend(1);
+        rows += 1;
         match (phase, txn.content.shared_uploads.get(&upload).copied()) {
             (Phase::Free, None) => {
-                txn.system.content.free_blocks(upload);
+                let (blocks, bytes) = txn.free_some_blocks(upload);
                 txn.findings().bytes_freed += bytes;
+                (rows, from) = (rows + blocks, upload);
+                continue;
             }
             (Phase::Free, Some(1)) => _ = txn.system.content.shared_uploads.remove(&upload),
             (Phase::Check, references) => txn.credit(references.unwrap_or(1).into()),
             _ => {}
         }
-        txn.spend(blocks);
-        rows += blocks;
         from = UploadId(upload.0.checked_add(1)?);
     }
     Some(from)
+}
+
+fn scan_volumes(txn: &mut Txn, from: u64) -> Option<u64> {
+    let (rows, next) = step_of(txn.volumes.volumes.iter_from(&from));
+    txn.spend(rows.len() * ROWS_A_VOLUME);
+    let (volumes, policy) = txn.system.volumes_mut();
+    rows.into_iter().for_each(|(serial, _)| volumes.doubt(serial, &policy));
+    next
 }

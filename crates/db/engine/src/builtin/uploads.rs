@@ -25,13 +25,22 @@ const DOUBT_EVERY: Duration = Duration::from_secs(10);
 impl Run<Builtin> for BeginUpload {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<UploadId, Refusal> {
         txn.require_kind(PartitionKind::Work)?;
-        ensure((1..=MAX_STRIPES).contains(&self.stripes.len()), Misuse::StripeCount)?;
+        ensure((0..=MAX_STRIPES).contains(&self.stripes.len()), Misuse::StripeCount)?;
         let is_bulk = |&stripe: &_| txn.is_kind(stripe, PartitionKind::Bulk);
         ensure(self.stripes.iter().all(is_bulk), Misuse::WrongPartition(PartitionKind::Bulk))?;
+        // Before the holders are up, their room is unknown. `OpenVolume` then has the writer wait.
+        let room = txn.holders.room_for(txn.copies());
+        if self.size > room && txn.holders.serving > txn.copies() as u64 / 2 {
+            let [size, room] = [self.size, room].map(|bytes| bytes.div_ceil(1 << 20));
+            let advice = "delete files, or add a holder";
+            return Err(Refusal::Full(format!(
+                "the holders' disks are too full for {size} MiB, with room for {room} MiB; {advice}"
+            )));
+        }
 
         let serial = txn.content.uploads_begun + 1;
         let upload = UploadId::new(txn.here(), serial);
-        let row = Upload { stripes: self.stripes, touched: txn.ticks() };
+        let row = Upload { stripes: self.stripes, touched: txn.ticks(), bytes: 0, end: 0 };
         txn.system.content.uploads_begun = serial;
         txn.system.content.uploads.insert(upload, row);
         Ok(upload)
@@ -91,7 +100,7 @@ impl Query<Builtin> for LocateBlocks {
 /// The upload's maker had no row of it, when the question that was `asked_at` that time reached it.
 pub(super) fn on_abandoned(txn: &mut Txn, upload: UploadId, asked_at: Time) {
     if txn.content.unlinked.get(&upload) == Some(&asked_at) {
-        txn.system.content.free_blocks(upload);
+        txn.free_blocks(upload);
     }
 }
 
@@ -101,6 +110,7 @@ pub(super) fn review(txn: &mut Txn) {
     let idle = txn.content.uploads.iter().filter(|(_, row)| ticks - row.touched > UPLOAD_TICKS);
     for upload in idle.map(|&(upload, _)| upload).collect::<Vec<_>>() {
         txn.system.content.uploads.remove(&upload);
+        txn.send(txn.here(), &SystemMessage::FreeRest(upload));
     }
     let now = txn.now();
     let is_doubtful = |&&(upload, asked): &&(UploadId, _)| {

@@ -1,13 +1,15 @@
 //! Taking and dropping references to values that are [stored out of line](crate::content).
 
 use super::{Adoption, SystemMessage, Txn};
+use crate::repair::ROWS_A_STEP;
 use std::borrow::Borrow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_wire::content::{Address, Content, Extent, NewContent, Striped};
-use tablestack_wire::limits::BLOCK_BYTES;
+use tablestack_wire::limits::{BLOCK_BYTES, LISTED_BLOCKS};
 use tablestack_wire::planted::Bug;
-use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, ensure};
+use tablestack_wire::volumes::{Hint, Placed, VolumeMisuse};
+use tablestack_wire::{HolderId, Misuse, PartitionId, Refusal, UploadId, ensure};
 
 impl Txn {
     /// Takes one reference for each content that `convert` passes to the [`Adoption`], or none at all.
@@ -15,10 +17,15 @@ impl Txn {
         &mut self,
         convert: impl FnOnce(&mut Adoption) -> Result<T, Refusal>,
     ) -> Result<T, Refusal> {
-        let mut adoption = Adoption { txn: self, extents: Vec::new(), uploads: BTreeSet::new() };
+        let (extents, uploads, blocks) = Default::default();
+        let uploads_begun = self.content.uploads_begun;
+        let mut adoption = Adoption { txn: self, extents, uploads, blocks, uploads_begun };
         let converted = convert(&mut adoption)?;
-        let Adoption { extents, uploads, .. } = adoption;
+        let Adoption { extents, uploads, blocks, uploads_begun, .. } = adoption;
+        self.volumes.check_vacant(blocks.iter().map(|&(_, _, extent)| extent))?;
         self.system.content.refer_to_all(extents)?;
+        self.system.content.uploads_begun = uploads_begun;
+        blocks.into_iter().for_each(|(upload, block, extent)| self.add_block(upload, block, extent));
         for upload in uploads {
             for stripe in self.system.content.uploads.remove(&upload).into_iter().flat_map(|row| row.stripes)
             {
@@ -51,9 +58,62 @@ impl Txn {
         for &stripe in BTreeSet::from_iter(stripes) {
             self.send(stripe, &SystemMessage::UploadFreed(upload));
         }
-        if upload.maker() != self.here() {
+        if upload.maker() != self.here() && stripes != [upload.maker()] {
             self.send(upload.maker(), &SystemMessage::RepeatUploadFreed(upload, stripes.to_vec()));
         }
+    }
+
+    pub(crate) fn add_block(&mut self, upload: UploadId, block: u64, extent: Extent) {
+        self.system.content.blocks.insert((upload, block), extent);
+        self.system.volumes.add_block(extent);
+    }
+
+    /// Drops one reference to an upload whose blocks this partition owns.
+    pub(crate) fn release_upload(&mut self, upload: UploadId) {
+        match self.system.content.shared_uploads.remove(&upload) {
+            Some(references @ 2..) => _ = self.system.content.shared_uploads.insert(upload, references - 1),
+            _ => self.free_blocks(upload),
+        }
+    }
+
+    /// Frees all the blocks of an upload, in steps if they are many.
+    pub(crate) fn free_blocks(&mut self, upload: UploadId) {
+        if self.free_some_blocks(upload).0 == ROWS_A_STEP {
+            self.send(self.here(), &SystemMessage::FreeRest(upload));
+        }
+    }
+
+    /// Takes one such step. Returns how many blocks it has freed, and their size.
+    pub(crate) fn free_some_blocks(&mut self, upload: UploadId) -> (usize, u64) {
+        self.system.content.unlinked.remove(&upload);
+        let blocks = Vec::from_iter(self.content.blocks_of(upload, 0).take(ROWS_A_STEP));
+        for &(block, extent) in &blocks {
+            self.system.content.blocks.remove(&(upload, block));
+            if upload.maker() != self.here() && self.system.content.blobs.remove(&extent.address).is_some() {
+                continue;
+            }
+            let (volumes, policy) = self.system.volumes_mut();
+            volumes.free_block(extent, &policy);
+        }
+        self.spend(blocks.len());
+        (blocks.len(), blocks.iter().map(|(_, extent)| u64::from(extent.len)).sum())
+    }
+
+    /// Turns each segment of a bulk partition's blob log into a closed volume, which has no holding yet.
+    pub fn inherit_volumes(&mut self) {
+        self.system.content.blobs = Default::default();
+        let mut extents = Vec::from_iter(self.content.blocks.iter().map(|&(_, extent)| extent));
+        extents.sort_unstable();
+        let (volumes, policy) = self.system.volumes_mut();
+        for segment in extents.chunk_by(|one, next| one.address.segment == next.address.segment) {
+            volumes.inherit(segment, &policy);
+        }
+    }
+
+    /// Names the holders that should have an [inherited](Self::inherit_volumes) volume. Each checks its copy, and fills it.
+    pub fn add_filling(&mut self, serial: u64, holders: &[HolderId]) {
+        let (volumes, policy) = self.system.volumes_mut();
+        volumes.add_filling(serial, holders, &policy);
     }
 }
 
@@ -70,19 +130,43 @@ impl Adoption<'_> {
                 self.extents.push(extent);
                 Ok(Content::Small { partition: self.txn.here(), extent })
             }
-            NewContent::Placed(_) => Err(Refusal::UploadExpired),
             NewContent::Uploaded { upload, size } => {
                 let row = self.txn.content.uploads.get(&upload).ok_or(Refusal::UploadExpired)?;
                 ensure(self.uploads.insert(upload), Misuse::LinkedTwice)?;
-                let striped = Striped {
-                    upload,
-                    linked_at: self.txn.now(),
-                    size,
-                    stripes: row.stripes.clone(),
-                    hint: None,
-                };
-                Ok(Content::Large(Arc::new(striped)))
+                if !row.stripes.is_empty() {
+                    let (linked_at, stripes) = (self.txn.now(), row.stripes.clone());
+                    return Ok(Content::Large(Arc::new(Striped {
+                        upload,
+                        linked_at,
+                        size,
+                        stripes,
+                        hint: None,
+                    })));
+                }
+                ensure((row.bytes, row.end) == (size, size), VolumeMisuse::Incomplete)?;
+                Ok(self.large(upload, size, self.txn.content.blocks.get(&(upload, 0)).copied()))
+            }
+            NewContent::Placed(blocks) => {
+                let Some((last, others)) = blocks.split_last() else { return Ok(Content::Empty) };
+                LISTED_BLOCKS.check(blocks.len())?;
+                let is_full = |block: &Placed| block.place.span.len as usize == BLOCK_BYTES;
+                ensure(others.iter().all(is_full), VolumeMisuse::Incomplete)?;
+                self.uploads_begun += 1;
+                let upload = UploadId::new(self.txn.here(), self.uploads_begun);
+                for (number, &block) in (0..).zip(&blocks) {
+                    self.txn.volumes.check_offer(self.txn.here(), block)?;
+                    self.blocks.push((upload, number, block.place.into()));
+                }
+                let size = (others.len() * BLOCK_BYTES) as u64 + u64::from(last.place.span.len);
+                Ok(self.large(upload, size, Some(blocks[0].place.into())))
             }
         }
+    }
+
+    fn large(&self, upload: UploadId, size: u64, first: Option<Extent>) -> Content {
+        let first = first.and_then(|extent| self.txn.place_of(extent));
+        let hint = first.map(|(place, volume)| Hint { place, holders: volume.holders().collect() });
+        let (linked_at, stripes) = (self.txn.now(), vec![self.txn.here()]);
+        Content::Large(Arc::new(Striped { upload, linked_at, size, stripes, hint }))
     }
 }

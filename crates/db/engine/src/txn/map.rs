@@ -22,6 +22,9 @@ impl Txn {
         if (old.stores.len(), old.partitions.len()) != (map.stores.len(), map.partitions.len()) {
             map.partitions.keys().skip(1).for_each(|&to| self.send(to, &SystemMessage::Map(map.clone())));
         }
+        for &new in map.partitions.keys().filter(|id| !old.partitions.contains_key(id)) {
+            self.send_holders(new);
+        }
     }
 
     fn log_changes(&mut self, old: &ClusterMap, new: &ClusterMap) {

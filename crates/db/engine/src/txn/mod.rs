@@ -2,6 +2,7 @@
 
 mod content;
 mod fullness;
+mod holders;
 mod map;
 pub(crate) mod repair;
 
@@ -15,10 +16,11 @@ use tablestack_tables::{Sweep, Swelling};
 use tablestack_wire::builtin::BUILTIN;
 use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::content::{Address, Extent};
+use tablestack_wire::holders::Holder;
 use tablestack_wire::procedure::{Call, CallId, ServiceId, Subscriber};
 use tablestack_wire::roles::Credential;
 use tablestack_wire::streams::Batch;
-use tablestack_wire::{Misuse, Name, PartitionId, Refusal, Since, Time, UploadId, codec};
+use tablestack_wire::{HolderId, Misuse, Name, PartitionId, Refusal, Since, Time, UploadId, codec};
 
 /// How many rows one entry spends on the partition's messages to itself: about ten milliseconds' worth.
 const EFFORT_AN_ENTRY: usize = 32 << 10;
@@ -69,6 +71,10 @@ pub enum SystemMessage {
     InStep(Time),
     /// Repeats an `UploadFreed`, and drops no further reference.
     UploadFreedAgain(UploadId),
+    /// A partition tells itself to go on freeing a long upload.
+    FreeRest(UploadId),
+    /// A row of the map partition's table of holders has changed.
+    Holder(HolderId, Holder),
 }
 
 impl Message for SystemMessage {
@@ -153,4 +159,8 @@ pub struct Adoption<'a> {
     txn: &'a Txn,
     extents: Vec<Extent>,
     uploads: BTreeSet<UploadId>,
+    /// The blocks of content that is linked without an upload, under the ids that it is given.
+    blocks: Vec<(UploadId, u64, Extent)>,
+    /// The serial number of the last of those ids.
+    uploads_begun: u64,
 }

@@ -35,7 +35,9 @@ const WITHOUT_REFERENCES: &str = "\
     spread_directories staged_totals staging_attempts storage stranded_inputs streams submitters system \
     task_attempts task_commands task_endings task_ids task_layout task_numbers task_seals task_sections \
     tasks_taken_over turn_queues turn_totals unlinked_uploads uploads walked_directories worker_chains \
-    worker_health worker_names workers";
+    worker_health worker_names workers \
+    heartbeats holder_rings holder_scans holder_totals holders holding_counts holdings lost_volumes \
+    unsettled_volumes volume_announcements volume_blocks volume_changes volume_expiries volume_totals volumes";
 
 const SMALL: NewContent = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
 const ALL: [usize; 3] = [MAP, HERE, THERE];

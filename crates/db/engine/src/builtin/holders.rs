@@ -1,0 +1,85 @@
+//! The calls by which holders join and leave, and the reads that find them.
+
+use super::Builtin;
+use crate::holders::Heard;
+use crate::{Query, Run, System, Txn};
+use tablestack_wire::cluster::{Health, PartitionKind, StoreState};
+use tablestack_wire::holders::{
+    Heartbeat, Holder, HolderRefusal, Identity, ListHolders, SetHolderState, Standing,
+};
+use tablestack_wire::limits::{MAX_HOLDERS, PAGE_ROWS};
+use tablestack_wire::roles::Role;
+use tablestack_wire::volumes::{GetSites, Site};
+use tablestack_wire::{HolderId, Refusal, ensure};
+
+/// The holder that makes the running call.
+pub(super) fn identify(txn: &Txn, identity: Identity) -> Result<HolderId, Refusal> {
+    if let Identity::Store(_) = identity {
+        ensure(txn.caller().is_some_and(|caller| caller.role == Role::Store), HolderRefusal::NotAStore)?;
+    }
+    Ok(identity.holder())
+}
+
+impl Run<Builtin> for Heartbeat {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<Standing, Refusal> {
+        txn.require_kind(PartitionKind::Map)?;
+        let holder = identify(txn, self.identity)?;
+        let is_known = holder.store().is_none_or(|node| txn.map().stores.contains_key(&node));
+        ensure(is_known, HolderRefusal::NoSuchHolder(holder))?;
+        let has_row = txn.holders.holders.contains(&holder);
+        let has_space = holder.store().is_some() || txn.holders.holders.len() < MAX_HOLDERS;
+        ensure(has_row || has_space, HolderRefusal::TooMany)?;
+
+        let (state, _) = txn.holders.standing(holder);
+        if state != StoreState::Removed {
+            let told_room_bytes =
+                txn.holders.heartbeats.get(&holder).map_or(0, |heard| heard.told_room_bytes);
+            let heard = Heard { at: txn.ticks(), dead_after: self.dead_after_ticks, told_room_bytes };
+            txn.system.holders.heartbeats.insert(holder, heard);
+            let Heartbeat { name, address, zone, machine, disk_bytes, room_bytes, unchecked_bytes, .. } =
+                self;
+            let health = Health::Up;
+            let row = Holder {
+                name,
+                address,
+                zone,
+                machine,
+                state,
+                health,
+                disk_bytes,
+                room_bytes,
+                unchecked_bytes,
+            };
+            txn.commit_holder(holder, row);
+        }
+        Ok(Standing { state: txn.holders.standing(holder).0, map_version: txn.map().version })
+    }
+}
+
+impl Run<Builtin> for SetHolderState {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
+        txn.require_kind(PartitionKind::Map)?;
+        let SetHolderState { holder, state } = self;
+        let row = txn.holders.holders.get(&holder).ok_or(HolderRefusal::NoSuchHolder(holder))?.clone();
+        ensure(holder.store().is_none(), HolderRefusal::PartOfStore(row.name.clone()))?;
+        ensure(
+            row.state != StoreState::Removed || state == row.state,
+            HolderRefusal::Removed(row.name.clone()),
+        )?;
+        txn.commit_holder(holder, Holder { state, ..row });
+        Ok(())
+    }
+}
+
+impl Query<Builtin> for ListHolders {
+    fn answer(&self, _: &Builtin, system: &System) -> Result<Vec<(HolderId, Holder)>, Refusal> {
+        let rows = system.holders.holders.iter_from(&self.after.unwrap_or_default());
+        Ok(rows.filter(|(holder, _)| Some(*holder) != self.after).take(PAGE_ROWS).cloned().collect())
+    }
+}
+
+impl Query<Builtin> for GetSites {
+    fn answer(&self, _: &Builtin, system: &System) -> Result<Vec<Site>, Refusal> {
+        Ok(system.sites(self.holders.iter().copied()))
+    }
+}

@@ -1,0 +1,155 @@
+//! What an owner tells the holders of its volumes, and hears from them.
+
+use super::{Builtin, holders};
+use crate::{Query, Run, System, Txn};
+use std::collections::{BTreeMap, BTreeSet};
+use tablestack_wire::cluster::{PartitionKind, StoreState};
+use tablestack_wire::holders::{
+    GetProtection, Listing, Protection, ReportHoldings, Review, Reviewed, Verdict,
+};
+use tablestack_wire::limits::REVIEW_FILES;
+use tablestack_wire::volumes::{Span, VolumeId};
+use tablestack_wire::{HolderId, Refusal};
+
+/// The changes and the range each end with the volume that takes their verdicts over this many rows.
+const ROWS_A_PART: usize = 8192;
+/// A review reads so many changes, most of which concern other holders.
+const CHANGES_A_REVIEW: usize = 16 << 10;
+
+/// The verdicts of one review.
+struct Verdicts<'a> {
+    system: &'a System,
+    holder: HolderId,
+    given: BTreeMap<VolumeId, Verdict>,
+    rows: usize,
+}
+
+impl Query<Builtin> for Review {
+    fn answer(&self, _: &Builtin, system: &System) -> Result<Reviewed, Refusal> {
+        let latest = system.volumes.revision;
+        let mut verdicts = Verdicts { system, holder: self.holder, given: BTreeMap::new(), rows: 0 };
+        let has_feed = (system.volumes.forgotten_through..=latest).contains(&self.changed_after);
+        let revision = if has_feed { verdicts.on_changes(self.changed_after) } else { latest };
+        verdicts.rows = 0;
+        let covered_below = verdicts.on_range(self);
+        let peers = verdicts.given.values().flat_map(|verdict| match verdict {
+            Verdict::Closed(listing) => &listing.peers[..],
+            _ => &[],
+        });
+        Ok(Reviewed {
+            sites: system.sites(peers.copied()),
+            verdicts: verdicts.given.into_iter().collect(),
+            revision,
+            has_more: revision < latest,
+            missed_changes: !has_feed && self.changed_after != u64::MAX,
+            covered_below,
+        })
+    }
+}
+
+impl Verdicts<'_> {
+    /// Returns the revision up to which the changes are covered.
+    fn on_changes(&mut self, after: u64) -> u64 {
+        let System { volumes, .. } = self.system;
+        for (position, (revision, change)) in volumes.volume_changes.iter_from(&(after + 1)).enumerate() {
+            if position == CHANGES_A_REVIEW || self.rows >= ROWS_A_PART {
+                return revision - 1;
+            }
+            if change.holders.contains(&self.holder) {
+                self.give(VolumeId { owner: self.system.here(), serial: change.serial, lock: change.lock });
+            }
+        }
+        volumes.revision
+    }
+
+    /// Returns the serial number below which the range is covered.
+    fn on_range(&mut self, review: &Review) -> u64 {
+        let (system, serials) = (self.system, &review.serials);
+        let held =
+            system.volumes.held_by(self.holder, serials.start).take_while(|&serial| serial < serials.end);
+        let held = Vec::from_iter(held.take(REVIEW_FILES + 1));
+        let end = held.get(REVIEW_FILES).copied().unwrap_or(serials.end);
+
+        let listed = BTreeSet::from_iter(review.files.iter().map(|&(volume, _)| volume));
+        let is_stale = |&&(volume, seen): &&(VolumeId, u64)| {
+            system.volume(volume).is_none_or(|row| row.revision != seen || row.holding(self.holder).is_none())
+        };
+        let stale = review.files.iter().filter(is_stale).map(|&(volume, _)| volume);
+        // An open volume has no file until its writer has sent a block.
+        let lacking = held.into_iter().filter_map(|serial| {
+            let row = system.volumes.volumes.get(&serial).filter(|row| !row.is_open())?;
+            Some(VolumeId { owner: system.here(), serial, lock: row.lock }).filter(|it| !listed.contains(it))
+        });
+        for volume in BTreeSet::from_iter(stale.chain(lacking).filter(|volume| volume.serial < end)) {
+            if self.rows >= ROWS_A_PART && volume.serial > serials.start {
+                return volume.serial;
+            }
+            self.give(volume);
+        }
+        end
+    }
+
+    fn give(&mut self, volume: VolumeId) {
+        self.given.entry(volume).or_insert_with(|| {
+            self.rows += 1 + self
+                .system
+                .volume(volume)
+                .map_or(0, |_| self.system.volumes.blocks_of(volume.serial).count());
+            verdict(self.system, self.holder, volume)
+        });
+    }
+}
+
+fn verdict(system: &System, holder: HolderId, id: VolumeId) -> Verdict {
+    let Some(volume) = system.volume(id) else {
+        // No serial number is issued twice in one history, so a volume that was issued and has no row is gone for good.
+        let was_issued = match id.lock {
+            0 => system.is_kind(system.here(), PartitionKind::Bulk),
+            _ => id.serial <= system.volumes.issued && !system.volumes.volumes.contains(&id.serial),
+        };
+        return if was_issued && id.owner == system.here() { Verdict::Delete } else { Verdict::Unknown };
+    };
+    let Some(holding) = volume.holding(holder) else {
+        let is_spare = !volume.is_open() && system.policy().is_safe(volume);
+        return if is_spare { Verdict::Delete } else { Verdict::Offer };
+    };
+    let blocks = |freed: bool| {
+        let rows = system.volumes.blocks_of(id.serial).filter(|&(_, is_freed)| is_freed == freed);
+        rows.map(|(extent, _)| Span::from(extent)).collect()
+    };
+    let (revision, number) = (volume.revision, holding.number);
+    if volume.is_open() {
+        return Verdict::Open { revision, number, freed: blocks(true) };
+    }
+    Verdict::Closed(Listing {
+        revision,
+        number,
+        is_whole: holding.is_whole,
+        is_leaving: system.holders.standing(holder).0 != StoreState::Active,
+        blocks: blocks(false),
+        peers: system.holders_of(volume).into_iter().filter(|&peer| peer != holder).collect(),
+    })
+}
+
+impl Run<Builtin> for ReportHoldings {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
+        let holder = holders::identify(txn, self.identity)?;
+        // The news of a new holder may still be on its way. Made-up holders must not fill a volume's list.
+        if holder.store().is_none() && !txn.holders.holders.contains(&holder) {
+            return Ok(());
+        }
+        for (volume, finding) in self.findings {
+            if txn.volume(volume).is_some() {
+                let (volumes, policy) = txn.system.volumes_mut();
+                volumes.on_finding(volume.serial, holder, finding, &policy);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Query<Builtin> for GetProtection {
+    fn answer(&self, _: &Builtin, system: &System) -> Result<Protection, Refusal> {
+        Ok(system.protection(self.holder))
+    }
+}

@@ -1,0 +1,97 @@
+//! What an owner does for the writers and readers of its volumes.
+
+use super::Builtin;
+use crate::holders::Wishes;
+use crate::{Query, Run, System, Txn};
+use std::collections::BTreeMap;
+use tablestack_wire::cluster::PartitionKind;
+use tablestack_wire::content::Extent;
+use tablestack_wire::limits::{BLOCK_BYTES, PAGE_ROWS};
+use tablestack_wire::volumes::{
+    LocateBlocks, Located, NoteBlocks, OpenVolume, OpenedVolume, TouchVolumes, VolumeId, VolumeMisuse,
+};
+use tablestack_wire::{Misuse, Refusal, ensure};
+
+/// More blocks would make a size that does not fit in 63 bits.
+const MAX_BLOCKS: u64 = (1 << 63) / BLOCK_BYTES as u64;
+
+impl Run<Builtin> for OpenVolume {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<OpenedVolume, Refusal> {
+        txn.require_kind(PartitionKind::Work)?;
+        ensure(self.lock != 0, VolumeMisuse::WrongSecret)?;
+        let wishes = Wishes { machine: &self.machine, shun: &self.shun, avoid: &self.avoid };
+        let (copies, seed) = (txn.copies(), self.lock ^ txn.volumes.issued);
+        let holders = txn.holders.place(&wishes, seed, copies);
+        if holders.len() <= copies / 2 {
+            ensure(txn.holders.serving > copies as u64 / 2, Refusal::Busy)?;
+            return Err(Refusal::Full("the holders' disks are full; delete files, or add a holder".into()));
+        }
+        let (volumes, policy) = txn.system.volumes_mut();
+        let serial = volumes.open(self.lock, &holders, &policy);
+        let volume = VolumeId { owner: txn.here(), serial, lock: self.lock };
+        Ok(OpenedVolume { volume, holders: txn.sites(holders) })
+    }
+}
+
+impl Run<Builtin> for TouchVolumes {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<Vec<VolumeId>, Refusal> {
+        for &(volume, secret) in self.touch.iter().chain(&self.close) {
+            ensure(volume.owner == txn.here(), VolumeMisuse::NotItsOwner)?;
+            ensure(secret.opens(volume), VolumeMisuse::WrongSecret)?;
+        }
+        for (volume, _) in self.close {
+            if txn.volume(volume).is_some() {
+                let (volumes, policy) = txn.system.volumes_mut();
+                volumes.close(volume.serial, &policy);
+            }
+        }
+        let is_spent = |&volume: &VolumeId| {
+            let exists = txn.volume(volume).is_some();
+            let (volumes, policy) = txn.system.volumes_mut();
+            !(exists && volumes.touch(volume.serial, &policy))
+        };
+        Ok(self.touch.into_iter().map(|(volume, _)| volume).filter(is_spent).collect())
+    }
+}
+
+impl Run<Builtin> for NoteBlocks {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
+        let NoteBlocks { upload, blocks } = self;
+        let mut row = txn.content.uploads.get(&upload).ok_or(Refusal::UploadExpired)?.clone();
+        let mut new = BTreeMap::new();
+        for (block, placed) in blocks {
+            ensure(block < MAX_BLOCKS, VolumeMisuse::BadSpan)?;
+            let extent = Extent::from(placed.place);
+            if let Some(&earlier) = txn.content.blocks.get(&(upload, block)).or(new.get(&block)) {
+                ensure(earlier == extent, Misuse::BlockChanged)?;
+            } else {
+                txn.volumes.check_offer(txn.here(), placed)?;
+                new.insert(block, extent);
+            }
+        }
+        txn.volumes.check_vacant(new.values().copied())?;
+
+        for (block, extent) in new {
+            row.bytes += u64::from(extent.len);
+            row.end = row.end.max(block * BLOCK_BYTES as u64 + u64::from(extent.len));
+            txn.add_block(upload, block, extent);
+        }
+        row.touched = txn.ticks();
+        txn.system.content.uploads.insert(upload, row);
+        Ok(())
+    }
+}
+
+impl Query<Builtin> for LocateBlocks {
+    fn answer(&self, _: &Builtin, system: &System) -> Result<Located, Refusal> {
+        let (mut blocks, mut volumes) = (Vec::new(), BTreeMap::new());
+        let rows = system.content.blocks_of(self.upload, self.from).take(PAGE_ROWS.min(self.limit as usize));
+        for (block, extent) in rows {
+            let Some((place, volume)) = system.place_of(extent) else { continue };
+            volumes.entry(place.volume).or_insert_with(|| system.holders_of(volume));
+            blocks.push((block, place));
+        }
+        let sites = system.sites(volumes.values().flatten().copied());
+        Ok(Located { blocks, volumes: volumes.into_iter().collect(), sites })
+    }
+}

@@ -1,0 +1,98 @@
+//! The table of holders. The map partition keeps it, and sends each change to all owners of volumes.
+
+mod placement;
+
+pub(crate) use placement::Wishes;
+
+use serde::{Deserialize, Serialize};
+use tablestack_schema::Row;
+use tablestack_tables::{Tables, Tree};
+use tablestack_wire::HolderId;
+use tablestack_wire::cluster::{Health, StoreState};
+use tablestack_wire::holders::Holder;
+
+/// Totals over the holders that are active and up.
+#[derive(Clone, Default, Tables)]
+#[variables(name = "holder_totals")]
+pub struct Holders {
+    /// Every holder that the cluster has had.
+    #[table(key(holder))]
+    pub holders: Tree<HolderId, Holder>,
+    /// The holders that can take a new volume, in the orders from which volumes draw them.
+    #[table(key(ring, position, holder))]
+    holder_rings: Tree<(u8, u64, HolderId), ()>,
+    /// On partition 0: what it has last heard from each holder.
+    #[table(key(holder))]
+    pub(crate) heartbeats: Tree<HolderId, Heard>,
+    /// How many they are.
+    pub(crate) serving: u64,
+    /// Their room together, in MiB.
+    room_mib: u64,
+    /// On partition 0: the version of the map that the stores' holders agree with.
+    pub(crate) map_version: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
+pub(crate) struct Heard {
+    /// The tick of its last heartbeat.
+    pub at: u64,
+    /// After so many ticks of silence it is dead.
+    pub dead_after: u64,
+    /// The room that the owners were last told.
+    pub told_room_bytes: u64,
+}
+
+impl Holders {
+    /// A store may hold volumes of format 11 before it has a row. A separate holder lacks one only if an unsafe recovery
+    /// has taken it, and the holder has not been heard since.
+    pub fn standing(&self, holder: HolderId) -> (StoreState, Health) {
+        match self.holders.get(&holder) {
+            Some(row) => (row.state, row.health),
+            None if holder.store().is_some() => (StoreState::Active, Health::Silent),
+            None => (StoreState::Active, Health::Dead),
+        }
+    }
+
+    pub fn is_removed(&self, holder: HolderId) -> bool {
+        self.standing(holder).0 == StoreState::Removed
+    }
+
+    /// Whether its volumes need no other holder in its place.
+    pub fn stays(&self, holder: HolderId) -> bool {
+        matches!(self.standing(holder), (StoreState::Active, Health::Up | Health::Silent))
+    }
+
+    pub fn serves(&self, holder: HolderId) -> bool {
+        self.holders.get(&holder).is_some_and(serves)
+    }
+
+    pub(crate) fn is_full(&self, holder: HolderId) -> bool {
+        self.holders.get(&holder).is_some_and(|row| row.room_bytes == 0)
+    }
+
+    /// About how much more content the holders could take, with so many copies of it.
+    pub(crate) fn room_for(&self, copies: usize) -> u64 {
+        (self.room_mib / self.serving.clamp(1, copies as u64)).saturating_mul(1 << 20)
+    }
+
+    /// Writes a row, and keeps the rings and the totals in step.
+    pub(crate) fn set(&mut self, holder: HolderId, row: Holder) {
+        let old = self.holders.get(&holder).filter(|old| serves(old));
+        let [old, new] = [old, Some(&row).filter(|row| serves(row))].map(|row| {
+            let keys = row.filter(|row| row.room_bytes > 0).map(|row| placement::keys_of(holder, row));
+            let room_mib = row.map_or(0, |row| row.room_bytes.div_ceil(1 << 20));
+            (keys.unwrap_or_default(), u64::from(row.is_some()), room_mib)
+        });
+        if old.0 != new.0 {
+            old.0.iter().for_each(|key| _ = self.holder_rings.remove(key));
+            new.0.iter().for_each(|&key| _ = self.holder_rings.insert(key, ()));
+        }
+        self.serving = self.serving - old.1 + new.1;
+        self.room_mib = (self.room_mib.saturating_sub(old.2)).saturating_add(new.2);
+        self.holders.insert(holder, row);
+    }
+}
+
+fn serves(row: &Holder) -> bool {
+    (row.state, row.health) == (StoreState::Active, Health::Up)
+}

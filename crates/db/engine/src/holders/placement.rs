@@ -1,0 +1,179 @@
+//! Choosing the holders of a volume.
+//!
+//! If volumes drew their holders at random, almost any three machines that died together would share one. So the holders
+//! stand on two rings, and a volume gets a holder and its next neighbours in other zones. That makes about two sets for
+//! each holder. These are *copysets* (Cidon et al., 2013). Of two sets that are drawn, the volume takes the roomier.
+//!
+//! The stores have a ring of their own. They get a volume only if it would be less safe without them.
+
+use super::Holders;
+use std::cmp::Reverse;
+use tablestack_wire::HolderId;
+use tablestack_wire::cluster::Store;
+use tablestack_wire::holders::Holder;
+use tablestack_wire::ids::stable_hash;
+
+/// Rings 0 and 1 have the separate holders.
+const STORES: u8 = 2;
+/// This ring finds the holders of a machine.
+const MACHINES: u8 = 3;
+/// A search looks at so many holders of a ring.
+const NEIGHBOURS: usize = 48;
+
+/// What a writer asks of a new volume's holders. See [`OpenVolume`](tablestack_wire::volumes::OpenVolume).
+pub(crate) struct Wishes<'a> {
+    pub machine: &'a str,
+    pub shun: &'a [HolderId],
+    pub avoid: &'a [HolderId],
+}
+
+/// How well a set of holders protects a volume: its copies, its zones and its hosts. Two zones are enough to outlive one.
+pub(crate) type Safety = (usize, usize, usize);
+
+type Member<'a> = (HolderId, &'a Holder);
+
+pub(super) fn keys_of(holder: HolderId, row: &Holder) -> Vec<(u8, u64, HolderId)> {
+    let on = |ring: u8| (ring, position(ring, holder), holder);
+    match holder.store() {
+        Some(_) => vec![on(STORES)],
+        None => vec![on(0), on(1), (MACHINES, stable_hash(&row.machine), holder)],
+    }
+}
+
+fn position(ring: u8, holder: HolderId) -> u64 {
+    mix(mix(holder.0) ^ u64::from(ring))
+}
+
+/// The finalizer of SplitMix64.
+fn mix(number: u64) -> u64 {
+    let number = (number ^ number >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    let number = (number ^ number >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
+    number ^ number >> 31
+}
+
+impl Holders {
+    /// The holders of a new volume. They are fewer than `copies` if no more can take it.
+    pub(crate) fn place(&self, wishes: &Wishes, seed: u64, copies: usize) -> Vec<HolderId> {
+        let draw = |excluded: &[HolderId]| self.draw(wishes.machine, excluded, mix(seed), copies);
+        let mut chosen = draw(wishes.shun);
+        if chosen.len() <= copies / 2 {
+            chosen = draw(&[]);
+        } else if chosen.iter().any(|(holder, _)| wishes.avoid.contains(holder)) {
+            let other = draw(&[wishes.shun, wishes.avoid].concat());
+            if rank(&other) >= rank(&chosen) {
+                chosen = other;
+            }
+        }
+        chosen.into_iter().map(|(holder, _)| holder).collect()
+    }
+
+    /// One more holder for a volume. Volumes with the same `survivors` get the same one, so the sets stay few.
+    pub(crate) fn replacement(&self, survivors: &[HolderId], excluded: &[HolderId]) -> Option<HolderId> {
+        let seed = survivors.iter().fold(0, |seed, holder| seed ^ mix(holder.0));
+        let survivors = self.members(survivors.iter().copied());
+        let completed = self.complete(&survivors, excluded, (seed % 2) as u8, mix(seed), survivors.len() + 1);
+        completed.get(survivors.len()).map(|&(holder, _)| holder)
+    }
+
+    /// The `copies` among `holders` that lie furthest apart. Earlier ones are preferred.
+    pub(crate) fn safest(
+        &self,
+        holders: impl Iterator<Item = HolderId>,
+        copies: usize,
+    ) -> (Safety, Vec<HolderId>) {
+        let chosen = spread(&[], &self.members(holders), copies);
+        (safety(&chosen), chosen.into_iter().map(|(holder, _)| holder).collect())
+    }
+
+    fn members(&self, holders: impl Iterator<Item = HolderId>) -> Vec<Member<'_>> {
+        holders.filter_map(|holder| Some((holder, self.holders.get(&holder)?))).collect()
+    }
+
+    fn draw(&self, machine: &str, excluded: &[HolderId], seed: u64, copies: usize) -> Vec<Member<'_>> {
+        let [one, other] =
+            [0, 1].map(|ring| self.complete(&[], excluded, ring, mix(seed ^ u64::from(ring)), copies));
+        let merit = |set: &[Member]| (rank(set), set.iter().map(|(_, row)| row.room_bytes).min());
+        let drawn = if merit(&other) > merit(&one) { other } else { one };
+        // A copy on the writer's own machine saves a third of what it sends.
+        let local = self.local(machine, excluded, seed).map(|local| {
+            let ring = (seed % 2) as u8;
+            self.complete(&[local], excluded, ring, position(ring, local.0), copies)
+        });
+        local.filter(|local| rank(local) >= rank(&drawn)).unwrap_or(drawn)
+    }
+
+    /// A holder on this machine, unless it has under half the mean room.
+    fn local(&self, machine: &str, excluded: &[HolderId], seed: u64) -> Option<Member<'_>> {
+        let hash = stable_hash(machine);
+        let from = |first| {
+            let keys = self.holder_rings.iter_from(&(MACHINES, hash, HolderId(first)));
+            keys.map_while(move |&((_, other, holder), ())| (other == hash).then_some(holder))
+        };
+        // The ids of separate holders are spread evenly from 2^62 to 2^63.
+        let candidates = from(seed >> 2 | 1 << 62).chain(from(0)).take(NEIGHBOURS);
+        let holder = candidates.into_iter().find(|holder| !excluded.contains(holder))?;
+        let is_roomy = |row: &&Holder| row.room_bytes >> 20 >= self.room_mib / self.serving.max(1) / 2;
+        Some((holder, self.holders.get(&holder).filter(is_roomy)?))
+    }
+
+    /// Adds to `fixed` from a point of a ring on, until there are `copies`.
+    fn complete<'a>(
+        &'a self,
+        fixed: &[Member<'a>],
+        excluded: &[HolderId],
+        ring: u8,
+        point: u64,
+        copies: usize,
+    ) -> Vec<Member<'a>> {
+        let mut candidates = self.neighbours(ring, point, excluded);
+        let without_stores = spread(fixed, &candidates, copies);
+        if safety(&without_stores) == (copies, copies.min(2), copies) {
+            return without_stores;
+        }
+        candidates.extend(self.neighbours(STORES, point, excluded));
+        let with_stores = spread(fixed, &candidates, copies);
+        if safety(&with_stores) > safety(&without_stores) { with_stores } else { without_stores }
+    }
+
+    fn neighbours(&self, ring: u8, point: u64, excluded: &[HolderId]) -> Vec<Member<'_>> {
+        let from = |point| {
+            let keys = self.holder_rings.iter_from(&(ring, point, HolderId(0))).map(|&(key, ())| key);
+            keys.take_while(|key| key.0 == ring)
+        };
+        let around = from(point).chain(from(0).take_while(|key| key.1 < point)).map(|key| key.2);
+        self.members(around.filter(|holder| !excluded.contains(holder)).take(NEIGHBOURS))
+    }
+}
+
+/// Adds to `fixed`, one at a time, the first candidate that shares the least with those that are chosen.
+fn spread<'a>(fixed: &[Member<'a>], candidates: &[Member<'a>], copies: usize) -> Vec<Member<'a>> {
+    let mut chosen = fixed.to_vec();
+    while chosen.len() < copies {
+        let crowding = |(_, row): &&Member| {
+            let in_zone = chosen.iter().filter(|(_, other)| other.zone == row.zone).count();
+            (in_zone, chosen.iter().filter(|(_, other)| host(other) == host(row)).count())
+        };
+        let free = candidates.iter().filter(|(holder, _)| chosen.iter().all(|(other, _)| other != holder));
+        let Some(&best) = free.min_by_key(crowding) else { break };
+        chosen.push(best);
+    }
+    chosen
+}
+
+fn host(row: &Holder) -> &str {
+    Store::host_of(&row.address)
+}
+
+fn safety(set: &[Member]) -> Safety {
+    let distinct = |domain: fn(&Holder) -> &str| {
+        let is_first =
+            |&at: &usize| set[..at].iter().all(|(_, earlier)| domain(earlier) != domain(set[at].1));
+        (0..set.len()).filter(is_first).count()
+    };
+    (set.len(), distinct(|row| &row.zone).min(2), distinct(host))
+}
+
+/// Of two sets that are equally safe, the one with fewer stores is better.
+fn rank(set: &[Member]) -> (Safety, Reverse<usize>) {
+    (safety(set), Reverse(set.iter().filter(|(holder, _)| holder.store().is_some()).count()))
+}

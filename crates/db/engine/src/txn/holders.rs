@@ -1,0 +1,114 @@
+//! Keeping the table of holders on the map partition, and its copies on all the others.
+
+use super::{SystemMessage, Txn};
+use tablestack_wire::cluster::{Health, Store, StoreState};
+use tablestack_wire::holders::Holder;
+use tablestack_wire::limits::SILENT_TICKS;
+use tablestack_wire::{HolderId, PartitionId};
+
+/// The owners hear of a holder's room when it has changed by this share.
+const ROOM_STEPS: u64 = 16;
+const ROLL_CALL_TICKS: u64 = 10;
+/// While more than one holder in this many is silent, the cause is probably the network, and copying would only harm.
+const OUTAGE_SHARE: usize = 10;
+/// So few silent holders are no outage, however small the cluster.
+const OUTAGE_HOLDERS: usize = 2;
+
+impl Txn {
+    /// Writes a holder's row on the map partition, and tells the owners if the change matters to them.
+    pub(crate) fn commit_holder(&mut self, holder: HolderId, mut row: Holder) {
+        if let Some(store) = holder.store().and_then(|node| self.map().stores.get(&node)) {
+            let Store { name, address, zone, state, health, .. } = store.clone();
+            row = Holder { name, address, zone, state, health: health.max(row.health), ..row };
+        }
+        let old = self.holders.holders.get(&holder).cloned();
+        if old.as_ref() == Some(&row) {
+            return;
+        }
+        let told = self.holders.heartbeats.get(&holder).map_or(0, |heard| heard.told_room_bytes);
+        let is_same_room = told.abs_diff(row.room_bytes) <= told.min(row.room_bytes) / ROOM_STEPS;
+        let Holder { room_bytes, disk_bytes, unchecked_bytes, .. } = row;
+        let is_same =
+            old.clone().is_some_and(|old| Holder { room_bytes, disk_bytes, unchecked_bytes, ..old } == row);
+        if !(is_same && is_same_room) {
+            if let Some(heard) = self.system.holders.heartbeats.get_mut(&holder) {
+                heard.told_room_bytes = room_bytes;
+            }
+            for to in Vec::from_iter(self.other_partitions()) {
+                self.send(to, &SystemMessage::Holder(holder, row.clone()));
+            }
+        }
+        if holder.store().is_none() && old.as_ref().map(Holder::condition) != Some(row.condition()) {
+            self.log_event("holder_changed", row.name.clone(), old.map_or("joined", |_| row.condition()));
+        }
+        self.system.holders.set(holder, row);
+    }
+
+    /// Sends the whole table to a partition that is new, or whose copy may be wrong.
+    pub(crate) fn send_holders(&mut self, to: PartitionId) {
+        for (holder, row) in Vec::from_iter(self.holders.holders.iter().cloned()) {
+            self.send(to, &SystemMessage::Holder(holder, row));
+        }
+    }
+
+    pub(crate) fn on_holder(&mut self, holder: HolderId, row: Holder) {
+        let before = self.holders.standing(holder);
+        self.system.holders.set(holder, row);
+        if !self.holders.stays(holder) && self.holders.standing(holder) != before {
+            self.system.volumes.scan_holder(holder);
+        }
+    }
+
+    /// The map partition's tick: it follows the map's news of stores, and notes which holders have fallen silent.
+    pub(crate) fn watch_holders(&mut self) {
+        let has_new_map = self.holders.map_version != self.map().version;
+        if !has_new_map && !self.is_time_for(ROLL_CALL_TICKS) {
+            return;
+        }
+        self.system.holders.map_version = self.map().version;
+        let rows = || self.holders.holders.iter().filter(|(_, row)| row.state != StoreState::Removed);
+        let silent = rows().filter(|(_, row)| row.health == Health::Silent).count();
+        let is_outage = silent > OUTAGE_HOLDERS.max(rows().count() / OUTAGE_SHARE);
+        let news = rows().filter_map(|(holder, row)| {
+            let health = self.health_by_heartbeats(*holder, row.health, is_outage);
+            (health != row.health || holder.store().is_some())
+                .then(|| (*holder, Holder { health, ..row.clone() }))
+        });
+        // A store that has never sent a heartbeat may still hold volumes of format 11.
+        let unheard = self.map().stores.iter().filter(|&(&node, store)| {
+            let is_leaving = store.health == Health::Dead || store.state != StoreState::Active;
+            is_leaving && !self.holders.holders.contains(&HolderId::of_store(node))
+        });
+        let unheard = unheard.map(|(&node, store)| (HolderId::of_store(node), unheard_holder(store)));
+        for (holder, row) in Vec::from_iter(news.chain(unheard)) {
+            self.commit_holder(holder, row);
+        }
+    }
+
+    fn health_by_heartbeats(&self, holder: HolderId, before: Health, is_outage: bool) -> Health {
+        let Some(heard) = self.holders.heartbeats.get(&holder) else { return Health::Silent };
+        let silence = self.ticks() - heard.at;
+        match before {
+            _ if holder.store().is_some() && silence > SILENT_TICKS => Health::Silent,
+            _ if holder.store().is_some() => Health::Up,
+            Health::Up if silence > SILENT_TICKS => Health::Silent,
+            Health::Silent if silence > heard.dead_after && !is_outage => Health::Dead,
+            _ => before,
+        }
+    }
+
+    /// No heartbeat is taken during a repair, so that time is no holder's silence.
+    pub(crate) fn forgive_silence(&mut self) {
+        let ticks = self.ticks();
+        for (holder, mut heard) in Vec::from_iter(self.holders.heartbeats.iter().copied()) {
+            heard.at = ticks;
+            self.system.holders.heartbeats.insert(holder, heard);
+        }
+    }
+}
+
+fn unheard_holder(store: &Store) -> Holder {
+    let Store { name, address, zone, state, host: machine, .. } = store.clone();
+    let health = Health::Silent;
+    Holder { name, address, zone, machine, state, health, disk_bytes: 0, room_bytes: 0, unchecked_bytes: 0 }
+}
