@@ -1,8 +1,12 @@
 //! The two bounds on a process's memory for file bytes: a cache, and a budget for bytes on their way.
 
 use bytes::Bytes;
+use futures::future::{BoxFuture, Shared, WeakShared};
+use futures::{FutureExt, TryFutureExt};
 use lru::LruCache;
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use tablestack_client::{Error, Result};
 use tablestack_protocol::content::Extent;
 use tablestack_protocol::{PartitionId, Time, UploadId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -20,23 +24,52 @@ pub enum Key {
 }
 
 /// Keeps what was read most recently, so that a file which all tasks read is fetched once.
+#[derive(Clone)]
 pub struct Cache {
     capacity: usize,
-    entries: Mutex<Entries>,
+    entries: Arc<Mutex<Entries>>,
 }
+
+type Fetch = BoxFuture<'static, Result<Bytes, Arc<Error>>>;
 
 struct Entries {
     by_key: LruCache<Key, Bytes>,
     bytes: usize,
+    /// The fetches that are under way. One ends when no task waits for it any more.
+    fetches: HashMap<Key, WeakShared<Fetch>>,
 }
 
 impl Cache {
     pub fn new(capacity: usize) -> Cache {
-        Cache { capacity, entries: Mutex::new(Entries { by_key: LruCache::unbounded(), bytes: 0 }) }
+        let entries = Entries { by_key: LruCache::unbounded(), bytes: 0, fetches: HashMap::new() };
+        Cache { capacity, entries: Arc::new(Mutex::new(entries)) }
     }
 
     pub fn get(&self, key: &Key) -> Option<Bytes> {
         self.entries().by_key.get(key).cloned()
+    }
+
+    /// Gives the cached bytes, or else fetches them once, however many tasks want them meanwhile.
+    pub async fn get_or_fetch(
+        &self,
+        key: Key,
+        fetch: impl Future<Output = Result<Bytes>> + Send + 'static,
+    ) -> Result<Bytes> {
+        let shared: Shared<Fetch> = {
+            let mut entries = self.entries();
+            if let Some(bytes) = entries.by_key.get(&key) {
+                return Ok(bytes.clone());
+            }
+            let under_way = entries.fetches.get(&key).and_then(WeakShared::upgrade);
+            under_way.unwrap_or_else(|| {
+                let listing = Listing { cache: self.clone(), key };
+                let keep = move |bytes: &Bytes| listing.keep(bytes.clone());
+                let shared = fetch.inspect_ok(keep).map_err(Arc::new).boxed().shared();
+                entries.fetches.extend(shared.downgrade().map(|weak| (key, weak)));
+                shared
+            })
+        };
+        shared.await.map_err(|error| error.duplicate())
     }
 
     /// `bytes` must not be a small part of a large buffer, all of which it would keep alive.
@@ -56,6 +89,24 @@ impl Cache {
 
     fn entries(&self) -> MutexGuard<'_, Entries> {
         self.entries.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Takes a fetch off the list when it ends, or is given up.
+struct Listing {
+    cache: Cache,
+    key: Key,
+}
+
+impl Listing {
+    fn keep(self, bytes: Bytes) {
+        self.cache.insert(self.key, bytes);
+    }
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        self.cache.entries().fetches.remove(&self.key);
     }
 }
 
@@ -100,5 +151,20 @@ mod tests {
         }
         let kept: Vec<_> = (0..100).filter(|&block| cache.get(&key(block)).is_some()).collect();
         assert_eq!(kept, [0, 98, 99]);
+    }
+
+    #[test]
+    fn tasks_that_miss_together_share_one_fetch_even_if_the_first_is_stopped() {
+        let (cache, key) = (Cache::new(0), Key::Block { upload: UploadId(1), linked_at: Time(1), block: 0 });
+        let (answer, answered) = tokio::sync::oneshot::channel();
+        let mut first = cache.get_or_fetch(key, async { Ok(answered.await.unwrap()) }).boxed();
+        let mut second = cache.get_or_fetch(key, async { panic!("it is fetched twice") }).boxed();
+        assert!((&mut first).now_or_never().is_none() && (&mut second).now_or_never().is_none());
+        drop(first);
+        answer.send(Bytes::from("block")).unwrap();
+        assert_eq!(second.now_or_never().unwrap().unwrap(), "block");
+
+        assert!(cache.get_or_fetch(key, std::future::pending()).now_or_never().is_none());
+        assert!(cache.entries().fetches.is_empty());
     }
 }

@@ -2,7 +2,8 @@
 
 use crate::memory::Room;
 use bytes::Bytes;
-use tablestack_client::content::{Blob, Uploads};
+use std::sync::Arc;
+use tablestack_client::content::{Blob, Listed, Uploads};
 use tablestack_protocol::LeaseId;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::exchange::{Effects, Outcome, Report};
@@ -25,7 +26,8 @@ pub struct Receipt {
     /// A task that waits to send its next part.
     pub waiter: Option<oneshot::Sender<()>>,
     pub _room: Room,
-    pub _uploads: Option<Box<Uploads>>,
+    pub _uploads: Option<Arc<Uploads>>,
+    pub _listed: Option<Box<Listed>>,
 }
 
 impl Receipt {

@@ -13,6 +13,7 @@ use std::ops::Range;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::pin::pin;
+use tablestack_client::Client;
 use tablestack_client::Error;
 use tablestack_client::files::{File, Files, WriteOptions};
 use tablestack_protocol::content::Content;
@@ -106,63 +107,57 @@ enum Verb {
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     block_on(async {
         let client = global.client().await?;
-        let files = client.files();
-        match args.verb {
-            Verb::Put { path: Some(_), from: Some(_), .. } => {
-                Err(Exit::Usage.because("--from takes the place of the local file; give only the path"))
-            }
-            Verb::Put { first_name: local, path: Some(path), recursive, .. }
-                if local.as_os_str() != "-" && local.is_dir() =>
-            {
-                ensure!(
-                    recursive,
-                    "cannot read {}: it is a directory; --recursive copies it",
-                    local.display()
-                );
-                trees::put(&client, &local, &path).await?.report(global)
-            }
-            Verb::Put { first_name: local, path: Some(path), force, .. } => {
-                put(files, &local, &path, force).await
-            }
-            Verb::Put { first_name, path: None, from, force, .. } => {
-                let path = first_name.to_str().context("the path is not UTF-8");
-                let path: Path = path.and_then(|path| Ok(path.parse()?)).or_exit(Exit::Usage)?;
-                let output = Input::produce(&from.unwrap_or_default())?.into_async();
-                let options = WriteOptions { replace: force, expected_size: None };
-                explain_put(files.write(&path, output, options).await, force, || {
-                    format!("{path} was not saved")
-                })
-            }
-            Verb::Get { path, local, offset, length, recursive } => {
-                let node = files.stat(&path).await?;
-                let Some(content) = node.content else {
-                    ensure!(
-                        recursive,
-                        "{}; --recursive copies it",
-                        FileError::IsADirectory(path.to_string())
-                    );
-                    if local.as_os_str() == "-" {
-                        return Err(Exit::Usage.because("a directory cannot go to standard output"));
-                    }
-                    return trees::get(&client, &path, node.inode, &local).await?.report(global);
-                };
-                let range = offset..offset.saturating_add(length.unwrap_or(u64::MAX));
-                get(&files.open_content(&path, content), range, &local).await
-            }
-            Verb::Ls { path, long } => list(files, &path, long, global.json).await,
-            Verb::Stat { path } => {
-                Description::new(path.to_string(), &files.stat(&path).await?).print(global)
-            }
-            Verb::Mkdir { path, existing_ok } => Ok(files.make_directory(&path, existing_ok).await?),
-            Verb::Mv { from, to, force } => Ok(files.rename(&from, &to, force).await?),
-            Verb::Rm { path, recursive } => match files.delete(&path, recursive).await {
-                Err(error) if matches!(error.named(), Some(FileError::IsADirectory(_))) => {
-                    bail!("{error}; --recursive deletes it with all that it holds")
-                }
-                deleted => Ok(deleted?),
-            },
-        }
+        let outcome = run_verb(args, &client, global).await;
+        client.close_volumes().await;
+        outcome
     })
+}
+
+async fn run_verb(args: Args, client: &Client, global: &Global) -> anyhow::Result<()> {
+    let files = client.files();
+    match args.verb {
+        Verb::Put { path: Some(_), from: Some(_), .. } => {
+            Err(Exit::Usage.because("--from takes the place of the local file; give only the path"))
+        }
+        Verb::Put { first_name: local, path: Some(path), recursive, .. }
+            if local.as_os_str() != "-" && local.is_dir() =>
+        {
+            ensure!(recursive, "cannot read {}: it is a directory; --recursive copies it", local.display());
+            trees::put(client, &local, &path).await?.report(global)
+        }
+        Verb::Put { first_name: local, path: Some(path), force, .. } => {
+            put(files, &local, &path, force).await
+        }
+        Verb::Put { first_name, path: None, from, force, .. } => {
+            let path = first_name.to_str().context("the path is not UTF-8");
+            let path: Path = path.and_then(|path| Ok(path.parse()?)).or_exit(Exit::Usage)?;
+            let output = Input::produce(&from.unwrap_or_default())?.into_async();
+            let options = WriteOptions { replace: force, expected_size: None };
+            explain_put(files.write(&path, output, options).await, force, || format!("{path} was not saved"))
+        }
+        Verb::Get { path, local, offset, length, recursive } => {
+            let node = files.stat(&path).await?;
+            let Some(content) = node.content else {
+                ensure!(recursive, "{}; --recursive copies it", FileError::IsADirectory(path.to_string()));
+                if local.as_os_str() == "-" {
+                    return Err(Exit::Usage.because("a directory cannot go to standard output"));
+                }
+                return trees::get(client, &path, node.inode, &local).await?.report(global);
+            };
+            let range = offset..offset.saturating_add(length.unwrap_or(u64::MAX));
+            get(&files.open_content(&path, content), range, &local).await
+        }
+        Verb::Ls { path, long } => list(files, &path, long, global.json).await,
+        Verb::Stat { path } => Description::new(path.to_string(), &files.stat(&path).await?).print(global),
+        Verb::Mkdir { path, existing_ok } => Ok(files.make_directory(&path, existing_ok).await?),
+        Verb::Mv { from, to, force } => Ok(files.rename(&from, &to, force).await?),
+        Verb::Rm { path, recursive } => match files.delete(&path, recursive).await {
+            Err(error) if matches!(error.named(), Some(FileError::IsADirectory(_))) => {
+                bail!("{error}; --recursive deletes it with all that it holds")
+            }
+            deleted => Ok(deleted?),
+        },
+    }
 }
 
 async fn put(files: Files<'_>, local: &std::path::Path, path: &Path, replace: bool) -> anyhow::Result<()> {

@@ -24,7 +24,7 @@ refusals! {
     pub enum Unreadable as Declined {
         #[error("{0} was deleted or replaced while it was being read")]
         Changed(#[serde(deserialize_with = "any_length")] Path),
-        #[error("{0} is damaged: no replica has all its bytes intact")]
+        #[error("{0} is damaged: no copy of some of its bytes is intact")]
         Damaged(#[serde(deserialize_with = "any_length")] Path),
     }
 }

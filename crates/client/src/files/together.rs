@@ -70,7 +70,7 @@ impl Transaction {
     async fn place(&self) -> &(PartitionId, Uploads) {
         let choose = async || {
             let partition = self.client.files().near(&self.near).await;
-            (partition, Uploads::new(&self.client, partition))
+            (partition, Uploads::new(&self.client, partition).linked_later())
         };
         self.place.get_or_init(choose).await
     }

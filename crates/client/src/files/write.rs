@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncReadExt};
 pub struct WriteOptions {
     /// Atomically take the place of a file of the same name.
     pub replace: bool,
-    /// A hint, by which a file of a few blocks is kept from being striped widely.
+    /// A hint, by which a file that cannot fit is refused before it is sent.
     pub expected_size: Option<u64>,
 }
 
@@ -44,7 +44,11 @@ impl Files<'_> {
         let expected_size = if has_more { options.expected_size } else { Some(first.len() as u64) };
         let uploads = Uploads::new(self.0, partition);
         let content = uploads.write(blocks_from(first, source), expected_size, WINDOW).await?;
-        let size = if let NewContent::Uploaded { size, .. } = content { size } else { 0 };
+        let size = match &content {
+            NewContent::Uploaded { size, .. } => *size,
+            NewContent::Placed(blocks) => blocks.iter().map(|block| u64::from(block.place.span.len)).sum(),
+            NewContent::Empty | NewContent::InBlob { .. } => 0,
+        };
         self.run(partition, link(content), Bytes::new()).await?;
         Ok(size)
     }

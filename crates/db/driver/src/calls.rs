@@ -88,6 +88,10 @@ impl Driver {
         } else {
             self.send_with_id(partition, class, call, envelope).await
         };
+        if matches!(answer, Err(Error::Refused(Refusal::UploadExpired))) {
+            // Otherwise a caller that writes its content again could be given the same closed volume.
+            self.shelves().retire_all(partition);
+        }
         Ok(codec::decode(&answer?)?)
     }
 

@@ -3,11 +3,13 @@
 //! All of this is hints. A wrong one costs a round trip, since only a real leader acts on a request.
 
 use crate::sightings::Sightings;
+use crate::sites::Sites;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_wire::cluster::{ClusterMap, Health, History, PartitionKind, StoreStatus};
-use tablestack_wire::{Name, NodeId, PartitionId};
+use tablestack_wire::cluster::{ClusterMap, Health, History, StoreStatus};
+use tablestack_wire::volumes::Site;
+use tablestack_wire::{HolderId, Name, NodeId, PartitionId};
 use tokio::time::Instant;
 
 /// However many requests are overdue, one store is asked for its status no more often than this.
@@ -19,6 +21,7 @@ const OUTSIDER_GAP: Duration = Duration::from_secs(1);
 pub(crate) struct Directory {
     pub map: Arc<ClusterMap>,
     pub sightings: Sightings,
+    pub sites: Sites,
     hints: BTreeMap<PartitionId, Hint>,
     surveyed: BTreeMap<NodeId, Instant>,
     outsider_asked: Option<Instant>,
@@ -39,7 +42,7 @@ struct Hint {
     term: u64,
 }
 
-/// One store, and which of the connections to it.
+/// One store or holder, and which of the connections to it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Route {
     pub address: Name,
@@ -47,11 +50,17 @@ pub(crate) struct Route {
     pub bulk: bool,
     /// A heartbeat takes this one while the ordinary connection is crowded with large calls or answers.
     pub spare: bool,
+    /// It leads to a holder that is no store. Nothing is believed of that but its answers.
+    pub is_holder: bool,
 }
 
 impl Route {
     pub fn to(address: &str) -> Route {
-        Route { address: address.into(), bulk: false, spare: false }
+        Route { address: address.into(), bulk: false, spare: false, is_holder: false }
+    }
+
+    pub fn to_holder(site: &Site) -> Route {
+        Route { bulk: true, is_holder: site.holder.store().is_none(), ..Route::to(&site.address) }
     }
 }
 
@@ -117,13 +126,24 @@ impl Directory {
     }
 
     pub fn route(&self, node: NodeId, bulk: bool) -> Option<Route> {
-        Some(Route { address: self.map.stores.get(&node)?.address.clone(), bulk, spare: false })
+        Some(Route { bulk, ..Route::to(&self.map.stores.get(&node)?.address) })
+    }
+
+    /// How to reach a holder, if this process has heard of it. The map has the latest word on a store's.
+    pub fn site(&self, holder: HolderId) -> Option<Site> {
+        let known = self.sites.get(holder);
+        let Some(node) = holder.store() else {
+            // What was said of its health counts only for a while, as a doubt.
+            return known.map(|site| Site { health: Health::Up, ..site.clone() });
+        };
+        let store = self.map.stores.get(&node).filter(|_| !self.map.is_removed(node))?;
+        let machine = known.map(|site| site.machine.clone()).unwrap_or_default();
+        Some(Site { holder, address: store.address.clone(), machine, health: store.health })
     }
 
     pub fn route_to_leader(&self, partition: PartitionId) -> Option<(NodeId, Route)> {
-        let bulk = self.map.partitions.get(&partition)?.kind == PartitionKind::Bulk;
-        let leader = self.leader(partition)?;
-        Some((leader, self.route(leader, bulk)?))
+        let leader = self.leader(partition).filter(|_| self.map.partitions.contains_key(&partition))?;
+        Some((leader, self.route(leader, false)?))
     }
 
     /// Turns from a store that did not act as the leader to the one that it named, or else to the next.

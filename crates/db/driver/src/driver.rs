@@ -9,8 +9,8 @@ use crate::error::{Error, Result};
 use crate::link::{Broken, Link};
 use crate::lock::lock;
 use crate::network::Network;
+use crate::shelf::Shelves;
 use crate::task::Owned;
-use crate::throttle::Throttle;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -33,8 +33,8 @@ const PUSH_QUEUE: usize = 1024;
 const IDLE_LINK: Duration = Duration::from_secs(20);
 /// The most connections that a subscriber keeps open for calls.
 const SUBSCRIBER_LINKS: usize = 8;
-/// The same for large transfers, which go to any store, and start slowly on a new connection.
-const SUBSCRIBER_BULK_LINKS: usize = 32;
+/// The same for large transfers, which go to any holder, and start slowly on a new connection.
+const SUBSCRIBER_BULK_LINKS: usize = 512;
 /// How long one store is given to tell its status before it is asked again.
 const STATUS_LIMIT: Duration = Duration::from_secs(1);
 /// A map is [recent](Driver::recent_map) for this long, and a newer one is waited for no longer than that.
@@ -55,6 +55,7 @@ pub struct Options {
 #[derive(Clone)]
 pub struct Driver {
     shared: Arc<Shared>,
+    shelves: Arc<Shelves>,
     timeout: Duration,
     is_hasty: bool,
 }
@@ -66,18 +67,16 @@ struct Shared {
     random: Mutex<SmallRng>,
     epoch_questions: Questions,
     detours: Mutex<Detours>,
-    /// Shared with its siblings.
-    throttle: Arc<Throttle>,
 }
 
 impl Driver {
     /// A driver that knows of no store yet.
     pub(crate) fn new(network: Arc<dyn Network>, options: Options) -> Driver {
         let ears = Ears::new(Arc::default(), Clock::new(network.epoch()));
-        Driver::assemble(network, ears, Arc::default(), options)
+        Driver::assemble(network, ears, options)
     }
 
-    fn assemble(network: Arc<dyn Network>, ears: Ears, throttle: Arc<Throttle>, options: Options) -> Driver {
+    fn assemble(network: Arc<dyn Network>, ears: Ears, options: Options) -> Driver {
         let random = Mutex::new(SmallRng::seed_from_u64(options.seed));
         let shared = Shared {
             network,
@@ -86,9 +85,13 @@ impl Driver {
             random,
             epoch_questions: Questions::default(),
             detours: Mutex::default(),
-            throttle,
         };
-        Driver { shared: Arc::new(shared), timeout: options.timeout, is_hasty: false }
+        Driver {
+            shared: Arc::new(shared),
+            shelves: Arc::default(),
+            timeout: options.timeout,
+            is_hasty: false,
+        }
     }
 
     /// Asks one store for its status, without retrying.
@@ -107,7 +110,6 @@ impl Driver {
         Driver::assemble(
             self.shared.network.clone(),
             ears,
-            self.shared.throttle.clone(),
             Options { timeout: self.timeout, seed: self.random() },
         )
     }
@@ -133,16 +135,30 @@ impl Driver {
 
     /// Whether a request that has been tried in vain `since` should end before its timeout.
     pub(crate) fn gives_up_early(&self, partition: PartitionId, since: Instant) -> bool {
-        self.is_hasty && since.elapsed() >= HASTY_PATIENCE && self.directory().is_down(partition)
+        self.is_impatient(since) && self.directory().is_down(partition)
+    }
+
+    /// Whether such a request should end, if nobody who could answer it seems to be alive.
+    pub(crate) fn is_impatient(&self, since: Instant) -> bool {
+        self.is_hasty && since.elapsed() >= HASTY_PATIENCE
     }
 
     pub fn timeout(&self) -> Duration {
         self.timeout
     }
 
-    /// For a process that has more to upload than the stores can take at once.
-    pub fn throttle(&self) -> &Throttle {
-        &self.shared.throttle
+    /// The name of this machine, by which a holder is known to be local. It is empty if the network has none.
+    pub fn machine(&self) -> Name {
+        self.shared.network.machine()
+    }
+
+    pub(crate) fn shelves(&self) -> &Shelves {
+        &self.shelves
+    }
+
+    /// A clone for the background work of the shelves, which must not keep the shelves alive.
+    pub(crate) fn without_shelves(&self) -> Driver {
+        Driver { shelves: Arc::default(), ..self.clone() }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -259,6 +275,15 @@ impl Driver {
         let link = Arc::new(Link::open(self.shared.network.clone(), route, self.shared.ears.clone()));
         links.insert(route.clone(), link.clone());
         link
+    }
+
+    pub(crate) fn is_linked(&self, route: &Route) -> bool {
+        lock(&self.shared.links).get(route).is_some_and(|link| link.is_sound())
+    }
+
+    /// When the line of the connection on `route` last moved.
+    pub(crate) fn moved_at(&self, route: &Route) -> Option<Instant> {
+        lock(&self.shared.links).get(route).and_then(|link| link.line.moved_at(link.line.end()))
     }
 
     /// The ordinary connection that was heard from last, unless `route` is open itself.

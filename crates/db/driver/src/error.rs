@@ -29,6 +29,9 @@ pub enum Error {
     /// Nothing has changed.
     #[error("partition {partition} is unavailable ({cause}); see `tablestack status`")]
     Unavailable { partition: PartitionId, cause: String },
+    /// Too few holders have answered, for a volume of this partition. Nothing has changed.
+    #[error("the holders of the bytes are unavailable ({cause}); see `tablestack status`")]
+    OutOfReach { partition: PartitionId, cause: String },
     /// The call has taken effect once or not at all, and may yet do so.
     #[error(
         "partition {partition} gave no answer ({cause}), so the change may or may not take effect; \
@@ -58,6 +61,29 @@ impl Error {
         matches!(self, Error::Unavailable { cause, .. } if cause.starts_with(&Refusal::Mending.to_string()))
     }
 
+    /// The same error, for another of the callers that have waited for one request.
+    pub fn duplicate(&self) -> Error {
+        match self {
+            Error::Refused(refusal) => Error::Refused(refusal.clone()),
+            &Error::Unreachable { waited, ref cause } => Error::Unreachable { waited, cause: cause.clone() },
+            Error::Rejected(cause) => Error::Rejected(cause.clone()),
+            Error::UnknownStore(store) => Error::UnknownStore(store.clone()),
+            Error::TwoHistories(one, other) => Error::TwoHistories(one.clone(), other.clone()),
+            &Error::Unavailable { partition, ref cause } => {
+                Error::Unavailable { partition, cause: cause.clone() }
+            }
+            &Error::OutOfReach { partition, ref cause } => {
+                Error::OutOfReach { partition, cause: cause.clone() }
+            }
+            &Error::OutcomeUnknown { partition, ref cause } => {
+                Error::OutcomeUnknown { partition, cause: cause.clone() }
+            }
+            Error::Halfway(cause) => Error::Halfway(Box::new(cause.duplicate())),
+            Error::Garbled(cause) => Error::Garbled(cause.clone()),
+            Error::Local(cause) => std::io::Error::new(cause.kind(), cause.to_string()).into(),
+        }
+    }
+
     pub fn refused(reason: impl Into<Refusal>) -> Error {
         Error::Refused(reason.into())
     }
@@ -80,7 +106,7 @@ impl Error {
             | Error::Rejected(_)
             | Error::UnknownStore(_)
             | Error::TwoHistories(..) => true,
-            Error::Unavailable { .. } | Error::OutcomeUnknown { .. } => true,
+            Error::Unavailable { .. } | Error::OutOfReach { .. } | Error::OutcomeUnknown { .. } => true,
             Error::Halfway(cause) => cause.is_unavailable(),
             _ => false,
         }

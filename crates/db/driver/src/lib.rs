@@ -1,7 +1,7 @@
 //! The database's client.
 //!
 //! A [`Driver`] gets a call or a read to the leader of its partition, whatever fails on the way. It also moves
-//! [`content`] to and from the blob logs, and passes on what services push to their subscribers.
+//! [`content`] to and from holders and blob logs, and passes on what services push to their subscribers.
 //!
 //! The simulator runs this code as it is. So the [`network`] is a trait, time comes only from tokio,
 //! chance only from a seed, and every future that is spawned ends with its [owner](task).
@@ -19,10 +19,10 @@ mod clock;
 mod detours;
 mod epoch;
 mod sightings;
-mod unsaved;
+mod sites;
 
 mod directory;
-pub mod throttle;
+mod shelf;
 
 // Connections.
 mod ears;
@@ -44,7 +44,15 @@ mod retry;
 
 mod calls;
 
+mod hedge;
+
+mod blocks;
 mod fetch;
+mod volumes;
+
+mod put;
+
+mod uploads;
 
 pub mod content;
 

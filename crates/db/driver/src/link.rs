@@ -1,4 +1,4 @@
-//! One connection to one store, which many requests share.
+//! One connection to one store or holder, which many requests share.
 //!
 //! A link connects, carries frames until it breaks, and is then replaced. It retries nothing.
 
@@ -69,8 +69,17 @@ impl Link {
         let (requests, queue) = mpsc::channel(SEND_QUEUE);
         let state = Arc::<Mutex<State>>::default();
         let line = Arc::<Line>::default();
-        let carrier = Carrier { state: state.clone(), ears: ears.clone(), line: line.clone() };
-        let (direct, route) = (network.connect(&route.address), route.clone());
+        let carrier = Carrier {
+            state: state.clone(),
+            ears: ears.clone(),
+            line: line.clone(),
+            is_holder: route.is_holder,
+        };
+        let direct = match route.is_holder {
+            true => network.connect_holder(&route.address),
+            false => network.connect(&route.address),
+        };
+        let route = route.clone();
         let carrying = Owned::spawn(async move {
             let mut queue = queue;
             let error = match timeout(CONNECT_LIMIT, carrier.connect(direct, &*network, &route)).await {
@@ -197,6 +206,8 @@ impl Drop for Waiter<'_> {
 
 /// The link's own future.
 struct Carrier {
+    /// The other end is only a holder, and has no say about time, the map or news.
+    is_holder: bool,
     line: Arc<Line>,
     state: Arc<Mutex<State>>,
     ears: Arc<Ears>,
@@ -209,7 +220,7 @@ impl Carrier {
         network: &dyn Network,
         route: &Route,
     ) -> io::Result<Connection> {
-        let Some(tunnels) = network.tunnels() else { return direct.await };
+        let Some(tunnels) = network.tunnels().filter(|_| !self.is_holder) else { return direct.await };
         let (connection, is_tunnel) = tunnel::connect(direct, tunnels, route, &self.ears).await?;
         lock(&self.state).is_tunnel = is_tunnel;
         Ok(connection)
@@ -251,16 +262,19 @@ impl Carrier {
             ended = write => ended,
             ended = read => ended,
         };
-        ended.err().unwrap_or_else(|| io::Error::other("the store closed the connection"))
+        ended.err().unwrap_or_else(|| io::Error::other("the other end closed the connection"))
     }
 
     fn hear(&self, Response { stamp, tell }: Response) {
         let now = Instant::now();
-        self.ears.clock.hear(stamp, now);
+        if !self.is_holder {
+            self.ears.clock.hear(stamp, now);
+        }
         let mut state = lock(&self.state);
         (state.heard_at, state.surveyed_at) = (Some(now), None);
         match tell {
             Tell::Progress { is_slow } => self.line.note_progress(is_slow),
+            Tell::Push(_) | Tell::Answer { id: SURVEY_ID, .. } if self.is_holder => {}
             Tell::Push(news) => self.ears.push(Push::News(news)),
             Tell::Answer { id: SURVEY_ID, answer } => {
                 if let Some(status) = answer.ok().and_then(|bytes| codec::decode::<StoreStatus>(&bytes).ok())
@@ -290,6 +304,9 @@ impl Carrier {
             refusal: error.get_ref().and_then(|inner| inner.downcast_ref()).cloned(),
         });
         state.waiting.clear();
+        if self.is_holder {
+            return;
+        }
         if state.connected {
             self.ears.push(Push::Disconnected);
         } else if error.kind() == io::ErrorKind::ConnectionRefused {

@@ -20,6 +20,16 @@ pub trait Network: Send + Sync + 'static {
     /// holds a [`Refusal`](tablestack_wire::Refusal), neither can another store.
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>>;
 
+    /// Likewise, to a holder that is no store.
+    fn connect_holder(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        self.connect(address)
+    }
+
+    /// The name of the client's machine, if it has one.
+    fn machine(&self) -> Name {
+        Name::default()
+    }
+
     /// The epoch that a new client shares with the others of its process and its cluster.
     fn epoch(&self) -> SharedEpoch {
         SharedEpoch::default()

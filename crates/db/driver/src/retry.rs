@@ -55,8 +55,6 @@ pub(crate) struct Errand<'a> {
     backoff: Backoff,
     /// Whether some try may have been logged without our hearing its answer.
     in_doubt: bool,
-    /// A block's refusal for lack of room. It outweighs any doubt, since a block has no effect until it is linked.
-    no_room: Option<Refusal>,
     /// The time and epoch that a leader must have reached before it logs the call. The stamp does not advance
     /// between tries, so a store whose clock is behind does reach it.
     stamp: Stamp,
@@ -82,7 +80,6 @@ impl<'a> Errand<'a> {
             started: Instant::now(),
             backoff: Backoff::default(),
             in_doubt: false,
-            no_room: None,
             stamp: Stamp::default(),
             ahead_since: None,
         }
@@ -100,7 +97,7 @@ impl<'a> Errand<'a> {
         loop {
             let (node, mut route) = self.find_leader().await?;
             let mut link = self.driver.link(&route);
-            if self.is_vital && !route.bulk && size(&ask) <= HEARTBEAT_BYTES && link.line.is_crowded() {
+            if self.is_vital && size(&ask) <= HEARTBEAT_BYTES && link.line.is_crowded() {
                 route.spare = true;
                 link = self.driver.link(&route);
             }
@@ -134,9 +131,6 @@ impl<'a> Errand<'a> {
                             self.in_doubt |= is_call;
                         }
                         Refusal::Busy => {
-                            if route.bulk {
-                                self.driver.throttle().refused(size(&ask));
-                            }
                             if self.is_unsure {
                                 return Err(refusal.into());
                             }
@@ -149,7 +143,6 @@ impl<'a> Errand<'a> {
                             self.pause(refusal).await?;
                             continue;
                         }
-                        Refusal::Full(_) if route.bulk => self.no_room = Some(refusal.clone()),
                         Refusal::Full(_) if self.in_doubt || !self.out_of_time() => {}
                         Refusal::Forgotten | Refusal::TooLarge(_) if self.in_doubt => {
                             return Err(self.give_up(refusal.to_string()));
@@ -245,7 +238,7 @@ impl<'a> Errand<'a> {
         // After a first try the store may be a guess, whose silence is no sign that it holds the request.
         let overdue = if self.backoff.has_paused() { OVERDUE } else { held + OVERDUE };
         let (mut check_at, mut lost_at) = (sent_at + overdue, sent_at + held + lost);
-        let mut first = pin!(link.ask_after(self.stamp, ask.clone(), if route.bulk { size(ask) } else { 0 }));
+        let mut first = pin!(link.ask_after(self.stamp, ask.clone(), 0));
         let mut repeat = Either::Left(future::pending());
         loop {
             let answer = future::select(&mut first, &mut repeat).map(|either| either.factor_first().0);
@@ -309,9 +302,6 @@ impl<'a> Errand<'a> {
     }
 
     fn give_up(&self, cause: String) -> Error {
-        if let Some(refusal) = &self.no_room {
-            return refusal.clone().into();
-        }
         match self.in_doubt {
             true => Error::OutcomeUnknown { partition: self.partition, cause },
             false => Error::Unavailable { partition: self.partition, cause },

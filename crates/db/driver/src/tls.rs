@@ -9,7 +9,7 @@ use futures::{FutureExt, Sink, StreamExt, stream};
 use std::collections::BTreeMap;
 use std::io;
 use std::pin::Pin;
-use std::sync::Mutex;
+use std::sync::{LazyLock, Mutex};
 use std::task::{Context, Poll, ready};
 use tablestack_net::{Connector, Credential, FrameError, FrameReader, Writer};
 use tablestack_wire::frames::{Request, Response};
@@ -23,6 +23,12 @@ impl Network for Connector {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
         let (connector, address) = (self.clone(), address.to_owned());
         Box::pin(async move { Ok(connector.connect(&address).await?.into()) })
+    }
+
+    fn machine(&self) -> Name {
+        static NAME: LazyLock<Name> =
+            LazyLock::new(|| rustix::system::uname().nodename().to_string_lossy().as_ref().into());
+        NAME.clone()
     }
 
     fn epoch(&self) -> SharedEpoch {

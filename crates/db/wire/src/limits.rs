@@ -118,6 +118,10 @@ limits! {
     WEIGHT: "a call", CALL_WEIGHT, "bytes of weight", "send it in several, or give the stores more memory";
 }
 
+/// Its true maximum is what the holders' disks could hold if they were empty.
+pub const CONTENT: Limit =
+    Limit { what: "a file on these holders' disks", max: usize::MAX, unit: "bytes", advice: "add holders" };
+
 /// A size that a request can exceed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Limit {

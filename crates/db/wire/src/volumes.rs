@@ -84,6 +84,8 @@ pub struct OpenVolume {
 pub struct OpenedVolume {
     pub volume: VolumeId,
     pub holders: Vec<Site>,
+    /// How much content the active holders could hold if they were empty.
+    pub capacity_bytes: u64,
 }
 
 /// Keeps volumes open, and closes others for good. A closed volume gains no block.

@@ -237,15 +237,11 @@ impl<'a> Reader<'a> {
         self.room = Room::default();
         let room = host.budget.reserve(striped.size.min(WINDOW_BYTES) as usize).await;
         let (upload, linked_at, count) = (striped.upload, striped.linked_at, striped.blocks());
-        let source = Arc::new((Blocks::new(&client.hasty(), striped), room));
+        let source = Arc::new(Blocks::new(&client.hasty(), striped));
         let read = move |block| {
-            let (key, source) = (Key::Block { upload, linked_at, block }, source.clone());
-            async move {
-                match host.cache.get(&key) {
-                    Some(bytes) => Ok(bytes),
-                    None => source.0.read(block).await.inspect(|bytes| host.cache.insert(key, bytes.clone())),
-                }
-            }
+            let (source, _reserved_while_the_stream_lasts) = (source.clone(), &room);
+            let fetch = async move { source.read(block).await };
+            host.cache.get_or_fetch(Key::Block { upload, linked_at, block }, fetch)
         };
         stream::iter(0..count).map(read).buffered(WINDOW).boxed()
     }

@@ -11,6 +11,7 @@ mod ending;
 mod growth;
 mod inputs;
 mod live_log;
+mod outputs;
 mod stopwatch;
 
 pub use ending::Ending;
@@ -93,6 +94,7 @@ pub struct Attempt {
     /// Boxed, since most attempts are not measured.
     usage: Option<Box<Usage>>,
     draft: Draft,
+    writes_while_working: bool,
     /// The built-in kinds have none.
     live_log: Option<Arc<LiveLog>>,
     /// Set once the work has begun.
@@ -133,6 +135,10 @@ impl From<Error> for AttemptError {
                 Unanswered { partition, for_bytes: true, is_stranded: error.awaits_mending() },
                 error.to_string(),
             ),
+            Error::OutOfReach { partition, .. } => AttemptError::CutOff(
+                Unanswered { partition, for_bytes: true, is_stranded: true },
+                error.to_string(),
+            ),
             error => AttemptError::Hindered(error.to_string()),
         }
     }
@@ -164,6 +170,7 @@ impl Attempt {
             gpus,
             usage: None,
             draft: Draft::default(),
+            writes_while_working: false,
             live_log: None,
             stopwatch: None,
             length: Duration::ZERO,
@@ -281,6 +288,10 @@ impl Attempt {
             None => AssertUnwindSafe(kinds::run(&mut self)).catch_unwind().await,
         };
         let outcome = outcome.unwrap_or_else(|panic| Err(AttemptError::of_panic(&*panic)));
+        let outcome = match outcome {
+            Ok(outcome) if self.draft.is_saving() => Box::pin(self.await_files(0)).await.map(|()| outcome),
+            outcome => outcome,
+        };
         let outcome = self.draft.await_earlier_part().await.and(outcome);
         if outcome.is_err() {
             self.draft.discard();

@@ -35,6 +35,7 @@ pub async fn run(attempt: &mut Attempt, call: Bytes) -> Result<Outcome, AttemptE
     let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task).await?;
     attempt.follow(interpreter.printout.clone());
     attempt.begin_work();
+    attempt.write_while_working();
     let served = serve(attempt, &mut interpreter).await;
     interpreter.lifetime_usage.into_iter().for_each(|usage| attempt.note_usage(usage));
     let (outcome, sequel) = served?;

@@ -17,7 +17,7 @@ use crate::{Query, Run, System, Txn};
 use std::time::Duration;
 use tablestack_wire::cluster::PartitionKind;
 use tablestack_wire::content::{BeginUpload, Extent, LocateBlocks, PutBlock, TouchUploads};
-use tablestack_wire::limits::{BLOCK_BYTES, MAX_STRIPES, PAGE_ROWS, UPLOAD_TICKS};
+use tablestack_wire::limits::{BLOCK_BYTES, CONTENT, MAX_STRIPES, PAGE_ROWS, UPLOAD_TICKS};
 use tablestack_wire::{Misuse, Refusal, Time, UploadId, ensure};
 
 const DOUBT_EVERY: Duration = Duration::from_secs(10);
@@ -31,6 +31,8 @@ impl Run<Builtin> for BeginUpload {
         // Before the holders are up, their room is unknown. `OpenVolume` then has the writer wait.
         let room = txn.holders.room_for(txn.copies());
         if self.size > room && txn.holders.serving > txn.copies() as u64 / 2 {
+            let capacity = txn.holders.capacity_for(txn.copies()).max(room);
+            CONTENT.with_max(capacity as usize).check(self.size as usize)?;
             let [size, room] = [self.size, room].map(|bytes| bytes.div_ceil(1 << 20));
             let advice = "delete files, or add a holder";
             return Err(Refusal::Full(format!(

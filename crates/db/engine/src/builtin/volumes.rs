@@ -29,7 +29,11 @@ impl Run<Builtin> for OpenVolume {
         let (volumes, policy) = txn.system.volumes_mut();
         let serial = volumes.open(self.lock, &holders, &policy);
         let volume = VolumeId { owner: txn.here(), serial, lock: self.lock };
-        Ok(OpenedVolume { volume, holders: txn.sites(holders) })
+        Ok(OpenedVolume {
+            volume,
+            holders: txn.sites(holders),
+            capacity_bytes: txn.holders.capacity_for(copies),
+        })
     }
 }
 

@@ -75,6 +75,14 @@ impl Holders {
         (self.room_mib / self.serving.clamp(1, copies as u64)).saturating_mul(1 << 20)
     }
 
+    /// The same if they were all empty and up.
+    pub(crate) fn capacity_for(&self, copies: usize) -> u64 {
+        let disks = self.holders.iter().filter(|(_, row)| row.state == StoreState::Active);
+        let (count, mib) =
+            disks.fold((0, 0), |(count, mib), (_, row)| (count + 1, mib + (row.disk_bytes >> 20)));
+        (mib / count.clamp(1, copies as u64)).saturating_mul(1 << 20)
+    }
+
     /// Writes a row, and keeps the rings and the totals in step.
     pub(crate) fn set(&mut self, holder: HolderId, row: Holder) {
         let old = self.holders.get(&holder).filter(|old| serves(old));

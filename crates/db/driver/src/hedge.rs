@@ -1,0 +1,209 @@
+//! Asking several sources for the same bytes, one after another.
+//!
+//! Stored bytes are immutable and checksummed, so any source may serve them. The client asks one, and also asks the
+//! next as soon as the first refuses or is slow. These are hedged requests (Dean and Barroso, "The Tail at Scale",
+//! 2013). But a request whose [line](crate::line) moves is not given up, and seldom hedged: if the client's own link is
+//! what is slow, asking twice only makes it slower.
+
+use crate::backoff::transfer_time;
+use crate::directory::Route;
+use crate::driver::Driver;
+use crate::line::{Line, Place};
+use crate::link::{Broken, Link};
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use std::collections::BTreeMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_wire::frames::Ask;
+use tablestack_wire::procedure::Answer;
+use tablestack_wire::{Refusal, Stamp};
+use tokio::time::{Instant, timeout, timeout_at};
+
+/// How long one source is given before the next is asked too, beyond the time for the transfer.
+pub(crate) const HEAD_START: Duration = Duration::from_millis(300);
+/// A source that has had this many head starts is taken for lost.
+pub(crate) const LOST_AFTER: u32 = 6;
+/// How often a request that moves looks whether it still does.
+const RECHECK: Duration = Duration::from_millis(100);
+
+/// Some bytes that a client wants, and how to ask a source for them.
+pub(crate) trait Wanted: Sync {
+    type Source: Copy + Ord + Send + Sync;
+    type Found: Send;
+
+    fn size(&self) -> usize;
+
+    fn request(&self, source: Self::Source) -> Result<(Route, Ask), String>;
+
+    /// The bytes in an answer, if they match their checksums.
+    fn verified(&self, answer: Bytes) -> Option<Self::Found>;
+
+    /// Keeps the next request from starting with a source that is dead, paused or slow.
+    fn note_trouble(&self, source: Self::Source);
+
+    /// A source that has become known since the others were asked.
+    fn newcomer(&self, _asked: &[Self::Source]) -> Option<Self::Source> {
+        None
+    }
+}
+
+/// A request's place in the line to one source.
+struct Asked {
+    line: Arc<Line>,
+    place: Place,
+}
+
+impl Asked {
+    fn has_moved_within(&self, time: Duration) -> bool {
+        self.line.moved_at(self.place).is_some_and(|at| at.elapsed() < time)
+    }
+}
+
+/// Why a source gave no bytes.
+pub(crate) enum Miss {
+    NotThere,
+    /// The source cannot tell yet whether it will have them.
+    Mending,
+    Trouble(String),
+}
+
+/// What all the sources said, when none gave the bytes.
+pub(crate) struct Misses<S> {
+    /// The sources that do not have the bytes.
+    pub deniers: Vec<S>,
+    pub is_mending: bool,
+    /// The last trouble of any other source.
+    pub trouble: Option<String>,
+    /// When a request was last seen to move.
+    pub moved_at: Option<Instant>,
+}
+
+impl Driver {
+    pub(crate) async fn ask_in_turn<W: Wanted>(
+        &self,
+        wanted: &W,
+        mut sources: Vec<W::Source>,
+    ) -> Result<W::Found, Misses<W::Source>> {
+        let head_start = HEAD_START + transfer_time(wanted.size());
+        let mut misses = Misses { deniers: Vec::new(), is_mending: false, trouble: None, moved_at: None };
+        let (mut turn, mut answers) = (0, FuturesUnordered::new());
+        let (mut awaited, mut detour_at) = (BTreeMap::new(), None);
+        loop {
+            if turn == sources.len() {
+                sources.extend(wanted.newcomer(&sources));
+            }
+            if let Some(&source) = sources.get(turn) {
+                turn += 1;
+                let (route, ask) = match wanted.request(source) {
+                    Ok(request) => request,
+                    Err(cause) => {
+                        misses.trouble = Some(cause);
+                        continue;
+                    }
+                };
+                let link = self.link(&route);
+                awaited.insert(source, Asked { line: link.line.clone(), place: link.line.end() });
+                let answer = self.await_bytes(wanted, route, link, ask, head_start * LOST_AFTER);
+                answers.push(answer.map(move |answer| (source, answer)));
+            }
+            let mut next = timeout(head_start, answers.next()).await;
+            while next.is_err() && awaited.values().any(|it| it.has_moved_within(head_start)) {
+                misses.moved_at = Some(Instant::now());
+                if turn < sources.len()
+                    && awaited.values().all(|it| it.line.is_slow())
+                    && self.detours().begin()
+                {
+                    detour_at = Some(Instant::now());
+                    break;
+                }
+                next = timeout(RECHECK, answers.next()).await;
+            }
+            let Ok(next) = next else {
+                awaited.keys().for_each(|&source| wanted.note_trouble(source));
+                continue;
+            };
+            let Some((source, answer)) = next else { return Err(misses) };
+            awaited.remove(&source);
+            match answer {
+                Ok(bytes) => {
+                    if source == sources[turn - 1] && detour_at.is_some_and(|at| at.elapsed() < HEAD_START) {
+                        self.detours().note_quick();
+                    }
+                    return Ok(bytes);
+                }
+                Err(Miss::NotThere) => misses.deniers.push(source),
+                Err(Miss::Mending) => {
+                    (misses.is_mending, misses.trouble) = (true, Some(Refusal::Mending.to_string()));
+                }
+                Err(Miss::Trouble(cause)) => {
+                    misses.trouble = Some(cause);
+                    wanted.note_trouble(source);
+                }
+            }
+        }
+    }
+
+    /// Asks one source, once.
+    pub(crate) async fn ask_one<W: Wanted>(&self, wanted: &W, source: W::Source) -> Result<W::Found, Miss> {
+        let (route, ask) = wanted.request(source).map_err(Miss::Trouble)?;
+        let (link, head_start) = (self.link(&route), HEAD_START + transfer_time(wanted.size()));
+        self.await_bytes(wanted, route, link, ask, head_start * LOST_AFTER).await
+    }
+
+    async fn await_bytes<W: Wanted>(
+        &self,
+        wanted: &W,
+        route: Route,
+        link: Arc<Link>,
+        ask: Ask,
+        patience: Duration,
+    ) -> Result<W::Found, Miss> {
+        let bytes = if route.bulk { wanted.size() } else { 0 };
+        match self.ask_while_moving(&route, &link, ask, bytes, patience).await {
+            Ok(Ok(answer)) => wanted
+                .verified(answer)
+                .ok_or_else(|| Miss::Trouble(format!("{} sent damaged bytes", route.address))),
+            Ok(Err(Refusal::NoBytes)) => Err(Miss::NotThere),
+            Ok(Err(Refusal::Mending)) => Err(Miss::Mending),
+            Ok(Err(refusal)) => Err(Miss::Trouble(refusal.to_string())),
+            Err(Unanswered::Silent(cause) | Unanswered::Broken(cause)) => Err(Miss::Trouble(cause)),
+        }
+    }
+
+    /// Sends a request that takes `bytes` of its link's window. It waits until the line has stood still for `patience`.
+    pub(crate) async fn ask_while_moving(
+        &self,
+        route: &Route,
+        link: &Arc<Link>,
+        ask: Ask,
+        bytes: usize,
+        patience: Duration,
+    ) -> Result<Answer, Unanswered> {
+        let (mut since, place) = (Instant::now(), link.line.end());
+        let mut answer = pin!(link.ask_after(Stamp::default(), ask, bytes));
+        loop {
+            match timeout_at(since + patience, &mut answer).await {
+                Ok(Ok(answer)) => return Ok(answer),
+                Ok(Err(Broken { refusal: Some(refusal), .. })) => return Ok(Err(refusal)),
+                Ok(Err(broken)) => return Err(Unanswered::Broken(broken.cause)),
+                Err(_) => {}
+            }
+            let Some(moved_at) = link.line.moved_at(place).filter(|&at| at > since) else {
+                if link.heard_at().is_none_or(|at| at <= since) {
+                    self.retire(link);
+                }
+                return Err(Unanswered::Silent(format!("{} is silent", route.address)));
+            };
+            since = moved_at;
+        }
+    }
+}
+
+/// Why a request has no answer, in words.
+pub(crate) enum Unanswered {
+    Silent(String),
+    Broken(String),
+}

@@ -1,0 +1,153 @@
+//! Saving one block on all the holders of a volume.
+//!
+//! A block counts as saved only when every holder of its volume has synced it. So one holder that fails or lags cannot be
+//! outvoted. Instead the writer shuns that holder, and sends the block again, to a volume on others. The first copy is
+//! never offered to the owner, and goes when its volume closes. If all the holders are slow, the writer waits.
+
+use crate::backoff::{Backoff, transfer_time};
+use crate::directory::Route;
+use crate::driver::Driver;
+use crate::error::{Error, Result};
+use crate::hedge::Unanswered;
+use crate::shelf::{Allotment, Volume};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_wire::frames::{Ask, BlockAt};
+use tablestack_wire::volumes::{Place, Placed, Site, Span};
+use tablestack_wire::{HolderId, PartitionId, Refusal, content};
+use tokio::time::{Instant, sleep, timeout};
+
+/// A holder is passed over if it stands still for this long after another has answered. The time doubles with each try.
+const LAG: Duration = Duration::from_millis(300);
+/// The same for a holder that the owner could not do without, since another volume would have it too.
+const LAG_OF_LAST_RESORT: Duration = Duration::from_secs(3);
+/// A holder that moves is passed over once it has taken this many times as long as the others.
+const SLOWER: u32 = 5;
+/// A request that has stood still for this long is taken for lost, and repeated.
+const LOST: Duration = Duration::from_secs(5);
+/// The pause before another try, if no better holders are to be had.
+const REST: Duration = Duration::from_secs(1);
+
+/// A block that all its holders have synced. Its volume stays open until this is dropped.
+pub(crate) struct Saved {
+    pub placed: Placed,
+    pub volume: Arc<Volume>,
+}
+
+/// Why a volume did not take a block.
+struct Failure {
+    /// The holders to shun.
+    culprits: Vec<HolderId>,
+    error: Error,
+    /// All the holders have been silent for the whole timeout, so no time is left for another volume.
+    is_final: bool,
+}
+
+impl Driver {
+    /// Saves a block of at most [`BLOCK_BYTES`](tablestack_wire::limits::BLOCK_BYTES), for `partition` to link.
+    pub(crate) async fn save_block(&self, partition: PartitionId, bytes: Bytes) -> Result<Saved> {
+        let (shelf, checksum) = (self.shelf(partition), content::checksum(&bytes));
+        let (mut backoff, mut lag, mut failed_at) = (Backoff::default(), LAG, None);
+        loop {
+            let allotment = shelf.allot(self, bytes.len()).await?;
+            let Allotment { ref volume, offset, .. } = allotment;
+            let block = BlockAt { offset, checksum, bytes: bytes.clone() };
+            let Err(Failure { culprits, error, is_final }) = self.put_on_all(volume, block, lag).await else {
+                let place =
+                    Place { volume: volume.id, span: Span { offset, len: bytes.len() as u32, checksum } };
+                return Ok(Saved { placed: Placed { place, secret: volume.secret }, volume: volume.clone() });
+            };
+            shelf.retire(volume.id);
+            culprits.iter().for_each(|&holder| self.directory().sites.shun(holder));
+            let has_no_choice = culprits.iter().any(|holder| volume.last_resorts.contains(holder));
+            drop(allotment);
+            // A first try may have moved for long, on a thin link, so the timeout counts from its end.
+            let failed_at = *failed_at.get_or_insert_with(Instant::now);
+            if error.is_barred() || is_final || failed_at.elapsed() >= self.timeout() {
+                return Err(error);
+            }
+            lag = LAG_OF_LAST_RESORT.min(2 * lag);
+            sleep(if has_no_choice { REST } else { backoff.next(self.random()) }).await;
+        }
+    }
+
+    async fn put_on_all(&self, volume: &Volume, block: BlockAt, lag: Duration) -> Result<(), Failure> {
+        let (started, block) = (Instant::now(), &block);
+        let put = |site| async move { (site, self.put_on(site, volume, block).await) };
+        let mut answers: FuturesUnordered<_> = volume.holders.iter().map(put).collect();
+        let (mut awaited, mut answered_at) = (Vec::from_iter(&volume.holders), None);
+        loop {
+            let next = match answered_at {
+                None => Ok(answers.next().await),
+                Some(_) => timeout(LAG / 3, answers.next()).await,
+            };
+            match next {
+                Ok(None) => return Ok(()),
+                Ok(Some((site, Ok(())))) => {
+                    awaited.retain(|other| other.holder != site.holder);
+                    answered_at = Some(Instant::now());
+                }
+                // The holder has restarted, or the volume has closed. Neither speaks against the holder.
+                Ok(Some((_, Err(Failure { error: error @ Error::Refused(Refusal::UploadExpired), .. })))) => {
+                    return Err(Failure { culprits: Vec::new(), error, is_final: false });
+                }
+                Ok(Some((_, Err(failure)))) => {
+                    return Err(Failure { is_final: failure.is_final && answered_at.is_none(), ..failure });
+                }
+                Err(_) => {
+                    let since = answered_at.unwrap_or(started);
+                    let lags = |site: &&&Site| {
+                        let lag =
+                            if volume.last_resorts.contains(&site.holder) { LAG_OF_LAST_RESORT } else { lag };
+                        let moved_at = self.moved_at(&Route::to_holder(site)).unwrap_or(since).max(since);
+                        moved_at.elapsed() >= lag || since.elapsed() >= lag + (since - started) * (SLOWER - 1)
+                    };
+                    let laggards = Vec::from_iter(awaited.iter().filter(lags));
+                    if let Some(first) = laggards.first() {
+                        let error = out_of_reach(volume, format!("{} is slow or silent", first.address));
+                        let culprits = laggards.iter().map(|site| site.holder).collect();
+                        return Err(Failure { culprits, error, is_final: false });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Waits for one holder's answer. A repeat does no harm, so a request that may have been lost is repeated.
+    async fn put_on(&self, site: &Site, volume: &Volume, block: &BlockAt) -> Result<(), Failure> {
+        let failure = |error, is_final| Failure { culprits: vec![site.holder], error, is_final };
+        let (route, len) = (Route::to_holder(site), block.bytes.len());
+        let (mut silent_for, mut has_broken) = (Duration::ZERO, false);
+        loop {
+            let (link, blocks) = (self.link(&route), vec![block.clone()]);
+            let was_connected = link.heard_at().is_some();
+            let ask = Ask::Put { holder: site.holder, volume: volume.id, secret: volume.secret, blocks };
+            let patience = (LOST + transfer_time(len)).max(silent_for).min(self.timeout() - silent_for);
+            let cause = match self.ask_while_moving(&route, &link, ask, len, patience).await {
+                Ok(Ok(_)) => return Ok(()),
+                Ok(Err(Refusal::WrongHolder)) => format!("another holder is now at {}", site.address),
+                Ok(Err(refusal)) => return Err(failure(refusal.into(), false)),
+                // An old connection that breaks says little about its holder.
+                Err(Unanswered::Broken(_)) if was_connected && !std::mem::replace(&mut has_broken, true) => {
+                    continue;
+                }
+                Err(Unanswered::Broken(cause)) => cause,
+                Err(Unanswered::Silent(cause)) => {
+                    silent_for += patience;
+                    if silent_for < self.timeout() {
+                        continue;
+                    }
+                    cause
+                }
+            };
+            return Err(failure(out_of_reach(volume, cause), silent_for >= self.timeout()));
+        }
+    }
+}
+
+fn out_of_reach(volume: &Volume, cause: String) -> Error {
+    Error::OutOfReach { partition: volume.id.owner, cause }
+}
