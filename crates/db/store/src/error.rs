@@ -5,7 +5,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use tablestack_net::AccessError;
 use tablestack_wire::format::OtherFormat;
-use tablestack_wire::{Format, NodeId, PartitionId};
+use tablestack_wire::{Format, NodeId, PartitionId, Refusal};
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -34,6 +34,8 @@ pub enum StoreError {
     Superseded(PathBuf),
     #[error(transparent)]
     Credentials(#[from] AccessError),
+    #[error(transparent)]
+    Refused(Refusal),
     #[error("the address {0} is in use; stop whatever listens there, or choose another")]
     AddressInUse(String),
     #[error("cannot listen on {address}: {cause}")]

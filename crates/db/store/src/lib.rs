@@ -8,6 +8,7 @@
 //! - `node` is what all threads share, above all each replica thread's inbox.
 //! - `damage` looks for bytes that have changed on the disk, and mends them. `pressure` watches memory and disk,
 //!   `membership` keeps the map, and `unsafe_recovery` replaces it when an operator says so.
+//! - `holder` runs the store's holder of volumes, whose decisions are made in `tablestack_holder`.
 //! - `instruments`, `snapshots` and `queries` are what the store lends to its HTTP port and to SQL.
 //! - `sockets` is the one port, served by an asynchronous runtime. It turns frames into replica threads' inputs.
 //! - `replica_thread` is a thread that runs several replicas and never waits for a socket or a disk, with the threads
@@ -23,6 +24,7 @@ mod damage;
 #[doc(hidden)]
 pub mod disk;
 mod error;
+mod holder;
 mod instruments;
 mod machine;
 mod membership;

@@ -45,6 +45,7 @@ pub async fn watch(node: Arc<Node>) {
     loop {
         let disk_bytes = disk_size(&node.settings.data);
         *node.disk_bytes.lock() = disk_bytes.map(|size| size.saturating_sub(node.settings.disk_reserve));
+        node.holding.holder.set_reserve(holders_reserve(&node));
         let now = shortage(&node.settings, reserve(&node), spare_disk(&node), before);
         if now != before {
             match now {
@@ -104,6 +105,13 @@ pub fn reserve(node: &Node) -> u64 {
 /// deletion that can be all of its pages, and nothing is given back until it is done.
 pub fn spare_disk(node: &Node) -> Option<u64> {
     Some(free_disk(&node.settings.data)?.saturating_sub(largest_checkpoints(node).sum()))
+}
+
+/// What the store's holder leaves free. It stops a little before the store would be short of disk, so that work without
+/// large files goes on.
+fn holders_reserve(node: &Node) -> u64 {
+    let reserve = node.settings.disk_reserve;
+    reserve.saturating_add(reserve / 4).saturating_add(largest_checkpoints(node).sum())
 }
 
 /// What a voter leaves free when it fetches what it lacks. It may use the rest of the reserve.

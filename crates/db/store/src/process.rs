@@ -5,8 +5,8 @@ use crate::error::{Result, StoreError};
 use crate::membership::{self, claim, patiently};
 use crate::node::Node;
 use crate::{
-    Instruments, QUERY_THREADS, Queries, Settings, damage, pressure, replica_thread, revocations, sockets,
-    starvation, tidy, unsafe_recovery,
+    Instruments, QUERY_THREADS, Queries, Settings, damage, holder, pressure, replica_thread, revocations,
+    sockets, starvation, tidy, unsafe_recovery,
 };
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -65,9 +65,11 @@ pub fn serve(
         runtime.block_on(async { signal(SignalKind::terminate()) }).map_err(StoreError::NoSignals)?;
     runtime.block_on(membership::learn_revocations(&settings, &map, &gate))?;
     let listener = patiently(|| runtime.block_on(listen(&address)))?;
+    let holding = runtime.block_on(holder::open(&settings, &folder, &layout, &map))?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let queries: Arc<dyn Queries> = start_queries(&map, &gate).map_err(StoreError::NoQueries)?.into();
-    let node = Arc::new(Node::new(settings, folder, layout, map, gate, runtime.handle().clone(), stop)?);
+    let node =
+        Arc::new(Node::new(settings, (folder, layout), holding, map, gate, runtime.handle().clone(), stop)?);
     queries.watch(Instruments(node.clone())).map_err(StoreError::NoQueries)?;
     for number in 0..node.replica_threads.len() {
         node.spawn(format!("replicas-{number}"), move |node| replica_thread::run(node, number));
@@ -79,6 +81,8 @@ pub fn serve(
     runtime.spawn(pressure::watch(node.clone()));
     runtime.spawn(starvation::watch(node.clone()));
     runtime.spawn(unsafe_recovery::watch(node.clone()));
+    let (holding, host) = (holder::run(node.clone()), node.clone());
+    runtime.spawn(async move { host.end(holding.await) });
     tracing::info!(node = %node.settings.node, address, replica_threads = node.replica_threads.len(), "listening");
 
     let outcome = stopped.recv().expect("the node holds a sender");

@@ -7,6 +7,7 @@
 //! logs/REPLICA_THREAD/         its partitions' logs, interleaved, their salt, and how far purges have copied
 //! checkpoints/PARTITION/       a manifest, and the packs that hold its pages
 //! blob_logs/PARTITION/         one file for each segment
+//! volumes/                     the holder's files, one for each volume
 //! damaged/                     what was found damaged or undone, kept for whoever wants to know why
 //! ```
 //!
@@ -14,6 +15,7 @@
 //!
 //! - `listing`, `atomic_file` and `bad_pages` are ways to read and write files.
 //! - `blob_log` has the blobs. `runs` reads and checks them, and `unverified` says which are unchecked or missing.
+//! - `volumes` has the blocks of large files.
 //! - `packs` and `checkpoints` have the tables.
 //! - `engine_flaws`, `serial`, `copied`, `spares`, `engine_files` and `read_only` adapt raft-engine, and `log` uses it.
 //! - `formats` finds what this release cannot open, and `folder` names the files.
@@ -40,6 +42,7 @@ mod spares;
 #[cfg(test)]
 pub(crate) mod tests;
 mod unverified;
+mod volumes;
 
 pub use blob_log::{BlobLog, Span};
 pub use checkpoints::Checkpoints;
@@ -50,3 +53,4 @@ pub use log::Log;
 pub use recovery::{Partition, ReplicaThreadDisk, Verified, tolerate};
 pub use runs::runs;
 pub use unverified::{Gap, Unverified};
+pub use volumes::{VolumeFiles, path_of};

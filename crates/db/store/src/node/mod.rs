@@ -1,6 +1,7 @@
 //! What all the threads of a store share. The modules here are the parts of a [`Node`], and none of them knows it.
 
 mod hello;
+mod holding;
 mod inbox;
 mod intake;
 mod maps;
@@ -11,6 +12,7 @@ mod suspicions;
 mod tunnels;
 
 pub use hello::{Hello, Offer, Purpose};
+pub use holding::Holding;
 pub use inbox::{Inbox, Input, Payer, SnapshotReply};
 pub use outbox::Outbox;
 pub use suspicions::Suspicions;
@@ -44,6 +46,7 @@ pub struct Node {
     /// Drawn at random, to tell this start of the store from all others.
     pub incarnation: u64,
     pub folder: Folder,
+    pub holding: Arc<Holding>,
     pub maps: Arc<Maps>,
     pub layout: Layout,
     pub replica_threads: Vec<Port>,
@@ -92,8 +95,8 @@ impl Node {
     /// `stop` gets the outcome with which the store is to end.
     pub fn new(
         settings: Settings,
-        folder: Folder,
-        layout: Layout,
+        (folder, layout): (Folder, Layout),
+        holding: Arc<Holding>,
         map: ClusterMap,
         gate: Gate,
         runtime: Handle,
@@ -117,6 +120,7 @@ impl Node {
             started_at: Instant::now(),
             consent: Mutex::default(),
             admission: Admission::new(settings.memory_limit),
+            holding,
             maps,
             runtime,
             gate,

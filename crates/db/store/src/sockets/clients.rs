@@ -1,32 +1,20 @@
-//! A client's connection: calls and reads go to their replica threads, and the rest is answered here.
+//! A client's connection: calls and reads go to their replica threads, blocks go to the holder, and the rest is answered here.
 //!
 //! Each request is first [weighed](tablestack_engine::Application::weigh), which checks the connection's role and the
 //! limits that all stores share. Then it is [admitted](crate::admission), if this store has room for it.
 
+use super::blocks::Blocks;
 use super::fetch::Fetcher;
+use super::requests::{Arrival, IDLE_BYTES, Requests};
 use crate::node::{Input, Node, Outbox, Payer};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
-use tablestack_net::{Allowance, Budget, Connection, FrameError, Reader};
+use tablestack_net::{Budget, Connection, FrameError, Reader};
 use tablestack_replica::{ConnectionId, Weighed};
 use tablestack_wire::cluster::StoreStatus;
 use tablestack_wire::cost::Cost;
 use tablestack_wire::frames::{Ask, Request, Response, SURVEY_ID, Tell};
-use tablestack_wire::limits::MAX_REQUEST_VALUES;
 use tablestack_wire::roles::{Credential, Role};
 use tablestack_wire::{PartitionId, Refusal, Stamp, codec};
-use tokio::sync::SemaphorePermit;
-use tokio::time::timeout;
-
-/// There are thousands of these connections, so they keep only small buffers.
-const IDLE_BYTES: usize = 16 << 10;
-/// A larger frame is paid for from its credential's allowance, and must keep coming.
-const SMALL_BYTES: usize = 64 << 10;
-/// A large frame is given this long for each [`SLOWEST_BYTES`].
-const PATIENCE: Duration = Duration::from_secs(30);
-const SLOWEST_BYTES: usize = 128 << 10;
-/// How often it is looked at meanwhile.
-const RECHECK: Duration = Duration::from_millis(500);
 
 struct Client {
     node: Arc<Node>,
@@ -75,15 +63,15 @@ impl Drop for Client {
 
 impl Client {
     async fn read(&mut self, reader: &mut Reader, budget: &Budget) -> Result<(), FrameError> {
-        let largest = Allowance::of(self.peer.role).frame_bytes;
+        let outbox = self.outbox.clone();
+        let blocks = Blocks::new(self.node.holding.clone(), outbox.clone(), self.peer.role, budget);
+        let mut requests = Requests { reader, outbox: &outbox, role: self.peer.role, budget };
         loop {
-            self.outbox.room().await;
-            let bytes = reader.next_len().await?;
-            let (request, _room) = match bytes {
-                ..=SMALL_BYTES => (self.receive(reader).await?, None),
-                _ if bytes > largest => return Err(FrameError::TooLarge(bytes)),
-                _ => Box::pin(self.receive_large(reader, bytes, budget)).await?,
-            };
+            let Arrival { request, bytes, room: _room } = requests.next().await?;
+            if matches!(request.ask, Ask::Put { .. } | Ask::Get { .. }) {
+                blocks.begin(request, bytes).await;
+                continue;
+            }
             let cost = match self.node.settings.application.weigh(self.peer.role, &request.ask) {
                 Ok(cost) => cost,
                 Err(refusal) => {
@@ -129,52 +117,6 @@ impl Client {
             inbox.push(Input::Opened(self.id, self.outbox.clone()));
         }
         inbox.send(Input::Request(self.id, weighed), Payer::Client, bytes).await;
-    }
-
-    /// A client cannot see how far its request has come, so it is told. Stores and observers upload nothing.
-    async fn receive(&self, reader: &mut Reader) -> Result<Request, FrameError> {
-        while let Some(progress) = reader.progress().await? {
-            if !matches!(self.peer.role, Role::Store | Role::Observer) {
-                self.outbox.send(&progress);
-            }
-        }
-        let frame = reader.receive_bytes().await?;
-        let request = codec::decode_at_most(frame, MAX_REQUEST_VALUES).map_err(FrameError::Undecodable)?;
-        request.ok_or(FrameError::TooLarge(frame.len()))
-    }
-
-    /// Reads a large frame. The caller must keep the permit until the request has been passed on.
-    async fn receive_large<'a>(
-        &self,
-        reader: &mut Reader,
-        bytes: usize,
-        Budget { arriving, traffic, .. }: &'a Budget,
-    ) -> Result<(Request, Option<SemaphorePermit<'a>>), FrameError> {
-        let room = arriving.acquire_many(bytes as u32).await.ok();
-        let (mut had, mut moved_at) = (0, Instant::now());
-        let mut watched = traffic.watch(bytes);
-        let request = loop {
-            let before = reader.unread_bytes();
-            if let Ok(request) = timeout(RECHECK, self.receive(reader)).await {
-                break request?;
-            }
-            if reader.unread_bytes() >= had + SLOWEST_BYTES {
-                (had, moved_at) = (reader.unread_bytes(), Instant::now());
-            }
-            // The first who waits takes all the permits that are left.
-            let is_used_up = arriving.available_permits() == 0;
-            if reader.unread_bytes() > before {
-                watched.note_move();
-            } else if watched.note_stillness(RECHECK, is_used_up) {
-                return Err(FrameError::TooSlow);
-            }
-            if moved_at.elapsed() >= PATIENCE {
-                return Err(FrameError::TooSlow);
-            }
-        };
-        watched.note_move();
-        reader.shrink();
-        Ok((request, room))
     }
 }
 

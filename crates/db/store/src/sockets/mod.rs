@@ -3,10 +3,12 @@
 //! A connection names its service, and its certificate decides whether it may have it. For replication
 //! the first frame is a [`Hello`], and only then may Raft's messages or a checkpoint follow.
 
+mod blocks;
 mod catch_up;
 mod clients;
 mod fetch;
 mod links;
+mod requests;
 mod tunnels;
 
 pub use catch_up::send_checkpoint;

@@ -1,0 +1,195 @@
+//! A holder's state, and its guarded way to the disk.
+
+use crate::chores::Chores;
+use crate::disk::{Disk, Pending};
+use crate::held::Held;
+use crate::ranges::range_of;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+use tablestack_wire::content::has_checksum;
+use tablestack_wire::holders::Identity;
+use tablestack_wire::limits::BLOCK_ALIGNMENT;
+use tablestack_wire::volumes::{Span, VolumeId};
+use tablestack_wire::{HolderId, Name, PartitionId, Refusal};
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+/// A disk hangs once a change has taken this long.
+const HUNG_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub identity: Identity,
+    pub name: Name,
+    /// `host:port`
+    pub address: Name,
+    pub zone: Name,
+    /// Its machine's own name.
+    pub machine: Name,
+    /// The holder leaves so many bytes of its disk free.
+    pub reserve: u64,
+    /// The pause between two passes of the scrub.
+    pub scrub_rest: Duration,
+    /// After so long a silence, other holders copy its volumes.
+    pub dead_after: Duration,
+}
+
+pub struct Holder {
+    pub(crate) id: HolderId,
+    pub(crate) settings: Settings,
+    pub(crate) disk: Arc<dyn Disk>,
+    /// Every volume that has a file here, or is to get one.
+    pub(crate) volumes: Mutex<BTreeMap<VolumeId, Arc<Held>>>,
+    /// Each is held from a question to that owner until its answer has been carried out.
+    owners: Mutex<BTreeMap<PartitionId, Arc<tokio::sync::Mutex<()>>>>,
+    pub(crate) chores: Chores,
+    /// The files that were there at the start, with their sizes, until the scrub takes the list.
+    pub(crate) inherited: Mutex<Vec<(VolumeId, u64)>>,
+    /// See [`unchecked_bytes`](Holder::unchecked_bytes).
+    pub(crate) unchecked: AtomicU64,
+    reserve: AtomicU64,
+    /// The room that blocks on their way to the disk will take.
+    promised: AtomicU64,
+    /// When each change that is under way began, with a number that tells equal times apart.
+    changes: Mutex<BTreeSet<(Instant, u64)>>,
+    changes_begun: AtomicU64,
+    /// Something has happened that the next heartbeat should tell at once.
+    pub(crate) urgent: Notify,
+    pub(crate) failure: Mutex<Option<io::Error>>,
+    pub(crate) has_failed: watch::Sender<bool>,
+    pub(crate) map_version: watch::Sender<u64>,
+}
+
+/// Calls a function when it is dropped.
+struct Finally<F: FnMut()>(F);
+
+impl<F: FnMut()> Drop for Finally<F> {
+    fn drop(&mut self) {
+        self.0()
+    }
+}
+
+impl Holder {
+    /// Lists the disk's files, and reads none of them.
+    pub async fn open(disk: Arc<dyn Disk>, settings: Settings) -> io::Result<Arc<Holder>> {
+        let files = disk.list().await?;
+        Ok(Arc::new(Holder {
+            id: settings.identity.holder(),
+            volumes: Mutex::new(files.iter().map(|&(volume, _)| (volume, Held::sealed().into())).collect()),
+            owners: Mutex::default(),
+            chores: Chores::default(),
+            // The extra byte stands for the first reviews, which may name volumes of which there is no file.
+            unchecked: (1 + files.iter().map(|(_, bytes)| bytes).sum::<u64>()).into(),
+            inherited: files.into(),
+            reserve: settings.reserve.into(),
+            promised: 0.into(),
+            changes: Mutex::default(),
+            changes_begun: 0.into(),
+            urgent: Notify::new(),
+            failure: Mutex::default(),
+            has_failed: watch::Sender::new(false),
+            map_version: watch::Sender::new(0),
+            disk,
+            settings,
+        }))
+    }
+
+    /// What the holder has yet to read back since it started. It is above 0 until the holder has also told every owner
+    /// what it lacks.
+    pub fn unchecked_bytes(&self) -> u64 {
+        self.unchecked.load(Relaxed)
+    }
+
+    /// Replaces [`Settings::reserve`]. A store needs more room as its checkpoints grow.
+    pub fn set_reserve(&self, bytes: u64) {
+        self.reserve.store(bytes, Relaxed);
+    }
+
+    /// The version of the cluster's map, as the heartbeats learn it. The map lists the revoked credentials.
+    pub fn map_versions(&self) -> watch::Receiver<u64> {
+        self.map_version.subscribe()
+    }
+
+    pub(crate) fn reserve(&self) -> u64 {
+        self.reserve.load(Relaxed)
+    }
+
+    pub(crate) fn note_checked(&self, bytes: u64) {
+        if bytes > 0 && self.unchecked.fetch_sub(bytes, Relaxed) == bytes {
+            self.urgent.notify_one();
+        }
+    }
+
+    pub(crate) fn held(&self, volume: VolumeId) -> Option<Arc<Held>> {
+        self.volumes.lock().get(&volume).cloned()
+    }
+
+    pub(crate) fn held_or(&self, volume: VolumeId, new: fn() -> Held) -> Arc<Held> {
+        self.volumes.lock().entry(volume).or_insert_with(|| new().into()).clone()
+    }
+
+    pub(crate) fn turn_to_ask(&self, owner: PartitionId) -> Arc<tokio::sync::Mutex<()>> {
+        self.owners.lock().entry(owner).or_default().clone()
+    }
+
+    pub(crate) fn disk_hangs(&self) -> bool {
+        self.changes.lock().first().is_some_and(|(began, _)| began.elapsed() >= HUNG_AFTER)
+    }
+
+    /// A block's bytes, or `None` if the disk has others.
+    pub(crate) async fn read_block(&self, volume: VolumeId, span: Span) -> Result<Option<Bytes>, Refusal> {
+        let bytes = self.disk.read(volume, range_of(span)).await.map_err(|error| {
+            // An error that says nothing of the bytes must not pass for a denial. They would be taken for lost.
+            tracing::warn!("cannot read volume {volume}: {error}");
+            Refusal::Mending
+        })?;
+        Ok(has_checksum(&bytes, span.checksum).then_some(bytes))
+    }
+
+    /// Writes and syncs blocks, if that leaves the reserve free. The caller has the volume's turn.
+    pub(crate) async fn save(&self, volume: VolumeId, blocks: Vec<(u32, Bytes)>) -> Result<(), Refusal> {
+        let pages = |(_, bytes): &(u32, Bytes)| (bytes.len() as u64).next_multiple_of(BLOCK_ALIGNMENT.into());
+        let bytes: u64 = blocks.iter().map(pages).sum();
+        let promised = self.promised.fetch_add(bytes, Relaxed) + bytes;
+        let _withdrawn = Finally(|| _ = self.promised.fetch_sub(bytes, Relaxed));
+        if bytes > 0
+            && self.disk.room().await.is_ok_and(|room| room.free < self.reserve().saturating_add(promised))
+        {
+            return Err(self.full());
+        }
+        self.change(self.disk.save(volume, blocks)).await
+    }
+
+    /// Carries out a change to the disk, and judges its failure.
+    pub(crate) async fn change(&self, change: Pending<'_, ()>) -> Result<(), Refusal> {
+        let entry = (Instant::now(), self.changes_begun.fetch_add(1, Relaxed));
+        self.changes.lock().insert(entry);
+        let _ended = Finally(|| _ = self.changes.lock().remove(&entry));
+        match change.await {
+            // After a failed sync, a later one may seem to succeed.
+            Ok(()) if *self.has_failed.borrow() => Err(Refusal::Busy),
+            Ok(()) => Ok(()),
+            Err(error) if error.kind() == ErrorKind::StorageFull => Err(self.full()),
+            Err(error) if error.kind() == ErrorKind::ResourceBusy => {
+                tracing::warn!("cannot change a volume: {error}");
+                Err(Refusal::Busy)
+            }
+            Err(error) => {
+                self.failure.lock().get_or_insert(error);
+                self.has_failed.send_replace(true);
+                Err(Refusal::Busy)
+            }
+        }
+    }
+
+    fn full(&self) -> Refusal {
+        self.urgent.notify_one();
+        let name = &self.settings.name;
+        Refusal::Full(format!("{name} has too little free disk for more files; delete some, or add a holder"))
+    }
+}

@@ -1,0 +1,216 @@
+//! Making a copy whole. The same steps serve a new holding, an old disk and a rotten block.
+//!
+//! The holder checks the bytes that it has, fetches the others from its peers, syncs, and reports. Blocks are freed
+//! meanwhile, on this disk and on the peers'. So the holder reads the owner's list again before it calls a block missing.
+
+use crate::chores::{Chore, Filling};
+use crate::held::Held;
+use crate::holder::Holder;
+use crate::ranges::is_absent;
+use crate::review::Standing;
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use std::collections::BTreeSet;
+use tablestack_driver::{Driver, Error, Result};
+use tablestack_wire::cluster::Health;
+use tablestack_wire::holders::{Finding, Listing};
+use tablestack_wire::volumes::{Place, Site, Span, VolumeId};
+use tablestack_wire::{HolderId, Refusal, ensure};
+
+/// The volumes that are mended at once.
+const MENDERS: usize = 4;
+/// The blocks of one volume that are fetched at once, and share a sync.
+const FETCHED_TOGETHER: usize = 8;
+
+/// Why a fetch has brought nothing.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Miss {
+    Denied,
+    /// Some peer has not said whether it has the block.
+    Unanswered,
+}
+
+/// A volume's other holders, during one try.
+struct Peers {
+    /// `None` stands for a peer whose address the owner does not know yet.
+    sites: Vec<Option<Site>>,
+    /// These have failed to answer, and delay no further block.
+    silent: Mutex<BTreeSet<HolderId>>,
+}
+
+impl Holder {
+    pub(crate) async fn keep_mending(&self, driver: &Driver) {
+        let mender = async || {
+            loop {
+                let (volume, mut chore) = self.chores.begin().await;
+                let outcome = self.mend(driver, volume, &mut chore).await;
+                let outcome =
+                    outcome.inspect_err(|error| tracing::debug!("cannot mend volume {volume}: {error}"));
+                self.chores.end(volume, (!outcome.unwrap_or(false)).then_some(chore));
+            }
+        };
+        join_all((0..MENDERS).map(|_| mender())).await;
+    }
+
+    /// Returns whether there is nothing left to do.
+    async fn mend(&self, driver: &Driver, volume: VolumeId, chore: &mut Chore) -> Result<bool> {
+        match self.look_up(driver, volume).await? {
+            Standing::Elsewhere => Ok(true),
+            // Only a closed volume has a list to check the suspects by.
+            Standing::Open => Ok(chore.suspects.is_empty()),
+            Standing::Closed { listing, .. } if listing.is_whole => {
+                let suspects =
+                    Vec::from_iter(chore.suspects.iter().copied().filter(|&it| lists(&listing, it)));
+                let damaged = self.failing(volume, &suspects).await?;
+                self.confess(driver, volume, &damaged).await.map(|()| true)
+            }
+            Standing::Closed { listing, .. } if listing.is_leaving => Ok(true),
+            Standing::Closed { held, listing, sites } => {
+                self.fill(driver, volume, &held, &listing, Peers::new(volume, &listing, &sites), chore).await
+            }
+        }
+    }
+
+    /// Those of some blocks that this disk does not have intact.
+    pub(crate) async fn failing(&self, volume: VolumeId, spans: &[Span]) -> Result<Vec<Span>, Refusal> {
+        let (occupied, mut failing) = (self.occupied(volume).await?, Vec::new());
+        for &span in spans {
+            if is_absent(span, &occupied) || self.read_block(volume, span).await?.is_none() {
+                failing.push(span);
+            }
+        }
+        Ok(failing)
+    }
+
+    /// Tells the owner that a copy is not whole, unless all the blocks that have failed have been freed.
+    pub(crate) async fn confess(&self, driver: &Driver, volume: VolumeId, failed: &[Span]) -> Result<()> {
+        if !failed.is_empty()
+            && let Standing::Closed { listing, .. } = self.look_up(driver, volume).await?
+            && failed.iter().any(|&span| lists(&listing, span))
+        {
+            tracing::error!(
+                "blocks of volume {volume} are damaged here; fetching them from its other holders"
+            );
+            self.report(driver, volume.owner, vec![(volume, Finding::Lacking { number: listing.number })])
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn fill(
+        &self,
+        driver: &Driver,
+        volume: VolumeId,
+        held: &Held,
+        listing: &Listing,
+        peers: Peers,
+        chore: &mut Chore,
+    ) -> Result<bool> {
+        let number = listing.number;
+        // A new number may follow a deletion here, or an unsafe recovery that has brought freed blocks back.
+        let filling = match &mut chore.filling {
+            Some(filling) if filling.number == number => filling,
+            stale => {
+                let missing = self.failing(volume, &listing.blocks).await?;
+                stale.insert(Filling { number, missing, reported_lost: 0 })
+            }
+        };
+        chore.suspects.retain(|span| lists(listing, *span) && !filling.missing.contains(span));
+        filling.missing.extend(self.failing(volume, &chore.suspects).await?);
+        chore.suspects.clear();
+        filling.missing.retain(|&span| lists(listing, span));
+
+        let (wanted, mut denied) = (filling.missing.clone(), BTreeSet::new());
+        for spans in wanted.chunks(FETCHED_TOGETHER) {
+            let fetches = spans.iter().map(|&span| peers.fetch(driver, Place { volume, span }));
+            let mut blocks = Vec::new();
+            for (&span, fetched) in spans.iter().zip(join_all(fetches).await) {
+                match fetched {
+                    Ok(bytes) => blocks.push((span.offset, bytes)),
+                    Err(Miss::Denied) => drop(denied.insert(span)),
+                    Err(Miss::Unanswered) => {}
+                }
+            }
+            if !blocks.is_empty() {
+                let offsets = Vec::from_iter(blocks.iter().map(|&(offset, _)| offset));
+                self.restore(volume, held, blocks).await?;
+                filling.missing.retain(|span| !offsets.contains(&span.offset));
+            }
+        }
+        if !wanted.is_empty() {
+            // This also frees any block that was fetched after it had died.
+            match self.look_up(driver, volume).await? {
+                Standing::Closed { listing: now, .. }
+                    if now.number == number && now.peers == listing.peers =>
+                {
+                    filling.missing.retain(|&span| lists(&now, span));
+                }
+                _ => return Ok(false),
+            }
+        }
+
+        let lost = filling.missing.len();
+        if !filling.missing.iter().all(|span| denied.contains(span))
+            || lost > 0 && lost == filling.reported_lost
+        {
+            return Ok(false);
+        }
+        // What an earlier run wrote can be read back although it was never synced.
+        self.restore(volume, held, Vec::new()).await?;
+        let finding = match lost {
+            0 => Finding::Whole { number },
+            _ => {
+                tracing::error!("{lost} blocks of volume {volume} are damaged, and no holder has them");
+                Finding::Lost { number, offsets: filling.missing.iter().map(|span| span.offset).collect() }
+            }
+        };
+        self.report(driver, volume.owner, vec![(volume, finding)]).await?;
+        filling.reported_lost = lost;
+        // A lost block may yet turn up, on a disk that was only unplugged.
+        Ok(lost == 0)
+    }
+
+    async fn restore(&self, volume: VolumeId, held: &Held, blocks: Vec<(u32, Bytes)>) -> Result<(), Refusal> {
+        let _turn = held.turn.lock().await;
+        ensure(!held.state.lock().is_deleted, Refusal::NoBytes)?;
+        self.save(volume, blocks).await
+    }
+}
+
+fn lists(listing: &Listing, span: Span) -> bool {
+    let found = listing.blocks.binary_search_by_key(&span.offset, |block| block.offset);
+    found.is_ok_and(|position| listing.blocks[position] == span)
+}
+
+impl Peers {
+    fn new(volume: VolumeId, listing: &Listing, sites: &[Site]) -> Peers {
+        let site = |&peer: &HolderId| sites.iter().find(|site| site.holder == peer).cloned();
+        let mut sites = Vec::from_iter(listing.peers.iter().map(site));
+        // The first two are usually whole, and share the work.
+        if sites.len() > 1 && volume.serial % 2 == 1 {
+            sites.swap(0, 1);
+        }
+        sites.sort_by_key(|site| site.as_ref().is_none_or(|site| site.health != Health::Up));
+        Peers { sites, silent: Mutex::default() }
+    }
+
+    async fn fetch(&self, driver: &Driver, place: Place) -> Result<Bytes, Miss> {
+        let mut miss = Miss::Denied;
+        for site in &self.sites {
+            let Some(site) = site.as_ref().filter(|site| !self.silent.lock().contains(&site.holder)) else {
+                miss = Miss::Unanswered;
+                continue;
+            };
+            match driver.get_from(site, place).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(Error::Refused(Refusal::NoBytes)) => {}
+                Err(_) => {
+                    self.silent.lock().insert(site.holder);
+                    miss = Miss::Unanswered;
+                }
+            }
+        }
+        Err(miss)
+    }
+}

@@ -1,0 +1,79 @@
+//! What writers and readers ask of a holder. No request deletes or overwrites anything.
+
+use crate::held::Held;
+use crate::holder::Holder;
+use bytes::Bytes;
+use tablestack_wire::content::checksum;
+use tablestack_wire::frames::{Ask, BlockAt};
+use tablestack_wire::limits::BLOCK_BYTES;
+use tablestack_wire::procedure::Answer;
+use tablestack_wire::roles::{Right, Role};
+use tablestack_wire::volumes::{Span, VolumeId, VolumeMisuse};
+use tablestack_wire::{Misuse, Refusal, ensure};
+
+impl Holder {
+    /// Answers a `Put` or a `Get`. Unless the holder is ending, the future must be run to its end: it may be syncing
+    /// other requests' blocks too.
+    pub async fn answer(&self, role: Role, ask: Ask) -> Answer {
+        match ask {
+            Ask::Put { holder, volume, secret, blocks } => {
+                role.require(Right::Write, "upload data")?;
+                ensure(holder == self.id, Refusal::WrongHolder)?;
+                ensure(secret.opens(volume), VolumeMisuse::WrongSecret)?;
+                self.put(volume, blocks).await.map(|()| Bytes::new())
+            }
+            Ask::Get { holder, volume, offset, len, checksum } => {
+                role.require(Right::Read, "read data")?;
+                ensure(holder == self.id, Refusal::WrongHolder)?;
+                self.get(volume, Span { offset, len, checksum }).await
+            }
+            _ => Err(Refusal::NotLeader { leader: None }),
+        }
+    }
+
+    async fn put(&self, volume: VolumeId, blocks: Vec<BlockAt>) -> Result<(), Refusal> {
+        ensure(!blocks.is_empty(), VolumeMisuse::BadSpan)?;
+        let spans = blocks.iter().map(check).collect::<Result<Vec<_>, _>>()?;
+        let held = self.held_or(volume, Held::writable);
+        let mut pairs = spans.iter().zip(blocks);
+        let taken =
+            held.with_writes(|writes| pairs.try_for_each(|(&span, block)| writes.take(span, block.bytes)))?;
+        if let Err(refusal) = taken {
+            // The writer has lost track of its offsets. Sealing also drops the blocks that nobody would sync.
+            held.seal(refusal.clone());
+            return Err(refusal);
+        }
+        // Blocks gather while a sync is under way, and whoever has the next turn syncs them all: group commit.
+        let _turn = held.turn.lock().await;
+        if held.with_writes(|writes| writes.are_synced(&spans))? {
+            return Ok(());
+        }
+        let gathered = held.with_writes(|writes| writes.take_gathered())?;
+        let offsets = Vec::from_iter(gathered.iter().map(|&(offset, _)| offset));
+        self.save(volume, gathered).await.inspect_err(|refusal| held.seal(refusal.clone()))?;
+        let are_synced = held.with_writes(|writes| {
+            writes.note_synced(&offsets);
+            writes.are_synced(&spans)
+        });
+        ensure(are_synced?, Refusal::UploadExpired)
+    }
+
+    async fn get(&self, volume: VolumeId, span: Span) -> Answer {
+        let is_block = (1..=BLOCK_BYTES).contains(&(span.len as usize)) && span.end() <= u32::MAX.into();
+        ensure(is_block, VolumeMisuse::BadSpan)?;
+        ensure(self.held(volume).is_some(), Refusal::NoBytes)?;
+        self.read_block(volume, span).await?.ok_or_else(|| {
+            // Only the owner knows whether these bytes should be here.
+            self.chores.add(volume, Some(span));
+            Refusal::NoBytes
+        })
+    }
+}
+
+fn check(block: &BlockAt) -> Result<Span, Refusal> {
+    let len = block.bytes.len().try_into().unwrap_or(u32::MAX);
+    let span = Span { offset: block.offset, len, checksum: block.checksum };
+    ensure(span.is_valid(), VolumeMisuse::BadSpan)?;
+    ensure(checksum(&block.bytes) == span.checksum, Misuse::BlockChecksum)?;
+    Ok(span)
+}

@@ -1,0 +1,267 @@
+//! Asking the owners what to keep. This is the only place where a holder deletes anything.
+//!
+//! The holder carries out one answer of an owner in full before it asks that owner again. Otherwise an old "delete"
+//! could be carried out after the holder had been given the same volume anew, and had reported it whole.
+
+use crate::held::Held;
+use crate::holder::Holder;
+use crate::ranges;
+use futures::future::join_all;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+use tablestack_driver::{Driver, Result};
+use tablestack_wire::holders::{Finding, Listing, ReportHoldings, Review, Reviewed, Verdict};
+use tablestack_wire::limits::{PAGE_ROWS, REVIEW_FILES};
+use tablestack_wire::volumes::{Site, Span, VolumeId};
+use tablestack_wire::{PartitionId, Refusal};
+use tokio::time::sleep;
+
+/// The files that one review lists, unless the holder is in a hurry.
+const PAGE_FILES: usize = 128;
+/// The rest between two reviews doubles while an owner has no news. A cluster has few stores, and may have thousands of
+/// other holders, so those rest longer.
+const SHORTEST_REST: Duration = Duration::from_millis(250);
+const LONGEST_REST_IN_STORE: Duration = Duration::from_secs(1);
+const LONGEST_REST: Duration = Duration::from_secs(4);
+
+/// How far the holder has come with one owner.
+#[derive(Default)]
+struct Progress {
+    revision: u64,
+    /// Where the next page begins.
+    serial: u64,
+    /// How often the pages must yet come to their end before the holder may rest.
+    hurried_passes: u8,
+    has_seen_all: bool,
+}
+
+/// An owner's fresh word on one volume, which the holder has carried out.
+pub enum Standing {
+    Open,
+    Closed {
+        held: Arc<Held>,
+        listing: Listing,
+        sites: Vec<Site>,
+    },
+    /// This holder is not meant to have it.
+    Elsewhere,
+}
+
+impl Holder {
+    /// Reviews all the owners, for ever.
+    pub(crate) async fn keep_reviewing(&self, driver: &Driver) {
+        let owners =
+            Vec::from_iter(driver.map().partitions.keys().copied().filter(|&id| id != PartitionId::MAP));
+        let first_pass = async |owner| {
+            let mut progress = Progress { hurried_passes: 1, ..Progress::default() };
+            self.review_until(driver, owner, &mut progress, |progress| progress.has_seen_all).await;
+            progress
+        };
+        let awaited = AtomicUsize::new(owners.len());
+        let follow = async |owner| {
+            let mut progress = first_pass(owner).await;
+            if awaited.fetch_sub(1, Ordering::Relaxed) == 1 {
+                self.note_checked(1);
+            }
+            self.review_until(driver, owner, &mut progress, |_| false).await;
+        };
+        join_all(owners.iter().map(|&owner| follow(owner))).await;
+    }
+
+    async fn review_until(
+        &self,
+        driver: &Driver,
+        owner: PartitionId,
+        progress: &mut Progress,
+        is_done: fn(&Progress) -> bool,
+    ) {
+        let longest = if self.id.store().is_some() { LONGEST_REST_IN_STORE } else { LONGEST_REST };
+        let mut rest = SHORTEST_REST;
+        while !is_done(progress) {
+            match self.review_page(driver, owner, progress).await {
+                Ok(reviewed) if reviewed.has_more || progress.hurried_passes > 0 => continue,
+                Ok(_) if is_done(progress) => return,
+                Ok(reviewed) if !reviewed.verdicts.is_empty() => rest = (rest / 2).max(longest / 2),
+                Ok(_) => rest = longest.min(2 * rest),
+                Err(error) => tracing::debug!("cannot review the volumes of partition {owner}: {error}"),
+            }
+            // The jitter keeps the holders, and one holder's owners, out of step.
+            sleep(rest.mul_f64(0.75 + (driver.random() % 256) as f64 / 1024.0)).await;
+        }
+    }
+
+    async fn review_page(
+        &self,
+        driver: &Driver,
+        owner: PartitionId,
+        progress: &mut Progress,
+    ) -> Result<Reviewed> {
+        let most = if progress.hurried_passes > 0 { REVIEW_FILES } else { PAGE_FILES };
+        let (serials, files) = self.page(owner, progress.serial, most);
+        let review = Review { holder: self.id, changed_after: progress.revision, serials, files };
+        let reviewed = self.review(driver, owner, review, !progress.has_seen_all).await?;
+        for (volume, verdict) in &reviewed.verdicts {
+            if matches!(verdict, Verdict::Closed(listing) if !listing.is_whole && !listing.is_leaving) {
+                self.chores.add(*volume, None);
+            }
+        }
+        if reviewed.missed_changes {
+            // What this pass has already covered must be covered again.
+            progress.hurried_passes = if progress.serial == 0 { 1 } else { 2 };
+        }
+        (progress.revision, progress.serial) = (reviewed.revision, reviewed.covered_below);
+        if progress.serial == u64::MAX {
+            (progress.serial, progress.has_seen_all) = (0, true);
+            progress.hurried_passes = progress.hurried_passes.saturating_sub(1);
+        }
+        Ok(reviewed)
+    }
+
+    /// A range of serial numbers that begins at `from`, with all the files in it.
+    fn page(&self, owner: PartitionId, from: u64, most: usize) -> (Range<u64>, Vec<(VolumeId, u64)>) {
+        let volumes = self.volumes.lock();
+        let files = volumes.range(VolumeId { owner, serial: from, lock: 0 }..);
+        let files = files.take_while(|(volume, _)| volume.owner == owner);
+        let end = files.clone().nth(most).map_or(u64::MAX, |(next, _)| next.serial.max(from + 1));
+        let files = files.take(most).filter(|(volume, _)| volume.serial < end);
+        (from..end, files.map(|(&volume, held)| (volume, held.state.lock().revision)).collect())
+    }
+
+    /// Reviews one volume, out of turn.
+    pub(crate) async fn look_up(&self, driver: &Driver, volume: VolumeId) -> Result<Standing> {
+        let serials = volume.serial..volume.serial.saturating_add(1);
+        let review = Review { holder: self.id, changed_after: u64::MAX, serials, files: vec![(volume, 0)] };
+        // If the entry is replaced meanwhile, the old one is marked as deleted.
+        let held = self.held(volume);
+        let Reviewed { verdicts, sites, .. } = self.review(driver, volume.owner, review, false).await?;
+        Ok(match (verdicts.into_iter().find(|(named, _)| *named == volume), held) {
+            (Some((_, Verdict::Closed(listing))), Some(held)) => Standing::Closed { held, listing, sites },
+            (Some((_, Verdict::Open { .. })), _) => Standing::Open,
+            _ => Standing::Elsewhere,
+        })
+    }
+
+    /// Asks, carries out the verdicts, and reports what that has found.
+    async fn review(
+        &self,
+        driver: &Driver,
+        owner: PartitionId,
+        review: Review,
+        is_first: bool,
+    ) -> Result<Reviewed> {
+        let turn = self.turn_to_ask(owner).lock_owned().await;
+        let reviewed = driver.read(owner, review).await?;
+        let mut findings = Vec::new();
+        for (volume, verdict) in &reviewed.verdicts {
+            match self.carry_out(*volume, verdict, is_first).await {
+                Ok(finding) => findings.extend(finding.map(|finding| (*volume, finding))),
+                // The volume keeps its old revision, so the verdict comes again with its page.
+                Err(refusal) => tracing::warn!("cannot free the dead parts of volume {volume}: {refusal}"),
+            }
+        }
+        drop(turn);
+        for findings in findings.chunks(PAGE_ROWS) {
+            self.report(driver, owner, findings.into()).await?;
+        }
+        Ok(reviewed)
+    }
+
+    pub(crate) async fn report(
+        &self,
+        driver: &Driver,
+        owner: PartitionId,
+        findings: Vec<(VolumeId, Finding)>,
+    ) -> Result<()> {
+        let lacking = findings.iter().filter(|(_, finding)| matches!(finding, Finding::Lacking { .. }));
+        let lacking = Vec::from_iter(lacking.map(|&(volume, _)| volume));
+        driver.call(owner, ReportHoldings { identity: self.settings.identity, findings }).await?;
+        lacking.into_iter().for_each(|volume| self.chores.add(volume, None));
+        Ok(())
+    }
+
+    /// `is_first` says that the holder is comparing its disk with the rows for the first time since it started.
+    async fn carry_out(
+        &self,
+        volume: VolumeId,
+        verdict: &Verdict,
+        is_first: bool,
+    ) -> Result<Option<Finding>, Refusal> {
+        match (verdict, self.held(volume)) {
+            (Verdict::Closed(listing), _) => self.sweep(volume, listing).await,
+            (Verdict::Open { revision, number, freed }, held) => {
+                if let Some(held) = &held {
+                    self.free_blocks(volume, held, freed).await?;
+                }
+                // An earlier run may have saved blocks that this disk has lost, and an open volume has no list to check
+                // them by. The report has the owner close it.
+                if is_first && held.as_ref().is_none_or(|held| held.state.lock().writes.is_err()) {
+                    return Ok(Some(Finding::Lacking { number: *number }));
+                }
+                held.inspect(|held| held.state.lock().revision = *revision);
+                Ok(None)
+            }
+            (Verdict::Delete, Some(held)) => self.delete(volume, &held).await.map(|()| None),
+            (Verdict::Offer, Some(_)) => {
+                Ok((!self.occupied(volume).await?.is_empty()).then_some(Finding::Offer))
+            }
+            (Verdict::Unknown, Some(held)) => {
+                if !std::mem::replace(&mut held.state.lock().was_called_unknown, true) {
+                    tracing::warn!(
+                        "partition {} has never issued volume {volume}; keeping its file",
+                        volume.owner
+                    );
+                }
+                Ok(None)
+            }
+            (Verdict::Delete | Verdict::Offer | Verdict::Unknown, None) => Ok(None),
+        }
+    }
+
+    /// Frees all of a closed volume that no row covers, and looks for holes where rows are.
+    async fn sweep(&self, volume: VolumeId, listing: &Listing) -> Result<Option<Finding>, Refusal> {
+        let held = self.held_or(volume, Held::sealed);
+        // A block that came after the sweep would never be freed. So the writer is shut out first.
+        held.seal(Refusal::UploadExpired);
+        let _turn = held.turn.lock().await;
+        let occupied = self.occupied(volume).await?;
+        self.punch(volume, ranges::uncovered(&listing.blocks, &occupied)).await?;
+        if listing.is_whole && listing.blocks.iter().any(|&span| ranges::is_absent(span, &occupied)) {
+            tracing::warn!("blocks of volume {volume} are missing here");
+            return Ok(Some(Finding::Lacking { number: listing.number }));
+        }
+        // A copy that is not whole stays under review, until the owner has heard that it is.
+        held.state.lock().revision =
+            if listing.is_whole || listing.is_leaving { listing.revision } else { 0 };
+        Ok(None)
+    }
+
+    async fn free_blocks(&self, volume: VolumeId, held: &Held, freed: &[Span]) -> Result<(), Refusal> {
+        if freed.is_empty() {
+            return Ok(());
+        }
+        let _turn = held.turn.lock().await;
+        self.punch(volume, ranges::under(freed, &self.occupied(volume).await?)).await
+    }
+
+    async fn delete(&self, volume: VolumeId, held: &Held) -> Result<(), Refusal> {
+        held.seal(Refusal::UploadExpired);
+        let _turn = held.turn.lock().await;
+        self.change(self.disk.delete(volume)).await?;
+        held.state.lock().is_deleted = true;
+        self.volumes.lock().remove(&volume);
+        Ok(())
+    }
+
+    async fn punch(&self, volume: VolumeId, ranges: Vec<Range<u32>>) -> Result<(), Refusal> {
+        if ranges.is_empty() { Ok(()) } else { self.change(self.disk.punch(volume, ranges)).await }
+    }
+
+    pub(crate) async fn occupied(&self, volume: VolumeId) -> Result<Vec<Range<u32>>, Refusal> {
+        let occupied = self.disk.occupied(volume).await;
+        occupied
+            .inspect_err(|error| tracing::warn!("cannot open volume {volume}: {error}"))
+            .or(Err(Refusal::Busy))
+    }
+}

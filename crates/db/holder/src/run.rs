@@ -1,0 +1,90 @@
+//! A holder's own work: heartbeats, and the loops that free, mend and scrub.
+
+use crate::holder::Holder;
+use std::io;
+use std::time::Duration;
+use tablestack_driver::{Driver, Error};
+use tablestack_wire::holders::{Heartbeat, HolderRefusal};
+use tablestack_wire::limits::{BEAT, BLOCK_BYTES, TICK};
+use tablestack_wire::{PartitionId, Refusal};
+use tokio::time::{Instant, sleep, timeout_at};
+
+/// Even urgent heartbeats are this far apart.
+const SHORTEST_BEAT: Duration = Duration::from_millis(100);
+/// A holder with less room than this says that it has none, so that writers do not come for a few bytes.
+const LEAST_ROOM: u64 = 2 * BLOCK_BYTES as u64;
+
+/// Why a holder cannot go on.
+#[derive(Debug, thiserror::Error)]
+pub enum Stop {
+    #[error(transparent)]
+    Disk(io::Error),
+    /// It has been removed, say, or its credential has been revoked.
+    #[error(transparent)]
+    Refused(Refusal),
+}
+
+impl Holder {
+    /// Does all but answer requests. Dropping the future is like killing the process.
+    pub async fn run(&self, driver: Driver) -> Stop {
+        let mut has_failed = self.has_failed.subscribe();
+        let loops = async {
+            tokio::join!(biased; self.keep_reviewing(&driver), self.keep_mending(&driver), self.keep_scrubbing(&driver))
+        };
+        tokio::select! {
+            biased;
+            _ = has_failed.wait_for(|&has_failed| has_failed) => {}
+            refusal = self.keep_beating(&driver) => return Stop::Refused(refusal),
+            _ = loops => {}
+        }
+        Stop::Disk(self.failure.lock().take().unwrap_or_else(|| io::Error::other("the holder has stopped")))
+    }
+
+    async fn keep_beating(&self, driver: &Driver) -> Refusal {
+        // A heartbeat that has waited long is out of date.
+        let driver = driver.with_timeout(2 * BEAT);
+        loop {
+            let began = Instant::now();
+            // A holder whose disk hangs falls silent, so that it gets no volume and is replaced in the end.
+            let beat = if self.disk_hangs() { None } else { self.heartbeat().await };
+            let outcome = match beat {
+                Some(beat) => driver.call(PartitionId::MAP, beat).await,
+                None => Err(Refusal::Busy.into()),
+            };
+            sleep(SHORTEST_BEAT).await;
+            match outcome {
+                Ok(standing) => {
+                    let version = standing.map_version;
+                    self.map_version.send_if_modified(|known| std::mem::replace(known, version) != version);
+                    let _ = timeout_at(began + BEAT, self.urgent.notified()).await;
+                }
+                // A store finds out for itself that it is no longer wanted.
+                Err(Error::Refused(refusal)) if self.id.store().is_none() && is_final(&refusal) => {
+                    return refusal;
+                }
+                Err(error) => tracing::debug!("a heartbeat has failed: {error}"),
+            }
+        }
+    }
+
+    async fn heartbeat(&self) -> Option<Heartbeat> {
+        let (room, settings) = (self.disk.room().await.ok()?, self.settings.clone());
+        let room_bytes = room.free.saturating_sub(self.reserve());
+        Some(Heartbeat {
+            identity: settings.identity,
+            name: settings.name,
+            address: settings.address,
+            zone: settings.zone,
+            machine: settings.machine,
+            disk_bytes: room.size.saturating_sub(settings.reserve),
+            room_bytes: if room_bytes < LEAST_ROOM { 0 } else { room_bytes },
+            unchecked_bytes: self.unchecked_bytes(),
+            dead_after_ticks: settings.dead_after.div_duration_f64(TICK).ceil() as u64,
+        })
+    }
+}
+
+fn is_final(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Forbidden { .. } | Refusal::Revoked(_) | Refusal::TooLarge(_))
+        || refusal.named::<HolderRefusal>().is_some()
+}

@@ -1,0 +1,73 @@
+//! The holder inside a store. It answers at the store's port, and speaks to the owners as any client does.
+
+use crate::Settings;
+use crate::disk::{Folder, Layout, VolumeFiles, hand_over_bulk_segments, path_of};
+use crate::error::{Result, StoreError};
+use crate::node::{Holding, Node};
+use std::hash::{BuildHasher, RandomState};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+use tablestack_driver::network::Network;
+use tablestack_driver::{Driver, Options};
+use tablestack_holder::Stop;
+use tablestack_net::Connector;
+use tablestack_wire::Name;
+use tablestack_wire::cluster::{ClusterMap, Store};
+use tablestack_wire::holders::Identity;
+use tablestack_wire::volumes::VolumeId;
+use tokio::time::sleep;
+
+/// How long a holder's call to an owner is tried.
+const PATIENCE: Duration = Duration::from_secs(10);
+/// The pause before the stores are looked for again.
+pub const RETRY: Duration = Duration::from_millis(100);
+
+pub async fn open(
+    settings: &Settings,
+    folder: &Folder,
+    layout: &Layout,
+    map: &ClusterMap,
+) -> Result<Arc<Holding>> {
+    let (data, files) = (&settings.data, VolumeFiles::open(&settings.data)?);
+    hand_over_bulk_segments(folder, layout, map, |owner, segment| {
+        path_of(data, VolumeId::of_segment(owner, segment))
+    })?;
+    let store = map.stores.get(&settings.node).ok_or(StoreError::NoSuchNode(settings.node))?;
+    let settings = tablestack_holder::Settings {
+        identity: Identity::Store(settings.node),
+        name: Store::name_of(settings.node),
+        address: store.address.clone(),
+        zone: store.zone.clone(),
+        machine: Connector::new(&settings.access)?.machine(),
+        reserve: settings.disk_reserve,
+        scrub_rest: settings.scrub_rest,
+        dead_after: settings.replica.dead_after,
+    };
+    Holding::open(files, data, settings).await
+}
+
+pub async fn run(node: Arc<Node>) -> Result<()> {
+    let connector = Connector::new(&node.settings.access)?;
+    let driver = loop {
+        let addresses = Vec::from_iter(node.maps.kept().members().map(|(_, store)| store.address.clone()));
+        // The rows of another history say nothing of this folder's files. The store will stop when it hears of it.
+        match connect(&connector, &addresses).await {
+            Ok(driver) if driver.map().history() == node.maps.kept().history() => break driver,
+            _ => sleep(RETRY).await,
+        }
+    };
+    Err(explain(node.holding.holder.run(driver).await, &node.settings.data))
+}
+
+pub async fn connect(connector: &Connector, addresses: &[Name]) -> tablestack_driver::Result<Driver> {
+    let options = Options { timeout: PATIENCE, seed: RandomState::new().hash_one(SystemTime::now()) };
+    Driver::connect(Arc::new(connector.clone()), addresses, options).await
+}
+
+pub fn explain(stop: Stop, data: &Path) -> StoreError {
+    match stop {
+        Stop::Disk(cause) => StoreError::Disk { path: data.into(), cause },
+        Stop::Refused(refusal) => StoreError::Refused(refusal),
+    }
+}
