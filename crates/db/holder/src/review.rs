@@ -196,7 +196,7 @@ impl Holder {
                 }
                 // An earlier run may have saved blocks that this disk has lost, and an open volume has no list to check
                 // them by. The report has the owner close it.
-                if is_first && held.as_ref().is_none_or(|held| held.state.lock().writes.is_err()) {
+                if is_first {
                     return Ok(Some(Finding::Lacking { number: *number }));
                 }
                 held.inspect(|held| held.state.lock().revision = *revision);
