@@ -43,7 +43,7 @@ class Cluster:
         self.tuning = ["--replica-threads=2", "--checkpoint-after=2M", *tuning]
         self.network = Network(self) if cuttable else None
         addresses = [f"--store={self.address(number)}" for number in range(1, stores + 1)]
-        shape = [f"--replicas={replicas}", f"--partitions={partitions}", f"--bulk-partitions={stores}"]
+        shape = [f"--replicas={replicas}", f"--partitions={partitions}"]
         self.run("init", "--dir", self.folder, *addresses, *shape)
         for number in range(1, stores + 1):
             self.run(*self._add_store(f"--node={number}").arguments, "--bootstrap")

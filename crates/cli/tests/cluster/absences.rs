@@ -23,7 +23,7 @@ fn address_on(host: &str) -> String {
 
 #[test]
 fn two_stores_restart_while_the_third_stays_away() {
-    let cluster = Cluster::start(&["--workers=0", "--partitions=2", "--bulk-partitions=1"]);
+    let cluster = Cluster::start(&["--workers=0", "--partitions=3"]);
     cluster.put("/before", &noise(1, 100_000));
     cluster.kill(&["store-3"]);
     eventually("it is excused everywhere", || {
@@ -50,7 +50,7 @@ fn two_stores_restart_while_the_third_stays_away() {
 
 #[test]
 fn after_a_power_cut_the_advice_loses_nothing_though_a_joined_stores_address_is_gone() {
-    let cluster = Cluster::start(&["--workers=0", "--partitions=2", "--bulk-partitions=1"]);
+    let cluster = Cluster::start(&["--workers=0", "--partitions=3"]);
     let joined = start_store(&cluster, "store-4", &["--join", &address_on("127.0.31.1")]);
     eventually("it has joined", || cluster.status()["nodes"][3]["state"] == "up");
     cluster.run(&["node", "drain", "store-3"]).ok();

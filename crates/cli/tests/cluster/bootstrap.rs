@@ -32,7 +32,7 @@ impl Cluster {
 
     /// The files of a cluster whose stores are stopped, and have the newly bootstrapped folders `new-1` to `new-3`.
     fn about_to_be_bootstrapped() -> Cluster {
-        let cluster = Cluster::start(&["--workers=0", "--partitions=1", "--bulk-partitions=1"]);
+        let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
         cluster.down().ok();
         (1..=3).for_each(|node| cluster.bootstrap_on_new_machine(node, &format!("new-{node}")));
         cluster

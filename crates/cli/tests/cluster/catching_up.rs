@@ -1,6 +1,7 @@
 //! A replica that the log has left behind: what it is sent, how fast, and what `status` says meanwhile.
 
 use crate::harness::*;
+use crate::pieces::{PIECE_BYTES, WORK};
 use crate::recovery::{CHECKPOINT_OFTEN, rebuild_from};
 use serde_json::json;
 use std::fs;
@@ -10,20 +11,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 use tablestack_protocol::limits::MAX_FRAME_BYTES;
 
-const MIB: usize = 1 << 20;
-const FILE_BYTES: usize = 4 * MIB;
-/// The partition that has the blocks of large files.
-const BULK: usize = 2;
+/// Each file here is a folder of pieces.
+const FILE_BYTES: usize = 4 << 20;
 
 /// It keeps so little log that a store which misses two files needs a checkpoint.
 fn start(flags: &[&str]) -> Cluster {
-    let small = ["--partitions=1", "--bulk-partitions=1", "--workers=0", CHECKPOINT_OFTEN, "--kept-log=2M"];
+    let small = ["--partitions=1", "--workers=0", CHECKPOINT_OFTEN, "--kept-log=2M"];
     Cluster::start(&[&small, flags].concat())
 }
 
 fn put(cluster: &Cluster, number: u64) {
-    let arguments = ["fs", "put", "-", &format!("/{number}"), "--force"];
-    cluster.run_with_input(&arguments, &noise(number, FILE_BYTES)).ok();
+    cluster.put_pieces(&format!("/{number}"), &noise(number, FILE_BYTES));
 }
 
 fn follower(cluster: &Cluster, partition: usize) -> &'static str {
@@ -31,13 +29,13 @@ fn follower(cluster: &Cluster, partition: usize) -> &'static str {
     STORES.into_iter().find(|&store| store != leader).unwrap()
 }
 
-/// A follower of the bulk partition, once it has all that was saved.
+/// A follower of the work partition, once it has all that was saved.
 fn follower_with_all(cluster: &Cluster) -> &'static str {
-    let store = follower(cluster, BULK);
-    let goal = cluster.status()["partitions"][BULK]["committed"].as_u64();
-    eventually("every replica has all blocks", || {
+    let store = follower(cluster, WORK);
+    let goal = cluster.status()["partitions"][WORK]["committed"].as_u64();
+    eventually("every replica has all pieces", || {
         let status = cluster.status();
-        let replicas = status["partitions"][BULK]["replicas"].as_array().unwrap();
+        let replicas = status["partitions"][WORK]["replicas"].as_array().unwrap();
         replicas.iter().all(|replica| replica["committed"].as_u64() > goal)
     });
     store
@@ -51,7 +49,7 @@ fn kill_follower(cluster: &Cluster) -> &'static str {
 
 /// Puts files until the leader has written two more checkpoints, and so has dropped its log. Returns the next number.
 fn outrun_the_log(cluster: &Cluster, mut number: u64) -> u64 {
-    let manifest = cluster.node(&cluster.leader(BULK)).data.join(format!("checkpoints/{BULK}/manifest"));
+    let manifest = cluster.node(&cluster.leader(WORK)).data.join(format!("checkpoints/{WORK}/manifest"));
     for _ in 0..3 {
         let before = fs::read(&manifest).ok();
         put(cluster, number);
@@ -71,31 +69,31 @@ fn received(cluster: &Cluster, store: &str, partition: usize, field: &str) -> Ve
 }
 
 fn blob_log_received(cluster: &Cluster, store: &str) -> Vec<usize> {
-    received(cluster, store, BULK, "blob_log_bytes=")
+    received(cluster, store, WORK, "blob_log_bytes=")
 }
 
-/// Spoils two blocks at the start of a store's blob log.
-fn damage_two_blocks(cluster: &Cluster, store: &str) {
+/// Spoils two pieces at the start of a store's blob log.
+fn damage_two_pieces(cluster: &Cluster, store: &str) {
     let blob_log = fs::File::options().write(true).open(&segments(cluster, store)[0]).unwrap();
     blob_log.write_all_at(b"rot", 100).unwrap();
     blob_log.write_all_at(&[0; 4096], FILE_BYTES as u64 + 100).unwrap();
 }
 
 fn segments(cluster: &Cluster, store: &str) -> Vec<PathBuf> {
-    files_under(&cluster.node(store).data.join(format!("blob_logs/{BULK}")))
+    files_under(&cluster.node(store).data.join(format!("blob_logs/{WORK}")))
 }
 
-/// The segments in which a store has the blocks of a file, and their offsets.
-fn blocks_of(cluster: &Cluster, store: &str, number: u64) -> Vec<(PathBuf, u64)> {
+/// The segments in which a store has the pieces of a file, and their offsets.
+fn pieces_of(cluster: &Cluster, store: &str, number: u64) -> Vec<(PathBuf, u64)> {
     let read = |segment| (fs::read(&segment).unwrap(), segment);
     let segments: Vec<_> = segments(cluster, store).into_iter().map(read).collect();
-    let find = |block: &[u8]| {
+    let find = |piece: &[u8]| {
         segments.iter().find_map(|(bytes, segment)| {
-            let index = bytes.chunks(MIB).position(|chunk| chunk == block)?;
-            Some((segment.clone(), (index * MIB) as u64))
+            let index = bytes.chunks(PIECE_BYTES).position(|chunk| chunk == piece)?;
+            Some((segment.clone(), (index * PIECE_BYTES) as u64))
         })
     };
-    noise(number, FILE_BYTES).chunks(MIB).filter_map(find).collect()
+    noise(number, FILE_BYTES).chunks(PIECE_BYTES).filter_map(find).collect()
 }
 
 /// Puts files until a follower has got two by the log alone. Returns that follower, and the next number.
@@ -119,7 +117,7 @@ fn mended(cluster: &Cluster, store: &str) -> usize {
     log.lines().filter_map(count).sum()
 }
 
-/// The refill after a start races with the transfer, so a damaged block comes by either, or by both.
+/// The refill after a start races with the transfer, so a damaged piece comes by either, or by both.
 #[test]
 fn a_store_that_was_down_is_sent_only_the_bytes_that_are_new_or_damaged() {
     let cluster = start(&[]);
@@ -127,32 +125,32 @@ fn a_store_that_was_down_is_sent_only_the_bytes_that_are_new_or_damaged() {
     let saved = outrun_the_log(&cluster, 10);
     let store = kill_follower(&cluster);
     let all = outrun_the_log(&cluster, saved);
-    damage_two_blocks(&cluster, store);
+    damage_two_pieces(&cluster, store);
 
     cluster.heal();
     let (received, new) = (blob_log_received(&cluster, store), (all - saved) as usize * FILE_BYTES);
-    let sent_again = (0..=2).find(|blocks| received.iter().sum::<usize>() == new + blocks * MIB);
+    let sent_again = (0..=2).find(|pieces| received.iter().sum::<usize>() == new + pieces * PIECE_BYTES);
     let mended = mended(&cluster, store);
-    assert!(mended <= 2 && sent_again.is_some_and(|blocks| blocks + mended >= 2), "{received:?}, {mended}");
+    assert!(mended <= 2 && sent_again.is_some_and(|pieces| pieces + mended >= 2), "{received:?}, {mended}");
     rebuild_from(&cluster, store);
-    assert!((0..all).all(|number| cluster.get(&format!("/{number}")) == noise(number, FILE_BYTES)));
+    assert!((0..all).all(|number| cluster.has_pieces(&format!("/{number}"), &noise(number, FILE_BYTES))));
 }
 
 /// A store that is only paused has no refill afterwards, so the transfer must find the damage. It does not read again
 /// what an earlier transfer has verified, so the damage is in files that came after any such.
 #[test]
-fn a_checkpoint_brings_the_blocks_that_its_receiver_has_damaged() {
+fn a_checkpoint_brings_the_pieces_that_its_receiver_has_damaged() {
     let cluster = start(&[]);
     (0..10).for_each(|number| put(&cluster, number));
     let (store, saved) = put_two_without_a_checkpoint(&cluster, outrun_the_log(&cluster, 10));
-    let last_files = || [saved - 2, saved - 1].map(|number| blocks_of(&cluster, store, number));
+    let last_files = || [saved - 2, saved - 1].map(|number| pieces_of(&cluster, store, number));
     let intact = last_files();
-    assert!(intact.iter().all(|blocks| blocks.len() == FILE_BYTES / MIB));
+    assert!(intact.iter().all(|pieces| pieces.len() == FILE_BYTES / PIECE_BYTES));
     cluster.pause(store);
     // Its sockets take some of these.
     let all = outrun_the_log(&cluster, outrun_the_log(&cluster, saved));
-    for (blocks, rot) in intact.iter().zip([&b"rot"[..], &[0; 4096]]) {
-        let (segment, offset) = &blocks[0];
+    for (pieces, rot) in intact.iter().zip([&b"rot"[..], &[0; 4096]]) {
+        let (segment, offset) = &pieces[0];
         fs::File::options().write(true).open(segment).unwrap().write_all_at(rot, offset + 100).unwrap();
     }
 
@@ -161,7 +159,7 @@ fn a_checkpoint_brings_the_blocks_that_its_receiver_has_damaged() {
     eventually("it has been sent a checkpoint", || blob_log_received(&cluster, store).len() > earlier);
     assert_eq!(last_files(), intact);
     let sent: usize = blob_log_received(&cluster, store)[earlier..].iter().sum();
-    assert!(sent <= (all - saved) as usize * FILE_BYTES + 2 * MIB, "{sent}");
+    assert!(sent <= (all - saved) as usize * FILE_BYTES + 2 * PIECE_BYTES, "{sent}");
 }
 
 /// At its rate alone, each transfer would take so long that the log was gone again by its end.
@@ -181,10 +179,10 @@ fn a_store_catches_up_while_clients_write_far_faster_than_the_catch_up_rate() {
         });
         cluster.heal();
         let committed = |replica: &serde_json::Value| replica["committed"].as_u64();
-        let goal = committed(&cluster.status()["partitions"][BULK]);
+        let goal = committed(&cluster.status()["partitions"][WORK]);
         eventually("it follows the log", || {
             let status = cluster.status();
-            status["partitions"][BULK]["replicas"].as_array().unwrap().iter().all(|it| committed(it) > goal)
+            status["partitions"][WORK]["replicas"].as_array().unwrap().iter().all(|it| committed(it) > goal)
         });
         has_caught_up.store(true, Ordering::Relaxed);
     });
@@ -196,13 +194,13 @@ fn a_store_catches_up_while_clients_write_far_faster_than_the_catch_up_rate() {
 #[test]
 fn status_fails_and_names_a_replica_that_votes_but_is_behind() {
     let cluster = start(&["--catch-up-rate=1M"]);
-    let store = follower(&cluster, BULK);
+    let store = follower(&cluster, WORK);
     cluster.pause(store);
     // These take longer to send than the test waits.
     (0..DEADLINE.as_secs() / 3).for_each(|number| put(&cluster, number));
     outrun_the_log(&cluster, DEADLINE.as_secs());
     cluster.resume(store);
-    let words = format!("partition {BULK}: {store} is catching up, and is ");
+    let words = format!("partition {WORK}: {store} is catching up, and is ");
     eventually("status says that it is behind", || cluster.run(&["status"]).stderr.contains(&words));
     cluster.run(&["status"]).fails(1, "");
 }

@@ -8,7 +8,8 @@ use std::path::PathBuf;
 
 pub const SCRUB_OFTEN: &str = "--scrub-rest=0.2";
 pub const SCRUB_NEVER: &str = "--scrub-rest=86400";
-pub const ONE_BULK_PARTITION: &str = "--bulk-partitions=1";
+/// The kind of file that has the bytes of files and messages. It stands for volumes too, which have no extension.
+pub const CONTENT: &str = "segment";
 
 /// A place on a store's disk.
 pub struct Spot {
@@ -21,8 +22,9 @@ impl Spot {
     /// Where one of the store's files of this kind has these bytes.
     pub fn look_for(cluster: &Cluster, store: &str, extension: &str, bytes: &[u8]) -> Option<Spot> {
         let look = |path: PathBuf| {
-            let content =
-                fs::read(&path).ok().filter(|_| path.extension().is_some_and(|it| it == extension))?;
+            let is_volume = path.parent().is_some_and(|it| it.ends_with("volumes"));
+            let kind = if is_volume { Some(CONTENT.as_ref()) } else { path.extension() };
+            let content = (kind? == extension).then(|| fs::read(&path).ok())??;
             let offset = content.windows(bytes.len()).position(|window| window == bytes)? as u64;
             Some(Spot { path, offset, original: bytes.into() })
         };
@@ -41,7 +43,7 @@ impl Spot {
 
     /// Where the blob log has the start of one of the files of [`put_files`].
     fn on_blob_log(cluster: &Cluster, store: &str, round: u64) -> Spot {
-        Spot::find(cluster, store, "segment", &noise(round, 60_000)[..64])
+        Spot::find(cluster, store, CONTENT, &noise(round, 60_000)[..64])
     }
 
     /// For bytes that are encrypted. It is in the partition's largest segment.
@@ -77,10 +79,10 @@ impl Spot {
     }
 }
 
-/// Saves a file, and then more than a leader keeps in memory for its followers.
-fn put_beyond_memory(cluster: &Cluster, path: &str, bytes: &[u8]) {
-    cluster.put(path, bytes);
-    cluster.put("/filler", &vec![1; 24 << 20]);
+/// Saves some pieces, and then more than a leader keeps in memory for its followers.
+fn put_beyond_memory(cluster: &Cluster, folder: &str, bytes: &[u8]) {
+    cluster.put_pieces(folder, bytes);
+    cluster.put_pieces("/filler", &vec![1; 24 << 20]);
 }
 
 #[test]
@@ -100,7 +102,7 @@ fn a_failed_fetch_has_its_extent_mended() {
     let cluster = Cluster::start(&[SCRUB_NEVER]);
     let bytes = noise(7, 500);
     cluster.put("/file", &bytes);
-    let spots = STORES.map(|store| Spot::find(&cluster, store, "segment", &bytes));
+    let spots = STORES.map(|store| Spot::find(&cluster, store, CONTENT, &bytes));
     assert!(spots.iter().all(Spot::damage));
     assert_ne!(cluster.run(&["fs", "get", "/file", "-"]).code, Some(0));
 
@@ -121,36 +123,36 @@ fn a_failed_fetch_has_its_extent_mended() {
 fn a_follower_that_catches_up_is_not_sent_the_leaders_damage() {
     for by_checkpoint in [false, true] {
         let often = if by_checkpoint { CHECKPOINT_OFTEN } else { "--checkpoint-after=1G" };
-        let cluster = Cluster::start(&[SCRUB_NEVER, ONE_BULK_PARTITION, often]);
+        let cluster = Cluster::start(&[SCRUB_NEVER, often]);
         put_files(&cluster, 0);
         cluster.kill(&["store-3"]);
         let bytes = noise(3, 2 << 20);
         put_beyond_memory(&cluster, "/file", &bytes);
-        // Whichever of the two leads has a damaged block, and the other has that one intact.
+        // Whichever of the two leads has a damaged piece, and the other has that one intact.
         for (store, start) in [("store-1", 0), ("store-2", 1 << 20)] {
-            assert!(Spot::find(&cluster, store, "segment", &bytes[start..][..64]).damage());
+            assert!(Spot::find(&cluster, store, CONTENT, &bytes[start..][..64]).damage());
         }
         if by_checkpoint {
             fs::remove_dir_all(cluster.node("store-3").data).unwrap();
         }
         cluster.heal();
         rebuild_from(&cluster, "store-3");
-        assert!(cluster.get("/file") == bytes);
+        assert!(cluster.has_pieces("/file", &bytes));
     }
 }
 
 #[test]
 fn a_file_that_is_lost_everywhere_keeps_no_replica_away() {
-    let cluster = Cluster::start(&[SCRUB_NEVER, ONE_BULK_PARTITION]);
+    let cluster = Cluster::start(&[SCRUB_NEVER]);
     cluster.kill(&["store-3"]);
     put_files(&cluster, 0);
     let bytes = noise(3, 1 << 20);
     put_beyond_memory(&cluster, "/lost", &bytes);
     for store in ["store-1", "store-2"] {
-        assert!(Spot::find(&cluster, store, "segment", &bytes[..64]).damage());
+        assert!(Spot::find(&cluster, store, CONTENT, &bytes[..64]).damage());
     }
     cluster.heal();
-    assert_ne!(cluster.run(&["fs", "get", "/lost", "-"]).code, Some(0));
+    assert_ne!(cluster.run(&["fs", "get", "/lost/0", "-"]).code, Some(0));
     check_files(&cluster, 1);
 }
 

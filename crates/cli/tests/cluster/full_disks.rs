@@ -1,8 +1,9 @@
 //! A store on a disk that is really small. Nothing that the cluster does may fill it.
 
-use crate::damage::{ONE_BULK_PARTITION, SCRUB_OFTEN, Spot};
+use crate::damage::{CONTENT, SCRUB_OFTEN, Spot};
 use crate::driving::Background;
 use crate::harness::*;
+use crate::pieces::{PIECE_BYTES, WORK};
 use crate::recovery::CHECKPOINT_OFTEN;
 use serde_json::json;
 use std::fs;
@@ -15,7 +16,7 @@ const MIB: usize = 1 << 20;
 const RESERVE_MIB: usize = 40;
 /// Whichever store leads the map partition decides this, so all need it.
 const DEAD_SOON: &str = "--dead-after=4";
-const SMALL: [&str; 3] = ["--partitions=1", "--workers=0", ONE_BULK_PARTITION];
+const SMALL: [&str; 2] = ["--partitions=1", "--workers=0"];
 
 /// A store whose folder is a file system in memory, in namespaces of its own.
 struct Cramped {
@@ -78,7 +79,7 @@ impl Cramped {
     }
 }
 
-fn holders(cluster: &Cluster, partition: usize) -> Vec<String> {
+fn replicas(cluster: &Cluster, partition: usize) -> Vec<String> {
     let replicas =
         cluster.status()["partitions"][partition]["replicas"].as_array().cloned().unwrap_or_default();
     replicas.iter().map(|replica| replica["node"].as_str().unwrap().into()).collect()
@@ -90,12 +91,12 @@ fn a_replica_is_not_rebuilt_on_a_store_that_has_no_room_for_it_but_on_one_that_j
         return;
     }
     let cluster = Cluster::start(&[&SMALL[..], &["--stores=4", DEAD_SOON, CHECKPOINT_OFTEN]].concat());
-    let voters = holders(&cluster, 2);
+    let voters = replicas(&cluster, WORK);
     let spare = (1..=4).find(|number| !voters.contains(&format!("store-{number}"))).unwrap();
     let mut cramped = Cramped::replace(&cluster, spare, 70);
     let bytes = noise(1, 72 * MIB);
-    cluster.put("/file", &bytes);
-    let dead = holders(&cluster, 2).into_iter().find(|store| *store != format!("store-{spare}")).unwrap();
+    cluster.put_pieces("/file", &bytes);
+    let dead = replicas(&cluster, WORK).into_iter().find(|store| *store != format!("store-{spare}")).unwrap();
     cluster.kill(&[&dead]);
     cramped.lives_until("it has declined", |_| cluster.run(&["status"]).stderr.contains("has no room for"));
     cluster.put("/small", b"there is room for this");
@@ -107,10 +108,10 @@ fn a_replica_is_not_rebuilt_on_a_store_that_has_no_room_for_it_but_on_one_that_j
         join.args(["--disk-reserve=16M", "--replica-threads=1", DEAD_SOON]).stderr(Stdio::null()),
     );
     cramped.lives_until("the replica is rebuilt", |_| {
-        let holders = holders(&cluster, 2);
-        holders.contains(&"store-5".into()) && !holders.contains(&dead)
+        let replicas = replicas(&cluster, WORK);
+        replicas.contains(&"store-5".into()) && !replicas.contains(&dead)
     });
-    assert!(cluster.get("/file") == bytes);
+    assert!(cluster.has_pieces("/file", &bytes));
 }
 
 #[test]
@@ -120,24 +121,25 @@ fn a_store_that_was_away_frees_what_was_deleted_before_it_takes_what_was_written
     }
     let cluster = Cluster::start(&[&SMALL[..], &[CHECKPOINT_OFTEN, "--kept-log=1K"]].concat());
     let mut cramped = Cramped::replace(&cluster, 3, 130);
-    cluster.put("/monday", &noise(1, 70 * MIB));
+    cluster.put_pieces("/monday", &noise(1, 70 * MIB));
     cramped.lives_until("it has the file", |it| it.bytes_under("blob_logs") >= 70 * MIB);
     cramped.process.pause();
     // This is more than is sent to a follower that does not answer, so the deletions are not on their way to it.
-    cluster.put("/filler", &vec![1; 20 * MIB]);
-    cluster.run(&["fs", "rm", "/monday"]).ok();
-    cluster.run(&["fs", "rm", "/filler"]).ok();
+    cluster.put_pieces("/filler", &vec![1; 20 * MIB]);
+    cluster.remove_pieces("/monday");
+    cluster.remove_pieces("/filler");
     let bytes = noise(2, 70 * MIB);
-    cluster.put("/tuesday", &bytes);
+    cluster.put_pieces("/tuesday", &bytes);
     cramped.process.signal(rustix::process::Signal::CONT);
     let last = &bytes[bytes.len() - MIB..][..64];
     cramped.lives_until("it has caught up", |it| {
-        let has_last =
-            |file: &PathBuf| fs::read(file).is_ok_and(|it| it.chunks(MIB).any(|it| it.starts_with(last)));
+        let has_last = |file: &PathBuf| {
+            fs::read(file).is_ok_and(|it| it.chunks(PIECE_BYTES).any(|it| it.starts_with(last)))
+        };
         cluster.run(&["status"]).code == Some(0)
             && files_under(&it.data.join("blob_logs")).iter().any(has_last)
     });
-    assert!(cluster.get("/tuesday") == bytes);
+    assert!(cluster.has_pieces("/tuesday", &bytes));
 }
 
 #[test]
@@ -148,16 +150,16 @@ fn a_voter_that_has_no_room_and_is_not_needed_stays_behind_and_calls_nothing_dam
     let cluster = Cluster::start(&[&SMALL[..], &[CHECKPOINT_OFTEN, "--kept-log=1K"]].concat());
     let mut cramped = Cramped::replace_with(&cluster, 3, 100, SCRUB_OFTEN);
     let monday = noise(1, 10 * MIB);
-    cluster.put("/monday", &monday);
-    cluster.put("/brief", &monday[MIB..]);
+    cluster.put_pieces("/monday", &monday);
+    cluster.put_pieces("/brief", &monday[MIB..]);
     cramped.lives_until("it has both", |it| it.bytes_under("blob_logs") >= 19 * MIB);
-    cluster.run(&["fs", "rm", "/brief"]).ok();
+    cluster.remove_pieces("/brief");
     cramped.lives_until("a checkpoint has the first", |it| it.bytes_under("blob_logs") < 15 * MIB);
     cramped.process.pause();
     // This is more than is sent to a follower that does not answer, and more than its disk holds.
-    cluster.put("/tuesday", &vec![1; 100 * MIB]);
-    cluster.run(&["fs", "rm", "/monday"]).ok();
-    let is_freed = |store| Spot::look_for(&cluster, store, "segment", &monday[..64]).is_none();
+    cluster.put_pieces("/tuesday", &vec![1; 100 * MIB]);
+    cluster.remove_pieces("/monday");
+    let is_freed = |store| Spot::look_for(&cluster, store, CONTENT, &monday[..64]).is_none();
     eventually("the others have freed it", || ["store-1", "store-2"].into_iter().all(is_freed));
     cramped.process.signal(rustix::process::Signal::CONT);
     cramped.lives_until("its scrub has missed the bytes", |_| {
@@ -177,22 +179,23 @@ fn a_voter_that_has_no_room_for_the_files_makes_a_majority_and_fetches_them_once
     cramped.process.pause();
     let bytes = noise(1, 10 * MIB);
     // This is more than is sent to a follower that does not answer, so none of the next file is on its way to it.
-    cluster.put("/filler", &vec![1; 100 * MIB]);
-    cluster.put("/kept", &bytes);
+    cluster.put_pieces("/filler", &vec![1; 100 * MIB]);
+    cluster.put_pieces("/kept", &bytes);
     cramped.process.signal(rustix::process::Signal::CONT);
     cramped.lives_until("it has found no room", |_| cluster.log("cramped").contains("has no room for"));
     // It may have been away for long enough to be excused.
     cluster.run(&["node", "settle"]).ok();
     cluster.kill(&["store-1"]);
-    assert!(cluster.get("/kept") == bytes);
+    assert!(cluster.has_pieces("/kept", &bytes));
 
-    cluster.run(&["fs", "rm", "/filler"]).ok();
+    cluster.remove_pieces("/filler");
     cramped.lives_until("it has the one file, and has freed the other", |it| {
         let segments = || files_under(&it.data.join("blob_logs")).into_iter().flat_map(fs::read);
-        let holds = |block: &[u8]| segments().any(|segment| segment.chunks(MIB).any(|it| it == block));
-        it.bytes_under("blob_logs") < 12 * MIB && bytes.chunks(MIB).all(holds)
+        let holds =
+            |block: &[u8]| segments().any(|segment| segment.chunks(PIECE_BYTES).any(|it| it == block));
+        it.bytes_under("blob_logs") < 12 * MIB && bytes.chunks(PIECE_BYTES).all(holds)
     });
-    cluster.put("/new", &bytes);
+    cluster.put_pieces("/new", &bytes);
 }
 
 /// By this a worker tells whether its task is what fills the disk.
@@ -250,6 +253,6 @@ fn a_store_that_is_short_of_memory_is_given_no_replica_until_it_has_room() {
     drop(full);
     let _roomy = join("--memory-limit=1G");
     eventually("it has all", || {
-        (0..3).all(|partition| holders(&cluster, partition).contains(&"store-4".into()))
+        (0..2).all(|partition| replicas(&cluster, partition).contains(&"store-4".into()))
     });
 }

@@ -1,8 +1,9 @@
 //! A replica knows all that it has been found to lack, and takes bytes for lost only if every store has denied them.
 
-use crate::damage::{ONE_BULK_PARTITION, SCRUB_NEVER, Spot};
+use crate::damage::{CONTENT, SCRUB_NEVER, Spot};
 use crate::harness::*;
-use crate::lost_bytes::{BULK, replicas, with_file};
+use crate::lost_bytes::{replicas, with_file};
+use crate::pieces::WORK;
 use crate::recovery::CHECKPOINT_OFTEN;
 use serde_json::json;
 use std::fs;
@@ -14,8 +15,6 @@ use tablestack_protocol::content::{Content, Extent, Segment};
 use tablestack_protocol::frames::{Ask, Request, Response, Tell};
 use tablestack_protocol::{NodeId, PartitionId, Stamp};
 
-const WORK: usize = 1;
-
 /// Has one task write files of one size, as `/NAME/0`, `/NAME/1` and so on.
 fn write_together(cluster: &Cluster, name: &str, count: usize, size: usize) {
     let writes = (0..count).map(|number| json!({"path": format!("/{name}/{number}"), "bytes": size}));
@@ -24,7 +23,7 @@ fn write_together(cluster: &Cluster, name: &str, count: usize, size: usize) {
 
 #[test]
 fn status_waits_for_all_the_damage_that_a_sender_has_met_however_much_that_is() {
-    let cluster = Cluster::start(&["--partitions=1", ONE_BULK_PARTITION, SCRUB_NEVER, CHECKPOINT_OFTEN]);
+    let cluster = Cluster::start(&["--partitions=1", SCRUB_NEVER, CHECKPOINT_OFTEN]);
     // A scrub takes some seconds to get past these.
     write_together(&cluster, "filler", 800, 60_000);
     write_together(&cluster, "small", 800, 20);
@@ -89,7 +88,7 @@ fn a_store_that_cannot_open_its_leftovers_for_a_while_does_not_deny_having_them(
     assert!(cluster.get("/file") == bytes);
 }
 
-/// What a store says of its bulk replica, if it is up and has one.
+/// What a store says of its replica of the work partition, if it is up and has one.
 fn own_word(cluster: &Cluster, store: NodeId) -> Option<ReplicaStatus> {
     let access = cluster.access("access.toml");
     let ask = async {
@@ -102,7 +101,7 @@ fn own_word(cluster: &Cluster, store: NodeId) -> Option<ReplicaStatus> {
             }
         }
     };
-    tablestack::block_on(ask).ok()?.replicas.into_iter().find(|it| it.partition == PartitionId(BULK as u16))
+    tablestack::block_on(ask).ok()?.replicas.into_iter().find(|it| it.partition == PartitionId(WORK as u16))
 }
 
 /// No list of gaps is saved. The rows' checksums are the record, and a start trusts nothing else.
@@ -110,9 +109,9 @@ fn own_word(cluster: &Cluster, store: NodeId) -> Option<ReplicaStatus> {
 fn a_restart_makes_no_replica_forget_what_it_lacks_even_for_a_moment() {
     let (cluster, bytes, copies) = with_file("--dead-after=300");
     // A replica that has a later file has also saved that the earlier one is committed.
-    let later = noise(2, 1 << 20);
+    let later = noise(2, 60_000);
     cluster.put("/later", &later);
-    copies.iter().for_each(|(store, _)| _ = Spot::find(&cluster, store, "segment", &later[..64]));
+    copies.iter().for_each(|(store, _)| _ = Spot::find(&cluster, store, CONTENT, &later[..64]));
     let good = &copies[2].0;
     assert!(copies[..2].iter().all(|(_, spot)| spot.damage()));
     cluster.kill(&[good]);
@@ -139,7 +138,7 @@ fn a_restart_makes_no_replica_forget_what_it_lacks_even_for_a_moment() {
     drop(running);
     cluster.heal();
     for store in &voters {
-        assert!(Spot::look_for(&cluster, store, "segment", &bytes[..64]).is_some());
+        assert!(Spot::look_for(&cluster, store, CONTENT, &bytes[..64]).is_some());
     }
     assert!(cluster.get("/file") == bytes);
 }

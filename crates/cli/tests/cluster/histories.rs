@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 
-const SMALL: [&str; 3] = ["--workers=0", "--partitions=1", "--bulk-partitions=1"];
+const SMALL: [&str; 2] = ["--workers=0", "--partitions=1"];
 
 impl Cluster {
     fn move_folder(&self, from: &str, to: &str) {

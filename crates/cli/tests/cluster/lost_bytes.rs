@@ -1,13 +1,11 @@
 //! What some replicas lack is copied from wherever it is, and what all lack harms nothing else.
 
-use crate::damage::{ONE_BULK_PARTITION, SCRUB_NEVER, SCRUB_OFTEN, Spot};
+use crate::damage::{CONTENT, SCRUB_NEVER, SCRUB_OFTEN, Spot};
 use crate::harness::*;
+use crate::pieces::WORK;
 use crate::recovery::{blob_log_bytes, rebuild_from};
 use serde_json::json;
 use tablestack_protocol::codec::checksum;
-
-/// The bulk partition of a cluster with one of each kind.
-pub const BULK: usize = 2;
 
 /// Has one task write files of these sizes, as `/0`, `/1` and so on. Their bytes travel in one call.
 fn write_together(cluster: &Cluster, sizes: impl Iterator<Item = usize>) {
@@ -22,11 +20,11 @@ fn await_checkpoints(cluster: &Cluster, partition: usize) {
 
 #[test]
 fn a_file_that_is_lost_everywhere_takes_no_other_with_it() {
-    let cluster = Cluster::start(&["--partitions=1", ONE_BULK_PARTITION]);
+    let cluster = Cluster::start(&["--partitions=1"]);
     write_together(&cluster, [2000; 3].into_iter());
     let files = ["/0", "/1", "/2"].map(|path| cluster.get(path));
     await_checkpoints(&cluster, 1);
-    assert!(STORES.iter().all(|store| Spot::find(&cluster, store, "segment", &files[1]).damage()));
+    assert!(STORES.iter().all(|store| Spot::find(&cluster, store, CONTENT, &files[1]).damage()));
     rebuild_from(&cluster, "store-1");
     cluster.wipe("store-1");
     cluster.heal();
@@ -36,15 +34,15 @@ fn a_file_that_is_lost_everywhere_takes_no_other_with_it() {
 
 #[test]
 fn a_file_that_is_lost_everywhere_fails_its_readers_though_a_store_is_dead() {
-    let cluster = Cluster::start(&["--partitions=1", ONE_BULK_PARTITION]);
+    let cluster = Cluster::start(&["--partitions=1"]);
     let files = [("/small", noise(1, 60_000)), ("/large", noise(2, 1 << 20))];
     for (path, bytes) in &files {
         cluster.put(path, bytes);
-        let spots = STORES.map(|store| Spot::find(&cluster, store, "segment", &bytes[..64]));
+        let spots = STORES.map(|store| Spot::find(&cluster, store, CONTENT, &bytes[..64]));
         assert!(spots.iter().all(Spot::damage));
         cluster.run(&["fs", "get", path, "-"]).fails(1, "is damaged");
     }
-    cluster.kill(&[&cluster.leader(BULK)]);
+    cluster.kill(&[&cluster.leader(WORK)]);
     for (path, _) in files {
         cluster.run(&["fs", "get", path, "-"]).fails(1, "is damaged");
         let task = json!({"id": "t", "exec": {"argv": ["true"], "inputs": {"in": path}}});
@@ -56,11 +54,10 @@ fn a_file_that_is_lost_everywhere_fails_its_readers_though_a_store_is_dead() {
 
 #[test]
 fn readers_of_a_file_that_only_a_dead_store_has_leave_the_slots_to_the_rest_of_their_job() {
-    let cluster =
-        Cluster::start(&["--partitions=1", ONE_BULK_PARTITION, SCRUB_NEVER, "--workers=1", "--slots=4"]);
+    let cluster = Cluster::start(&["--partitions=1", SCRUB_NEVER, "--workers=1", "--slots=4"]);
     let bytes = noise(1, 60_000);
     cluster.put("/input", &bytes);
-    let spots = STORES.map(|store| Spot::find(&cluster, store, "segment", &bytes[..64]));
+    let spots = STORES.map(|store| Spot::find(&cluster, store, CONTENT, &bytes[..64]));
     cluster.kill(&["store-3"]);
     assert!(spots[..2].iter().all(Spot::damage));
     let task = |id: u32| json!({"id": id.to_string(), "sim": {"reads": &["/input"][..usize::from(id < 20)]}});
@@ -77,13 +74,7 @@ fn readers_of_a_file_that_only_a_dead_store_has_leave_the_slots_to_the_rest_of_t
 
 #[test]
 fn a_call_with_more_bytes_than_a_fetch_may_bring_is_mended() {
-    let cluster = Cluster::start(&[
-        "--partitions=1",
-        "--workers=0",
-        ONE_BULK_PARTITION,
-        SCRUB_OFTEN,
-        "--election-timeout=10",
-    ]);
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", SCRUB_OFTEN, "--election-timeout=10"]);
     let body = noise(1, 65_536);
     cluster.with_client(async |client| {
         let mailbox = client.mailbox("in");
@@ -100,7 +91,7 @@ fn a_call_with_more_bytes_than_a_fetch_may_bring_is_mended() {
 
 #[test]
 fn deleted_files_give_their_disk_back_though_small_ones_lie_between_them() {
-    let cluster = Cluster::start(&["--partitions=1", ONE_BULK_PARTITION]);
+    let cluster = Cluster::start(&["--partitions=1"]);
     write_together(&cluster, (0..60).map(|number| [30_000, 100][number % 2]));
     let kept = || Vec::from_iter((1..60).step_by(2).map(|number| cluster.get(&format!("/{number}"))));
     let before = kept();
@@ -110,18 +101,18 @@ fn deleted_files_give_their_disk_back_though_small_ones_lie_between_them() {
     assert!(kept() == before);
 }
 
-/// Four stores, three of which have `/file`. Nothing reads it unless the test does.
+/// Four stores, three of which have `/file` on their blob logs. Nothing reads it unless the test does.
 pub fn with_file(flag: &str) -> (Cluster, Vec<u8>, Vec<(String, Spot)>) {
-    let flags = ["--stores=4", "--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_NEVER, flag];
-    let (cluster, bytes) = (Cluster::start(&flags), noise(1, 2 << 20));
+    let flags = ["--stores=4", "--partitions=1", "--workers=0", SCRUB_NEVER, flag];
+    let (cluster, bytes) = (Cluster::start(&flags), noise(1, 60_000));
     cluster.put("/file", &bytes);
-    let spot = |store: String| (store.clone(), Spot::find(&cluster, &store, "segment", &bytes[..64]));
+    let spot = |store: String| (store.clone(), Spot::find(&cluster, &store, CONTENT, &bytes[..64]));
     let copies = replicas(&cluster).into_iter().map(spot).collect();
     (cluster, bytes, copies)
 }
 
 pub fn replicas(cluster: &Cluster) -> Vec<String> {
-    let replicas = cluster.status()["partitions"][BULK]["replicas"].as_array().cloned().unwrap_or_default();
+    let replicas = cluster.status()["partitions"][WORK]["replicas"].as_array().cloned().unwrap_or_default();
     replicas.iter().map(|replica| replica["node"].as_str().unwrap().into()).collect()
 }
 
@@ -142,8 +133,8 @@ fn a_store_that_was_replaced_keeps_the_last_good_copy_until_the_others_have_it()
     assert!(cluster.get("/file") == bytes);
     eventually("three stores have it intact, and the fourth has nothing", || {
         let mut stores = cluster.nodes();
-        stores.retain(|store| !files_under(&store.data.join(format!("blob_logs/{BULK}"))).is_empty());
-        let has_it = |store: &Node| Spot::look_for(&cluster, &store.name, "segment", &bytes[..64]).is_some();
+        stores.retain(|store| !files_under(&store.data.join(format!("blob_logs/{WORK}"))).is_empty());
+        let has_it = |store: &Node| Spot::look_for(&cluster, &store.name, CONTENT, &bytes[..64]).is_some();
         stores.len() == 3 && stores.iter().all(has_it)
     });
 }
@@ -164,11 +155,11 @@ fn status_names_a_file_that_is_lost_until_it_is_deleted_and_a_drain_still_ends()
 
 #[test]
 fn the_scrub_notices_a_segment_that_is_deleted_under_a_running_store() {
-    let cluster = Cluster::start(&["--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_OFTEN]);
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", SCRUB_OFTEN]);
     let bytes = noise(1, 2000);
     cluster.put("/file", &bytes);
-    std::fs::remove_file(Spot::find(&cluster, "store-1", "segment", &bytes).path).unwrap();
-    Spot::find(&cluster, "store-1", "segment", &bytes);
+    std::fs::remove_file(Spot::find(&cluster, "store-1", CONTENT, &bytes).path).unwrap();
+    Spot::find(&cluster, "store-1", CONTENT, &bytes);
 }
 
 #[test]
@@ -197,12 +188,12 @@ fn a_store_that_may_have_the_last_good_copy_is_removed_only_once_that_is_saved_o
 
 #[test]
 fn a_new_file_that_is_lost_everywhere_in_a_power_cut_stops_nothing_else() {
-    let cluster = Cluster::start(&["--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_NEVER]);
-    let files = [1, 2, 3].map(|seed| noise(seed, 1 << 20));
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", SCRUB_NEVER]);
+    let files = [1, 2, 3].map(|seed| noise(seed, 60_000));
     // A replica that has a later file has also saved that the earlier ones are committed.
     let spots = [0, 1, 2].map(|number| {
         cluster.put(&format!("/{number}"), &files[number]);
-        STORES.map(|store| Spot::find(&cluster, store, "segment", &files[number][..64]))
+        STORES.map(|store| Spot::find(&cluster, store, CONTENT, &files[number][..64]))
     });
     cluster.kill_all();
     assert!(spots[0].iter().all(Spot::damage));
@@ -224,12 +215,11 @@ fn like_zeros(seed: u64, len: usize) -> Vec<u8> {
 
 #[test]
 fn a_hole_does_not_pass_for_bytes_that_have_the_crc_of_zeros() {
-    let cluster = Cluster::start(&["--partitions=1", "--workers=0", ONE_BULK_PARTITION, SCRUB_NEVER]);
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", SCRUB_NEVER]);
     let files = [like_zeros(1, 50_000), like_zeros(2, 1 << 20), vec![0; 50_000], vec![0; 1 << 20]];
     files.iter().enumerate().for_each(|(number, bytes)| cluster.put(&format!("/{number}"), bytes));
     await_checkpoints(&cluster, 1);
-    await_checkpoints(&cluster, BULK);
-    let spots = [0, 1].map(|number| Spot::find(&cluster, "store-1", "segment", &files[number]));
+    let spots = [0, 1].map(|number| Spot::find(&cluster, "store-1", CONTENT, &files[number]));
     cluster.kill(&["store-1"]);
     assert!(spots.iter().all(Spot::damage));
     cluster.heal();

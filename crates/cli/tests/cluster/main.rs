@@ -25,6 +25,7 @@ mod mount;
 mod nodes;
 mod outage;
 mod output;
+mod pieces;
 mod process;
 mod programs;
 mod progress;

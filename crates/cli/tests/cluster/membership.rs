@@ -61,7 +61,7 @@ fn holds_files(cluster: &Cluster, store: &str) -> bool {
 
 #[test]
 fn the_stores_double_and_the_initial_stores_leave_during_a_night() {
-    let cluster = Cluster::start(&["--partitions=5", "--bulk-partitions=2", "--checkpoint-after=64K"]);
+    let cluster = Cluster::start(&["--partitions=7", "--checkpoint-after=64K"]);
     put_files(&cluster);
     cluster.run(&["node", "drain", "store-1"]).fails(1, "join another store first");
     let night = start_night(&cluster);

@@ -45,7 +45,7 @@ fn up_returns_a_serving_cluster_and_down_ends_it() {
 
 #[test]
 fn one_store_and_five_stores_serve_and_restart() {
-    let with_idle_stores = ["--stores=5", "--replicas=1", "--partitions=1", "--bulk-partitions=1"];
+    let with_idle_stores = ["--stores=5", "--replicas=1", "--partitions=1"];
     for flags in [&["--stores=1"][..], &["--stores=5"], &["--stores=5", "--replicas=5"], &with_idle_stores] {
         let cluster = Cluster::start(flags);
         cluster.put("/a", b"kept");

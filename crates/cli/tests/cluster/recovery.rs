@@ -294,7 +294,7 @@ fn when_every_log_is_damaged_the_cluster_says_so_and_awaits_an_unsafe_recovery()
 
 #[test]
 fn an_unsafe_recovery_waits_for_a_store_that_has_not_opened_all_its_logs() {
-    let cluster = Cluster::start(&["--workers=0", "--partitions=2", "--bulk-partitions=1"]);
+    let cluster = Cluster::start(&["--workers=0", "--partitions=2"]);
     cluster.kill(&STORES);
     STORES[1..].iter().for_each(|store| fs::remove_dir_all(cluster.node(store).data.join("logs")).unwrap());
     // The thread that opens this log stays in the pipe until that is written to.

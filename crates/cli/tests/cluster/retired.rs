@@ -13,8 +13,7 @@ impl Cluster {
     /// `/file` is `new`. The initial stores' folders `old-1` and `old-2` have `old`, and `old-3` is empty. The access
     /// file lists all six stores, and `initial_stores.toml` only the initial stores.
     fn with_initial_stores_retired() -> Cluster {
-        let cluster =
-            Cluster::start(&["--workers=0", "--partitions=1", "--bulk-partitions=1", "--replica-threads=1"]);
+        let cluster = Cluster::start(&["--workers=0", "--partitions=1", "--replica-threads=1"]);
         cluster.put("/file", b"old");
         cluster.down().ok();
         [1, 2].iter().for_each(|node| cluster.copy_folder(&format!("store-{node}"), &format!("old-{node}")));
@@ -121,8 +120,7 @@ fn a_listed_store_that_is_only_dead_keeps_no_client_out() {
 
 /// A client of a cluster whose stores are about to be replaced. It has made one call.
 fn idle_client() -> (Cluster, Runtime, Client) {
-    let cluster =
-        Cluster::start(&["--workers=0", "--partitions=1", "--bulk-partitions=1", "--replica-threads=1"]);
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1", "--replica-threads=1"]);
     cluster.put("/file", b"old");
     cluster.down().ok();
     (1..=3).for_each(|node| cluster.copy_folder(&format!("store-{node}"), &format!("old-{node}")));

@@ -5,7 +5,7 @@ use std::fs;
 
 #[test]
 fn restored_stores_that_meet_a_later_one_serve_nothing_until_that_is_abandoned() {
-    let cluster = Cluster::start(&["--workers=0", "--partitions=3", "--bulk-partitions=1"]);
+    let cluster = Cluster::start(&["--workers=0", "--partitions=3"]);
     let backed_up = STORES.into_iter().chain(["access.toml", "nodes.json"]);
     cluster.put("/file", b"backup");
     cluster.down().ok();

@@ -3,7 +3,7 @@
 use crate::harness::*;
 use std::fs;
 
-const LONE: [&str; 4] = ["--stores=1", "--workers=0", "--partitions=1", "--bulk-partitions=1"];
+const LONE: [&str; 3] = ["--stores=1", "--workers=0", "--partitions=1"];
 
 impl Cluster {
     fn list_as_alice(&self) -> Outcome {
@@ -47,7 +47,7 @@ fn a_restore_does_not_undo_a_revocation() {
 
 #[test]
 fn stores_without_the_admins_list_outlast_a_restore_too_and_tell_one_that_never_heard() {
-    let cluster = Cluster::start(&["--workers=0", "--partitions=1", "--bulk-partitions=1"]);
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
     for name in ["alice", "bob"] {
         cluster.run(&["credentials", "issue", "submitter", name]).ok();
     }

@@ -44,8 +44,7 @@ const MACHINE_MEMORY: u64 = MEMORY_LIMIT * 10 / 7;
 /// A cluster that has been given tasks until it refused them.
 fn full_cluster(flags: &[&str]) -> Cluster {
     let limit = format!("--memory-limit={MEMORY_LIMIT}");
-    let cluster =
-        Cluster::start(&[&["--partitions=6", "--bulk-partitions=1", "--workers=0", &limit], flags].concat());
+    let cluster = Cluster::start(&[&["--partitions=6", "--workers=0", &limit], flags].concat());
     fill(&cluster, SEEDS[0]);
     cluster
 }

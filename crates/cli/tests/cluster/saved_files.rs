@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use std::fs;
 use std::process::{Command, Stdio};
 
-const LONE: [&str; 4] = ["--stores=1", "--workers=1", "--partitions=1", "--bulk-partitions=1"];
+const LONE: [&str; 3] = ["--stores=1", "--workers=1", "--partitions=1"];
 
 /// As PowerShell's `>` saves it.
 fn utf16(text: &str) -> Vec<u8> {

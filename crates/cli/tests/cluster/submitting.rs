@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::process::Stdio;
 
-const LONE: [&str; 4] = ["--stores=1", "--workers=1", "--partitions=1", "--bulk-partitions=1"];
+const LONE: [&str; 3] = ["--stores=1", "--workers=1", "--partitions=1"];
 const TO_TASKS: &str = r#"sed 's/.*/{"id":"&","sim":{}}/'"#;
 
 #[test]

@@ -72,7 +72,7 @@ fn plant_in_logs_and_in_messages_of_tasks(cluster: &Cluster) {
 
 #[test]
 fn whoever_fetches_all_blob_logs_finds_the_files_and_nothing_private() {
-    let cluster = Cluster::start(&["--stores=1", "--replicas=1", "--partitions=1", "--bulk-partitions=1"]);
+    let cluster = Cluster::start(&["--stores=1", "--replicas=1", "--partitions=1"]);
     let files = [noise(1, 1000), noise(2, 100_000)];
     cluster.put("/small", &files[0]);
     cluster.put("/large", &files[1]);

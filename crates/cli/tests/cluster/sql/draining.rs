@@ -37,7 +37,7 @@ fn a_worker_is_drained_by_its_former_name_and_its_namesake_is_not() {
 
 /// Each partition has a store to itself. Returns the name of the one worker, and the partition where a task keeps it.
 fn with_a_busy_worker() -> (Cluster, String, usize) {
-    let apart = ["--stores=4", "--replicas=1", "--partitions=2", "--bulk-partitions=1"];
+    let apart = ["--stores=4", "--replicas=1", "--partitions=2"];
     let cluster = Cluster::start(&[&apart[..], &["--workers=1", "--slots=1"]].concat());
     cluster.with_job("submit", "long", [json!({"id": "t", "sim": {"sleep_ms": FOR_EVER}})]).ok();
     cluster.await_state("long", "t", "running");

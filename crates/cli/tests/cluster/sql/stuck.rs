@@ -36,7 +36,7 @@ const ANSWERS: [(&str, &str); 5] = [
 /// task to read it.
 #[test]
 fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
-    let cluster = Cluster::start(&["--stores=5", "--replicas=1", "--bulk-partitions=2", "--workers=0"]);
+    let cluster = Cluster::start(&["--stores=5", "--replicas=1", "--workers=0"]);
     let job = cluster.with_client(async |client| {
         client.call(HOME, touch(GENOME)).await?;
         client.call(DOWN, touch("/archive/other")).await?;
