@@ -130,7 +130,7 @@ impl Uploads {
     }
 
     async fn begin(&self, size: u64) -> Result<UploadId> {
-        let begin = || self.driver.call(self.partition, BeginUpload { stripes: Vec::new(), size });
+        let begin = || self.driver.call(self.partition, BeginUpload { size });
         let upload = self.with_room(begin).await?;
         lock(&self.begun).push(upload);
         let touch = || Owned::spawn(keep_touching(self.driver.clone(), self.partition, self.begun.clone()));

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::content::{Address, Extent};
-use tablestack_wire::{Misuse, PartitionId, Refusal, Since, Time, UploadId, ensure};
+use tablestack_wire::{Misuse, Refusal, Time, UploadId, ensure};
 
 /// The count of uploads.
 #[derive(Clone, Default, Tables)]
@@ -21,20 +21,24 @@ pub struct Storage {
     #[table(key(..))]
     pub blobs: Tree<Address, Blob>,
     /// On a work partition: the uploads that have begun, and are not yet linked.
+    #[since(12)]
     #[table(key(upload))]
     pub uploads: Tree<UploadId, Upload>,
-    /// On a bulk partition: the blocks of large content.
+    /// The blocks of the large content that the partition owns. `term` and `number` are the halves of a volume's serial number.
     #[table(key(upload, block))]
     pub blocks: Tree<(UploadId, u64), Extent>,
-    /// On a bulk partition: the uploads that are not known to be linked, and when it last asked about each or got a block of it.
+    /// On a bulk partition: the uploads of format 11 that are not known to be linked, and when it asked about each.
     #[table(name = "unlinked_uploads", key(upload), value(asked_at))]
     pub unlinked: Tree<UploadId, Time>,
     /// The serial number of the partition's latest upload.
     pub(crate) uploads_begun: u64,
-    /// On a bulk partition: the uploads to which several rows refer. Only an unsafe recovery leaves such rows.
+    /// The uploads to which several rows refer. Only an unsafe recovery leaves such rows.
     #[since(12)]
     #[table(key(upload), value(references))]
     pub(crate) shared_uploads: Tree<UploadId, u32>,
+    /// On a bulk partition whose volumes have no holders yet: the tick at which it asks partition 0 for them.
+    #[since(12)]
+    pub(crate) asks_for_heirs_at: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
@@ -50,19 +54,20 @@ pub struct Blob {
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
 pub struct Upload {
-    /// The bulk partitions that hold its blocks.
-    pub stripes: Vec<PartitionId>,
     /// The tick at which it was last touched.
     pub touched: u64,
     /// The size of the blocks that have been noted.
-    #[serde(with = "Since::<12>")]
     pub bytes: u64,
     /// Where the last of those blocks ends. They leave no gap if this equals `bytes`.
-    #[serde(with = "Since::<12>")]
     pub end: u64,
 }
 
 impl Storage {
+    /// Whether the volumes from format 11 have yet to be given their holders. Until then they would seem lost.
+    pub fn awaits_heirs(&self) -> bool {
+        self.asks_for_heirs_at.is_some()
+    }
+
     /// The blobs that are still referred to, in order of address.
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
         self.extents_from(Address::default())

@@ -217,7 +217,7 @@ impl System {
             volumes: volumes.volumes.len() as u64,
             live_bytes: volumes.live_bytes,
             unsettled: (volumes.unsettled_volumes.len() as u64).max(volumes.is_scanning().into()),
-            with_lost_blocks: volumes.lost_volumes.len() as u64,
+            with_lost_blocks: if self.content.awaits_heirs() { 0 } else { volumes.lost_volumes.len() as u64 },
             held: holder.and_then(|holder| volumes.holding_counts.get(&holder)).map_or(0, |&count| count),
             could_place: holder.is_some_and(|holder| self.holders.stays(holder)),
         }
@@ -234,10 +234,6 @@ impl System {
             check!(largest <= MAX_BATCH_BYTES, "a batch for partition {to} has {largest} bytes");
         }
         let mut named = Vec::from_iter(self.content.blocks.iter().map(|&(_, extent)| extent));
-        named.retain(|extent| {
-            !(self.is_kind(self.partition, PartitionKind::Bulk)
-                && self.content.blobs.contains(&extent.address))
-        });
         named.sort_unstable();
         let live = self.volumes.volume_blocks.iter().filter(|(_, row)| !row.is_freed);
         let live = live.map(|&(address, row)| Extent { address, len: row.len, checksum: row.checksum });

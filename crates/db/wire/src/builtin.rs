@@ -1,7 +1,7 @@
 //! The database's own procedures, which every application has.
 
 use crate::cluster::{AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
-use crate::content::{BeginUpload, Extent, IsLive, LocateBlocks as LocateOnBulk, PutBlock, TouchUploads};
+use crate::content::{BeginUpload, IsLive, TouchUploads};
 use crate::cost::{Class, Tally};
 use crate::holders::{
     GetProtection, Heartbeat, Holder, ListHolders, Protection, ReportHoldings, Review, Reviewed,
@@ -33,11 +33,9 @@ procedures! {
     3: OpenEpoch -> Epoch, needs Replicate to "act as a store";
     4: BeginUpload -> UploadId, needs Write to "upload data";
     5: TouchUploads -> (), needs Write to "upload data";
-    6: PutBlock -> u32, needs Write to "upload data";
     7: AwaitAnswer -> Answer, needs Read to "wait for a call";
     8: GetMap -> ClusterMap, needs Read to "read the map";
     9: GetEpoch -> Epoch, needs Read to "read the epoch";
-    10: LocateOnBulk -> Vec<(u64, Extent)>, needs Read to "read data";
     11: AnnounceUnsureSave -> bool, needs Write to "save anything";
     12: HoldUnsureSaves -> u64, needs Replicate to "act as a store";
     13: IsLive -> bool, needs Read to "read data";
@@ -81,10 +79,6 @@ impl Call for TouchUploads {
     fn tally(&self) -> Result<Tally, Refusal> {
         Ok(Tally { rows: 0, mentions: self.uploads.len() })
     }
-}
-
-impl Call for PutBlock {
-    const IDEMPOTENT: bool = true;
 }
 
 /// A repeat opens another volume, which closes unused.
@@ -171,7 +165,6 @@ impl Read for Review {
 impl Read for AwaitAnswer {}
 impl Read for GetMap {}
 impl Read for GetEpoch {}
-impl Read for LocateOnBulk {}
 impl Read for LocateBlocks {}
 impl Read for ListHolders {}
 impl Read for GetProtection {}

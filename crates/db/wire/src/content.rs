@@ -4,8 +4,8 @@
 //! address space that every replica keeps in files, at the same offsets. Rows hold only addresses. This is key-value
 //! separation (Lu et al., "WiscKey", 2016).
 //!
-//! Small content travels in the blob of the call that links it. Large content is first uploaded in blocks to bulk
-//! partitions.
+//! Small content travels in the blob of the call that links it. Large content is first sent in blocks to the holders of
+//! [volumes](crate::volumes).
 
 use crate::limits::BLOCK_BYTES;
 use crate::volumes::{Hint, Placed};
@@ -122,10 +122,7 @@ pub enum NewContent {
 /// Begins an upload, on the work partition that will link it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginUpload {
-    /// Empty, if the blocks go to holders.
-    pub stripes: Vec<PartitionId>,
     /// The expected size, or 0. The call is refused as full if the holders have no room for that.
-    #[serde(with = "Since::<12>")]
     pub size: u64,
 }
 
@@ -135,29 +132,10 @@ pub struct TouchUploads {
     pub uploads: Vec<UploadId>,
 }
 
-/// Saves the call's blob as one block of an upload, on a bulk partition. The answer is how many unsafe recoveries that
-/// has had: if the number changes during an upload, the earlier blocks may be gone.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PutBlock {
-    pub upload: UploadId,
-    pub block: u64,
-    pub checksum: u32,
-}
-
 /// Asks whether a partition's rows refer to this value. If they do and no store has it, it is damaged, and not freed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IsLive {
     pub extent: Extent,
-}
-
-/// Asks a bulk partition where its blocks of an upload are, from block `from` on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LocateBlocks {
-    pub upload: UploadId,
-    /// No block that came after this is the upload's own.
-    pub linked_at: Time,
-    pub from: u64,
-    pub limit: u32,
 }
 
 #[cfg(test)]

@@ -30,8 +30,6 @@ pub const TUNNEL_BUFFER_BYTES: usize = 16 << 10;
 pub const MAX_BLOB_CONTENT_BYTES: usize = 64 << 10;
 /// The size of every block of an upload but its last.
 pub const BLOCK_BYTES: usize = 1 << 20;
-/// The most bulk partitions that one upload is striped over.
-pub const MAX_STRIPES: usize = 8;
 /// An upload that is neither touched nor linked for this many ticks is abandoned. An open volume is then closed.
 pub const UPLOAD_TICKS: u64 = 300;
 /// A volume that must move stays open for so long, so that its writer can link the blocks that are already there.

@@ -16,7 +16,6 @@ use tablestack_protocol::roles::{Right, Role};
 use tablestack_protocol::{Inode, NodeId, PartitionId, Time};
 
 pub const STORE: NodeId = NodeId(1);
-pub const BULK: PartitionId = PartitionId(WORK_PARTITIONS + 1);
 /// The highest numbers of 16, 32 and 64 bits, as they are encoded.
 const EXTREMES: [&[u8]; 3] =
     [b"\xff\xff\x03", b"\xff\xff\xff\xff\x0f", b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"];
@@ -59,7 +58,7 @@ impl Client {
         let blob = Bytes::from_static(&[7; 24][..choices.pick(&[24, 24, 24, 24, 24, 3, 0])]);
         let partition = match choices.one_in(24) {
             true => choices.pick(databases).here(),
-            false => self.aim(&mut call, choices, work, &blob),
+            false => self.aim(&mut call, choices, work),
         };
         let role = role(choices, call.listed().signature.right);
         let mut ask = self.ask(partition, call, blob, now);
@@ -102,19 +101,14 @@ impl Client {
     }
 
     /// Fills in what chance would seldom get right, and says where the call belongs.
-    fn aim(&mut self, call: &mut Call, choices: &mut Choices, work: &Database, blob: &[u8]) -> PartitionId {
+    fn aim(&mut self, call: &mut Call, choices: &mut Choices, work: &Database) -> PartitionId {
         match call {
             Call::Exchange(exchange) => self.aim_exchange(exchange, choices, work),
-            Call::BeginUpload(begin) => begin.stripes.fill(BULK),
-            Call::PutBlock(put) => {
-                put.checksum = codec::checksum(blob);
-                return BULK;
-            }
             Call::SendMail(SendMail { mailbox, .. })
             | Call::Step(Step { mailbox, .. })
             | Call::RemoveMailbox(RemoveMailbox { mailbox }) => return work.map().home_of(mailbox),
             Call::Submit(_) | Call::Grow(_) | Call::Transact(_) | Call::TouchUploads(_) => {}
-            Call::DrainWorker(_) => {}
+            Call::DrainWorker(_) | Call::BeginUpload(_) => {}
             Call::SetLocks(set) => set.id.file = Inode::new(work.here(), set.id.file.0 % 2),
             Call::DateDirectory(date) => date.directory = Inode::new(work.here(), date.directory.0 % 8),
             _ => return PartitionId::MAP,

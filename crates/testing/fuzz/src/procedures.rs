@@ -7,7 +7,7 @@ use tablestack_kernel::OS;
 use tablestack_protocol::admin::{AddStore, Revoke, SetStoreState};
 use tablestack_protocol::builtin::AwaitAnswer;
 use tablestack_protocol::cluster::{AnnounceUnsureSave, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
-use tablestack_protocol::content::{BeginUpload, IsLive, LocateBlocks, PutBlock, TouchUploads};
+use tablestack_protocol::content::{BeginUpload, IsLive, TouchUploads};
 use tablestack_protocol::exchange::{DrainWorker, Exchange};
 use tablestack_protocol::files::{DateDirectory, GetDirectoryTimes, List, Transact};
 use tablestack_protocol::growing::{BeginJob, CloseJob, FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
@@ -22,6 +22,7 @@ use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
 use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
+use tablestack_protocol::volumes::{LocateBlocks, NoteBlocks};
 use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
 
 macro_rules! any_of {
@@ -56,7 +57,7 @@ macro_rules! any_of {
 // A new procedure goes at the end, so that an input keeps its meaning as far as possible.
 any_of!(Call:
     Exchange, Deliver, Trim, Submit, OpenJob, PinBlocks, SealJob, StopJob, RetryJob, RemoveJob, Transact,
-    BeginUpload, TouchUploads, PutBlock, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
+    BeginUpload, TouchUploads, NoteBlocks, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
     TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
     HoldUnsureSaves, TouchJob, SetLocks, DateDirectory, SaveLog, CancelTask
 );

@@ -1,6 +1,7 @@
 //! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
 
 mod holders;
+mod inherited;
 mod references;
 mod review;
 mod step;
@@ -15,7 +16,7 @@ use tablestack_wire::builtin::{AwaitAnswer, BUILTIN};
 use tablestack_wire::cluster::{
     AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, PartitionKind,
 };
-use tablestack_wire::content::{BeginUpload, IsLive, LocateBlocks, PutBlock, TouchUploads};
+use tablestack_wire::content::{BeginUpload, IsLive, TouchUploads};
 use tablestack_wire::holders::{
     GetProtection, Heartbeat, ListHolders, ReportHoldings, Review, SetHolderState,
 };
@@ -24,7 +25,7 @@ use tablestack_wire::membership::TendMap;
 use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::repair::Phase;
 use tablestack_wire::streams::{Deliver, Trim};
-use tablestack_wire::volumes::{self as wire, GetSites, NoteBlocks, OpenVolume, TouchVolumes};
+use tablestack_wire::volumes::{GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes};
 use tablestack_wire::{Epoch, PartitionId, Refusal, ensure};
 
 /// Long enough for a query to open an epoch, and for the partition to hear of it.
@@ -43,14 +44,13 @@ impl Service for Builtin {
         Stored::call::<HoldUnsureSaves>(),
         Stored::call::<BeginUpload>(),
         Stored::call::<TouchUploads>(),
-        Stored::call::<PutBlock>(),
         Stored::call::<OpenVolume>(),
         Stored::call::<TouchVolumes>(),
         Stored::call::<NoteBlocks>(),
         Stored::call::<Heartbeat>(),
         Stored::call::<ReportHoldings>(),
         Stored::call::<SetHolderState>(),
-        Stored::read::<wire::LocateBlocks>(),
+        Stored::read::<LocateBlocks>(),
         Stored::read::<GetSites>(),
         Stored::read::<Review>(),
         Stored::read::<ListHolders>(),
@@ -58,11 +58,11 @@ impl Service for Builtin {
         Stored::read::<AwaitAnswer>(),
         Stored::read::<GetMap>(),
         Stored::read::<GetEpoch>(),
-        Stored::read::<LocateBlocks>(),
         Stored::read::<IsLive>(),
         Stored::message::<SystemMessage>(),
         Stored::message::<Reference>(),
         Stored::message::<references::Scan>(),
+        Stored::message::<inherited::Heirs>(),
     ];
     type Context<'a> = &'a mut Txn;
 
@@ -70,6 +70,7 @@ impl Service for Builtin {
         match occasion {
             Occasion::Tick => {
                 uploads::review(txn);
+                inherited::on_tick(txn);
                 review_answers(txn);
                 if txn.here() == PartitionId::MAP {
                     txn.watch_holders();
@@ -79,6 +80,7 @@ impl Service for Builtin {
             }
             // Before the first election there is no history that could have been undone.
             Occasion::Elected { last_term: 1.. } => step::on_election(txn),
+            Occasion::Upgraded { .. } => inherited::on_upgrade(txn),
             Occasion::Repair(phase) => references::on_phase(txn, phase),
             _ => {}
         }
@@ -116,11 +118,12 @@ impl Handle<Builtin> for SystemMessage {
             }
             SystemMessage::UploadFreedAgain(upload) if content.shared_uploads.contains(&upload) => {}
             SystemMessage::UploadFreedAgain(upload) => txn.free_blocks(upload),
-            SystemMessage::UploadDoubted(upload, _) if content.uploads.contains(&upload) => {}
             SystemMessage::UploadDoubted(upload, asked_at) => {
                 txn.send(from.partition, &SystemMessage::UploadAbandoned(upload, asked_at))
             }
-            SystemMessage::UploadAbandoned(upload, asked_at) => uploads::on_abandoned(txn, upload, asked_at),
+            SystemMessage::UploadAbandoned(upload, asked_at) => {
+                inherited::on_abandoned(txn, upload, asked_at)
+            }
             SystemMessage::Map(map) => txn.system.map = map,
             SystemMessage::Full => txn.on_full(from.partition),
             SystemMessage::Greeting | SystemMessage::Unused8 | SystemMessage::Unused10 => {}

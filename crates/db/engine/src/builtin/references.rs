@@ -10,7 +10,6 @@ use crate::txn::repair::Reference;
 use crate::{Handle, Message, Sender, System, Txn};
 use serde::{Deserialize, Serialize};
 use tablestack_wire::builtin::BUILTIN;
-use tablestack_wire::cluster::PartitionKind;
 use tablestack_wire::content::Address;
 use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::ServiceId;
@@ -37,7 +36,7 @@ impl Message for Scan {
 }
 
 pub(super) fn on_phase(txn: &mut Txn, phase: Phase) {
-    let (here, is_bulk) = (txn.here(), txn.is_kind(txn.here(), PartitionKind::Bulk));
+    let here = txn.here();
     let System { content, repair, volumes, holders, .. } = &mut txn.system;
     match phase {
         Phase::End => {
@@ -64,7 +63,7 @@ pub(super) fn on_phase(txn: &mut Txn, phase: Phase) {
         Phase::Serve => txn.forgive_silence(),
         _ => {}
     }
-    if matches!(phase, RESET | Phase::Free | Phase::Check) && !is_bulk {
+    if matches!(phase, RESET | Phase::Free | Phase::Check) {
         txn.send(here, &Scan::Blobs(Address::default()));
     }
 }

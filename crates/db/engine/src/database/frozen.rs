@@ -8,6 +8,7 @@ use crate::streams::RawMessage;
 use crate::{Frozen, Header, Outline, Translation};
 use tablestack_tables::hand_over;
 use tablestack_wire::Format;
+use tablestack_wire::cluster::PartitionKind;
 
 impl Clone for Box<dyn Frozen> {
     fn clone(&self) -> Self {
@@ -71,7 +72,11 @@ impl Database {
         };
         let system = &mut self.txn.system;
         (system.partition, system.map, system.header) = (partition, map, header);
-        (system.content.blobs, system.streams.out_of_step) = (blobs, out_of_step);
+        system.streams.out_of_step = out_of_step;
+        // The store has given a bulk partition's blob log to its holder, so the replica has no bytes to check or send.
+        if !system.is_kind(partition, PartitionKind::Bulk) {
+            system.content.blobs = blobs;
+        }
     }
 
     #[cold]

@@ -83,6 +83,7 @@ impl Database {
     pub fn read(&self, PreparedRead(read): &PreparedRead) -> Answer {
         ensure(!self.awaits_upgrade(), Refusal::Busy)?;
         ensure(!self.repair.is_under_way(), Refusal::Repairing)?;
+        ensure(!self.content.awaits_heirs(), Refusal::Busy)?;
         read(self.tables.as_ref(), self)
     }
 

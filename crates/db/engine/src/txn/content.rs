@@ -9,7 +9,7 @@ use tablestack_wire::content::{Address, Content, Extent, NewContent, Striped};
 use tablestack_wire::limits::{BLOCK_BYTES, LISTED_BLOCKS};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::volumes::{Hint, Placed, VolumeMisuse};
-use tablestack_wire::{HolderId, Misuse, PartitionId, Refusal, UploadId, ensure};
+use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, ensure};
 
 impl Txn {
     /// Takes one reference for each content that `convert` passes to the [`Adoption`], or none at all.
@@ -26,12 +26,7 @@ impl Txn {
         self.system.content.refer_to_all(extents)?;
         self.system.content.uploads_begun = uploads_begun;
         blocks.into_iter().for_each(|(upload, block, extent)| self.add_block(upload, block, extent));
-        for upload in uploads {
-            for stripe in self.system.content.uploads.remove(&upload).into_iter().flat_map(|row| row.stripes)
-            {
-                self.send(stripe, &SystemMessage::UploadLinked(upload));
-            }
-        }
+        uploads.iter().for_each(|upload| _ = self.system.content.uploads.remove(upload));
         Ok(converted)
     }
 
@@ -51,15 +46,10 @@ impl Txn {
         }
     }
 
-    /// News from any partition but the upload's maker can overtake the link, which would then keep a block that had
-    /// come late. So the maker repeats the news, behind the link.
     fn free_upload(&mut self, upload: UploadId, stripes: &[PartitionId]) {
         // A partition that is listed twice has still counted one reference.
         for &stripe in BTreeSet::from_iter(stripes) {
             self.send(stripe, &SystemMessage::UploadFreed(upload));
-        }
-        if upload.maker() != self.here() && stripes != [upload.maker()] {
-            self.send(upload.maker(), &SystemMessage::RepeatUploadFreed(upload, stripes.to_vec()));
         }
     }
 
@@ -89,31 +79,11 @@ impl Txn {
         let blocks = Vec::from_iter(self.content.blocks_of(upload, 0).take(ROWS_A_STEP));
         for &(block, extent) in &blocks {
             self.system.content.blocks.remove(&(upload, block));
-            if upload.maker() != self.here() && self.system.content.blobs.remove(&extent.address).is_some() {
-                continue;
-            }
             let (volumes, policy) = self.system.volumes_mut();
             volumes.free_block(extent, &policy);
         }
         self.spend(blocks.len());
         (blocks.len(), blocks.iter().map(|(_, extent)| u64::from(extent.len)).sum())
-    }
-
-    /// Turns each segment of a bulk partition's blob log into a closed volume, which has no holding yet.
-    pub fn inherit_volumes(&mut self) {
-        self.system.content.blobs = Default::default();
-        let mut extents = Vec::from_iter(self.content.blocks.iter().map(|&(_, extent)| extent));
-        extents.sort_unstable();
-        let (volumes, policy) = self.system.volumes_mut();
-        for segment in extents.chunk_by(|one, next| one.address.segment == next.address.segment) {
-            volumes.inherit(segment, &policy);
-        }
-    }
-
-    /// Names the holders that should have an [inherited](Self::inherit_volumes) volume. Each checks its copy, and fills it.
-    pub fn add_filling(&mut self, serial: u64, holders: &[HolderId]) {
-        let (volumes, policy) = self.system.volumes_mut();
-        volumes.add_filling(serial, holders, &policy);
     }
 }
 
@@ -133,16 +103,6 @@ impl Adoption<'_> {
             NewContent::Uploaded { upload, size } => {
                 let row = self.txn.content.uploads.get(&upload).ok_or(Refusal::UploadExpired)?;
                 ensure(self.uploads.insert(upload), Misuse::LinkedTwice)?;
-                if !row.stripes.is_empty() {
-                    let (linked_at, stripes) = (self.txn.now(), row.stripes.clone());
-                    return Ok(Content::Large(Arc::new(Striped {
-                        upload,
-                        linked_at,
-                        size,
-                        stripes,
-                        hint: None,
-                    })));
-                }
                 ensure((row.bytes, row.end) == (size, size), VolumeMisuse::Incomplete)?;
                 Ok(self.large(upload, size, self.txn.content.blocks.get(&(upload, 0)).copied()))
             }

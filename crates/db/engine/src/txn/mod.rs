@@ -50,6 +50,7 @@ pub struct Txn {
 pub enum SystemMessage {
     /// One reference to a blob is gone.
     FreeExtent(Address),
+    /// Only format 11 has sent this, or the request to repeat a free.
     UploadLinked(UploadId),
     UploadFreed(UploadId),
     /// Asks the partition that linked an upload to tell these stripes again that it is freed.

@@ -23,6 +23,7 @@ pub struct Storage {
     pub blobs: Tree<Address, Blob>,
     /// On a work partition: the uploads that have begun, and are not yet linked.
     #[table]
+    #[dropped]
     pub uploads: Tree<UploadId, Upload>,
     /// On a bulk partition: the blocks of large content.
     #[table]

@@ -1,7 +1,7 @@
 //! A data folder with every kind of file, as real replicas wrote it, and what they wrote.
 
 use super::harm::{self, Files};
-use crate::asks::{BULK, Client, STORE};
+use crate::asks::{Client, STORE};
 use crate::choices::Choices;
 use crate::invent::{Style, WORK_PARTITIONS};
 use crate::lone::Lone;
@@ -11,13 +11,15 @@ use std::ops::Range;
 use std::path::Path;
 use tablestack_kernel::OS;
 use tablestack_protocol::cluster::{ClusterMap, Store};
-use tablestack_protocol::content::{NewContent, PutBlock};
+use tablestack_protocol::content::{NewContent, TouchUploads};
 use tablestack_protocol::files::{FileOp, Transact};
-use tablestack_protocol::{PartitionId, UploadId, codec};
+use tablestack_protocol::{PartitionId, codec};
 use tablestack_replica::{Config, ConnectionId, Effect, Entry, Mark, Start};
 use tablestack_store::disk::{Folder, Layout, Log, ReplicaThreadDisk};
 
 const WORK: PartitionId = PartitionId(1);
+/// It shares the log, and never takes a checkpoint.
+const OTHER: PartitionId = PartitionId(2);
 /// Enough for a checkpoint of many pages.
 const NAMES: usize = 1_000;
 /// The blobs of the first go into the log, and those of the second only onto the blob log.
@@ -55,7 +57,7 @@ fn map() -> ClusterMap {
 
 /// Opens a data folder as a store does.
 pub fn start(path: &Path) -> Started {
-    let (folder, layout) = (Folder::lock(path).unwrap(), Layout { replica_threads: vec![vec![WORK, BULK]] });
+    let (folder, layout) = (Folder::lock(path).unwrap(), Layout { replica_threads: vec![vec![WORK, OTHER]] });
     assert_eq!(folder.claim(OS.name(), "cluster", STORE, layout.clone(), true).unwrap(), layout);
     match folder.read_map(&map(), STORE) {
         Ok(kept) => assert!(kept.is_none_or(|kept| kept == map()), "the map has changed"),
@@ -79,7 +81,7 @@ fn write(
     interludes: [Interlude; 2],
 ) -> BTreeMap<PartitionId, History> {
     folder.write_map(&map(), STORE).unwrap();
-    let mut histories = BTreeMap::from([(WORK, History::default()), (BULK, History::default())]);
+    let mut histories = BTreeMap::from([(WORK, History::default()), (OTHER, History::default())]);
     let mut save = |effect: &Effect| save(effect, &disk, &mut histories);
     let (mut store, mut client) =
         (Lone::new(Config::default()), Client::new(Style::new(&mut Choices::new(&[]))));
@@ -112,8 +114,8 @@ fn calls(round: usize, bytes: &[u8]) -> [(PartitionId, Call); 2] {
         replace: false,
     };
     let ops = (0..if round == 0 { NAMES } else { 1 }).map(write).collect();
-    let block = PutBlock { upload: UploadId::new(WORK, 1), block: round as u64, checksum };
-    [(WORK, Transact { ops }.into()), (BULK, block.into())]
+    // The log keeps the blob of any call.
+    [(WORK, Transact { ops }.into()), (OTHER, TouchUploads { uploads: Vec::new() }.into())]
 }
 
 fn save(effect: &Effect, disk: &ReplicaThreadDisk, histories: &mut BTreeMap<PartitionId, History>) {
