@@ -40,7 +40,7 @@ pub mod workforce;
 pub use ids::{Inode, JobId, LeaseId, SessionId, TaskNumber, TaskRef, WorkerId};
 pub use path::Path;
 pub use tablestack_wire::{
-    Clock, Epoch, FORMAT_VERSION, Format, Limit, Misuse, Name, NodeId, PartitionId, Refusal, Since, Stamp,
-    Time, UploadId, builtin, cluster, codec, content, cost, ensure, excuses, frames, histogram, membership,
-    placement, procedure, refusal, refusals, repair, roles, streams,
+    Clock, Epoch, FORMAT_VERSION, Format, HolderId, Limit, Misuse, Name, NodeId, PartitionId, Refusal, Since,
+    Stamp, Time, UploadId, builtin, cluster, codec, content, cost, ensure, excuses, frames, histogram,
+    holders, membership, placement, procedure, refusal, refusals, repair, roles, streams, volumes,
 };
