@@ -1,27 +1,23 @@
 //! What the fuzzer has found, each told in a few calls.
 
+use crate::holders::{beat, placed};
 use crate::puppet::{DONE, Puppet};
 use crate::scenario::{JOB, Kernel, MAP, Scenario};
-use tablestack_engine::Database;
-use tablestack_kernel::OS;
-use tablestack_protocol::cluster::{ClusterMap, Store};
-use tablestack_protocol::content::{BeginUpload, NewContent, PutBlock};
+use tablestack_protocol::content::{BeginUpload, NewContent};
+use tablestack_protocol::volumes::{NoteBlocks, OpenVolume};
 use tablestack_protocol::encrypted::{ContentKey, Encrypted};
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::FileOp;
-use tablestack_protocol::jobs::{OpenJob, RemoveJob, StopJob};
+use tablestack_protocol::jobs::OpenJob;
 use tablestack_protocol::mail::{Body, Outgoing, Receiver};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
-use tablestack_protocol::{Inode, NodeId, PartitionId, TaskRef, codec};
+use tablestack_protocol::{Inode, PartitionId, TaskRef, codec};
 
 const WORK: usize = 1;
-const BULK: usize = 2;
 
-/// A job of one task, on a cluster that also has a bulk partition.
+/// A job of one task.
 fn one_task() -> Scenario {
-    let map = ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", "")], 1, 1, 1);
     let mut scenario = Scenario::new(1);
-    scenario.databases = map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect();
     scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false }).unwrap();
     scenario.deliver(MAP, WORK);
     let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 1, spec: Spec::default() }];
@@ -45,25 +41,22 @@ fn a_task_that_peeks_into_a_directory_fails() {
     assert_eq!(scenario.databases[WORK].os().scheduler.all_time().failed, 1);
 }
 
-/// It may have blocks, whatever size its sender claims.
+/// Empty content is not kept, so its blocks would never be freed.
 #[test]
-fn an_upload_that_is_mailed_as_empty_is_freed_with_its_job() {
+fn an_upload_that_is_mailed_as_empty_is_refused_and_freed() {
     let mut scenario = one_task();
-    let begun = scenario.call(WORK, BeginUpload { stripes: vec![PartitionId(BULK as u16)], size: 0 });
-    let upload = codec::decode(&begun.unwrap()).unwrap();
-    scenario.blob_bytes = 1;
-    scenario.call(BULK, PutBlock { upload, block: 0, checksum: 0 }).unwrap();
+    scenario.hear(beat(0, 0));
+    let volume = scenario.open_volume(WORK, OpenVolume::default()).unwrap().volume;
+    let upload = codec::decode(&scenario.call(WORK, BeginUpload { stripes: Vec::new(), size: 0 }).unwrap()).unwrap();
+    scenario.call(WORK, NoteBlocks { upload, blocks: vec![(0, placed(volume, 0, 1))] }).unwrap();
     let to = Receiver::Task(TaskRef { partition: PartitionId(WORK as u16), number: 1 });
     let sends = vec![Outgoing {
         to,
         body: Body::Stored(Encrypted::new(NewContent::Uploaded { upload, size: 0 }, ContentKey([1; 16]))),
     }];
     finish(&mut scenario, Effects { sends, ..Effects::default() });
-    scenario.settle(&[MAP, WORK, BULK]);
-    assert_eq!(scenario.databases[BULK].content.blocks.len(), 1);
+    assert_eq!(scenario.databases[WORK].os().scheduler.all_time().failed, 1);
 
-    scenario.call(MAP, StopJob { job: JOB, flaw: None }).unwrap();
-    scenario.call(MAP, RemoveJob { job: JOB }).unwrap();
-    scenario.settle(&[MAP, WORK, BULK]);
-    assert!(scenario.databases[BULK].content.blocks.is_empty());
+    scenario.transact(WORK, [], &[MAP, WORK]);
+    assert!(scenario.databases[WORK].content.blocks.is_empty());
 }

@@ -1,18 +1,20 @@
 //! A partition that has lost its last entries harms nothing that the others have.
 
+use crate::holders::{beat, content, placed};
 use crate::scenario::{Call, JOB, Kernel, MAP, Scenario};
 use crate::two_names::rename;
 use std::collections::BTreeSet;
 use tablestack_engine::{Database, Header};
 use tablestack_kernel::OS;
 use tablestack_protocol::cluster::{ClusterMap, Store};
-use tablestack_protocol::content::{BeginUpload, NewContent, PutBlock};
+use tablestack_protocol::content::{BeginUpload, NewContent};
+use tablestack_protocol::volumes::{NoteBlocks, OpenVolume};
 use tablestack_protocol::files::{FileOp, Spread, Transact};
 use tablestack_protocol::jobs::{Job, OpenJob};
 use tablestack_protocol::procedure::Answer;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
-use tablestack_protocol::{Inode, Name, NodeId, PartitionId, Refusal, UploadId, codec};
+use tablestack_protocol::{Inode, Name, NodeId, PartitionId, Refusal, codec};
 
 /// The home of the root's names.
 const HOME: usize = 1;
@@ -42,11 +44,15 @@ impl Scenario {
         assert!(self.databases[at].os().files.parked.is_empty());
     }
 
-    fn upload(&mut self, maker: usize) -> (UploadId, NewContent) {
-        let begun = self.call(maker, BeginUpload { stripes: vec![PartitionId(BULK as u16)], size: 0 });
-        let upload = codec::decode(&begun.unwrap()).unwrap();
-        self.call(BULK, PutBlock { upload, block: 0, checksum: 0 }).unwrap();
-        (upload, NewContent::Uploaded { upload, size: 1 })
+    /// One block, in a volume that stays open for as long as the test's clock stands still.
+    fn upload(&mut self, owner: usize) -> NewContent {
+        self.hear(beat(0, 0));
+        content([placed(self.open_volume(owner, OpenVolume::default()).unwrap().volume, 0, 1)])
+    }
+
+    /// The blocks of all large files.
+    fn blocks(&self) -> usize {
+        self.databases.iter().map(|database| database.content.blocks.len()).sum()
     }
 
     fn link(&mut self, at: usize, content: NewContent) -> Answer {
@@ -146,27 +152,18 @@ fn a_file_that_is_deleted_twice_frees_no_neighbour() {
 }
 
 #[test]
-fn a_large_file_whose_link_the_bulk_partition_has_lost_keeps_its_blocks() {
+fn a_large_file_whose_owner_has_lost_later_entries_keeps_its_blocks() {
     let mut scenario = Scenario::with_bulk();
-    let (_, content) = scenario.upload(HOME);
-    let earlier = scenario.databases[BULK].clone();
-    scenario.link(HOME, content).unwrap();
-    scenario.drain(&ALL);
-    scenario.recover(BULK, earlier, 1);
-
-    let mut much_later = Header { ticks: 1, ..*scenario.databases[BULK].header() };
-    much_later.stamp.time = much_later.stamp.time.after(std::time::Duration::from_secs(3600));
-    scenario.drain(&ALL);
-    scenario.entry_with(BULK, much_later, None::<Call>);
-    scenario.drain(&ALL);
-    assert_eq!(scenario.blobs(BULK), 1);
+    let content = scenario.upload(OTHER);
+    scenario.transact(OTHER, [write("/large", content)], &ALL);
+    let earlier = scenario.databases[OTHER].clone();
+    scenario.transact(OTHER, [make("/lost")], &ALL);
+    scenario.recover(OTHER, earlier, 1);
+    scenario.transact(OTHER, [make("/later")], &ALL);
+    assert_eq!((scenario.blocks(), scenario.findings().broken_references), (1, 0));
 
     scenario.transact(HOME, [delete("/large")], &ALL);
-    assert_eq!(
-        scenario.blobs(BULK),
-        0,
-        "a bulk partition holds no references, so all counts are still right"
-    );
+    assert_eq!(scenario.blocks(), 0);
 }
 
 #[test]
@@ -190,7 +187,7 @@ fn bytes_without_a_name_are_freed_and_names_without_bytes_are_reported() {
     let mut scenario = Scenario::with_old_files();
     let earlier = scenario.databases[HOME].clone();
     scenario.transact(HOME, [delete("/small"), delete("/large")], &ALL);
-    let (_, content) = scenario.upload(OTHER);
+    let content = scenario.upload(OTHER);
     scenario.transact(OTHER, [write("/lost", SMALL), write("/lost too", content)], &ALL);
     scenario.recover(HOME, earlier, 1);
     let findings = scenario.findings();
@@ -198,38 +195,39 @@ fn bytes_without_a_name_are_freed_and_names_without_bytes_are_reported() {
 }
 
 #[test]
-fn an_upload_is_ended_by_the_loss_of_either_of_its_partitions() {
-    for recovered in [BULK, HOME] {
+fn an_upload_and_an_open_volume_are_ended_by_the_loss_of_any_partition() {
+    for recovered in [MAP, HOME] {
         let mut scenario = Scenario::with_bulk();
-        let without_block = scenario.databases[BULK].clone();
-        let (upload, content) = scenario.upload(HOME);
-        let earlier = if recovered == BULK { without_block } else { scenario.databases[HOME].clone() };
-        scenario.recover(recovered, earlier, 1);
-        let told = scenario.call(BULK, PutBlock { upload, block: 1, checksum: 0 }).unwrap();
-        assert_eq!(codec::decode::<u32>(&told).unwrap(), 1);
-        scenario.drain(&ALL);
-        assert_eq!(scenario.link(HOME, content), Err(Refusal::UploadExpired));
+        scenario.hear(beat(0, 0));
+        let volume = scenario.open_volume(HOME, OpenVolume::default()).unwrap().volume;
+        let upload = codec::decode(&scenario.call(HOME, BeginUpload { stripes: Vec::new(), size: 0 }).unwrap()).unwrap();
+        scenario.call(HOME, NoteBlocks { upload, blocks: vec![(0, placed(volume, 0, 1))] }).unwrap();
+        scenario.recover(recovered, scenario.databases[recovered].clone(), 1);
+        assert_eq!(scenario.link(HOME, NewContent::Uploaded { upload, size: 1 }), Err(Refusal::UploadExpired));
+        assert_eq!(scenario.link(HOME, content([placed(volume, 4096, 1)])), Err(Refusal::UploadExpired));
+        assert_eq!(scenario.blocks(), 0);
 
-        let (_, content) = scenario.upload(HOME);
+        let content = scenario.upload(HOME);
         scenario.link(HOME, content).unwrap();
     }
 }
 
 #[test]
-fn a_link_that_waits_for_its_name_while_its_blocks_are_lost_makes_no_file() {
+fn a_link_that_waits_for_its_name_during_an_unsafe_recovery_makes_no_file() {
     let mut scenario = Scenario::with_bulk();
     let earlier = scenario.databases[BULK].clone();
-    let (_, content) = scenario.upload(OTHER);
+    let content = scenario.upload(OTHER);
     assert_eq!(scenario.link(OTHER, content), Err(Refusal::Parked));
     scenario.recover(BULK, earlier, 1);
     scenario.drain(&[BULK, OTHER]);
     scenario.drain(&ALL);
     scenario.databases.iter().for_each(|database| database.check().unwrap());
 
-    let (_, content) = scenario.upload(OTHER);
+    let content = scenario.upload(OTHER);
     scenario.link(OTHER, content).ok();
     scenario.drain(&ALL);
-    assert_eq!(scenario.blobs(BULK), 1, "the second link found the name taken");
+    assert_eq!((scenario.blocks(), scenario.inodes("large").len()), (1, 1));
+    assert_eq!(scenario.databases[OTHER].volumes.volumes.len(), 1, "the first link has kept its volume");
 }
 
 #[test]
@@ -368,22 +366,22 @@ fn a_name_that_comes_back_at_the_maker_gives_way_to_a_later_one_at_its_new_home(
 }
 
 impl Scenario {
-    /// It has a small file on OTHER and a large one, both with their names at HOME.
+    /// It has a small file on OTHER and a large one on THIRD, both with their names at HOME.
     fn with_old_files() -> Scenario {
         let mut scenario = Scenario::with_bulk();
         scenario.transact(OTHER, [write("/small", SMALL)], &ALL);
-        let (_, content) = scenario.upload(HOME);
-        scenario.transact(HOME, [write("/large", content)], &ALL);
+        let content = scenario.upload(THIRD);
+        scenario.transact(THIRD, [write("/large", content)], &ALL);
         assert_eq!(scenario.tick_all(), 2);
         scenario
     }
 
-    /// Returns how many blobs are left.
+    /// Returns how many blobs and blocks are left.
     fn tick_all(&mut self) -> usize {
         for at in ALL {
             self.entry_with(at, Header { ticks: 1, ..*self.databases[at].header() }, None::<Call>);
         }
-        self.blobs(OTHER) + self.blobs(BULK)
+        self.blobs(OTHER) + self.blocks()
     }
 }
 

@@ -1,0 +1,214 @@
+//! Volumes move off holders that die or leave, and no copy goes while it could be needed.
+
+use crate::holders::{DEAD_TICKS, Farm, OWNER, beat, content, placed};
+use crate::scenario::MAP;
+use tablestack_protocol::cluster::{Health, StoreState};
+use tablestack_protocol::holders::{Finding, Heartbeat, HolderRefusal, Identity, SetHolderState, Verdict};
+use tablestack_protocol::limits::{RETIRING_TICKS, SILENT_TICKS};
+use tablestack_protocol::volumes::OpenVolume;
+use tablestack_protocol::{NodeId, Refusal};
+
+#[test]
+fn a_drained_holder_keeps_its_copy_until_its_successor_has_a_whole_one() {
+    let mut farm = Farm::of(4);
+    let volume = farm.closed_volume();
+    let leaver = farm.holders(volume)[0];
+    farm.set_state(leaver, StoreState::Draining);
+    let [_, _, _, successor] = farm.holders(volume)[..] else { panic!("it has no successor") };
+    assert!(farm.listing(leaver, volume).is_leaving);
+    assert!(farm.listing(successor, volume).peers.contains(&leaver));
+    let protection = farm.owner().protection(Some(leaver));
+    assert_eq!((protection.held, protection.could_place, protection.unsettled), (1, false, 1));
+
+    farm.fill(successor, volume);
+    assert_eq!(farm.verdict(leaver, volume), Verdict::Delete);
+    assert_eq!((farm.owner().protection(Some(leaver)).held, farm.unsettled()), (0, 0));
+}
+
+#[test]
+fn a_report_counts_only_for_the_holding_that_it_names() {
+    let mut farm = Farm::of(4);
+    let volume = farm.closed_volume();
+    let [leaver, stayer, _] = farm.holders(volume)[..] else { panic!("it has not three holders") };
+    farm.set_state(leaver, StoreState::Draining);
+    let successor = farm.holders(volume)[3];
+    let [old, new] = [stayer, successor].map(|holder| farm.listing(holder, volume).number);
+    farm.report(stayer, volume, Finding::Lacking { number: old });
+    farm.report(successor, volume, Finding::Lacking { number: new });
+    farm.report(stayer, volume, Finding::Whole { number: old });
+    farm.report(successor, volume, Finding::Whole { number: new });
+    assert!(!farm.listing(stayer, volume).is_whole && !farm.listing(successor, volume).is_whole);
+
+    farm.fill(successor, volume);
+    assert!(farm.holders(volume).contains(&leaver), "only two copies are whole without it");
+    farm.fill(stayer, volume);
+    farm.report(stayer, volume, Finding::Lacking { number: old });
+    assert_eq!((farm.holders(volume).len(), farm.unsettled()), (3, 0));
+}
+
+#[test]
+fn a_silent_holder_keeps_its_volumes_and_a_dead_one_is_replaced() {
+    let mut farm = Farm::of(4);
+    let volumes = Vec::from_iter((0..400).map(|_| farm.closed_volume()));
+    let dead = farm.holders(volumes[0])[0];
+    let held = farm.owner().protection(Some(dead)).held;
+    farm.silence(dead);
+    farm.wait(DEAD_TICKS - 20);
+    assert_eq!((farm.owner().holders.standing(dead).1, farm.unsettled()), (Health::Silent, 0));
+    farm.wait(80);
+    assert_eq!(farm.unsettled(), held);
+    for volume in volumes {
+        let filling = farm.holders(volume).into_iter().skip(2).find(|&holder| holder != dead).unwrap();
+        farm.fill(filling, volume);
+    }
+    assert_eq!((farm.owner().protection(Some(dead)).held, farm.unsettled()), (0, 0));
+}
+
+#[test]
+fn a_holder_that_returns_from_the_dead_must_show_its_copy_before_its_successor_is_dropped() {
+    let mut farm = Farm::of(4);
+    let volume = farm.closed_volume();
+    let absent = farm.holders(volume)[0];
+    let beat = farm.silence(absent);
+    farm.wait(DEAD_TICKS + 50);
+    farm.add([beat]);
+    farm.wait(20);
+    assert_eq!(farm.holders(volume).len(), 4);
+    farm.fill(absent, volume);
+    assert!(farm.holders(volume).contains(&absent));
+    assert_eq!((farm.holders(volume).len(), farm.unsettled()), (3, 0));
+}
+
+#[test]
+fn no_copy_is_dropped_for_one_on_a_silent_holder() {
+    let mut farm = Farm::of(4);
+    let volume = farm.closed_volume();
+    let holders = farm.holders(volume);
+    farm.set_state(holders[0], StoreState::Draining);
+    let beat = farm.silence(holders[1]);
+    farm.wait(SILENT_TICKS + 20);
+    farm.fill(farm.holders(volume)[3], volume);
+    assert_eq!(farm.holders(volume).len(), 4);
+    farm.add([beat]);
+    farm.wait(20);
+    assert_eq!(farm.verdict(holders[0], volume), Verdict::Delete);
+}
+
+#[test]
+fn nobody_dies_while_many_holders_are_silent() {
+    let mut farm = Farm::of(20);
+    let silent = Vec::from_iter(farm.beating.drain(..3));
+    let health = |farm: &Farm| farm.owner().holders.standing(silent[0].identity.holder()).1;
+    farm.wait(2 * DEAD_TICKS);
+    assert_eq!(health(&farm), Health::Silent);
+    farm.add([silent[2].clone()]);
+    farm.wait(20);
+    assert_eq!(health(&farm), Health::Dead);
+}
+
+#[test]
+fn a_volume_that_opened_on_two_holders_retires_and_gains_its_third() {
+    let mut farm = Farm::of(2);
+    let volume = farm.open();
+    farm.link("file", content([placed(volume, 0, 1)])).unwrap();
+    assert!(farm.touch(volume), "no better volume can be had");
+    assert_eq!(farm.unsettled(), 1);
+    farm.add([beat(2, 2)]);
+    for _ in 0..RETIRING_TICKS / 200 {
+        assert_eq!(farm.holders(volume).len(), 2, "an open volume does not move");
+        assert!(!farm.touch(volume));
+        farm.wait(200);
+    }
+    farm.fill(farm.holders(volume)[2], volume);
+    assert_eq!(farm.unsettled(), 0);
+}
+
+#[test]
+fn a_copy_that_nobody_knew_of_is_a_source_until_the_others_are_whole() {
+    let mut farm = Farm::of(4);
+    let volume = farm.closed_volume();
+    let holders = farm.holders(volume);
+    let other = farm.beating.iter().map(|beat| beat.identity.holder()).find(|it| !holders.contains(it)).unwrap();
+    assert_eq!(farm.verdict(other, volume), Verdict::Delete);
+    farm.report(holders[0], volume, Finding::Lacking { number: farm.listing(holders[0], volume).number });
+    assert_eq!(farm.verdict(other, volume), Verdict::Offer);
+    farm.report(other, volume, Finding::Offer);
+    assert!(farm.listing(holders[0], volume).peers.contains(&other));
+    farm.fill(holders[0], volume);
+    assert_eq!(farm.verdict(other, volume), Verdict::Delete);
+}
+
+#[test]
+fn a_full_holder_that_cannot_fill_its_copy_is_replaced() {
+    let mut farm = Farm::of(4);
+    let volume = farm.closed_volume();
+    let full = farm.holders(volume)[0];
+    let beat = farm.silence(full);
+    farm.add([Heartbeat { room_bytes: 0, ..beat }]);
+    assert_eq!(farm.unsettled(), 0);
+    farm.report(full, volume, Finding::Lacking { number: farm.listing(full, volume).number });
+    farm.fill(farm.holders(volume)[3], volume);
+    assert_eq!(farm.verdict(full, volume), Verdict::Delete);
+}
+
+#[test]
+fn a_lost_block_is_reported_until_its_file_is_deleted() {
+    let mut farm = Farm::of(3);
+    let volume = farm.open();
+    farm.link("kept", content([placed(volume, 0, 1)])).unwrap();
+    farm.link("lost", content([placed(volume, 4096, 2)])).unwrap();
+    farm.scenario.close_volume(volume);
+    let holder = farm.holders(volume)[0];
+    let number = farm.listing(holder, volume).number;
+    farm.report(holder, volume, Finding::Lost { number, offsets: vec![4096] });
+    assert_eq!(Vec::from_iter(farm.owner().volumes.lost_blocks().map(|extent| extent.len)), [2]);
+    farm.delete("lost");
+    farm.wait(10);
+    assert_eq!(farm.owner().protection(None).with_lost_blocks, 0);
+}
+
+#[test]
+fn removing_a_holder_closes_its_volumes_and_cannot_be_undone() {
+    let mut farm = Farm::of(3);
+    let volume = farm.open();
+    farm.link("file", content([placed(volume, 0, 1)])).unwrap();
+    let holders = farm.holders(volume);
+    farm.set_state(holders[0], StoreState::Removed);
+    assert_eq!(farm.link("late", content([placed(volume, 4096, 1)])), Err(Refusal::UploadExpired));
+    let undone = farm.scenario.call(MAP, SetHolderState { holder: holders[0], state: StoreState::Active });
+    assert!(matches!(undone.unwrap_err().named(), Some(HolderRefusal::Removed(_))));
+
+    holders.iter().for_each(|&holder| farm.set_state(holder, StoreState::Removed));
+    assert_eq!((farm.holders(volume), farm.owner().volumes.lost_blocks().count()), (vec![], 1));
+    assert_eq!(farm.verdict(holders[0], volume), Verdict::Offer, "the last copies are not deleted");
+    assert_eq!(farm.scenario.open_volume(OWNER, OpenVolume::default()), Err(Refusal::Busy));
+}
+
+#[test]
+fn only_a_store_speaks_for_a_stores_holder() {
+    let forged = Heartbeat { identity: Identity::Store(NodeId(1)), ..beat(0, 0) };
+    assert!(Farm::of(0).scenario.call(MAP, forged).unwrap_err().is(HolderRefusal::NotAStore));
+}
+
+#[test]
+fn after_an_unsafe_recovery_no_copy_is_trusted_and_no_number_returns() {
+    let mut farm = Farm::of(4);
+    let (moved, open) = (farm.closed_volume(), farm.open());
+    farm.link("file", content([placed(open, 0, 1)])).unwrap();
+    let earlier = farm.scenario.databases.clone();
+    let leaver = farm.holders(moved)[0];
+    farm.set_state(leaver, StoreState::Draining);
+    let successor = farm.holders(moved)[3];
+    farm.fill(successor, moved);
+    let (undone, seen) = (farm.closed_volume(), farm.changes(successor, 0).revision);
+
+    farm.scenario.databases = earlier;
+    farm.scenario.begin_recovery(1);
+    farm.scenario.repair();
+    assert!(farm.changes(successor, seen).missed_changes);
+    assert!(!farm.listing(leaver, moved).is_whole && farm.listing(leaver, moved).number > seen);
+    assert_eq!(farm.verdict(successor, moved), Verdict::Offer);
+    assert_eq!(farm.link("late", content([placed(open, 4096, 1)])), Err(Refusal::UploadExpired));
+    assert_eq!(farm.verdict(successor, undone), Verdict::Delete);
+    assert!(farm.open().serial > undone.serial);
+}

@@ -1,0 +1,101 @@
+//! Which holders a new volume gets.
+
+use crate::holders::{Farm, OWNER, beat};
+use crate::scenario::MAP;
+use std::collections::{BTreeMap, BTreeSet};
+use tablestack_protocol::holders::{Heartbeat, Identity};
+use tablestack_protocol::procedure::Invocation;
+use tablestack_protocol::roles::{Credential, Role};
+use tablestack_protocol::volumes::OpenVolume;
+use tablestack_protocol::{HolderId, NodeId, Refusal};
+
+impl Farm {
+    fn draw(&mut self, wishes: OpenVolume) -> BTreeSet<HolderId> {
+        self.scenario.open_volume(OWNER, wishes).unwrap().holders.iter().map(|site| site.holder).collect()
+    }
+
+    fn hear_stores(&mut self) {
+        let map = &mut self.scenario.databases[MAP];
+        map.begin(tablestack_engine::Header { ticks: 0, ..*map.header() });
+        for node in 1..=3 {
+            let call = Invocation::new(None, &Heartbeat { identity: Identity::Store(NodeId(node)), ..beat(0, 0) });
+            map.call(&call.signed(Credential { role: Role::Store, number: 0 }).unwrap().0, None).unwrap();
+        }
+        map.finish();
+        self.wait(0);
+    }
+}
+
+#[test]
+fn two_thousand_holders_share_the_volumes_in_few_sets_that_span_three_zones() {
+    let mut farm = Farm::new((0..2000).map(|number| beat(number, number % 50)));
+    farm.hear_stores();
+    let (mut sets, mut load) = (BTreeSet::new(), BTreeMap::new());
+    for number in 0..20_000 {
+        // Half the writers are on a holder's machine.
+        let set = farm.draw(OpenVolume { machine: format!("machine-{}", number % 4000).into(), ..OpenVolume::default() });
+        assert!(number % 4000 >= 2000 || set.contains(&Identity::Key(number % 4000).holder()));
+        let zones = set.iter().map(|holder| &farm.owner().holders.holders.get(holder).unwrap().zone);
+        assert_eq!(BTreeSet::from_iter(zones).len(), 3);
+        set.iter().for_each(|&holder| *load.entry(holder).or_insert(0) += 1);
+        sets.insert(set);
+    }
+    assert!(sets.len() <= 4000);
+    assert!(load.keys().all(|holder| holder.store().is_none()));
+    let most = load.values().max().unwrap();
+    assert!(load.len() == 2000 && *most <= 90, "the mean is 30, and the most {most}");
+}
+
+#[test]
+fn stores_take_a_copy_only_where_the_holders_alone_would_be_less_safe() {
+    let on_one_host = |number| Heartbeat { address: format!("host:{number}").into(), ..beat(number, number) };
+    for (holders, stores) in [
+        (Vec::new(), 3),
+        (vec![beat(0, "a"), beat(1, "b")], 1),
+        (vec![beat(0, "a"), beat(1, "a"), beat(2, "b")], 0),
+        (Vec::from_iter((0..9).map(|number| beat(number, "a"))), 1),
+        (Vec::from_iter((0..9).map(on_one_host)), 2),
+    ] {
+        let mut farm = Farm::new(holders);
+        farm.hear_stores();
+        let set = farm.draw(OpenVolume::default());
+        assert_eq!((set.len(), set.iter().filter(|holder| holder.store().is_some()).count()), (3, stores));
+    }
+}
+
+#[test]
+fn a_writer_can_shun_a_minority_and_avoid_only_what_costs_nothing() {
+    let mut farm = Farm::of(3);
+    let all = Vec::from_iter(farm.draw(OpenVolume::default()));
+    let shun = |count: usize| OpenVolume { shun: all[..count].to_vec(), ..OpenVolume::default() };
+    let avoid = OpenVolume { avoid: all.clone(), ..OpenVolume::default() };
+    assert_eq!(Vec::from_iter(farm.draw(shun(1))), all[1..]);
+    assert_eq!(Vec::from_iter(farm.draw(shun(2))), all);
+    farm.add([beat(3, 3), beat(4, 4)]);
+    assert_eq!(farm.draw(avoid.clone()).len(), 3);
+    farm.add([beat(5, 5)]);
+    assert!(farm.draw(avoid).iter().all(|holder| !all.contains(holder)));
+}
+
+#[test]
+fn full_holders_get_no_volume_until_they_have_room_again() {
+    let mut farm = Farm::of(3);
+    farm.beating[0].room_bytes = 0;
+    farm.wait(0);
+    assert_eq!(farm.draw(OpenVolume::default()).len(), 2);
+    farm.beating[1].room_bytes = 0;
+    farm.wait(0);
+    assert!(matches!(farm.scenario.open_volume(OWNER, OpenVolume::default()), Err(Refusal::Full(_))));
+    farm.beating.iter_mut().for_each(|beat| beat.room_bytes = 1);
+    farm.wait(0);
+    assert_eq!(farm.draw(OpenVolume::default()).len(), 3);
+}
+
+#[test]
+fn heartbeats_reach_the_owners_only_with_news() {
+    let mut farm = Farm::of(3);
+    for (room_bytes, is_news) in [(1 << 40, false), ((1 << 40) - (1 << 30), false), (1 << 39, true)] {
+        farm.scenario.call(MAP, Heartbeat { room_bytes, ..beat(0, 0) }).unwrap();
+        assert_eq!(farm.scenario.deliver_one(MAP, OWNER), is_news);
+    }
+}
