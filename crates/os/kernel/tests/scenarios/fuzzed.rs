@@ -4,13 +4,13 @@ use crate::holders::{beat, placed};
 use crate::puppet::{DONE, Puppet};
 use crate::scenario::{JOB, Kernel, MAP, Scenario};
 use tablestack_protocol::content::{BeginUpload, NewContent};
-use tablestack_protocol::volumes::{NoteBlocks, OpenVolume};
 use tablestack_protocol::encrypted::{ContentKey, Encrypted};
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::jobs::OpenJob;
 use tablestack_protocol::mail::{Body, Outgoing, Receiver};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
+use tablestack_protocol::volumes::{NoteBlocks, OpenVolume};
 use tablestack_protocol::{Inode, PartitionId, TaskRef, codec};
 
 const WORK: usize = 1;
@@ -47,7 +47,8 @@ fn an_upload_that_is_mailed_as_empty_is_refused_and_freed() {
     let mut scenario = one_task();
     scenario.hear(beat(0, 0));
     let volume = scenario.open_volume(WORK, OpenVolume::default()).unwrap().volume;
-    let upload = codec::decode(&scenario.call(WORK, BeginUpload { stripes: Vec::new(), size: 0 }).unwrap()).unwrap();
+    let upload =
+        codec::decode(&scenario.call(WORK, BeginUpload { stripes: Vec::new(), size: 0 }).unwrap()).unwrap();
     scenario.call(WORK, NoteBlocks { upload, blocks: vec![(0, placed(volume, 0, 1))] }).unwrap();
     let to = Receiver::Task(TaskRef { partition: PartitionId(WORK as u16), number: 1 });
     let sends = vec![Outgoing {

@@ -10,7 +10,9 @@ use tablestack_protocol::holders::{
     Finding, Heartbeat, Identity, Listing, ReportHoldings, Review, Reviewed, SetHolderState, Verdict,
 };
 use tablestack_protocol::procedure::{Answer, Read};
-use tablestack_protocol::volumes::{OpenVolume, OpenedVolume, Place, Placed, Secret, Span, TouchVolumes, VolumeId};
+use tablestack_protocol::volumes::{
+    OpenVolume, OpenedVolume, Place, Placed, Secret, Span, TouchVolumes, VolumeId,
+};
 use tablestack_protocol::{HolderId, NodeId, Refusal, codec};
 
 pub const OWNER: usize = 1;
@@ -104,9 +106,13 @@ impl Farm {
     pub fn wait(&mut self, ticks: u64) {
         for step in 0..=ticks.div_ceil(10) {
             for at in [MAP, OWNER] {
-                let header = Header { ticks: 10 * u8::from(step > 0), ..*self.scenario.databases[at].header() };
+                let header =
+                    Header { ticks: 10 * u8::from(step > 0), ..*self.scenario.databases[at].header() };
                 let beats = self.beating.iter().filter(|_| at == MAP).cloned().map(Call::from);
-                self.scenario.entry_with(at, header, beats).into_iter().for_each(|answer| _ = answer.unwrap());
+                self.scenario
+                    .entry_with(at, header, beats)
+                    .into_iter()
+                    .for_each(|answer| _ = answer.unwrap());
                 self.scenario.drain(&[MAP, OWNER]);
             }
         }
@@ -129,7 +135,8 @@ impl Farm {
 
     /// Returns whether the volume may get more blocks.
     pub fn touch(&mut self, volume: VolumeId) -> bool {
-        let spent = self.scenario.call(OWNER, TouchVolumes { touch: vec![(volume, SECRET)], close: Vec::new() });
+        let spent =
+            self.scenario.call(OWNER, TouchVolumes { touch: vec![(volume, SECRET)], close: Vec::new() });
         codec::decode::<Vec<VolumeId>>(&spent.unwrap()).unwrap().is_empty()
     }
 
@@ -157,7 +164,8 @@ impl Farm {
 
     pub fn verdict(&self, holder: HolderId, volume: VolumeId) -> Verdict {
         let serials = volume.serial..volume.serial + 1;
-        let reviewed = self.read(Review { holder, changed_after: u64::MAX, serials, files: vec![(volume, 0)] });
+        let reviewed =
+            self.read(Review { holder, changed_after: u64::MAX, serials, files: vec![(volume, 0)] });
         reviewed.verdicts.into_iter().find(|(named, _)| *named == volume).unwrap().1
     }
 

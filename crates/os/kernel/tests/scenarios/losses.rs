@@ -8,12 +8,12 @@ use tablestack_engine::{Database, Header};
 use tablestack_kernel::OS;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::content::{BeginUpload, NewContent};
-use tablestack_protocol::volumes::{NoteBlocks, OpenVolume};
 use tablestack_protocol::files::{FileOp, Spread, Transact};
 use tablestack_protocol::jobs::{Job, OpenJob};
 use tablestack_protocol::procedure::Answer;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
+use tablestack_protocol::volumes::{NoteBlocks, OpenVolume};
 use tablestack_protocol::{Inode, Name, NodeId, PartitionId, Refusal, codec};
 
 /// The home of the root's names.
@@ -200,10 +200,15 @@ fn an_upload_and_an_open_volume_are_ended_by_the_loss_of_any_partition() {
         let mut scenario = Scenario::with_bulk();
         scenario.hear(beat(0, 0));
         let volume = scenario.open_volume(HOME, OpenVolume::default()).unwrap().volume;
-        let upload = codec::decode(&scenario.call(HOME, BeginUpload { stripes: Vec::new(), size: 0 }).unwrap()).unwrap();
+        let upload =
+            codec::decode(&scenario.call(HOME, BeginUpload { stripes: Vec::new(), size: 0 }).unwrap())
+                .unwrap();
         scenario.call(HOME, NoteBlocks { upload, blocks: vec![(0, placed(volume, 0, 1))] }).unwrap();
         scenario.recover(recovered, scenario.databases[recovered].clone(), 1);
-        assert_eq!(scenario.link(HOME, NewContent::Uploaded { upload, size: 1 }), Err(Refusal::UploadExpired));
+        assert_eq!(
+            scenario.link(HOME, NewContent::Uploaded { upload, size: 1 }),
+            Err(Refusal::UploadExpired)
+        );
         assert_eq!(scenario.link(HOME, content([placed(volume, 4096, 1)])), Err(Refusal::UploadExpired));
         assert_eq!(scenario.blocks(), 0);
 

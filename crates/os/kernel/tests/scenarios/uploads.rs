@@ -7,7 +7,9 @@ use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::holders::{Heartbeat, Verdict};
 use tablestack_protocol::limits::{BLOCK_BYTES, MAX_LISTED_BLOCKS, UPLOAD_TICKS, VOLUME_BYTES};
 use tablestack_protocol::procedure::Answer;
-use tablestack_protocol::volumes::{LocateBlocks, NoteBlocks, Placed, Secret, TouchVolumes, VolumeId, VolumeMisuse};
+use tablestack_protocol::volumes::{
+    LocateBlocks, NoteBlocks, Placed, Secret, TouchVolumes, VolumeId, VolumeMisuse,
+};
 use tablestack_protocol::{Misuse, PartitionId, Refusal, UploadId, codec};
 
 const BLOCK: u32 = BLOCK_BYTES as u32;
@@ -37,7 +39,10 @@ fn a_file_is_linked_with_a_hint_and_its_blocks_can_be_located() {
     let node = os.files.names.entries().iter().find(|(key, _)| key.name == "file").unwrap().1.clone();
     let Some(Content::Large(striped)) = node.content else { panic!("it is small") };
     let hint = striped.hint.clone().unwrap();
-    assert_eq!((striped.size, hint.place, hint.holders), (u64::from(BLOCK) + 5, blocks[0].place, farm.holders(one)));
+    assert_eq!(
+        (striped.size, hint.place, hint.holders),
+        (u64::from(BLOCK) + 5, blocks[0].place, farm.holders(one))
+    );
     let located = farm.read(LocateBlocks { upload: striped.upload, from: 0, limit: 10 });
     assert_eq!(located.blocks, [(0, blocks[0].place), (1, blocks[1].place)]);
     assert_eq!(located.holders_of(other), farm.holders(other));
@@ -69,8 +74,10 @@ fn a_bad_offer_links_nothing() {
         (vec![placed(volume, 0, 1), good], VolumeMisuse::Incomplete.into()),
     ];
     for (blocks, refusal) in cases {
-        let write = |name: &str, content| FileOp::Write { path: name.parse().unwrap(), content, replace: false };
-        let ops = vec![write("/good", content([placed(volume, 8 * BLOCK, 1)])), write("/bad", content(blocks))];
+        let write =
+            |name: &str, content| FileOp::Write { path: name.parse().unwrap(), content, replace: false };
+        let ops =
+            vec![write("/good", content([placed(volume, 8 * BLOCK, 1)])), write("/bad", content(blocks))];
         assert_eq!(farm.scenario.call(OWNER, Transact { ops }), Err(refusal));
         assert_eq!(farm.blocks(), 2);
     }
@@ -117,7 +124,10 @@ fn an_upload_is_linked_only_with_all_its_blocks_and_outlives_their_volumes_closi
     let size = u64::from(2 * BLOCK + 9);
     farm.note(upload, [(0, blocks[0]), (2, blocks[2])]).unwrap();
     for size in [0, size - u64::from(BLOCK), size] {
-        assert_eq!(farm.link("file", NewContent::Uploaded { upload, size }), Err(VolumeMisuse::Incomplete.into()));
+        assert_eq!(
+            farm.link("file", NewContent::Uploaded { upload, size }),
+            Err(VolumeMisuse::Incomplete.into())
+        );
     }
     assert_eq!(farm.note(upload, [(0, blocks[1])]), Err(Misuse::BlockChanged.into()));
     assert_eq!(farm.note(upload, [(1, blocks[0])]), Err(Refusal::UploadExpired));

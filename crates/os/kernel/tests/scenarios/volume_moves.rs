@@ -128,7 +128,8 @@ fn a_copy_that_nobody_knew_of_is_a_source_until_the_others_are_whole() {
     let mut farm = Farm::of(4);
     let volume = farm.closed_volume();
     let holders = farm.holders(volume);
-    let other = farm.beating.iter().map(|beat| beat.identity.holder()).find(|it| !holders.contains(it)).unwrap();
+    let other =
+        farm.beating.iter().map(|beat| beat.identity.holder()).find(|it| !holders.contains(it)).unwrap();
     assert_eq!(farm.verdict(other, volume), Verdict::Delete);
     farm.report(holders[0], volume, Finding::Lacking { number: farm.listing(holders[0], volume).number });
     assert_eq!(farm.verdict(other, volume), Verdict::Offer);

@@ -18,7 +18,8 @@ impl Farm {
         let map = &mut self.scenario.databases[MAP];
         map.begin(tablestack_engine::Header { ticks: 0, ..*map.header() });
         for node in 1..=3 {
-            let call = Invocation::new(None, &Heartbeat { identity: Identity::Store(NodeId(node)), ..beat(0, 0) });
+            let call =
+                Invocation::new(None, &Heartbeat { identity: Identity::Store(NodeId(node)), ..beat(0, 0) });
             map.call(&call.signed(Credential { role: Role::Store, number: 0 }).unwrap().0, None).unwrap();
         }
         map.finish();
@@ -33,7 +34,10 @@ fn two_thousand_holders_share_the_volumes_in_few_sets_that_span_three_zones() {
     let (mut sets, mut load) = (BTreeSet::new(), BTreeMap::new());
     for number in 0..20_000 {
         // Half the writers are on a holder's machine.
-        let set = farm.draw(OpenVolume { machine: format!("machine-{}", number % 4000).into(), ..OpenVolume::default() });
+        let set = farm.draw(OpenVolume {
+            machine: format!("machine-{}", number % 4000).into(),
+            ..OpenVolume::default()
+        });
         assert!(number % 4000 >= 2000 || set.contains(&Identity::Key(number % 4000).holder()));
         let zones = set.iter().map(|holder| &farm.owner().holders.holders.get(holder).unwrap().zone);
         assert_eq!(BTreeSet::from_iter(zones).len(), 3);

@@ -69,9 +69,11 @@ fn an_empty_holder_learns_of_all_its_volumes_in_pages_and_then_hears_nothing() {
     let volumes = BTreeSet::from_iter((0..REVIEW_FILES + 10).map(|_| farm.closed_volume()));
     let (holder, mut files, mut from) = (farm.beating[0].identity.holder(), Vec::new(), 0);
     while from < u64::MAX {
-        let page = farm.read(Review { holder, changed_after: u64::MAX, serials: from..u64::MAX, files: Vec::new() });
+        let page =
+            farm.read(Review { holder, changed_after: u64::MAX, serials: from..u64::MAX, files: Vec::new() });
         assert!(page.verdicts.len() <= REVIEW_FILES);
-        files.extend(page.verdicts.iter().map(|&(volume, _)| (volume, farm.listing(holder, volume).revision)));
+        files
+            .extend(page.verdicts.iter().map(|&(volume, _)| (volume, farm.listing(holder, volume).revision)));
         from = page.covered_below;
     }
     assert!(files.iter().map(|(volume, _)| volume).eq(&volumes));
