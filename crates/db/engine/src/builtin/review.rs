@@ -77,7 +77,7 @@ impl Verdicts<'_> {
         let stale = review.files.iter().filter(is_stale).map(|&(volume, _)| volume);
         // An open volume has no file until its writer has sent a block.
         let lacking = held.into_iter().filter_map(|serial| {
-            let row = system.volumes.volumes.get(&serial).filter(|row| !row.is_open())?;
+            let row = system.volumes.volumes.get(&serial).filter(|row| row.live_blocks > 0)?;
             Some(VolumeId { owner: system.here(), serial, lock: row.lock }).filter(|it| !listed.contains(it))
         });
         for volume in BTreeSet::from_iter(stale.chain(lacking).filter(|volume| volume.serial < end)) {

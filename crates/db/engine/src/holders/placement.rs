@@ -19,6 +19,9 @@ const STORES: u8 = 2;
 const MACHINES: u8 = 3;
 /// A search looks at so many holders of a ring.
 const NEIGHBOURS: usize = 48;
+/// The gaps on a ring are uneven, so the holder after a long gap would be drawn several times as often as the mean. A
+/// search therefore first skips some holders, as many as the last bits of its starting point say.
+const SKIPS: u64 = 64;
 
 /// What a writer asks of a new volume's holders. See [`OpenVolume`](tablestack_wire::volumes::OpenVolume).
 pub(crate) struct Wishes<'a> {
@@ -97,7 +100,7 @@ impl Holders {
         // A copy on the writer's own machine saves a third of what it sends.
         let local = self.local(machine, excluded, seed).map(|local| {
             let ring = (seed % 2) as u8;
-            self.complete(&[local], excluded, ring, position(ring, local.0), copies)
+            self.complete(&[local], excluded, ring, position(ring, local.0) / SKIPS * SKIPS, copies)
         });
         local.filter(|local| rank(local) >= rank(&drawn)).unwrap_or(drawn)
     }
@@ -141,7 +144,12 @@ impl Holders {
             keys.take_while(|key| key.0 == ring)
         };
         let around = from(point).chain(from(0).take_while(|key| key.1 < point)).map(|key| key.2);
-        self.members(around.filter(|holder| !excluded.contains(holder)).take(NEIGHBOURS))
+        let skipped = (point % SKIPS) as usize;
+        let around = around.filter(|holder| !excluded.contains(holder));
+        let mut holders = Vec::from_iter(around.take(skipped + NEIGHBOURS));
+        let first = skipped.checked_rem(holders.len()).unwrap_or(0);
+        holders.rotate_left(first);
+        self.members(holders.into_iter().take(NEIGHBOURS))
     }
 }
 
@@ -149,9 +157,11 @@ impl Holders {
 fn spread<'a>(fixed: &[Member<'a>], candidates: &[Member<'a>], copies: usize) -> Vec<Member<'a>> {
     let mut chosen = fixed.to_vec();
     while chosen.len() < copies {
-        let crowding = |(_, row): &&Member| {
+        let crowding = |(holder, row): &&Member| {
             let in_zone = chosen.iter().filter(|(_, other)| other.zone == row.zone).count();
-            (in_zone, chosen.iter().filter(|(_, other)| host(other) == host(row)).count())
+            let on_host = chosen.iter().filter(|(_, other)| host(other) == host(row)).count();
+            // A second zone and a further host are worth a store's disk. A third zone is not.
+            (in_zone == chosen.len(), on_host, holder.store().is_some(), in_zone)
         };
         let free = candidates.iter().filter(|(holder, _)| chosen.iter().all(|(other, _)| other != holder));
         let Some(&best) = free.min_by_key(crowding) else { break };

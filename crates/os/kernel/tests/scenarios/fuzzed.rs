@@ -47,8 +47,7 @@ fn an_upload_that_is_mailed_as_empty_is_refused_and_freed() {
     let mut scenario = one_task();
     scenario.hear(beat(0, 0));
     let volume = scenario.open_volume(WORK, OpenVolume::default()).unwrap().volume;
-    let upload =
-        codec::decode(&scenario.call(WORK, BeginUpload { stripes: Vec::new(), size: 0 }).unwrap()).unwrap();
+    let upload = codec::decode(&scenario.call(WORK, BeginUpload { size: 0 }).unwrap()).unwrap();
     scenario.call(WORK, NoteBlocks { upload, blocks: vec![(0, placed(volume, 0, 1))] }).unwrap();
     let to = Receiver::Task(TaskRef { partition: PartitionId(WORK as u16), number: 1 });
     let sends = vec![Outgoing {

@@ -200,9 +200,7 @@ fn an_upload_and_an_open_volume_are_ended_by_the_loss_of_any_partition() {
         let mut scenario = Scenario::with_bulk();
         scenario.hear(beat(0, 0));
         let volume = scenario.open_volume(HOME, OpenVolume::default()).unwrap().volume;
-        let upload =
-            codec::decode(&scenario.call(HOME, BeginUpload { stripes: Vec::new(), size: 0 }).unwrap())
-                .unwrap();
+        let upload = codec::decode(&scenario.call(HOME, BeginUpload { size: 0 }).unwrap()).unwrap();
         scenario.call(HOME, NoteBlocks { upload, blocks: vec![(0, placed(volume, 0, 1))] }).unwrap();
         scenario.recover(recovered, scenario.databases[recovered].clone(), 1);
         assert_eq!(
@@ -228,11 +226,11 @@ fn a_link_that_waits_for_its_name_during_an_unsafe_recovery_makes_no_file() {
     scenario.drain(&ALL);
     scenario.databases.iter().for_each(|database| database.check().unwrap());
 
+    assert_eq!((scenario.blocks(), scenario.inodes("large").len()), (0, 0));
+
     let content = scenario.upload(OTHER);
-    scenario.link(OTHER, content).ok();
-    scenario.drain(&ALL);
+    scenario.transact(OTHER, [write("/large", content)], &ALL);
     assert_eq!((scenario.blocks(), scenario.inodes("large").len()), (1, 1));
-    assert_eq!(scenario.databases[OTHER].volumes.volumes.len(), 1, "the first link has kept its volume");
 }
 
 #[test]

@@ -16,7 +16,7 @@ const BLOCK: u32 = BLOCK_BYTES as u32;
 
 impl Farm {
     fn begin(&mut self, size: u64) -> Result<UploadId, Refusal> {
-        Ok(codec::decode(&self.scenario.call(OWNER, BeginUpload { stripes: Vec::new(), size })?).unwrap())
+        Ok(codec::decode(&self.scenario.call(OWNER, BeginUpload { size })?).unwrap())
     }
 
     fn note(&mut self, upload: UploadId, blocks: impl IntoIterator<Item = (u64, Placed)>) -> Answer {
