@@ -10,6 +10,7 @@ use crate::driver::Driver;
 use crate::error::{Error, Result};
 use crate::hedge::{Miss, Misses, Wanted};
 use bytes::Bytes;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use tablestack_wire::cluster::Health;
 use tablestack_wire::content::{Striped, has_checksum};
@@ -65,10 +66,10 @@ impl Blocks {
             };
             // Only the first round's progress counts, or other reads could keep one that always fails alive.
             let timed_from = *timed_from.get_or_insert(misses.moved_at.unwrap_or(started));
-            // The volume may have moved meanwhile, so only an answer that is newer than the misses can settle anything.
+            // The volume may have moved meanwhile, so the misses count only if a newer answer names the very same holders.
             let asked =
                 std::mem::replace(&mut block, self.locate(stripe, number, Some(Instant::now())).await?);
-            if block.sites.iter().any(|site| !asked.sites.iter().any(|it| is_same(it, site))) {
+            if block.addresses() != asked.addresses() {
                 continue;
             }
             let Misses { deniers, trouble, .. } = misses;
@@ -134,11 +135,11 @@ async fn look_up(
     Ok(find(page.insert(Page { asked_at, located })).ok_or(Refusal::NoBytes)?)
 }
 
-fn is_same(one: &Site, other: &Site) -> bool {
-    one.holder == other.holder && one.address == other.address
-}
-
 impl Block<'_> {
+    fn addresses(&self) -> BTreeMap<HolderId, &str> {
+        self.sites.iter().map(|site| (site.holder, &*site.address)).collect()
+    }
+
     /// Holders in doubt come last, and one on this machine first. Chance spreads the rest of the load.
     fn in_order(&self) -> Vec<HolderId> {
         let (machine, chance) = (self.driver.machine(), self.driver.random() as usize);

@@ -57,7 +57,7 @@ mod uploads;
 pub mod content;
 
 #[cfg(test)]
-mod thin_links;
+mod tests;
 
 pub use calls::{Envelope, Prepared};
 pub use clock::SharedEpoch;

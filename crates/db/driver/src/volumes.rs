@@ -100,10 +100,14 @@ impl Stock {
         let (secret, asked_at) = (Secret(driver.secret()), Instant::now());
         let mut shun = driver.directory().sites.all_shunned();
         shun.truncate(MAX_SHUNNED);
+        // Two volumes on different holders do not lag together. But a local copy is worth having in both.
+        let machine = driver.machine();
         let avoid = (lock(&self.entries).iter().filter(|entry| entry.is_in_use()))
-            .flat_map(|entry| entry.volume.holders.iter().map(|site| site.holder))
+            .flat_map(|entry| &entry.volume.holders)
+            .filter(|site| machine.is_empty() || site.machine != machine)
+            .map(|site| site.holder)
             .collect();
-        let open = OpenVolume { lock: secret.lock(), machine: driver.machine(), shun, avoid };
+        let open = OpenVolume { lock: secret.lock(), machine, shun, avoid };
         let OpenedVolume { volume: id, holders, capacity_bytes } = driver.call(self.partition, open).await?;
         let last_resorts = {
             let sites = &mut driver.directory().sites;

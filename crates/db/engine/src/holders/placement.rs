@@ -60,7 +60,12 @@ impl Holders {
         let draw = |excluded: &[HolderId]| self.draw(wishes.machine, excluded, mix(seed), copies);
         let mut chosen = draw(wishes.shun);
         if chosen.len() <= copies / 2 {
-            chosen = draw(&[]);
+            // The holders that have failed last come first, and are the last to be taken back.
+            let mut shun = wishes.shun;
+            while chosen.len() <= copies / 2 && !shun.is_empty() {
+                shun = &shun[..shun.len() / 2];
+                chosen = draw(shun);
+            }
         } else if chosen.iter().any(|(holder, _)| wishes.avoid.contains(holder)) {
             let other = draw(&[wishes.shun, wishes.avoid].concat());
             if rank(&other) >= rank(&chosen) {

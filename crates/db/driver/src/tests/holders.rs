@@ -1,0 +1,122 @@
+//! Holders that fail, lag or lie, and the volumes that a writer leaves behind.
+
+use super::cluster::{Cluster, HOLDERS, Mood, TIMEOUT, WORK, block, read_all, write};
+use crate::content::{NOTE_WITHIN, Uploads};
+use crate::error::Error;
+use futures::{StreamExt, stream};
+use std::time::Duration;
+use tablestack_wire::content::NewContent;
+use tablestack_wire::{HolderId, Refusal};
+use tokio::time::{Instant, sleep};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_that_fails_or_lags_is_passed_over_and_later_taken_back() {
+    for (mood, limit) in [(Mood::Full, Duration::from_millis(10)), (Mood::Silent, Duration::from_millis(500))]
+    {
+        let cluster = Cluster::of_three_stores();
+        let driver = cluster.driver().await;
+        cluster.set(&[2], mood);
+        let began = Instant::now();
+        cluster.link(write(&driver, 100).await.unwrap());
+        assert!(began.elapsed() < limit, "{:?}", began.elapsed());
+
+        cluster.set(&[2], Mood::Sound);
+        sleep(MINUTE).await;
+        assert_eq!(cluster.link(write(&driver, 1).await.unwrap()).hint.as_ref().unwrap().holders.len(), 3);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_is_saved_on_a_minority_and_the_writer_does_not_wait_for_ever() {
+    for silent in [&HOLDERS[1..], &HOLDERS] {
+        let cluster = Cluster::of_three_stores();
+        cluster.set(silent, Mood::Silent);
+        let began = Instant::now();
+        let written = write(&cluster.driver().await, 3).await;
+        assert!(matches!(written, Err(Error::OutOfReach { .. })), "{written:?}");
+        assert!((TIMEOUT..TIMEOUT * 3 / 2).contains(&began.elapsed()), "{:?}", began.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_share_a_volume_which_closes_only_when_all_are_linked() {
+    let cluster = Cluster::of_three_stores();
+    let driver = cluster.driver().await;
+    let waiting = Uploads::new(&driver, WORK);
+    waiting.write(stream::iter([Ok(block())]), None, 1).await.unwrap();
+    for _ in 0..10 {
+        write(&driver, 1).await.unwrap();
+    }
+    sleep(MINUTE).await;
+    assert_eq!(cluster.state().copies.len(), 3 * 11);
+    assert!(cluster.state().closed.is_empty() && cluster.state().copies.iter().all(|it| it.1.serial == 0));
+    drop(waiting);
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(cluster.state().closed.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_volume_that_has_closed_under_its_writer_gets_no_further_block() {
+    let cluster = Cluster::of_three_stores();
+    let driver = cluster.driver().await;
+    let first = cluster.link(write(&driver, 1).await.unwrap()).hint.clone().unwrap();
+    cluster.state().closed.insert(first.place.volume);
+    let second = cluster.link(write(&driver, 1).await.unwrap()).hint.clone().unwrap();
+    assert!(second.place.volume != first.place.volume && second.holders.len() == 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_blocks_of_a_source_that_pauses_are_noted_so_that_their_volume_may_close() {
+    let cluster = Cluster::of_three_stores();
+    let late = stream::once(async {
+        sleep(2 * NOTE_WITHIN).await;
+        assert_eq!(cluster.state().blocks.len(), 1);
+        assert_eq!(cluster.state().closed.len(), 1);
+        Ok(block())
+    });
+    let uploads = Uploads::new(&cluster.driver().await, WORK);
+    let content = uploads.write(stream::iter([Ok(block())]).chain(late), None, 4).await.unwrap();
+    assert!(matches!(content, NewContent::Uploaded { .. }));
+    assert_eq!(cluster.link(content).blocks(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hint_saves_the_lookup_and_one_sound_holder_is_enough() {
+    for mood in [Mood::Sound, Mood::Silent, Mood::Lying] {
+        let cluster = Cluster::of_three_stores();
+        let (striped, driver) = (cluster.save(1).await, cluster.driver().await);
+        cluster.set(&[1, 3], mood);
+        let began = Instant::now();
+        for _ in 0..20 {
+            read_all(&driver, &striped).await.unwrap();
+        }
+        assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
+        assert_eq!(cluster.state().lookups, 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_follows_a_volume_that_has_moved() {
+    let cluster = Cluster::of_three_stores();
+    let mut striped = (*cluster.save(1).await).clone();
+    striped.hint.as_mut().unwrap().holders = vec![HolderId(1), HolderId(2)];
+    cluster.state().copies.retain(|copy| copy.0 == 3);
+    read_all(&cluster.driver().await, &striped.into()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_block_is_lost_only_once_every_holder_has_denied_it() {
+    let cluster = Cluster::of_three_stores();
+    let (striped, driver) = (cluster.save(2).await, cluster.driver().await);
+    cluster.state().copies.clear();
+    for mood in [Mood::Silent, Mood::Lying] {
+        cluster.set(&[3], mood);
+        let read = read_all(&driver, &striped).await;
+        assert!(matches!(read, Err(Error::OutOfReach { .. })), "{read:?}");
+    }
+    cluster.set(&[3], Mood::Sound);
+    let read = read_all(&driver, &striped).await;
+    assert!(matches!(read, Err(Error::Refused(Refusal::NoBytes))), "{read:?}");
+}
