@@ -35,6 +35,20 @@ groups:
         annotations:
           summary: "{{ $value }} partitions have too few replicas, so one more lost disk may lose data. Join stores."
 
+      - alert: TablestackHolderDown
+        expr: max by (job) (tablestack_holders_down) > 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} holders do not answer. The table `holders` names them; restart or remove them."
+
+      - alert: TablestackVolumesLackCopies
+        expr: sum by (job) (tablestack_volumes_unsettled) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} volumes lack a copy, or are still moving. Look for full or missing holders in the table `holders`."
+
       - alert: TablestackReplicaLags
         expr: tablestack_replica_lag_seconds > 30
         for: 5m
@@ -56,7 +70,7 @@ groups:
           summary: "A bug has broken an invariant in partition {{ $labels.partition }}. The table `events` says which. Verify recent jobs, and report it."
 
       - alert: TablestackDataLost
-        expr: max by (job) (tablestack_lost_values) > 0
+        expr: max by (job) (tablestack_lost_values) > 0 or max by (job) (tablestack_volumes_lost) > 0
         labels: {severity: page}
         annotations:
           summary: "Some files or messages are damaged on every store. `tablestack status` names the files; write them again, or remove them."

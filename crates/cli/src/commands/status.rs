@@ -3,8 +3,8 @@
 use crate::survey::{Health, Survey};
 use crate::{Exit, Global, block_on, output, revoked};
 
-/// Show the stores, partitions, leaders and lag. Exits with 0 only if every partition has a leader and
-/// all its replicas vote and have caught up; with 3 if some partition has no leader
+/// Show the stores, partitions, leaders and lag. Exits with 0 only if every partition has a leader,
+/// all replicas vote and have caught up, and large files have all their copies; with 3 if some partition has no leader
 #[derive(clap::Args)]
 pub struct Args {}
 

@@ -18,6 +18,7 @@ impl Survey {
         let all = self.partitions.len();
         match self.health {
             Health::Healthy => format!("All {all} partitions have a leader, and all their replicas vote."),
+            Health::Degraded if count(Health::Degraded) == 0 => self.volumes.troubles().join("\n"),
             Health::Degraded => {
                 let (degraded, advice) = (count(Health::Degraded), self.advice_on_degraded());
                 let laggards = self.laggards();
@@ -64,6 +65,7 @@ impl Survey {
             .chain(set_aside)
             .chain(alerts)
             .chain((lacking > 0).then_some(few))
+            .chain(self.volumes.warning())
             .collect()
     }
 
@@ -115,7 +117,7 @@ impl Survey {
         ))
     }
 
-    /// A line for each replica that is catching up.
+    /// A line for each replica that is catching up, and for each trouble with the volumes.
     fn laggards(&self) -> String {
         let replicas =
             self.partitions.iter().flat_map(|it| it.replicas.iter().map(move |replica| (it, replica)));
@@ -127,7 +129,10 @@ impl Survey {
             };
             replica.behind.then(|| format!("\n  partition {id}: {store} {doing}"))
         };
-        replicas.filter_map(line).collect()
+        replicas
+            .filter_map(line)
+            .chain(self.volumes.troubles().iter().map(|it| format!("\n  {it}")))
+            .collect()
     }
 
     fn advice_on_degraded(&self) -> String {

@@ -6,12 +6,16 @@ use tablestack_net::Access;
 use tablestack_sql::client::{Client, Error, Piece};
 use tokio::time::timeout;
 
+/// A warning names so many files.
+const NAMED: usize = 64;
+
 impl Survey {
     /// Leaves the files unnamed if SQL does not answer soon.
     pub async fn name_lost_files(&mut self, access: &Access, patience: Duration) {
         let naming = async {
             for partition in self.partitions.iter_mut().filter(|partition| partition.lost_values > 0) {
-                partition.lost_files = first_column(access, &partition.query_for_lost_files()).await?;
+                let query = format!("{} limit {NAMED}", partition.query_for_lost_files());
+                partition.lost_files = first_column(access, &query).await?;
             }
             Ok::<_, Error>(())
         };
@@ -24,10 +28,9 @@ impl PartitionView {
         // Both numbers have 32 bits, and a size is at most a block's.
         let keys = self.some_lost.iter().map(|&(size, checksum)| u64::from(size) << 32 | u64::from(checksum));
         let (id, keys) = (self.partition_id, Vec::from_iter(keys.map(|key| key.to_string())).join(", "));
-        format!(
-            "select distinct path from blocks \
-             where partition_id = {id} and size * 4294967296 + checksum in ({keys}) order by path"
-        )
+        let small = (!keys.is_empty()).then(|| format!(" or size * 4294967296 + checksum in ({keys})"));
+        let small = small.unwrap_or_default();
+        format!("select distinct path from blocks where partition_id = {id} and (lost{small}) order by path")
     }
 
     pub(super) fn warning_of_loss(&self) -> Option<String> {
@@ -37,13 +40,13 @@ impl PartitionView {
             files if files.is_empty() => {
                 format!("those; for files, see `tablestack sql \"{}\"`", self.query_for_lost_files())
             }
-            files if count > self.some_lost.len() as u64 => {
+            files if count > NAMED as u64 || self.lost_files.len() == NAMED => {
                 format!("{files}, among others; replace or delete them")
             }
             files => format!("{files}; replace or delete them"),
         };
         Some(format!(
-            "partition {id} has {count} damaged blocks, small files or messages, and no store has the bytes of {which}"
+            "partition {id} has {count} damaged volumes, small files or messages, and no store has the bytes of {which}"
         ))
     }
 }

@@ -6,8 +6,10 @@
 mod advice;
 mod lost;
 mod repair;
+mod volumes;
 
 pub use repair::{RepairState, RepairView};
+pub use volumes::VolumesView;
 
 use crate::{Exit, OrExit};
 use futures::future::join_all;
@@ -34,6 +36,7 @@ pub struct Survey {
     pub health: Health,
     pub nodes: Vec<StoreView>,
     pub partitions: Vec<PartitionView>,
+    pub volumes: VolumesView,
     /// Some of the workers that seem to be broken.
     pub set_aside: Vec<SetAside>,
     /// All else that the partitions' services warn of.
@@ -88,7 +91,7 @@ pub struct PartitionView {
     /// Why it cannot elect a leader, if that will not pass by itself.
     pub stuck: Option<Stuck>,
     pub replicas: Vec<ReplicaView>,
-    /// How many small files, blocks and messages are known to be damaged on every store.
+    /// How many small files and messages are known to be damaged on every store, and how many volumes on every holder.
     pub lost_values: u64,
     /// Some of the files that those belong to, once they have been [looked up](Survey::name_lost_files).
     pub lost_files: Vec<String>,
@@ -179,8 +182,10 @@ impl Survey {
         let (set_aside, alerts) = sort_alerts(replicas().flat_map(|replica| &replica.alerts));
         let repair = RepairView::of(&map, replicas());
         let is_closed = repair.as_ref().is_some_and(|repair| repair.state != RepairState::Done);
+        let volumes = VolumesView::of(&map, &Vec::from_iter(stores()), &alerts);
         Ok(Survey {
-            health: if is_closed { Health::Unavailable } else { health },
+            health: if is_closed { Health::Unavailable } else { health.max(volumes.health()) },
+            volumes,
             nodes: nodes.collect(),
             partitions,
             set_aside,
@@ -205,6 +210,7 @@ impl Survey {
             health: Health::Unavailable,
             nodes,
             partitions: Vec::new(),
+            volumes: VolumesView::default(),
             set_aside: Vec::new(),
             alerts: Vec::new(),
             repair: None,
@@ -336,7 +342,7 @@ impl PartitionView {
         let gaps = claimant.map(|(_, leader)| leader.gaps.clone()).unwrap_or_default();
         PartitionView {
             partition_id: id,
-            lost_values: gaps.lost,
+            lost_values: gaps.lost + claimant.map_or(0, |(_, leader)| leader.protection.with_lost_blocks),
             lost_files: Vec::new(),
             some_lost: gaps.some_lost,
             kind: match partition.kind {
@@ -485,6 +491,7 @@ mod tests {
             repair: None,
             behind: Vec::new(),
             gaps: Default::default(),
+            protection: Default::default(),
             alerts: Vec::new(),
         };
         for has_lost_its_log in [false, true] {

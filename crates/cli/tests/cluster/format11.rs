@@ -4,6 +4,7 @@
 
 use crate::harness::{Cluster, Outcome, STORES, eventually, files_under};
 use crate::nodes::contents;
+use crate::recovery::rebuild_from;
 use futures::TryStreamExt;
 use serde::Deserialize;
 use serde_json::Value;
@@ -141,6 +142,7 @@ fn delete_all_files(cluster: &Cluster) {
         STORES.iter().all(|store| disk_for_content(cluster, store) < 64 << 10)
     });
     assert_eq!(column(cluster, "select count(*) from sys.blobs"), ["0"]);
+    assert_eq!(column(cluster, "select count(*) from sys.blocks"), ["0"]);
 }
 
 fn assert_sound(cluster: &Cluster) {
@@ -178,6 +180,33 @@ fn a_store_that_loses_its_disk_during_the_upgrade_catches_up() {
     let cluster = Cluster::recorded("killed");
     fs::remove_dir_all(cluster.path("store-2")).unwrap();
     goes_on_whole(&cluster, &expected("killed"));
+}
+
+/// The recording killed store-1 first, so its log and its segments lack the last large file.
+#[test]
+fn kills_during_the_upgrade_lose_nothing_and_a_store_that_lagged_gets_every_block() {
+    let cluster = Cluster::recorded("killed");
+    let has_volumes =
+        |store: &&str| !files_under(cluster.path(&format!("{store}/volumes")).as_ref()).is_empty();
+    let answers =
+        |query| cluster.run(&["sql", query, "--format=csv", "--timeout=5"]).text().lines().count() > 1;
+    let steps: [&dyn Fn() -> bool; 4] = [
+        &|| STORES.iter().any(has_volumes),
+        &|| STORES.iter().all(has_volumes),
+        &|| cluster.status()["volumes"]["count"].as_u64() > Some(0),
+        &|| answers("select volume from volumes where copies > 0"),
+    ];
+    for has_come in steps {
+        let _killed_when_dropped =
+            [1, 2, 3].map(|node| cluster.start_store_on(node, &format!("store-{node}")));
+        eventually("the upgrade has come to its next step", has_come);
+    }
+    cluster.heal();
+    assert_eq!(column(&cluster, "select distinct copies from volumes"), ["3"]);
+    rebuild_from(&cluster, "store-1");
+    let (found, expected) = (read_files(&cluster, "/plain/"), expected("killed").files);
+    assert!(found.contains_key("/plain/on-two-stores") && found.contains_key("/plain/sizes/9500000"));
+    assert!(found.iter().all(|(path, content)| expected.get(path) == Some(content)), "{found:?}");
 }
 
 /// Its map, its tasks' work and its waiting messages are still encoded as in format 8, and so are its checksums.

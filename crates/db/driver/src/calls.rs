@@ -221,6 +221,7 @@ mod tests {
     fn status_of(address: &str) -> Bytes {
         let map = ClusterMap::bootstrap(vec![Store::new(STORE, address, "")], 1, 1, 0);
         codec::encode(&StoreStatus {
+            unchecked_bytes: 0,
             node: STORE,
             map_version: map.version,
             history: map.history(),

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_tables::{LoadError, Source, Tables, load_value};
-use tablestack_wire::cluster::{ClusterMap, Health, PartitionKind, StoreState};
+use tablestack_wire::cluster::{ClusterMap, Health, PartitionKind, Store, StoreState};
 use tablestack_wire::content::Extent;
 use tablestack_wire::holders::Protection;
 use tablestack_wire::limits::{CRAMPED_DIVISOR, MAX_BATCH_BYTES};
@@ -194,6 +194,15 @@ impl System {
         volume.holders().filter(|&holder| !self.holders.is_removed(holder)).collect()
     }
 
+    /// The same by their names, with commas between.
+    pub fn names_of_holders(&self, volume: &Volume) -> String {
+        let name = |holder: HolderId| {
+            let name = self.holders.holders.get(&holder).map(|row| row.name.clone());
+            name.or(holder.store().map(Store::name_of)).unwrap_or_else(|| holder.to_string().into())
+        };
+        Vec::from_iter(self.holders_of(volume).into_iter().map(name)).join(",")
+    }
+
     /// How to reach each of these holders, unless it is unknown or removed.
     pub(crate) fn sites(&self, holders: impl IntoIterator<Item = HolderId>) -> Vec<Site> {
         let site = |holder: HolderId| {
@@ -219,6 +228,8 @@ impl System {
             unsettled: (volumes.unsettled_volumes.len() as u64).max(volumes.is_scanning().into()),
             with_lost_blocks: if self.content.awaits_heirs() { 0 } else { volumes.lost_volumes.len() as u64 },
             held: holder.and_then(|holder| volumes.holding_counts.get(&holder)).map_or(0, |&count| count),
+            lacks_holders: self.holders.staying().take(self.copies()).count() < self.copies()
+                && self.holders.holders.len() >= self.map.members().count(),
             could_place: holder.is_some_and(|holder| self.holders.stays(holder)),
         }
     }

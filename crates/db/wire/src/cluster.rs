@@ -3,6 +3,7 @@
 //! The map partition makes each version, and every store keeps the newest that it has heard of on its
 //! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
+use crate::holders::Protection;
 use crate::repair::{Consent, Progress};
 use crate::roles::Credential;
 use crate::{Name, NodeId, PartitionId, Since, Time, ids};
@@ -391,6 +392,8 @@ pub struct StoreStatus {
     pub short_of: Option<Resource>,
     /// The size of its disk, less the reserve.
     pub disk_bytes: Option<u64>,
+    /// What its holder has yet to read back since it started.
+    pub unchecked_bytes: u64,
     pub ailment: Option<Ailment>,
     /// The unsafe recovery that an operator on its machine is waiting to start.
     pub consent: Option<Consent>,
@@ -450,6 +453,8 @@ pub struct ReplicaStatus {
     /// replica: itself, while its blob log may lack bytes that its rows refer to.
     pub behind: Vec<NodeId>,
     pub gaps: Gaps,
+    /// From a leader: the state of its partition's volumes.
+    pub protection: Protection,
     /// Its partition's latest repair, if there has been one.
     pub repair: Option<Progress>,
 }
@@ -477,6 +482,9 @@ pub struct Alert {
 impl Alert {
     /// The kind for a partition that refuses everything as [`OutOfStep`](crate::Refusal::OutOfStep).
     pub const OUT_OF_STEP: &str = "out_of_step";
+    /// The kinds for a separate holder whose copies cannot be counted on for now.
+    pub const HOLDER_SILENT: &str = "holder_silent";
+    pub const HOLDER_CHECKING: &str = "holder_checking";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

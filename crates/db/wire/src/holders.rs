@@ -181,6 +181,8 @@ pub struct Protection {
     pub unsettled: u64,
     /// Those of them with a block that no holder has.
     pub with_lost_blocks: u64,
+    /// Fewer holders are left than the cluster keeps copies.
+    pub lacks_holders: bool,
     /// The volumes that name the holder that was asked about.
     pub held: u64,
     /// Whether the owner could still give that holder another. A holder is drained once no owner holds or could.

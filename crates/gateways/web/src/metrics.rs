@@ -43,7 +43,7 @@ const OF_STORE: [Metric<Readings<Work>, Option<u64>>; 16] = [
     ("log_bytes", "The size of its logs.", |it| Some(it.log_bytes)),
     ("replica_threads_silent", "Threads for replicas that did not answer this scrape, whose figures are missing.", |it| Some(it.silent_replica_threads)),
     ("divergences_total", "Times that one of its replicas was found to differ from its leader, which only a bug or bad memory does.", |it| Some(it.divergences)),
-    ("lost_values", "Small files, blocks and messages of its partitions that are damaged on every store.", |it| Some(it.lost_values)),
+    ("lost_values", "Small files and messages of its partitions that are damaged on every store.", |it| Some(it.lost_values)),
     ("clock_skew_seconds", "How far its wall clock is from the cluster's clock, in whole seconds.", |it| Some(it.clock_skew?.as_secs())),
     ("tunnels", "Connections that it passes on, for clients that cannot reach another store.", |it| Some(it.tunnels)),
     ("tunnel_requests_total", "Times that it was asked for one.", |it| Some(it.tunnels_asked_for)),
@@ -65,7 +65,7 @@ const OF_REPLICA: [Metric<ReplicaReadings<Work>>; 6] = [
 ];
 
 #[rustfmt::skip]
-const OF_LEADER: [Metric<LeaderReadings<Work>>; 15] = [
+const OF_LEADER: [Metric<LeaderReadings<Work>>; 20] = [
     ("tasks_submitted_total", "Tasks that have been saved.", |it| it.tables.all_time.tasks as f64),
     ("tasks_done_total", "Tasks whose result has been recorded.", |it| it.tables.all_time.done as f64),
     ("task_reruns_total", "Attempts beyond each task's first.", |it| it.tables.all_time.reruns as f64),
@@ -77,6 +77,11 @@ const OF_LEADER: [Metric<LeaderReadings<Work>>; 15] = [
     ("workers", "Workers that take tasks from the partition.", |it| it.tables.workers as f64),
     ("slots", "Their slots.", |it| it.tables.slots as f64),
     ("slots_busy", "The slots that its tasks occupy.", |it| it.tables.busy_slots as f64),
+    ("volumes", "The volumes of large files that the partition owns.", |it| it.tables.protection.volumes as f64),
+    ("volume_bytes", "The size of their blocks, without the copies.", |it| it.tables.protection.live_bytes as f64),
+    ("volumes_unsettled", "Those that lack a copy, or are moving.", |it| it.tables.protection.unsettled as f64),
+    ("volumes_lost", "Those with a block that no holder has.", |it| it.tables.protection.with_lost_blocks as f64),
+    ("holders_down", "On partition 0: the holders that are silent or dead.", |it| it.tables.holders_down as f64),
     ("outbox_batches", "Batches for other partitions that are not known to have arrived.", |it| it.outbox_batches as f64),
     ("outbox_bytes", "Their size.", |it| it.outbox_bytes as f64),
     ("outbox_oldest_seconds", "The age of the oldest of them.", |it| it.outbox_age.as_secs_f64()),

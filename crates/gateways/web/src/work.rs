@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use tablestack_engine::Database;
 use tablestack_kernel::Os;
 use tablestack_protocol::PartitionId;
+use tablestack_protocol::cluster::{Health, StoreState};
+use tablestack_protocol::holders::Protection;
 use tablestack_protocol::jobs::Progress;
 use tablestack_store::Readings;
 
@@ -16,6 +18,9 @@ pub struct Work {
     pub workers: u64,
     pub slots: u64,
     pub busy_slots: u64,
+    pub protection: Protection,
+    /// Only partition 0 counts these.
+    pub holders_down: u64,
 }
 
 impl Work {
@@ -25,7 +30,12 @@ impl Work {
         let parts = || scheduler.unfolded_parts();
         let staying = || scheduler.sessions.iter().filter(|(_, session)| !session.draining);
         let workers = staying().filter_map(|(id, _)| scheduler.worker_rows.get(&id.worker));
+        let holders = database.holders.holders.iter().filter(|_| database.here() == PartitionId::MAP);
         Work {
+            protection: database.protection(None),
+            holders_down: holders
+                .filter(|(_, it)| it.state == StoreState::Active && it.health != Health::Up)
+                .count() as u64,
             all_time: scheduler.all_time(),
             ready: parts().map(|part| part.queued() as u64).sum(),
             running: parts().map(|part| u64::from(part.running())).sum(),

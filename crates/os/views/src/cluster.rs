@@ -52,8 +52,8 @@ view! {
         names: Integer = snapshot.files().names.entries().len(),
         /// Transactions that wait for names from other partitions.
         parked: Integer = snapshot.files().parked.len(),
-        /// The bytes of files and large messages on each of its replicas' disks.
-        stored_bytes: Integer = snapshot.content.extents().map(|extent| u64::from(extent.len)).sum::<u64>(),
+        /// The bytes of the files and large messages that it owns, without the copies.
+        stored_bytes: Integer = snapshot.content.extents().map(|extent| u64::from(extent.len)).sum::<u64>() + snapshot.volumes.live_bytes,
     }
 }
 

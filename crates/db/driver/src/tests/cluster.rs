@@ -237,6 +237,7 @@ fn status(store: u64) -> Bytes {
     let stores = HOLDERS.map(|number| Store::new(NodeId(number as u32), &number.to_string(), ""));
     let map = ClusterMap::bootstrap(stores.into(), 3, 1, 1);
     codec::encode(&StoreStatus {
+        unchecked_bytes: 0,
         node: NodeId(store as u32),
         map_version: map.version,
         history: map.history(),

@@ -125,7 +125,9 @@ impl Database {
         let out_of_step = self.streams.out_of_step.then(|| Alert::out_of_step(self.here()));
         let of_services =
             self.application.services.iter().flat_map(|service| service.alerts(self.tables.as_ref()));
-        broken.into_iter().chain(out_of_step).chain(of_services).collect()
+        let of_holders =
+            (self.here() == PartitionId::MAP).then(|| self.holders.alerts()).into_iter().flatten();
+        broken.into_iter().chain(out_of_step).chain(of_holders).chain(of_services).collect()
     }
 
     /// Reads every row, and describes the first broken invariant.

@@ -7,9 +7,12 @@ pub(crate) use placement::Wishes;
 use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
-use tablestack_wire::HolderId;
-use tablestack_wire::cluster::{Health, StoreState};
+use tablestack_wire::cluster::{Alert, Health, StoreState};
 use tablestack_wire::holders::Holder;
+use tablestack_wire::{HolderId, Name};
+
+/// So many holders are named in alerts.
+const ALERTS: usize = 16;
 
 /// Totals over the holders that are active and up.
 #[derive(Clone, Default, Tables)]
@@ -60,6 +63,43 @@ impl Holders {
     /// Whether its volumes need no other holder in its place.
     pub fn stays(&self, holder: HolderId) -> bool {
         matches!(self.standing(holder), (StoreState::Active, Health::Up | Health::Silent))
+    }
+
+    /// The holders that have a row, and [stay](Self::stays).
+    pub(crate) fn staying(&self) -> impl Iterator<Item = HolderId> {
+        self.holders.iter().map(|&(holder, _)| holder).filter(|&holder| self.stays(holder))
+    }
+
+    /// What an operator should know of the separate holders. Each store speaks for its own.
+    pub(crate) fn alerts(&self) -> impl Iterator<Item = Alert> {
+        let separate =
+            self.holders.iter().filter(|(id, row)| id.store().is_none() && row.state != StoreState::Removed);
+        let alerts = separate.filter_map(|(_, row)| {
+            let (kind, detail) = match row.health {
+                Health::Dead => (
+                    "holder_dead",
+                    "its volumes are copied elsewhere; start it, or see `tablestack node remove`",
+                ),
+                _ if row.state != StoreState::Active => return None,
+                Health::Silent => (Alert::HOLDER_SILENT, "it does not answer; start it again"),
+                Health::Up if row.unchecked_bytes > 0 => {
+                    (Alert::HOLDER_CHECKING, "it is verifying its volumes")
+                }
+                Health::Up if row.room_bytes == 0 => {
+                    ("holder_full", "it takes no blocks; delete files, or add holders")
+                }
+                Health::Up => return None,
+            };
+            Some(Alert {
+                kind: Name::new_static(kind),
+                subject: row.name.clone(),
+                detail: Name::new_static(detail),
+            })
+        });
+        // Those that make the cluster degraded must not be crowded out.
+        let (urgent, others): (Vec<_>, Vec<_>) =
+            alerts.partition(|it| [Alert::HOLDER_SILENT, Alert::HOLDER_CHECKING].contains(&&*it.kind));
+        urgent.into_iter().chain(others).take(ALERTS)
     }
 
     pub fn serves(&self, holder: HolderId) -> bool {

@@ -136,7 +136,7 @@ impl Volume {
     }
 
     /// Whether a holder has asked all the others for the block at this offset in vain, or no holder is left.
-    fn has_lost(&self, offset: u32) -> bool {
+    pub fn has_lost(&self, offset: u32) -> bool {
         self.holdings.is_empty() || self.holdings.iter().any(|holding| holding.lost.contains(&offset))
     }
 }

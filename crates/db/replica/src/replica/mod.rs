@@ -253,6 +253,7 @@ impl Replica {
             alerts: self.leader.as_ref().map_or_else(Vec::new, |_| self.database.alerts()),
             behind: self.leader.as_ref().map_or_else(Vec::new, |leader| leader.followers.behind()),
             gaps: Gaps::default(),
+            protection: self.leader.as_ref().map(|_| self.database.protection(None)).unwrap_or_default(),
             repair: self.repair(),
         }
     }

@@ -1,6 +1,7 @@
 //! All that a query can name: the stored tables, the views, and the procedures of `CALL`.
 
 mod columns;
+mod holders;
 mod partitions;
 mod replicas;
 mod stored;
@@ -20,9 +21,11 @@ use tablestack_wire::procedure::Signature;
 use tablestack_wire::roles::Credential;
 
 /// The views that every application has.
-static BUILT_IN: [&View; 5] = [
+static BUILT_IN: [&View; 7] = [
     &replicas::PARTITIONS,
     &replicas::REPLICAS,
+    &holders::HOLDERS,
+    &holders::VOLUMES,
     &partitions::STREAMS,
     &partitions::EVENTS,
     &columns::COLUMNS,
@@ -63,6 +66,8 @@ impl Catalog {
         let shapes = views.iter().map(|view| view.shape).collect();
         Catalog { views, shapes, own_views: 0, questions: BTreeMap::new(), procedures: Vec::new() }
             .question::<replicas::TheMap>()
+            .question::<holders::AllHolders>()
+            .question::<holders::HoldingCounts>()
     }
 
     pub fn view(mut self, view: &'static View) -> Catalog {

@@ -23,7 +23,7 @@ view! {
     PARTITIONS = "partitions", gathered(partitions) |row: Partition| {
         /// Its number.
         partition_id: Integer = row.id.0,
-        /// `map`, `work` or `bulk`.
+        /// `map` or `work`, or `bulk` for an owner of the large files of format 11.
         kind: Text = describe_kind(row.in_map.kind),
         /// Live: the node that leads it, if any says so.
         leader: Text = &row.leader()?.node,

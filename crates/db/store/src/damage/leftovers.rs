@@ -99,6 +99,7 @@ mod tests {
                 applied: 1,
                 behind: Vec::new(),
                 gaps: Gaps::default(),
+                protection: Default::default(),
                 alerts: Vec::new(),
             };
             let (map, map_version, replicas) = (map.clone(), map.version, vec![replica]);
@@ -106,6 +107,7 @@ mod tests {
             (
                 node,
                 Some(StoreStatus {
+                    unchecked_bytes: 0,
                     node,
                     map,
                     map_version,

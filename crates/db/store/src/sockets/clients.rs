@@ -142,6 +142,7 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
         replicas,
         short_of,
         disk_bytes: *node.disk_bytes.lock(),
+        unchecked_bytes: node.holding.holder.unchecked_bytes(),
         ailment: node.ailment(),
         consent: node.consent.lock().clone(),
         uptime: node.started_at.elapsed(),

@@ -8,8 +8,10 @@ use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tablestack_engine::Database;
+use tablestack_engine::volumes::Volume;
 use tablestack_protocol::content::{Content, Extent, Striped};
 use tablestack_protocol::files::Node;
+use tablestack_protocol::volumes::Place;
 use tablestack_protocol::{Inode, JobId, Name, PartitionId, TaskRef, UploadId};
 use tablestack_sql::view::{Piece, Size, Source, Wanted, collect_in_portions, pieces};
 use tablestack_sql::{Question, Result, view};
@@ -64,8 +66,14 @@ view! {
         size: Integer = row.extent.len,
         /// The CRC-32 of its bytes, inverted if it would mistake them for zeros.
         checksum: Integer = row.extent.checksum,
-        /// The partition whose replicas have its bytes.
+        /// The partition that owns its bytes. Those of a small file are on that partition's replicas.
         partition_id: Integer = row.partition.0,
+        /// For a large file: the volume that it is in.
+        volume: Text = row.place()?.0.volume.to_string(),
+        /// For a large file: that volume's holders, with commas between.
+        holders: Text = row.owner?.names_of_holders(row.place()?.1),
+        /// For a large file: whether no holder has it.
+        lost: Boolean = row.place()?.1.has_lost(row.extent.address.offset) && !row.owner?.content.awaits_heirs(),
     }
 }
 
@@ -157,6 +165,8 @@ struct Block<'a> {
     number: u64,
     extent: Extent,
     partition: PartitionId,
+    /// The rows of the partition that owns a large file's block.
+    owner: Option<&'a Database>,
 }
 
 enum File<'a> {
@@ -165,6 +175,10 @@ enum File<'a> {
 }
 
 impl Block<'_> {
+    fn place(&self) -> Option<(Place, &Volume)> {
+        self.owner?.place_of(self.extent)
+    }
+
     fn path(&self) -> Option<Cow<'_, str>> {
         match &self.file {
             File::Small(named) => named.path().into_text().map(Cow::from),
@@ -173,7 +187,7 @@ impl Block<'_> {
     }
 }
 
-/// A bulk partition knows uploads, and not files. It is told which of its uploads have a path.
+/// An owner knows uploads, and not files. It is told which of its uploads have a path.
 async fn plan_blocks(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
     let mut givens = share_out(wanted).await?;
     let answers = wanted.snapshot.ask_each(ask_of_shares(&givens, Uploads)).await?;
@@ -195,6 +209,7 @@ fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
                 number: 0,
                 extent,
                 partition,
+                owner: None,
             }),
             _ => None,
         }
@@ -210,6 +225,7 @@ fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
                         number,
                         extent,
                         partition: source.here(),
+                        owner: Some(&source.snapshot),
                     })
                 },
             )

@@ -288,6 +288,7 @@ impl Store {
             }
             Ask::Status { known_map } => {
                 let status = StoreStatus {
+                    unchecked_bytes: 0,
                     node: self.node,
                     map: incarnation.replica_thread.map().news_since(*known_map),
                     map_version: incarnation.replica_thread.map().version,

@@ -1,0 +1,75 @@
+//! How well the large files are protected. The owners' leaders count their volumes, and partition 0 watches the holders.
+
+use super::Health;
+use serde::Serialize;
+use std::collections::BTreeMap;
+use tablestack_protocol::cluster::{self, Alert, ClusterMap, ReplicaRole, StoreState, StoreStatus};
+
+#[derive(Default, Serialize)]
+pub struct VolumesView {
+    pub count: u64,
+    /// The size of their blocks, without the copies.
+    pub bytes: u64,
+    /// Those that are short of a whole copy, or are moving. Those with a lost block are not counted.
+    pub unsettled: u64,
+    /// The holders that do not answer, and whose volumes are not yet copied elsewhere.
+    pub silent_holders: Vec<String>,
+    /// The holders that are reading back what they found at their start.
+    pub checking_holders: Vec<String>,
+    /// The cluster has fewer holders than it keeps copies, so waiting does not help.
+    pub lacks_holders: bool,
+}
+
+impl VolumesView {
+    pub(super) fn of(map: &ClusterMap, stores: &[&StoreStatus], alerts: &[Alert]) -> VolumesView {
+        let mut leaders = Vec::from_iter(stores.iter().flat_map(|store| &store.replicas));
+        leaders.retain(|replica| replica.role == ReplicaRole::Leader);
+        // A leader that has been replaced may not know it yet.
+        leaders.sort_by_key(|leader| leader.term);
+        let owners = BTreeMap::from_iter(leaders.iter().map(|leader| (leader.partition, leader.protection)));
+        let mut view = VolumesView::default();
+        for owner in owners.values() {
+            view.count += owner.volumes;
+            view.bytes += owner.live_bytes;
+            view.unsettled += owner.unsettled.saturating_sub(owner.with_lost_blocks);
+            view.lacks_holders |= owner.lacks_holders && owner.unsettled > 0;
+        }
+        let named = |kind| alerts.iter().filter(move |it| it.kind == kind).map(|it| it.subject.to_string());
+        view.silent_holders.extend(named(Alert::HOLDER_SILENT));
+        view.checking_holders.extend(named(Alert::HOLDER_CHECKING));
+        for (node, store) in map.members().filter(|(_, store)| store.state == StoreState::Active) {
+            match stores.iter().find(|status| status.node == node) {
+                Some(status) if status.unchecked_bytes > 0 => {
+                    view.checking_holders.push(store.name.to_string())
+                }
+                None if store.health != cluster::Health::Dead => {
+                    view.silent_holders.push(store.name.to_string())
+                }
+                _ => {}
+            }
+        }
+        view
+    }
+
+    pub(super) fn health(&self) -> Health {
+        if self.troubles().is_empty() { Health::Healthy } else { Health::Degraded }
+    }
+
+    /// Why some large file may be short of a copy for now.
+    pub(super) fn troubles(&self) -> Vec<String> {
+        let (unsettled, count) = (self.unsettled, self.count);
+        let filling = (unsettled > 0 && !self.lacks_holders).then(|| {
+            format!("{unsettled} of {count} volumes lack a copy or are moving; if that lasts, see the table `holders`")
+        });
+        let silent =
+            self.silent_holders.iter().map(|it| format!("{it} does not answer, and may hold volumes"));
+        let checking = self.checking_holders.iter().map(|it| format!("{it} is verifying its volumes"));
+        silent.chain(checking).chain(filling).filter(|_| count > 0).collect()
+    }
+
+    pub(super) fn warning(&self) -> Option<String> {
+        let count = self.unsettled;
+        self.lacks_holders
+            .then(|| format!("{count} volumes have too few copies; they need holders to copy to"))
+    }
+}
