@@ -1,6 +1,6 @@
 //! What the kernel alone costs for each task of a job, on one replica.
 //!
-//!     [PARTITIONS=16] [HOP_MS=0] cargo bench -p tablestack-kernel -- [SHAPE [TASKS] | /PATH/OF/JOB.jsonl]
+//!     [PARTITIONS=16] [HOP_MS=0] cargo bench -p tablestack-kernel --bench shapes -- [SHAPE [TASKS] | /PATH/OF/JOB.jsonl]
 //!
 //! All partitions run on this thread in made-up time, without Raft or I/O, and only the time inside
 //! them counts. It is for profiling: bytes are zeros and nothing is verified. `tablestack bench` is

@@ -31,6 +31,8 @@ pub struct Holders {
     pub(crate) serving: u64,
     /// Their room together, in MiB.
     room_mib: u64,
+    /// The tick at which the partition last heard that a holder was up again.
+    pub last_return: u64,
     /// On partition 0: the version of the map that the stores' holders agree with.
     pub(crate) map_version: u64,
 }

@@ -53,6 +53,9 @@ impl Txn {
 
     pub(crate) fn on_holder(&mut self, holder: HolderId, row: Holder) {
         let before = self.holders.standing(holder);
+        if before.1 != Health::Up && row.health == Health::Up && self.holders.holders.contains(&holder) {
+            self.system.holders.last_return = self.ticks();
+        }
         self.system.holders.set(holder, row);
         if !self.holders.stays(holder) && self.holders.standing(holder) != before {
             self.system.volumes.scan_holder(holder);

@@ -1,5 +1,6 @@
 //! Tasks that rest because an input is out of reach are neither lost nor doubled, and do not rest for good.
 
+use crate::holders::beat;
 use crate::puppet::{DONE, Puppet};
 use crate::scenario::{Call, Kernel, MAP, Scenario};
 use tablestack_engine::{Header, Service};
@@ -308,4 +309,18 @@ fn those_of_a_file_that_is_back_do_not_wait_for_a_turn_of_each_reader_of_another
         assert_eq!(readers.work(245, |job| job == mended).0, 40);
         assert_eq!(readers.mend(), 40);
     }
+}
+
+#[test]
+fn all_of_them_try_once_more_when_a_holder_returns() {
+    let readers = &mut Readers::new();
+    readers.scenario.hear(beat(0, 0));
+    let paths = Vec::from_iter((0..8).map(|number| format!("/{number}")));
+    paths.iter().for_each(|path| readers.put(KEEPER, path));
+    let jobs = Vec::from_iter(paths.iter().map(|path| readers.submit(&path[1..], 1, path)));
+    readers.work(100, |_| false);
+    readers.scenario.hear(beat(0, 0));
+    assert_eq!(readers.work(3, |job| job == jobs[7]), (1, 7));
+    assert_eq!(readers.work(10, |_| false), (0, 0));
+    assert_eq!(readers.mend(), 7);
 }

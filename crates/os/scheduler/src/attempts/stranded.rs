@@ -5,6 +5,8 @@
 //! wrong guess can cost is another attempt, or a rest. A scout that is given back says nothing about a file that has been
 //! replaced meanwhile, so a [recheck](super::rechecks) follows.
 //!
+//! Every store contains a holder, and every partition hears when a holder returns. All readers then try again, once.
+//!
 //! One file may be back while another is not, and has many readers. So every other scout is a *sample*: one task for each
 //! job and set of inputs that has been tried in vain.
 
@@ -64,11 +66,15 @@ impl Scheduler {
     /// Lets out the scouts that are due, and forgets the partitions whose scouts have not come back.
     pub(crate) fn review_stranded(&mut self, system: &System) {
         for keeper in self.stranded.iter().map(|row| row.0).collect::<Vec<_>>() {
-            let Some(&Stranded { scout: (job, number), is_out, due, .. }) = self.stranded.get(&keeper) else {
+            let Some(&Stranded { scout: (job, number), is_out, due, began, .. }) = self.stranded.get(&keeper)
+            else {
                 continue;
             };
             let has_ended = || !self.is_open(job) || self.task(job, number).is_none_or(Task::has_ended);
+            // The rest keeps a holder that comes and goes from filling the slots with attempts in vain.
+            let is_back = system.holders.last_return > began && system.ticks() >= began + REST_TICKS;
             let is_over = match is_out {
+                _ if is_back => true,
                 true => system.ticks() >= due || has_ended(),
                 false => system.ticks() >= due && self.let_out_scout(system, keeper).is_none(),
             };
