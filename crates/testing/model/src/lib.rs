@@ -21,7 +21,8 @@ pub const MOVES: &str = "a linked block moves after a fault";
 const COPIES: usize = 3;
 const HOLDERS: usize = 4;
 const MOST_FAULTS: u8 = 2;
-const MOST_MOVES: u8 = 2;
+/// The first three holders are alike, so only one of them and the fourth ever lose or gain a holding.
+const MOVERS: [usize; 2] = [0, COPIES];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
@@ -34,9 +35,9 @@ pub enum Bug {
     /// A holder deletes a volume that the owner has not issued yet.
     DeleteUnissued,
     MoveWhenOpen,
-    /// The old holding goes before its successor has reported.
+    /// A holding that is filling counts as a copy.
     DropBeforeFilled,
-    /// The report of a cancelled holding counts for a later one.
+    /// A report counts although its holding has a new number.
     IgnoreHoldingNumbers,
     /// A holder asks again while it still acts on an earlier answer.
     OverlapAnswers,
@@ -55,8 +56,6 @@ pub struct State {
     holders: [Holder; HOLDERS],
     /// Which holders have answered the writer's `Put`.
     answered: [bool; COPIES],
-    /// By holding number, whether a report that it is whole has been sent. Such a report may arrive at any later time.
-    reported: [bool; MOST_MOVES as usize],
     faults: u8,
 }
 
@@ -64,9 +63,7 @@ pub struct State {
 struct Owner {
     volume: Volume,
     row: Row,
-    holdings: [bool; HOLDERS],
-    moving: Option<Move>,
-    moves_begun: u8,
+    holdings: [Holding; HOLDERS],
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -86,11 +83,12 @@ enum Row {
     Freed,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct Move {
-    leaving: usize,
-    filling: usize,
-    number: u8,
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Holding {
+    #[default]
+    Absent,
+    Filling,
+    Whole,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -100,6 +98,8 @@ struct Holder {
     answers: [Answer; 2],
     /// The holder has swept the closed volume, so the owner does not list its blocks again.
     has_swept: bool,
+    /// It has reported its holding whole, under the number that the holding still has. The report may arrive at any time.
+    has_reported: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -119,8 +119,8 @@ enum Answer {
     Delete,
     /// No row covers the block.
     Sweep,
-    /// The holder must have the block, and then reports the holding if that is filling.
-    Hold { filling: Option<u8> },
+    /// The holder must have the block. If the holding is filling under the answer's number, the holder then reports it.
+    Hold { reports: bool },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,11 +131,11 @@ pub enum Step {
     Free,
     Close,
     Forget,
-    BeginMove {
-        leaving: usize,
-    },
-    CancelMove,
-    EndMove,
+    /// A holding becomes filling under a new number: it is new or offered, or its holder has died or lacks a block.
+    Number(usize),
+    HearReport(usize),
+    /// This holder is draining, dead or one too many. Its holding goes, since enough others are whole.
+    Settle(usize),
     Ask(usize),
     /// A holder takes the next step that one of its answers calls for.
     Act {
@@ -153,10 +153,8 @@ impl Protocol {
     fn answer(&self, State { owner, holders, .. }: &State, holder: usize) -> Answer {
         match (owner.volume, owner.row) {
             (Volume::Unissued, _) if !self.has(Bug::DeleteUnissued) => Answer::Leave,
-            _ if !owner.holdings[holder] => Answer::Delete,
-            (_, Row::Live) => {
-                Answer::Hold { filling: owner.moving.filter(|it| it.filling == holder).map(|it| it.number) }
-            }
+            _ if owner.holdings[holder] == Holding::Absent => Answer::Delete,
+            (_, Row::Live) => Answer::Hold { reports: owner.holdings[holder] == Holding::Filling },
             (Volume::Open, Row::Freed) => Answer::Delete,
             (Volume::Open, _) if self.has(Bug::SweepWhenOpen) => Answer::Delete,
             (Volume::Open, _) => Answer::Leave,
@@ -167,11 +165,13 @@ impl Protocol {
 
     /// Returns whether the step is possible.
     fn take(&self, state: &mut State, step: Step) -> bool {
-        let State { owner, holders, answered, reported, faults } = state;
+        let State { owner, holders, answered, faults } = state;
+        let is_movable =
+            owner.volume == Volume::Closed || owner.volume == Volume::Open && self.has(Bug::MoveWhenOpen);
         match step {
             Step::Open if owner.volume == Volume::Unissued => {
                 owner.volume = Volume::Open;
-                owner.holdings[..COPIES].fill(true);
+                owner.holdings[..COPIES].fill(Holding::Whole);
             }
             Step::Put(holder) if holder < COPIES && owner.volume != Volume::Unissued && !answered[holder] => {
                 if holders[holder].has_swept && !self.has(Bug::PutAfterSweep) {
@@ -201,30 +201,27 @@ impl Protocol {
             Step::Forget if owner.volume == Volume::Closed && owner.row != Row::Live => {
                 *owner = Owner { volume: Volume::Gone, ..Owner::default() };
             }
-            Step::BeginMove { leaving } if owner.holdings[leaving] && owner.moves_begun < MOST_MOVES => {
-                let Some(filling) = owner.holdings.iter().position(|&holds| !holds) else { return false };
-                owner.holdings[filling] = true;
-                owner.moving = Some(Move { leaving, filling, number: owner.moves_begun });
-                owner.moves_begun += 1;
-                return owner.volume == Volume::Closed || self.has(Bug::MoveWhenOpen);
+            Step::Number(holder) if is_movable => {
+                owner.holdings[holder] = Holding::Filling;
+                if !self.has(Bug::IgnoreHoldingNumbers) {
+                    holders[holder].outdate_reports();
+                }
             }
-            Step::CancelMove => {
-                let Some(Move { filling, .. }) = owner.moving.take() else { return false };
-                owner.holdings[filling] = false;
+            // A holder that is told of no row has all that the rows name.
+            Step::HearReport(holder) if holders[holder].has_reported || owner.row != Row::Live => {
+                return std::mem::replace(&mut owner.holdings[holder], Holding::Whole) == Holding::Filling;
             }
-            Step::EndMove => {
-                let Some(Move { leaving, number, .. }) = owner.moving.take() else { return false };
-                owner.holdings[leaving] = false;
-                // A holder that is told of no row has all that the rows name.
-                return reported[usize::from(number)]
-                    || owner.row != Row::Live
-                    || self.has(Bug::IgnoreHoldingNumbers) && reported.contains(&true)
-                    || self.has(Bug::DropBeforeFilled);
+            Step::Settle(unwanted) if is_movable => {
+                owner.holdings[unwanted] = Holding::Absent;
+                let counts = |&it: &Holding| {
+                    it == Holding::Whole || it == Holding::Filling && self.has(Bug::DropBeforeFilled)
+                };
+                return owner.holdings.into_iter().filter(counts).count() == COPIES;
             }
             Step::Ask(holder) => {
                 let answer = self.answer(state, holder);
                 let answers = &mut state.holders[holder].answers;
-                // The first three holders are alike, so the bug is planted in the fourth alone.
+                // One holder with this bug is enough.
                 let keeps_last = self.has(Bug::OverlapAnswers) && holder == COPIES;
                 *answers = [answer, if keeps_last { answers[0] } else { Answer::Leave }];
             }
@@ -253,8 +250,8 @@ impl Protocol {
                 holder.bytes = Bytes::Synced;
                 return true;
             }
-            (Answer::Hold { filling: Some(number) }, _) => state.reported[usize::from(number)] = true,
-            (Answer::Hold { filling: None }, _) => holder.bytes = Bytes::Synced,
+            (Answer::Hold { reports: true }, _) => holder.has_reported = true,
+            (Answer::Hold { reports: false }, _) => holder.bytes = Bytes::Synced,
         }
         holder.answers[answer] = Answer::Leave;
         true
@@ -271,15 +268,30 @@ impl Protocol {
             try_to(Step::Ask(holder));
             while try_to(Step::Act { holder, answer: 0 }) {}
         }
-        let should_have = |holder: usize| state.owner.row == Row::Live && state.owner.holdings[holder];
+        let should_have =
+            |holder: usize| state.owner.row == Row::Live && state.owner.holdings[holder] != Holding::Absent;
         (0..HOLDERS).all(|holder| (state.holders[holder].bytes != Bytes::Absent) == should_have(holder))
+    }
+}
+
+impl Holder {
+    fn outdate_reports(&mut self) {
+        self.has_reported = false;
+        for answer in &mut self.answers {
+            if let Answer::Hold { reports } = answer {
+                *reports = false;
+            }
+        }
     }
 }
 
 impl State {
     /// The holders that the rows name.
     fn named(&self) -> impl Iterator<Item = &Holder> {
-        self.holders.iter().zip(self.owner.holdings).filter_map(|(holder, holds)| holds.then_some(holder))
+        self.holders
+            .iter()
+            .zip(self.owner.holdings)
+            .filter_map(|(holder, it)| (it != Holding::Absent).then_some(holder))
     }
 
     fn is_safe(&self) -> bool {
@@ -298,9 +310,10 @@ impl Model for Protocol {
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Open, Link, Free, Close, Forget, CancelMove, EndMove]);
-        // The first three holders are alike, so only one of them ever leaves.
-        steps.extend([BeginMove { leaving: 0 }, BeginMove { leaving: COPIES }]);
+        steps.extend([Open, Link, Free, Close, Forget]);
+        steps.extend(
+            MOVERS.into_iter().flat_map(|holder| [Number(holder), HearReport(holder), Settle(holder)]),
+        );
         for holder in 0..HOLDERS {
             steps.extend([Put(holder), Ask(holder), Fault(holder)]);
             steps.extend([0, 1].map(|answer| Act { holder, answer }));
@@ -317,7 +330,7 @@ impl Model for Protocol {
             Property::always(SAFE, |_, state: &State| state.is_safe()),
             Property::always(TIDY, |protocol: &Protocol, state| protocol.comes_tidy(state)),
             Property::sometimes(MOVES, |_, State { owner, faults, .. }: &State| {
-                owner.row == Row::Live && !owner.holdings[0] && *faults > 0
+                owner.row == Row::Live && owner.holdings[0] == Holding::Absent && *faults > 0
             }),
         ]
     }
