@@ -1,10 +1,11 @@
 //! What goes wrong. Each fault is a short sequence of steps that ends by mending what it broke.
 //!
 //! **The rule on disks.** A disk is *harmed* from the moment that it is emptied, rolled back or damaged
-//! until all its store's replicas have recovered. Fewer than half as many disks as a partition has
+//! until all its store's replicas have recovered, and its volumes are mended or replaced. Fewer than half as many disks as a partition has
 //! replicas are ever harmed at once. No promise covers more, and nothing else is held back.
 
 use crate::chance::{a_while, pick};
+use crate::holder_faults::{self, HolderFault};
 use crate::old_disks::{self, Archive};
 use crate::world::{Disk, Endpoint, LONGEST_DELAY, Sim, Wear, Weather, World, lock};
 use crate::{Climate, STORM};
@@ -13,12 +14,13 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tablestack_engine::Database;
 use tablestack_replica::Shortage;
 use tablestack_wire::cluster::ReplicaRole;
 use tablestack_wire::cluster::Resource;
-use tablestack_wire::{NodeId, PartitionId};
+use tablestack_wire::{HolderId, NodeId, PartitionId};
 use tokio::time::sleep;
 
 /// In the milder climates, a store has this long to come back before the next is harmed.
@@ -56,6 +58,9 @@ pub enum Fault {
     WakeReplacedStore,
     /// As soon as some excuse takes a step, a disk goes back to before that, and another store is cut off.
     HarmAtStepOfExcuse,
+    /// Bits flip in a store's volumes.
+    RotVolumes,
+    OnHolder(HolderFault),
 }
 
 /// An application's long-lived client processes, numbered from 0. There is at least one.
@@ -87,14 +92,14 @@ enum Harm {
 use Fault::*;
 
 const ON_ONE_STORE: &[Fault] =
-    &[KillStore, CutStoresPower, KillLeaderAndWorkers, PauseStore, IsolateStore, HarmDisk];
+    &[KillStore, CutStoresPower, KillLeaderAndWorkers, PauseStore, IsolateStore, HarmDisk, RotVolumes];
 const ON_WORKERS: &[Fault] = &[KillWorker, KillWorker, PauseWorker, IsolateWorker, DismissWorker];
 const ON_ALL: &[Fault] =
     &[CutAllPower, CutAtRandom, BadWeather, SlowDisk, FullDisk, WrongClock, RollBackWitness];
 pub const ON_OLD_DISKS: &[Fault] = &[RollBackWitnessFar, RollBackWitnessFar, BootstrapAgain];
 
 struct Faults<'a, W> {
-    sim: &'a Sim,
+    sim: &'a Arc<Sim>,
     workers: &'a W,
     harmed: Mutex<BTreeSet<NodeId>>,
     /// An earlier state of each disk.
@@ -119,11 +124,24 @@ pub fn draw_lanes(climate: Climate, replicas: usize, random: &mut SmallRng) -> V
     }
 }
 
+/// In the milder climates, a separate holder fails only while no store does, and only if it has no only copies.
+pub fn add_holder_faults(lanes: &mut Vec<Vec<Fault>>, climate: Climate) {
+    let faults = HolderFault::ALL.map(OnHolder);
+    match climate {
+        Climate::Storm => lanes.push(faults.into()),
+        _ if lanes.first().is_none_or(Vec::is_empty) => {}
+        Climate::Minority => lanes[0].extend(faults),
+        _ => lanes[0].extend([HolderFault::Kill, HolderFault::CutPower].map(OnHolder)),
+    }
+}
+
 impl Fault {
     pub fn harms_disks(self) -> bool {
         matches!(
             self,
             HarmDisk
+                | RotVolumes
+                | OnHolder(HolderFault::Empty | HolderFault::RollBack | HolderFault::Rot)
                 | RollBackWitness
                 | RollBackWitnessFar
                 | BootstrapAgain
@@ -134,7 +152,7 @@ impl Fault {
 }
 
 /// Returns when the storm is over, and all is mended.
-pub async fn strike(sim: &Sim, workers: &impl Workers) {
+pub async fn strike(sim: &Arc<Sim>, workers: &impl Workers) {
     // A newly bootstrapped disk counts as harmed, as an empty one does.
     let harmed = Mutex::new((1..=sim.setup.stores).map(NodeId).collect());
     let (copies, archive) = Default::default();
@@ -196,7 +214,9 @@ impl<W: Workers> Faults<'_, W> {
                 sim.world().network.pause(Endpoint::Store(node), time);
                 sleep(time).await;
             }
-            IsolateStore => self.cut(&self.around(Endpoint::Store(node), random.random()), time).await,
+            IsolateStore => {
+                self.sim.cut(&self.sim.around(Endpoint::Store(node), random.random()), time).await
+            }
             HarmDisk => {
                 self.harm_disk(node, None, random);
                 self.crash(node, true, time / 4).await;
@@ -208,11 +228,13 @@ impl<W: Workers> Faults<'_, W> {
             }
             IsolateWorker => {
                 let place = workers.place(worker);
-                self.cut(&place.map(|place| self.around(place, false)).unwrap_or_default(), time).await;
+                self.sim
+                    .cut(&place.map(|place| self.sim.around(place, false)).unwrap_or_default(), time)
+                    .await;
             }
             DismissWorker => workers.replace(worker).await,
             CutAllPower => self.cut_all_power(worker, time, random).await,
-            CutAtRandom => self.cut(&self.random_pairs(random), time).await,
+            CutAtRandom => self.sim.cut(&self.random_pairs(random), time).await,
             BadWeather => {
                 sim.world().network.weather = draw_weather(random);
                 sleep(time).await;
@@ -225,9 +247,9 @@ impl<W: Workers> Faults<'_, W> {
             }
             FullDisk => {
                 let shortage = Shortage { severe: random.random(), of: Resource::Disk, node };
-                sim.world().store(node).set_shortage(Some(shortage));
+                sim.world().set_shortage(node, Some(shortage));
                 sleep(time).await;
-                sim.world().store(node).set_shortage(None);
+                sim.world().set_shortage(node, None);
             }
             WrongClock => {
                 let wall_error_s = pick(random, &[-86_400, -3, 3, 400, 86_400]) * random.random_range(1..4);
@@ -243,6 +265,9 @@ impl<W: Workers> Faults<'_, W> {
             BootstrapAgain => self.bootstrap_again(time, random).await,
             WakeReplacedStore => self.wake_replaced_store(&stores, time, random).await,
             HarmAtStepOfExcuse => self.harm_at_step_of_excuse(&stores, time, random).await,
+            RotVolumes if self.count_as_harmed(node) => sim.world().rot(Endpoint::Store(node)),
+            RotVolumes => {}
+            OnHolder(fault) => holder_faults::inflict(sim, fault, time, random, |id| self.may_harm(id)).await,
         }
     }
 
@@ -273,7 +298,11 @@ impl<W: Workers> Faults<'_, W> {
 
     async fn crash(&self, node: NodeId, machine_survives: bool, time: Duration) {
         self.sim.world().crash(node, machine_survives);
-        self.cut(&if machine_survives { Vec::new() } else { self.around(Endpoint::Store(node), true) }, time)
+        self.sim
+            .cut(
+                &if machine_survives { Vec::new() } else { self.sim.around(Endpoint::Store(node), true) },
+                time,
+            )
             .await;
         self.sim.world().restart(node);
     }
@@ -304,28 +333,10 @@ impl<W: Workers> Faults<'_, W> {
         tokio::join!(biased; stores, workers);
     }
 
-    async fn cut(&self, pairs: &[(Endpoint, Endpoint)], time: Duration) {
-        self.sim.world().network.cut(pairs);
-        sleep(time).await;
-        self.sim.world().network.mend(pairs);
-    }
-
-    fn places(&self, with_clients: bool) -> Vec<Endpoint> {
-        let world = self.sim.world();
-        let clients = world.network.processes().filter(|_| with_clients);
-        // A store that is cut off is cut off from those that join meanwhile too.
-        (1..=self.sim.setup.most_stores).map(NodeId).map(Endpoint::Store).chain(clients).collect()
-    }
-
-    /// Both ways between one place and all others.
-    fn around(&self, here: Endpoint, with_clients: bool) -> Vec<(Endpoint, Endpoint)> {
-        self.places(with_clients).into_iter().flat_map(|other| [(here, other), (other, here)]).collect()
-    }
-
     /// A split in two, which may work one way only, or else any pairs at all.
     fn random_pairs(&self, random: &mut SmallRng) -> Vec<(Endpoint, Endpoint)> {
         let sides: Vec<(Endpoint, bool)> =
-            self.places(true).into_iter().map(|place| (place, random.random())).collect();
+            self.sim.places(true).into_iter().map(|place| (place, random.random())).collect();
         let style = random.random_range(0..3);
         let pairs = sides.iter().flat_map(|from| sides.iter().map(move |to| (from, to)));
         let cut = pairs.filter(|(from, to)| match (from.0, to.0, style) {
@@ -337,13 +348,20 @@ impl<W: Workers> Faults<'_, W> {
         cut.map(|(from, to)| (from.0, to.0)).collect()
     }
 
-    /// Returns whether the rule on disks allows that.
-    fn count_as_harmed(&self, node: NodeId) -> bool {
+    /// Whether the rule on disks allows harm to this holder's.
+    fn may_harm(&self, holder: HolderId) -> bool {
         let (mut world, mut harmed) = (self.sim.world(), lock(&self.harmed));
         world.learn_map();
+        world.note_replaced_disks();
         harmed.retain(|&other| !has_recovered(&world, other));
-        let may = harmed.iter().filter(|&&other| other != node).count() < (self.sim.setup.replicas - 1) / 2;
-        harmed.extend(may.then_some(node));
+        let all = harmed.iter().copied().map(HolderId::of_store).chain(world.copies.harmed());
+        BTreeSet::from_iter(all.filter(|&other| other != holder)).len() < (self.sim.setup.replicas - 1) / 2
+    }
+
+    /// Returns whether the rule on disks allows that.
+    fn count_as_harmed(&self, node: NodeId) -> bool {
+        let may = self.may_harm(HolderId::of_store(node));
+        lock(&self.harmed).extend(may.then_some(node));
         may
     }
 
@@ -379,7 +397,7 @@ impl<W: Workers> Faults<'_, W> {
         }
         {
             let (world, mut harmed) = (self.sim.world(), lock(&self.harmed));
-            if !harmed.iter().all(|&node| has_recovered(&world, node)) {
+            if !harmed.iter().all(|&node| has_recovered(&world, node)) || world.copies.harmed().count() > 0 {
                 return;
             }
             harmed.extend(&nodes);
@@ -400,13 +418,14 @@ impl<W: Workers> Faults<'_, W> {
         if !has_recovered(&self.sim.world(), twin) {
             return;
         }
-        let behind =
-            stores[stores.len() / 2 + 1..].iter().flat_map(|&node| self.around(Endpoint::Store(node), false));
-        self.cut(&behind.collect::<Vec<_>>(), time / 3).await;
+        let behind = stores[stores.len() / 2 + 1..]
+            .iter()
+            .flat_map(|&node| self.sim.around(Endpoint::Store(node), false));
+        self.sim.cut(&behind.collect::<Vec<_>>(), time / 3).await;
         self.sim.world().crash(twin, false);
         self.sim.world().store(twin).thaw(frozen);
         lock(&self.harmed).insert(twin);
-        self.cut(&self.around(Endpoint::Store(other), true), time / 3 * 2).await;
+        self.sim.cut(&self.sim.around(Endpoint::Store(other), true), time / 3 * 2).await;
         self.crash(twin, true, Duration::ZERO).await;
     }
 
@@ -425,7 +444,7 @@ impl<W: Workers> Faults<'_, W> {
         let Some(left) = STORM.checked_sub(self.sim.now()) else { return };
         self.harm_disk(harmed, random.random::<bool>().then_some(copy), random);
         self.sim.world().restart(harmed);
-        self.cut(&self.around(Endpoint::Store(other), true), time.min(left)).await;
+        self.sim.cut(&self.sim.around(Endpoint::Store(other), true), time.min(left)).await;
     }
 
     async fn roll_back_witness(
@@ -436,13 +455,14 @@ impl<W: Workers> Faults<'_, W> {
         random: &mut SmallRng,
     ) {
         let [leader, witness, ..] = *stores else { return };
-        let behind =
-            stores[stores.len() / 2 + 1..].iter().flat_map(|&node| self.around(Endpoint::Store(node), false));
+        let behind = stores[stores.len() / 2 + 1..]
+            .iter()
+            .flat_map(|&node| self.sim.around(Endpoint::Store(node), false));
         lock(&self.copies).insert(witness, self.sim.world().store(witness).disk.clone());
-        self.cut(&behind.collect::<Vec<_>>(), time / 3).await;
+        self.sim.cut(&behind.collect::<Vec<_>>(), time / 3).await;
         self.harm_disk(witness, copy, random);
         self.sim.world().restart(witness);
-        self.cut(&self.around(Endpoint::Store(leader), true), time / 3 * 2).await;
+        self.sim.cut(&self.sim.around(Endpoint::Store(leader), true), time / 3 * 2).await;
     }
 }
 
@@ -450,6 +470,13 @@ impl<W: Workers> Faults<'_, W> {
 pub async fn await_bootstrap(sim: &Sim) {
     for node in (1..=sim.setup.stores).map(NodeId) {
         await_joining(sim, node).await;
+    }
+    let is_heard = |world: &World| {
+        let is_heard = |it: &Database| world.holders.values().all(|holder| it.holders.serves(holder.id()));
+        world.work_databases().all(is_heard)
+    };
+    while sim.is_stormy() && !is_heard(&sim.world()) {
+        sleep(Duration::from_millis(100)).await;
     }
 }
 

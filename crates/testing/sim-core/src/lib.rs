@@ -9,6 +9,7 @@
 pub mod chance;
 pub mod checks;
 pub mod faults;
+mod holder_faults;
 mod old_disks;
 pub mod promise;
 pub mod record;
@@ -17,6 +18,7 @@ mod subject;
 pub mod world;
 
 pub use faults::Fault;
+pub use holder_faults::HolderFault;
 pub use promise::Promise;
 pub use record::{Counts, Outcome, Violation};
 pub use setup::{Climate, LONGEST_FAULT, Setup, draw_config};

@@ -9,7 +9,7 @@ pub const SNAPSHOT: Promise = Promise("Snapshot");
 pub const MAJORITY: Promise = Promise("Majority");
 /// Replicas are equal at equal indexes.
 pub const AGREEMENT: Promise = Promise("Agreement");
-/// Every replica has the bytes that its rows refer to.
+/// Every replica has the bytes that its rows refer to, and every holder those that the rows count on.
 pub const DURABILITY: Promise = Promise("Durability");
 /// The invariants of the engine and of each service hold.
 pub const INVARIANTS: Promise = Promise("Invariants");

@@ -39,7 +39,8 @@ pub struct Setup {
     pub stores: u32,
     pub replicas: usize,
     pub work_partitions: u16,
-    pub bulk_partitions: u16,
+    /// The separate holders. Each store has one more in it.
+    pub holders: u32,
     pub config: Config,
     /// One way, in fair weather.
     pub latency_ms: u64,
@@ -69,7 +70,7 @@ impl Setup {
             stores,
             replicas,
             work_partitions: pick(random, &[2, 3, 4, 6]),
-            bulk_partitions: 1,
+            holders: 0,
             config: draw_config(random),
             latency_ms: pick(random, &[1, 1, 2, 5]),
             sync_ms: pick(random, &[0, 2, 5, 20]),
@@ -88,7 +89,7 @@ impl Setup {
     pub fn map(&self) -> ClusterMap {
         let store = |number: u32| Store::new(NodeId(number), &number.to_string(), "");
         let stores = (1..=self.stores).map(store).collect();
-        ClusterMap::bootstrap(stores, self.replicas, self.work_partitions, self.bulk_partitions)
+        ClusterMap::bootstrap(stores, self.replicas, self.work_partitions, 0)
     }
 }
 

@@ -25,12 +25,12 @@ mod workers;
 mod workloads;
 
 pub use scenario::Scenario;
-pub use tablestack_sim_core::{Climate, Counts, Fault, Outcome, Promise, Violation};
+pub use tablestack_sim_core::{Climate, Counts, Fault, HolderFault, Outcome, Promise, Violation};
 
 use promise::PROGRESS;
 use sim::{Sim, simulate};
 use std::sync::Arc;
-use tablestack_sim_core::checks::{await_emptiness, await_rest};
+use tablestack_sim_core::checks::{await_emptiness, await_protection, await_rest};
 use tablestack_sim_core::record::violate;
 use tablestack_sim_core::{RECOVERY, STORM, faults, world};
 use tokio::time::{sleep, timeout};
@@ -52,9 +52,13 @@ async fn storm_and_recovery(sim: &Arc<Sim>) {
         tokio::join!(biased; strike(sim, &workers), workloads::run(sim), operator::operate(sim));
         // Whatever the network still holds arrives before the tidying up, not after it.
         sleep(world::LONGEST_DELAY).await;
-        workloads::delete_everything(sim).await;
     };
     if timeout(STORM + RECOVERY, work).await.is_err() {
+        return violate(PROGRESS, checks::describe_stall(&sim.world()));
+    }
+    let left = (STORM + RECOVERY).saturating_sub(sim.now());
+    await_protection(sim).await;
+    if timeout(left, workloads::delete_everything(sim)).await.is_err() {
         return violate(PROGRESS, checks::describe_stall(&sim.world()));
     }
     await_rest(sim).await;
@@ -62,7 +66,7 @@ async fn storm_and_recovery(sim: &Arc<Sim>) {
 }
 
 /// Returns when the storm is over, and all is mended.
-async fn strike(sim: &Sim, workers: &Workers) {
+async fn strike(sim: &Arc<Sim>, workers: &Workers) {
     match sim.scenario {
         Scenario { climate: Climate::Calm, .. } => {
             tokio::join!(biased; checks::watch_idleness(sim), checks::watch_reserves(sim));

@@ -25,6 +25,9 @@ struct Arguments {
     /// Gives every seed the large jobs that only a few have otherwise
     #[arg(long)]
     heavy: bool,
+    /// Gives every seed separate holders with their faults, and makes most files large
+    #[arg(long)]
+    bytes: bool,
     /// Has stores join, drain, leave and be rebuilt throughout
     #[arg(long)]
     moves: bool,
@@ -99,6 +102,7 @@ fn main() -> ExitCode {
         seed,
         seeds,
         heavy,
+        bytes,
         moves,
         unsafe_recovery,
         bystanders,
@@ -124,6 +128,7 @@ fn main() -> ExitCode {
     let _ = rayon::ThreadPoolBuilder::new().num_threads(threads.div_ceil(8)).build_global();
     let (next, totals, started) = (AtomicU64::new(seeds.start), Mutex::<Totals>::default(), Instant::now());
     let draw = |seed| if heavy { Scenario::draw(seed).made_heavy() } else { Scenario::draw(seed) };
+    let draw = |seed| if bytes { draw(seed).with_bytes() } else { draw(seed) };
     let draw = |seed| if moves { draw(seed).with_moves() } else { draw(seed) };
     let draw = |seed| if unsafe_recovery { draw(seed).with_unsafe_recovery() } else { draw(seed) };
     let draw = |seed| Scenario { bystanders, ..draw(seed) };

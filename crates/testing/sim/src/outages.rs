@@ -27,17 +27,12 @@ use tokio::time::{sleep, timeout};
 const HERE: PartitionId = PartitionId(2);
 const DOWN: PartitionId = PartitionId(3);
 
-/// Each partition has a store to itself.
+const HOLDER: Endpoint = Endpoint::Holder(1);
+
+/// Each partition has a store to itself, and large files have a holder to themselves.
 fn apart(seed: u64) -> Scenario {
     let scenario = Scenario::draw(seed);
-    Scenario {
-        climate: Climate::Storm,
-        stores: 6,
-        replicas: 1,
-        work_partitions: 4,
-        bulk_partitions: 1,
-        ..scenario
-    }
+    Scenario { climate: Climate::Storm, stores: 6, replicas: 1, work_partitions: 4, holders: 1, ..scenario }
 }
 
 fn store_of(sim: &Sim, partition: PartitionId) -> NodeId {
@@ -128,18 +123,21 @@ async fn take_turns(sim: &Arc<Sim>) {
 }
 
 #[test]
-fn the_first_new_file_of_a_client_that_was_idle_keeps_off_a_partition_that_is_down() {
-    // The second is a bulk partition.
-    for down in [DOWN, PartitionId(5)] {
-        let scenario = Scenario { config: Config::default(), stores: 7, bulk_partitions: 2, ..apart(0) };
+fn the_first_new_file_of_a_client_that_was_idle_keeps_off_a_partition_or_holder_that_is_down() {
+    for is_holder_down in [false, true] {
+        let scenario = Scenario { config: Config::default(), holders: 2, ..apart(0) };
         let outcome = simulate(&scenario, false, async |sim| {
             await_bootstrap(sim).await;
             let mut clients = Vec::new();
             for _ in 0..24 {
                 clients.push(sim.connect(sim.new_process(), Duration::from_secs(5)).await);
             }
-            let node = store_of(sim, down);
-            sim.world().crash(node, true);
+            let node = store_of(sim, DOWN);
+            if is_holder_down {
+                sim.world().kill_holder(HOLDER, true)
+            } else {
+                sim.world().crash(node, true)
+            }
             sleep(Duration::from_secs(8)).await;
             for (number, client) in clients.iter().enumerate() {
                 let (file, bytes) = (path(&format!("/new{number}/file")), vec![1; 100_000]);
@@ -226,16 +224,15 @@ fn a_wait_outlasts_an_outage_until_its_job_is_cancelled() {
 }
 
 #[test]
-fn tasks_whose_inputs_are_on_a_partition_that_is_down_leave_the_slots_to_others() {
-    const BULK: PartitionId = PartitionId(5);
+fn tasks_whose_inputs_are_on_a_holder_that_is_down_leave_the_slots_to_others() {
     let scenario = Scenario { config: Config::default(), workers: vec![(1, 4)], ..apart(0) };
     let outcome = simulate(&scenario, false, async |sim| {
         await_bootstrap(sim).await;
         let _workers = Workers::start(sim);
         let client = sim.connect(sim.new_process(), Duration::from_secs(30)).await;
         client.files().write(&path("/large"), &vec![1; 100_000][..], WriteOptions::default()).await.unwrap();
-        let node = store_of(sim, BULK);
-        sim.world().crash(node, true);
+        let owner = sim.world().work_databases().find(|it| !it.content.blocks.is_empty()).unwrap().here();
+        sim.world().kill_holder(HOLDER, true);
         let line = |id: u32| {
             let reads = if id.is_multiple_of(20) { r#""reads":["/large"]"# } else { "" };
             format!("{{\"id\":\"{id}\",\"group\":\"all\",\"sim\":{{{reads}}}}}\n")
@@ -250,22 +247,22 @@ fn tasks_whose_inputs_are_on_a_partition_that_is_down_leave_the_slots_to_others(
         assert_eq!(client.jobs().get("job").await.unwrap().progress.done, 380);
         let last = client.jobs().explain(&job, "380").await.unwrap().explanation;
         assert_eq!((last.task.state, last.task.attempts), (TaskState::Ready, 0));
-        assert_eq!(last.obstacle, Some(Obstacle::Outage(BULK)));
+        assert_eq!(last.obstacle, Some(Obstacle::Outage(owner)));
 
         client.jobs().cancel_and_wait(&doomed).await.unwrap();
         let deferred =
             || sim.world().work_databases().map(|it| os(it).scheduler.deferred.len()).sum::<usize>();
         assert_eq!(deferred(), 20, "what waits goes with its job");
-        sim.world().restart(node);
+        sim.world().restart_holder(HOLDER);
         let ended = timeout(Duration::from_secs(10), client.jobs().wait(&job, |_| {})).await;
         assert_eq!(ended.unwrap().unwrap().progress.done, 400);
     });
     assert_eq!(outcome.violation, None);
 }
 
-/// Four tasks on four slots read a file whose store has just been struck, and another job has an empty task. Returns how long
+/// Four tasks on four slots read a file whose holder has just been struck, and another job has an empty task. Returns how long
 /// that task took, and how often the readers were run again.
-fn first_readers(strike: impl AsyncFn(&Sim, NodeId)) -> (Duration, u64) {
+fn first_readers(strike: impl AsyncFn(&Sim)) -> (Duration, u64) {
     let scenario = Scenario { config: Config::default(), workers: vec![(1, 4)], ..apart(0) };
     let found = OnceLock::new();
     let outcome = simulate(&scenario, false, async |sim| {
@@ -288,54 +285,53 @@ fn first_readers(strike: impl AsyncFn(&Sim, NodeId)) -> (Duration, u64) {
             assert_eq!(progress.done, 4);
             found.set((took, progress.reruns)).unwrap();
         };
-        tokio::join!(biased; strike(sim, store_of(sim, PartitionId(5))), work);
+        tokio::join!(biased; strike(sim), work);
     });
     assert_eq!(outcome.violation, None);
     found.into_inner().unwrap()
 }
 
 #[test]
-fn the_first_readers_of_a_partition_whose_stores_have_ended_soon_leave_their_slots() {
-    let (took, _) = first_readers(async |sim, node| {
-        sim.world().crash(node, true);
+fn the_first_readers_of_a_holder_that_has_ended_soon_leave_their_slots() {
+    let (took, _) = first_readers(async |sim| {
+        sim.world().kill_holder(HOLDER, true);
         sleep(Duration::from_secs(20)).await;
-        sim.world().restart(node);
+        sim.world().restart_holder(HOLDER);
     });
     assert!(took < Duration::from_secs(6), "it took {took:?}");
 }
 
 #[test]
-fn readers_of_a_partition_whose_stores_stall_are_not_run_again() {
-    let (took, reruns) = first_readers(async |sim, node| {
-        sim.world().network.pause(Endpoint::Store(node), Duration::from_secs(10));
+fn readers_of_a_holder_that_stalls_are_not_run_again() {
+    let (took, reruns) = first_readers(async |sim| {
+        sim.world().network.pause(HOLDER, Duration::from_secs(10));
     });
-    assert!(took > Duration::from_secs(9), "they did not wait for the store");
+    assert!(took > Duration::from_secs(9), "they did not wait for the holder");
     assert_eq!(reruns, 0);
 }
 
 #[test]
-fn a_task_whose_upload_meets_an_outage_goes_to_another_partition() {
-    let scenario = Scenario {
-        config: Config::default(),
-        stores: 7,
-        bulk_partitions: 2,
-        workers: vec![(1, 4)],
-        ..apart(0)
-    };
+fn a_task_whose_upload_meets_an_outage_goes_on_at_another_holder() {
+    let scenario = Scenario { config: Config::default(), holders: 2, workers: vec![(1, 4)], ..apart(0) };
     let outcome = simulate(&scenario, false, async |sim| {
         await_bootstrap(sim).await;
         let _workers = Workers::start(sim);
         let client = sim.connect(sim.new_process(), Duration::from_secs(30)).await;
         let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
         let job = submit(&client, "job", line, Pace::default()).await.unwrap();
-        while sim.world().databases().all(|it| it.content.blocks.is_empty()) {
-            sleep(Duration::from_millis(1)).await;
-        }
-        let node = store_of(sim, PartitionId(5));
-        sim.world().crash(node, true);
+        let has_bytes = |&holder: &Endpoint| sim.world().volumes(holder).bytes() > 0;
+        let holder = loop {
+            match [HOLDER, Endpoint::Holder(2)].into_iter().find(has_bytes) {
+                Some(holder) => break holder,
+                None => sleep(Duration::from_millis(1)).await,
+            }
+        };
+        sim.world().kill_holder(holder, true);
         let ended = timeout(Duration::from_secs(60), client.jobs().wait(&job, |_| {})).await;
         let progress = ended.unwrap().unwrap().progress;
-        assert_eq!((progress.done, progress.reruns), (1, 1));
+        assert_eq!((progress.done, progress.reruns), (1, 0));
+        sim.world().restart_holder(holder);
+        assert_eq!(client.files().read(&path("/out")).await.unwrap().len(), 50_000_000);
     });
     assert_eq!(outcome.violation, None);
 }

@@ -10,6 +10,9 @@ use tablestack_replica::Config;
 use tablestack_sim_core::chance::pick;
 use tablestack_sim_core::{Climate, Fault, LONGEST_FAULT, Setup, draw_config, faults};
 
+/// With three copies, one of these can fail and another be drained.
+const SEPARATE_HOLDERS: u32 = 5;
+
 #[derive(Clone, Debug)]
 pub struct Scenario {
     pub seed: u64,
@@ -22,7 +25,8 @@ pub struct Scenario {
     pub stores: u32,
     pub replicas: usize,
     pub work_partitions: u16,
-    pub bulk_partitions: u16,
+    /// The separate holders. Each store has one more in it.
+    pub holders: u32,
     pub config: Config,
     /// Each worker process's number of workers, and their slots.
     pub workers: Vec<(usize, u32)>,
@@ -38,6 +42,8 @@ pub struct Scenario {
     pub crowded_directory: bool,
     /// Whether jobs are large enough to reach the kernel's own bounds.
     pub heavy: bool,
+    /// Whether most files are too large for their transactions.
+    pub bytes: bool,
     /// Whether stores join and leave.
     pub moves: bool,
     /// Whether a majority is lost for good, in place of all other faults.
@@ -81,6 +87,7 @@ impl Scenario {
         let light = Scenario {
             seed,
             heavy: false,
+            bytes: false,
             moves: false,
             unsafe_recovery: false,
             bystanders: false,
@@ -102,7 +109,7 @@ impl Scenario {
             stores: replicas as u32 + pick(random, &[0, 0, 0, 1, 2]),
             replicas,
             work_partitions: pick(random, &[1, 2, 2, 2, 3, 3, 4, 6]),
-            bulk_partitions: pick(random, &[1, 1, 2]),
+            holders: pick(random, &[0, 0, SEPARATE_HOLDERS]),
             config: draw_config(random),
             workers: (0..processes)
                 .map(|_| (random.random_range(1..=2), pick(random, &[1, 2, 4, 16])))
@@ -131,6 +138,9 @@ impl Scenario {
             },
             _ => light,
         };
+        if scenario.holders > 0 {
+            faults::add_holder_faults(&mut scenario.lanes, climate);
+        }
         // New draws go last, so that a seed keeps the scenario that it had.
         let config = &mut scenario.config;
         config.delta_interval = pick(random, &[Duration::from_millis(100), config.delta_interval]);
@@ -157,6 +167,14 @@ impl Scenario {
     /// Leaders let calls gather nearly all the time.
     pub fn with_gathering(self) -> Scenario {
         Scenario { config: Config { crowd: 1, gather_bytes: 16, ..self.config }, ..self }
+    }
+
+    /// There are separate holders, and most of the file clients' files are large.
+    pub fn with_bytes(mut self) -> Scenario {
+        if self.holders == 0 {
+            faults::add_holder_faults(&mut self.lanes, self.climate);
+        }
+        Scenario { bytes: true, holders: SEPARATE_HOLDERS, file_clients: self.file_clients.max(3), ..self }
     }
 
     pub fn with_needs(self) -> Scenario {
@@ -238,6 +256,7 @@ impl Scenario {
     pub fn replay_command(&self) -> String {
         let flags = [
             (self.heavy, " --heavy"),
+            (self.bytes, " --bytes"),
             (self.moves, " --moves"),
             (self.unsafe_recovery, " --unsafe-recovery"),
             (self.bystanders, " --bystanders"),
@@ -269,7 +288,7 @@ impl Scenario {
             stores: self.stores,
             replicas: self.replicas,
             work_partitions: self.work_partitions,
-            bulk_partitions: self.bulk_partitions,
+            holders: self.holders,
             config: self.config.clone(),
             latency_ms: self.latency_ms,
             sync_ms: self.sync_ms,

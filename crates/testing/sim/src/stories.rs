@@ -20,11 +20,11 @@ use tablestack_protocol::admin::{AddStore, SetStoreState};
 use tablestack_protocol::cluster::{PartitionKind, Resource, Store, StoreState};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
-use tablestack_protocol::limits::{MAX_LOSSES, MAX_MESSAGE_BYTES};
+use tablestack_protocol::limits::{BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES, MAX_LOSSES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::{NodeId, PartitionId, Path};
 use tablestack_replica::{Config, Shortage};
 use tablestack_sim_core::faults::{Workers as _, await_bootstrap};
-use tablestack_sim_core::world::Endpoint;
+use tablestack_sim_core::world::{Endpoint, World};
 use tokio::time::sleep;
 
 fn tell(story: impl AsyncFnOnce(&Arc<Sim>, Client)) {
@@ -37,6 +37,7 @@ pub fn tell_with(change: impl FnOnce(Scenario) -> Scenario, story: impl AsyncFnO
         workers: vec![(1, 16); 3],
         stores: 3,
         replicas: 3,
+        holders: 0,
         config: Config::default(),
         ..Scenario::draw(0)
     });
@@ -73,6 +74,14 @@ async fn cut_power(sim: &Sim, node: NodeId, time: Duration) {
     sleep(time).await;
     sim.world().network.mend(&pairs);
     sim.world().restart(node);
+}
+
+/// Waits until some holder has so many blocks.
+async fn await_blocks(sim: &Sim, count: usize) {
+    let most = |world: &World| world.serving_holders().map(|it| world.volumes(it).bytes()).max();
+    while most(&sim.world()) < Some(count * BLOCK_BYTES) {
+        sleep(Duration::from_millis(1)).await;
+    }
 }
 
 fn first_of(client: &Client, kind: PartitionKind) -> PartitionId {
@@ -116,7 +125,7 @@ fn a_file_that_is_deleted_under_a_reader_is_called_so_though_a_store_is_down() {
 
 #[test]
 fn a_read_waits_out_an_outage_of_its_path_to_learn_that_its_file_was_deleted() {
-    let apart = |scenario| Scenario { replicas: 1, bulk_partitions: 1, ..with_tcp(scenario) };
+    let apart = |scenario| Scenario { replicas: 1, holders: 1, ..with_tcp(scenario) };
     tell_with(apart, async |sim, client| {
         let (client, path) = (client.with_timeout(Duration::from_secs(60)), "/file".parse().unwrap());
         client.files().write(&path, &vec![1; 100_000][..], WriteOptions::default()).await.unwrap();
@@ -144,10 +153,10 @@ fn a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once() {
         let line = br#"{"id":"t","sim":{"sleep_ms":5000,"writes":[{"path":"/out","bytes":100000}]}}"#;
         let job = submit(&client, "job", &line[..], Pace::default()).await.unwrap();
         let shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
-        sim.world().store(shortage.node).set_shortage(Some(shortage));
+        sim.world().set_shortage(shortage.node, Some(shortage));
         sleep(Duration::from_secs(60)).await;
         assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
-        sim.world().store(shortage.node).set_shortage(None);
+        sim.world().set_shortage(shortage.node, None);
         client.jobs().wait(&job, |_| {}).await.unwrap();
         assert_eq!(client.jobs().explain(&job, "t").await.unwrap().explanation.task.attempts, 1);
     });
@@ -158,18 +167,16 @@ fn a_large_upload_waits_for_a_disk_that_fills_on_the_way_but_not_for_ever() {
     for (wait, attempts) in [(40, 1), (100, 2)] {
         tell(async |sim, client| {
             // The task will hold over a quarter of this.
-            sim.world().store(NodeId(3)).disk_bytes = 64 << 20;
+            sim.world().holder(Endpoint::Store(NodeId(3))).disk_bytes = 64 << 20;
             let _workers = Workers::start(sim);
             let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
             let job = submit(&client, "job", &line[..], Pace::default()).await.unwrap();
             let shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
-            while sim.world().databases().map(|it| it.content.blocks.len()).sum::<usize>() < 20 {
-                sleep(Duration::from_millis(1)).await;
-            }
-            sim.world().store(shortage.node).set_shortage(Some(shortage));
+            await_blocks(sim, 20).await;
+            sim.world().set_shortage(shortage.node, Some(shortage));
             sleep(Duration::from_secs(wait)).await;
             assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
-            sim.world().store(shortage.node).set_shortage(None);
+            sim.world().set_shortage(shortage.node, None);
             client.jobs().wait(&job, |_| {}).await.unwrap();
             assert_eq!(client.jobs().explain(&job, "t").await.unwrap().explanation.task.attempts, attempts);
         });
@@ -219,17 +226,39 @@ fn a_read_that_meets_an_outage_does_not_take_a_moved_file_for_a_changed_one() {
 }
 
 #[test]
-fn an_upload_soon_learns_that_its_store_has_lost_it_and_leads_again() {
-    // With two bulk partitions, the upload might go to the other.
-    let with_one_bulk_partition = |scenario| Scenario { bulk_partitions: 1, ..with_tcp(scenario) };
-    tell_with(with_one_bulk_partition, async |sim, client| {
-        let (files, bytes) = (client.files(), vec![7; 70_000]);
+fn an_upload_soon_learns_that_its_only_holder_has_lost_it_and_serves_again() {
+    let lone = |scenario| Scenario { replicas: 1, holders: 1, ..with_tcp(scenario) };
+    tell_with(lone, async |sim, client| {
+        let (files, bytes, holder) = (client.files(), vec![7; 70_000], Endpoint::Holder(1));
         files.write(&"/first".parse().unwrap(), &bytes[..], WriteOptions::default()).await.unwrap();
-        let bulk = first_of(&client, PartitionKind::Bulk);
-        let store = sim.world().leader(bulk).unwrap();
-        assert_ne!(sim.world().leader(first_of(&client, PartitionKind::Work)), Some(store));
 
         // Its block arrives, so that TCP has nothing to send again, but is never answered.
+        sim.world().holder(holder).sync_ms = 1_000_000;
+        let outage = async {
+            sleep(Duration::from_millis(100)).await;
+            assert!(sim.world().volumes(holder).bytes() > 2 * bytes.len() - 1);
+            sim.world().holder(holder).sync_ms = 0;
+            sim.world().kill_holder(holder, false);
+            sim.cut(&sim.around(holder, true), Duration::from_millis(200)).await;
+            sim.world().restart_holder(holder);
+        };
+        let (began, path) = (sim.now(), "/second".parse().unwrap());
+        let (written, ()) =
+            tokio::join!(biased; files.write(&path, &bytes[..], WriteOptions::default()), outage);
+        written.unwrap();
+        assert!(sim.now() - began < Duration::from_secs(2), "it took {:?}", sim.now() - began);
+    });
+}
+
+#[test]
+fn a_large_call_soon_learns_that_its_store_has_lost_it_and_leads_again() {
+    tell_with(with_tcp, async |sim, client| {
+        let (files, bytes) = (client.files(), vec![7; MAX_BLOB_CONTENT_BYTES]);
+        files.write(&"/first".parse().unwrap(), &bytes[..], WriteOptions::default()).await.unwrap();
+        let work = first_of(&client, PartitionKind::Work);
+        let store = sim.world().leader(work).unwrap();
+
+        // Its blob arrives, so that TCP has nothing to send again, but is never answered.
         let peers: Vec<_> =
             client.map().members().map(|(to, _)| (Endpoint::Store(store), Endpoint::Store(to))).collect();
         sim.world().network.cut(&peers);
@@ -242,7 +271,7 @@ fn an_upload_soon_learns_that_its_store_has_lost_it_and_leads_again() {
         let (written, ()) =
             tokio::join!(biased; files.write(&path, &bytes[..], WriteOptions::default()), outage);
         written.unwrap();
-        assert_eq!(sim.world().leader(bulk), Some(store));
+        assert_eq!(sim.world().leader(work), Some(store));
         assert!(sim.now() - began < Duration::from_secs(2), "it took {:?}", sim.now() - began);
     });
 }
@@ -432,11 +461,7 @@ fn mail_that_was_saved_in_part_is_not_reported_as_refused() {
         let fill_disks = async {
             mailbox.receive(1).await.unwrap();
             for (node, _) in client.map().members() {
-                sim.world().store(node).set_shortage(Some(Shortage {
-                    severe: false,
-                    of: Resource::Disk,
-                    node,
-                }));
+                sim.world().set_shortage(node, Some(Shortage { severe: false, of: Resource::Disk, node }));
             }
         };
         let (sent, ()) = tokio::join!(biased; mailbox.send_all("sender", &bodies), fill_disks);
@@ -538,12 +563,11 @@ fn a_task_whose_file_fills_the_disks_fails_rather_than_filling_them_for_ever() {
             assert!(sim.now() < Duration::from_secs(300), "it never fails");
             for (node, _) in client.map().members() {
                 let mut world = sim.world();
-                let is_full = world.store(node).disk.blob_log_bytes() >= DISK_BYTES;
-                world.store(node).set_shortage(is_full.then_some(Shortage {
-                    severe: false,
-                    of: Resource::Disk,
+                let is_full = world.volumes(Endpoint::Store(node)).bytes() >= DISK_BYTES;
+                world.set_shortage(
                     node,
-                }));
+                    is_full.then_some(Shortage { severe: false, of: Resource::Disk, node }),
+                );
             }
             sleep(Duration::from_millis(10)).await;
         }

@@ -16,7 +16,7 @@ fn is_caught(bug: impl Debug, promise: Promise, climate: Climate, faults: &[Faul
     let mut others = Vec::new();
     for seed in 0..SEEDS {
         let busy = Scenario { submitters: 2, file_clients: 3, mail_senders: 3, ..Scenario::draw(seed) };
-        let small = Scenario { stores: 3, replicas: 3, work_partitions: 2, bulk_partitions: 1, ..busy };
+        let small = Scenario { stores: 3, replicas: 3, work_partitions: 2, holders: 0, ..busy };
         let scenario = Scenario {
             climate,
             duels: OsBug::WriteLockedName.is_planted(),

@@ -29,6 +29,12 @@ fn the_first_seeds_keep_every_promise_while_replicas_move() {
 }
 
 #[test]
+fn large_files_keep_every_promise_while_holders_fail_and_drain() {
+    sweep(16, Scenario::with_bytes);
+    sweep(8, |scenario| scenario.with_bytes().with_moves());
+}
+
+#[test]
 fn no_copy_of_a_disk_and_no_second_bootstrap_breaks_a_promise() {
     sweep(8, Scenario::with_old_disks);
     sweep(8, |scenario| scenario.with_moves().with_old_disks());

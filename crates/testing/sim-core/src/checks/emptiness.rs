@@ -41,7 +41,12 @@ fn first_remnant(world: &World) -> Option<(Promise, String)> {
             .find(|store| store.disk.blob_log_bytes() > 0 && !world.map.is_removed(store.node))?;
         Some(format!("store {} has {} bytes of blob log", store.node, store.disk.blob_log_bytes()))
     };
-    Some((NO_LEAK, rows.or_else(blob_log)?))
+    let volumes = || {
+        let files =
+            |place| Some(format!("{place:?} has volume {}", world.volumes(place).files().keys().next()?));
+        world.serving_holders().find_map(files)
+    };
+    Some((NO_LEAK, rows.or_else(blob_log).or_else(volumes)?))
 }
 
 fn first_laggard(world: &World) -> Option<String> {

@@ -1,5 +1,6 @@
 //! The checks that hold for any application. The world runs some by itself, and a story calls the others.
 
+mod copies;
 mod cut;
 mod emptiness;
 mod majority;
@@ -7,6 +8,7 @@ mod mutants;
 mod replicas;
 mod rest;
 
+pub use copies::{Copies, await_protection};
 pub use cut::{Cut, InFlight, Spoilt, take_snapshot};
 pub use emptiness::{await_emptiness, describe_stall};
 pub(crate) use majority::Majority;

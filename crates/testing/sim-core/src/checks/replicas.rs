@@ -23,6 +23,7 @@ const LONGEST_STALL: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Replicas {
     must_not_stall: bool,
+    has_begun_again: bool,
     /// Retired stores, which may make a history of their own.
     ignored: BTreeSet<NodeId>,
     /// When each partition last applied an entry for the first time.
@@ -44,7 +45,8 @@ impl Replicas {
 
     /// After an unsafe recovery, partitions' histories begin again. What was released of their blob logs is still gone.
     pub fn begin_again(&mut self) {
-        *self = Replicas { released: std::mem::take(&mut self.released), ..Replicas::default() };
+        let released = std::mem::take(&mut self.released);
+        *self = Replicas { released, has_begun_again: true, ..Replicas::default() };
     }
 
     pub fn ignore(&mut self, node: NodeId) {
@@ -55,9 +57,16 @@ impl Replicas {
         self.ignored.remove(&node);
     }
 
-    pub(crate) fn watch(&mut self, store: &mut Store, subject: &dyn Subject, now: Duration) {
+    /// Returns the partitions whose newest state this store has just made, unless history has been lost.
+    pub(crate) fn watch(
+        &mut self,
+        store: &mut Store,
+        subject: &dyn Subject,
+        now: Duration,
+    ) -> Vec<PartitionId> {
+        let mut advanced = Vec::new();
         if self.ignored.contains(&store.node) {
-            return;
+            return advanced;
         }
         for (partition, time) in store.released.drain(..) {
             self.released.entry(partition).and_modify(|latest| *latest = time.max(*latest)).or_insert(time);
@@ -94,6 +103,7 @@ impl Replicas {
                 store.node
             );
             if is_new {
+                advanced.extend((!self.has_begun_again).then_some(partition));
                 self.time_stall(partition, now);
                 self.count_messages(database, subject);
             }
@@ -103,6 +113,7 @@ impl Replicas {
                 self.check_blob_log(store, database);
             }
         }
+        advanced
     }
 
     /// Readers fall back on other replicas, so they would not notice that copies are missing. A replica that is

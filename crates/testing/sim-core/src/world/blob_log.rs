@@ -17,6 +17,10 @@ impl BlobLog {
         self.0.values().map(Bytes::len).sum()
     }
 
+    pub fn pieces(&self) -> impl Iterator<Item = (Address, &Bytes)> {
+        self.0.iter().map(|(&address, piece)| (address, piece))
+    }
+
     pub fn write(&mut self, address: Address, bytes: Bytes) {
         self.punch(address, end_of(address, bytes.len() as u32));
         self.0.insert(address, bytes);

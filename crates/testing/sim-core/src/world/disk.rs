@@ -1,6 +1,7 @@
 //! What a store has made durable. Checkpoints are really saved as pages and loaded again.
 
 use super::blob_log::{BlobLog, end_of};
+use super::volumes::Volumes;
 use crate::promise::AGREEMENT;
 use crate::record::ensure;
 use bytes::Bytes;
@@ -16,6 +17,8 @@ use tablestack_wire::{NodeId, PartitionId};
 #[derive(Clone, Default)]
 pub struct Disk {
     pub map: Option<Arc<ClusterMap>>,
+    /// The files of the store's holder.
+    pub volumes: Volumes,
     folders: BTreeMap<PartitionId, Folder>,
 }
 
@@ -36,7 +39,8 @@ impl Disk {
     /// As `--bootstrap` leaves it.
     pub fn bootstrap(map: &ClusterMap, node: NodeId, id: FolderId) -> Disk {
         let folder = Folder { state: Some(LogState::bootstrap(id)), ..Folder::default() };
-        Disk { map: None, folders: map.held_by(node).map(|partition| (partition, folder.clone())).collect() }
+        let folders = map.held_by(node).map(|partition| (partition, folder.clone())).collect();
+        Disk { folders, ..Disk::default() }
     }
 
     pub fn folder(&mut self, partition: PartitionId) -> &mut Folder {

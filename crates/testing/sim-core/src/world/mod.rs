@@ -1,4 +1,5 @@
-//! All that is made up: the [`network`], and for each [`store`] a [`disk`] and a clock.
+//! All that is made up: the [`network`], and for each [`store`] a [`disk`] and a clock. Each store has a [`holder`] in it, and
+//! there may be separate holders.
 //!
 //! Clients and workers are tokio tasks, on a runtime whose clock jumps to the next timer. Everything
 //! else that takes time is an [`Envelope`] in one calendar, which [`Sim::drive`] works through a
@@ -6,14 +7,18 @@
 
 mod blob_log;
 mod disk;
+mod holder;
 mod network;
 mod store;
+mod volumes;
 
 pub use disk::Disk;
+pub use holder::Holder;
 pub use network::{Endpoint, LONGEST_DELAY, Network, Weather};
 pub use store::{Store, Wear};
+pub use volumes::Volumes;
 
-use crate::checks::Replicas;
+use crate::checks::{Copies, Replicas};
 use crate::promise::PROGRESS;
 use crate::record::{self, ensure};
 use crate::{STORM, Setup, Subject};
@@ -25,10 +30,13 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tablestack_driver::{Driver, Options};
 use tablestack_engine::Database;
-use tablestack_wire::cluster::{ClusterMap, PartitionKind, ReplicaRole};
+use tablestack_replica::Shortage;
+use tablestack_wire::cluster::{ClusterMap, PartitionKind, ReplicaRole, Resource};
+use tablestack_wire::frames::{Ask, Request};
+use tablestack_wire::holders::Identity;
 use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal};
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// More steps than this within one millisecond will never end.
 const STEPS_AN_INSTANT: u32 = 100_000;
@@ -45,7 +53,9 @@ pub struct World {
     pub map: ClusterMap,
     pub network: Network,
     pub stores: BTreeMap<NodeId, Store>,
+    pub holders: BTreeMap<Endpoint, Holder>,
     pub replicas: Replicas,
+    pub copies: Copies,
     subject: Arc<dyn Subject>,
 }
 
@@ -54,7 +64,13 @@ impl Sim {
         let map = setup.map();
         let nodes: Vec<NodeId> = map.stores.keys().copied().collect();
         let (network, replicas) = (Network::new(&setup), Replicas::new(setup.climate));
-        let mut world = World { map, network, stores: BTreeMap::new(), replicas, subject };
+        let (stores, holders, copies) = Default::default();
+        let mut world = World { map, network, stores, holders, replicas, copies, subject };
+        for number in 1..=setup.holders {
+            world
+                .holders
+                .insert(Endpoint::Holder(number), Holder::new(Identity::Key(number.into()), setup.sync_ms));
+        }
         nodes.into_iter().for_each(|node| world.add_store(node, &setup));
         let world = Mutex::new(world);
         Arc::new(Sim { setup, origin: Instant::now(), world, changed: Notify::new() })
@@ -83,7 +99,7 @@ impl Sim {
 
     /// A source of chance for one actor.
     pub fn random(&self) -> SmallRng {
-        SmallRng::seed_from_u64(self.lock().network.random.random())
+        self.lock().fork_random()
     }
 
     pub fn new_process(&self) -> Endpoint {
@@ -117,6 +133,25 @@ impl Sim {
         Driver::connect(self.plug(place), &addresses, options).await
     }
 
+    /// Lets nothing through between these pairs, for a time.
+    pub async fn cut(&self, pairs: &[(Endpoint, Endpoint)], time: Duration) {
+        self.world().network.cut(pairs);
+        sleep(time).await;
+        self.world().network.mend(pairs);
+    }
+
+    /// The stores, with those that may yet join. Separate holders count as clients.
+    pub(crate) fn places(&self, with_clients: bool) -> Vec<Endpoint> {
+        let clients = self.lock().network.processes().chain((1..=self.setup.holders).map(Endpoint::Holder));
+        let stores = (1..=self.setup.most_stores).map(NodeId).map(Endpoint::Store);
+        stores.chain(clients.filter(|_| with_clients)).collect()
+    }
+
+    /// Both ways between one place and all others.
+    pub fn around(&self, here: Endpoint, with_clients: bool) -> Vec<(Endpoint, Endpoint)> {
+        self.places(with_clients).into_iter().flat_map(|other| [(here, other), (other, here)]).collect()
+    }
+
     /// Asks a partition's leader for its frozen snapshot, as a store's query engine would.
     pub async fn snapshot(&self, partition: PartitionId, epoch: Epoch) -> Option<Arc<Database>> {
         let (answer, answered) = oneshot::channel::<Result<_, Refusal>>();
@@ -132,7 +167,7 @@ impl Sim {
     pub(crate) async fn drive(self: Arc<Sim>) {
         let (mut instant, mut steps) = (Duration::ZERO, 0);
         while record::amend(|outcome| outcome.violation.is_none()) {
-            let (now, next) = (self.now(), self.lock().step());
+            let (now, next) = (self.now(), self.lock().step(&self));
             steps = if std::mem::replace(&mut instant, now) == now { steps + 1 } else { 0 };
             ensure!(PROGRESS, steps < STEPS_AN_INSTANT, "the cluster spins, and time stands still");
             if next > now {
@@ -144,27 +179,60 @@ impl Sim {
 
 impl World {
     /// Does all that is due, and returns when there is more to do.
-    fn step(&mut self) -> Duration {
-        let network = &mut self.network;
-        for envelope in network.take_due() {
-            for Envelope { to, payload, .. } in network.admit(envelope) {
-                match to {
-                    Endpoint::Store(node) => {
-                        self.stores.get_mut(&node).expect("it is in the map").receive(network, payload)
-                    }
-                    Endpoint::Process(_) => network.hand_to_client(payload),
-                }
-            }
+    fn step(&mut self, sim: &Arc<Sim>) -> Duration {
+        self.tend_holders(sim);
+        for envelope in self.network.take_due() {
+            self.network.admit(envelope).into_iter().for_each(|envelope| self.deliver(envelope));
         }
+        let (network, mut advanced) = (&mut self.network, BTreeMap::new());
         let mut next = network.now + Duration::from_secs(1);
         for store in self.stores.values_mut() {
             if store.poll(network) {
-                self.replicas.watch(store, &*self.subject, network.now);
+                let partitions = self.replicas.watch(store, &*self.subject, network.now);
+                advanced.extend(partitions.into_iter().map(|partition| (partition, store.node)));
             }
             next = next.min(store.wake_at(network));
         }
+        let mut copies = std::mem::take(&mut self.copies);
+        for (partition, node) in advanced {
+            let newest = self.stores[&node].replica_thread().and_then(|it| it.database(partition));
+            newest.into_iter().for_each(|(_, database)| copies.watch(self, database));
+        }
+        self.copies = copies;
         self.subject.on_step(self);
         next.min(self.network.next_due())
+    }
+
+    fn deliver(&mut self, Envelope { to, payload, .. }: Envelope) {
+        match (to, &payload) {
+            (Endpoint::Process(_), _) | (_, Payload::Response(..) | Payload::HungUp(_)) => {
+                self.network.hand_to_client(payload)
+            }
+            (Endpoint::Holder(_), _)
+            | (_, Payload::Request(_, Request { ask: Ask::Put { .. } | Ask::Get { .. }, .. })) => {
+                self.hand_to_holder(to, payload)
+            }
+            (Endpoint::Store(node), _) => {
+                self.stores.get_mut(&node).expect("it is in the map").receive(&mut self.network, payload)
+            }
+        }
+    }
+
+    fn fork_random(&mut self) -> SmallRng {
+        SmallRng::seed_from_u64(self.network.random.random())
+    }
+
+    /// All the holders but those of removed stores.
+    pub fn serving_holders(&self) -> impl Iterator<Item = Endpoint> {
+        let is_removed =
+            |place: &Endpoint| matches!(*place, Endpoint::Store(node) if self.map.is_removed(node));
+        self.holders.keys().copied().filter(move |place| !is_removed(place))
+    }
+
+    /// Makes a store short of something, or of nothing. Its holder shares its disk.
+    pub fn set_shortage(&mut self, node: NodeId, shortage: Option<Shortage>) {
+        self.store(node).set_shortage(shortage);
+        self.holder(Endpoint::Store(node)).is_full = shortage.is_some_and(|it| it.of == Resource::Disk);
     }
 
     /// The store that leads in the highest term, by its own account.
@@ -211,6 +279,7 @@ impl World {
         self.stores
             .entry(node)
             .or_insert_with(|| Store::bootstrap(node, setup, self.subject.clone(), &mut self.network));
+        self.holders.entry(Endpoint::Store(node)).or_insert_with(|| Holder::new(Identity::Store(node), 0));
     }
 
     pub fn store(&mut self, node: NodeId) -> &mut Store {
@@ -225,6 +294,8 @@ impl World {
         store.crash(&mut self.network);
         if machine_survives {
             self.network.close_all(node, self.stores.keys().copied());
+        } else {
+            self.lose_power(Endpoint::Store(node));
         }
     }
 

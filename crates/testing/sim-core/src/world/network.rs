@@ -20,7 +20,7 @@ use tablestack_driver::network as client;
 use tablestack_engine::Database;
 use tablestack_replica::{ConnectionId, PeerMessage};
 use tablestack_wire::frames::{Request, Response};
-use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal};
+use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal};
 use tokio::sync::oneshot;
 
 /// No frame is under way for longer.
@@ -34,9 +34,30 @@ const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Endpoint {
+    /// A store, with the holder in it.
     Store(NodeId),
+    /// A separate holder.
+    Holder(u32),
     /// A client or a worker process.
     Process(u32),
+}
+
+impl Endpoint {
+    /// A store's address is its number, and a separate holder's is its number after an `h`.
+    pub fn address(self) -> Name {
+        match self {
+            Endpoint::Store(node) => node.to_string().into(),
+            Endpoint::Holder(number) => format!("h{number}").into(),
+            Endpoint::Process(_) => unreachable!("nobody connects to a client"),
+        }
+    }
+
+    fn at(address: &str) -> Option<Endpoint> {
+        match address.strip_prefix('h') {
+            Some(number) => number.parse().ok().map(Endpoint::Holder),
+            None => address.parse().ok().map(NodeId).map(Endpoint::Store),
+        }
+    }
 }
 
 /// What befalls each frame, in percent.
@@ -60,7 +81,10 @@ pub enum Payload {
     Checkpoint(Box<Transfer>),
     Request(ConnectionId, Request),
     Response(ConnectionId, Response),
+    /// Tells a server that a connection has ended.
     Closed(ConnectionId),
+    /// Tells a client so.
+    HungUp(ConnectionId),
     /// The next try for a [`Backlog`].
     Retransmit(ConnectionId),
     /// A store's own work has ended. This is ignored if the incarnation that began it has ended too.
@@ -77,7 +101,7 @@ pub enum Payload {
 
 struct Connection {
     client: Endpoint,
-    store: NodeId,
+    server: Endpoint,
     responses: mpsc::UnboundedSender<io::Result<Response>>,
 }
 
@@ -195,21 +219,25 @@ impl Network {
     }
 
     pub(super) fn respond(&mut self, id: ConnectionId, response: Response) {
-        if let Some(&Connection { client, store, .. }) = self.connections.get(&id) {
-            self.send(Endpoint::Store(store), client, response, |response| Payload::Response(id, response));
+        if let Some(&Connection { client, server, .. }) = self.connections.get(&id) {
+            self.send(server, client, response, |response| Payload::Response(id, response));
         }
     }
 
     /// Tells a client that its connection has closed.
     pub(super) fn close(&mut self, id: ConnectionId) {
-        if let Some(&Connection { client, store, .. }) = self.connections.get(&id) {
-            self.send(Endpoint::Store(store), client, id, Payload::Closed);
+        if let Some(&Connection { client, server, .. }) = self.connections.get(&id) {
+            self.send(server, client, id, Payload::HungUp);
         }
     }
 
-    pub(super) fn close_all(&mut self, dead: NodeId, stores: impl Iterator<Item = NodeId>) {
-        let open = self.connections.iter().filter(|(_, connection)| connection.store == dead);
+    pub(super) fn close_clients_of(&mut self, server: Endpoint) {
+        let open = self.connections.iter().filter(|(_, connection)| connection.server == server);
         open.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.close(id));
+    }
+
+    pub(super) fn close_all(&mut self, dead: NodeId, stores: impl Iterator<Item = NodeId>) {
+        self.close_clients_of(Endpoint::Store(dead));
         for peer in stores.filter(|&peer| peer != dead) {
             self.send(Endpoint::Store(dead), Endpoint::Store(peer), dead, Payload::PeerLost);
         }
@@ -231,7 +259,10 @@ impl Network {
         match envelope.payload {
             _ if awake_at > self.now => self.schedule(awake_at, envelope),
             Payload::Retransmit(id) => return self.retransmit(id, from, to),
-            Payload::Request(id, _) | Payload::Response(id, _) | Payload::Closed(id)
+            Payload::Request(id, _)
+            | Payload::Response(id, _)
+            | Payload::Closed(id)
+            | Payload::HungUp(id)
                 if self.backlogs.contains_key(&(id, from)) && from != to =>
             {
                 self.backlogs.entry((id, from)).and_modify(|backlog| backlog.frames.push(envelope));
@@ -252,8 +283,10 @@ impl Network {
         let mut backlog = self.backlogs.remove(&(id, from)).expect("each backlog has one timer");
         if self.now >= backlog.gives_up_at {
             // The other end has had no answer to its probes for as long.
-            for end in [from, to] {
-                self.schedule(self.now, Envelope { from: end, to: end, payload: Payload::Closed(id) });
+            let is_from_client = matches!(backlog.frames[0].payload, Payload::Request(..));
+            let (client, server) = if is_from_client { (from, to) } else { (to, from) };
+            for (end, payload) in [(client, Payload::HungUp(id)), (server, Payload::Closed(id))] {
+                self.schedule(self.now, Envelope { from: end, to: end, payload });
             }
         } else if self.is_cut(from, to) {
             backlog.pause *= 2;
@@ -273,8 +306,8 @@ impl Network {
                     .get(&id)
                     .map(|connection| connection.responses.unbounded_send(Ok(response)).ok());
             }
-            Payload::Closed(id) => drop(self.connections.remove(&id)),
-            _ => unreachable!("the rest is for stores"),
+            Payload::HungUp(id) => drop(self.connections.remove(&id)),
+            _ => unreachable!("the rest is for servers"),
         }
     }
 
@@ -298,8 +331,8 @@ pub(super) struct Plug {
 
 impl client::Network for Plug {
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<client::Connection>> {
-        let store = NodeId(address.parse().expect("a store's address is its number"));
-        dial(self.sim.clone(), self.place, store).boxed()
+        let server = Endpoint::at(address).expect("only the simulator gives out addresses");
+        dial(self.sim.clone(), self.place, server).boxed()
     }
 
     fn secret(&self) -> u128 {
@@ -307,8 +340,7 @@ impl client::Network for Plug {
     }
 }
 
-async fn dial(sim: Arc<Sim>, client: Endpoint, store: NodeId) -> io::Result<client::Connection> {
-    let server = Endpoint::Store(store);
+async fn dial(sim: Arc<Sim>, client: Endpoint, server: Endpoint) -> io::Result<client::Connection> {
     let is_blocked = |network: &Network| {
         network.is_cut(client, server)
             || network.is_cut(server, client)
@@ -323,8 +355,8 @@ async fn dial(sim: Arc<Sim>, client: Endpoint, store: NodeId) -> io::Result<clie
         let mut world = sim.lock();
         world.network.connections_made += 1;
         let id = ConnectionId(world.network.connections_made);
-        world.store(store).accept(id)?;
-        world.network.connections.insert(id, Connection { client, store, responses });
+        world.accept(server, id)?;
+        world.network.connections.insert(id, Connection { client, server, responses });
         id
     };
     let requests = sink::unfold(Socket { sim, id, client, server }, |socket, request: Request| async move {

@@ -29,8 +29,6 @@ pub struct Store {
     pub node: NodeId,
     pub partitions: Vec<PartitionId>,
     pub disk: Disk,
-    /// How large it says that its disk is. Only [`set_shortage`](Store::set_shortage) fills it.
-    pub disk_bytes: u64,
     pub wear: Wear,
     /// The partitions whose blob logs this store has just released parts of, each with the time of the checkpoint that
     /// allowed it.
@@ -109,7 +107,6 @@ impl Store {
             node,
             partitions,
             disk: Disk::bootstrap(&map, node, FolderId(node.0.into())),
-            disk_bytes: 1 << 40,
             wear,
             released: Vec::new(),
             with_delta: Vec::new(),
@@ -190,6 +187,15 @@ impl Store {
         self.incarnation.as_ref().map(|incarnation| &incarnation.replica_thread)
     }
 
+    /// Tells one run of its process from another.
+    pub(super) fn life(&self) -> Option<u64> {
+        self.incarnation.as_ref().map(|incarnation| incarnation.id)
+    }
+
+    pub(super) fn has_connection(&self, id: ConnectionId) -> bool {
+        self.incarnation.as_ref().is_some_and(|incarnation| incarnation.connections.contains(&id))
+    }
+
     pub fn status(&self) -> Vec<ReplicaStatus> {
         self.replica_thread().map(ReplicaThread::status).unwrap_or_default()
     }
@@ -198,7 +204,7 @@ impl Store {
         self.incarnation.iter_mut().for_each(|incarnation| incarnation.replica_thread.leave());
     }
 
-    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
+    pub(super) fn set_shortage(&mut self, shortage: Option<Shortage>) {
         if let Some(incarnation) = &mut self.incarnation {
             incarnation.replica_thread.set_shortage(shortage);
             let map = incarnation.replica_thread.map().clone();
@@ -246,7 +252,7 @@ impl Store {
                 incarnation.snapshots.insert(token, answer);
                 incarnation.replica_thread.want_snapshot(now, partition, epoch, token);
             }
-            Payload::Done { .. } | Payload::Response(..) | Payload::Retransmit(_) => {}
+            Payload::Done { .. } | Payload::Response(..) | Payload::HungUp(_) | Payload::Retransmit(_) => {}
         }
     }
 
@@ -272,7 +278,8 @@ impl Store {
                 }
                 return incarnation.replica_thread.request(now, from, weighed);
             }
-            Ask::Confirm { .. } | Ask::Put { .. } | Ask::Get { .. } => {
+            Ask::Put { .. } | Ask::Get { .. } => unreachable!("the holder gets these"),
+            Ask::Confirm { .. } => {
                 return incarnation.replica_thread.request(now, from, weighed);
             }
             Ask::Fetch { partition, .. }
@@ -295,7 +302,7 @@ impl Store {
                     history: incarnation.replica_thread.map().history(),
                     replicas: incarnation.replica_thread.status(),
                     short_of: None,
-                    disk_bytes: Some(self.disk_bytes),
+                    disk_bytes: Some(1 << 40),
                     ailment: None,
                     consent: None,
                     uptime: Default::default(),

@@ -1,6 +1,6 @@
 //! Uploads that meet a full disk or an outage on their way.
 
-use super::{cut_power, first_of, links, processes, stores, tell, tell_with, with_tcp};
+use super::{await_blocks, cut_power, first_of, links, processes, stores, tell, tell_with, with_tcp};
 use crate::sim::Sim;
 use crate::workers::Workers;
 use crate::{Climate, Scenario};
@@ -9,29 +9,27 @@ use tablestack_client::Client;
 use tablestack_client::growing::Feeder;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::NodeId;
-use tablestack_protocol::cluster::{PartitionKind, Resource};
+use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::growing::ConstantId;
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::limits::BLOCK_BYTES;
-use tablestack_replica::Shortage;
+use tablestack_sim_core::world::Endpoint;
 use tokio::time::sleep;
 
 /// Longer than an upload lasts untouched.
 const OUTAGE: Duration = Duration::from_secs(45);
-const FULL: Shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
 
-async fn await_blocks(sim: &Sim, count: usize) {
-    while sim.world().databases().map(|it| it.content.blocks.len()).sum::<usize>() < count {
-        sleep(Duration::from_millis(1)).await;
-    }
+/// One full holder is passed over, so this fills or frees all of them.
+fn set_room(sim: &Sim, has_room: bool) {
+    sim.world().holders.values_mut().for_each(|holder| holder.is_full = !has_room);
 }
 
-/// Submits a task that writes so many bytes, and fills a disk once it has saved more than a window of them.
+/// Submits a task that writes so many bytes, and fills the disks once it has saved more than a window of them.
 async fn fill_a_disk_under(sim: &Sim, client: &Client, bytes: u64) -> Job {
     let line = format!(r#"{{"id":"t","sim":{{"writes":[{{"path":"/out","bytes":{bytes}}}]}}}}"#);
     let job = submit(client, "job", line.as_bytes(), Pace::default()).await.unwrap();
     await_blocks(sim, 20).await;
-    sim.world().store(FULL.node).set_shortage(Some(FULL));
+    set_room(sim, false);
     job
 }
 
@@ -46,7 +44,7 @@ fn a_task_that_holds_little_of_a_full_disk_waits_long_and_runs_once() {
         let job = fill_a_disk_under(sim, &client, 50_000_000).await;
         sleep(Duration::from_secs(200)).await;
         assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
-        sim.world().store(FULL.node).set_shortage(None);
+        set_room(sim, true);
         client.jobs().wait(&job, |_| {}).await.unwrap();
         assert_eq!(attempts(&client, &job).await, 1);
         assert_eq!(client.files().read(&"/out".parse().unwrap()).await.unwrap().len(), 50_000_000);
@@ -57,7 +55,7 @@ fn a_task_that_holds_little_of_a_full_disk_waits_long_and_runs_once() {
 #[test]
 fn a_task_that_holds_a_tenth_of_a_full_disk_gives_it_back_after_some_minutes() {
     tell(async |sim, client| {
-        sim.world().store(FULL.node).disk_bytes = 250 << 20;
+        sim.world().holder(Endpoint::Store(NodeId(3))).disk_bytes = 250 << 20;
         let _workers = Workers::start(sim);
         let job = fill_a_disk_under(sim, &client, 100_000_000).await;
         sleep(Duration::from_secs(100)).await;
@@ -80,12 +78,7 @@ fn a_task_whose_file_is_larger_than_the_disks_does_not_wait_for_room() {
 /// A patient feeder saves a large constant, and `outage` strikes once some blocks of that are saved.
 fn save_a_constant_despite(outage: impl AsyncFnOnce(&Sim, &Client)) {
     tell_with(
-        |scenario| Scenario {
-            climate: Climate::Storm,
-            replicas: 1,
-            bulk_partitions: 1,
-            ..with_tcp(scenario)
-        },
+        |scenario| Scenario { climate: Climate::Storm, replicas: 1, holders: 1, ..with_tcp(scenario) },
         async |sim, client| {
             let client = client.with_timeout(Duration::from_secs(300));
             let job = client.jobs().begin("job", false).await.unwrap();

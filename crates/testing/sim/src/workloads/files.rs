@@ -113,8 +113,8 @@ async fn change(
     history: &History,
 ) -> Option<Seen> {
     let mut changes = vec![draw_change(random, history.next_moment())];
-    let answer = if random.random() {
-        let size = match random.random_range(0..40) {
+    let answer = if random.random() || sim.scenario.bytes {
+        let size = match random.random_range(0..if sim.scenario.bytes { 9 } else { 40 }) {
             0 => BLOCK_BYTES + 4,
             1..8 => MAX_BLOB_CONTENT_BYTES + 4,
             _ => 40,

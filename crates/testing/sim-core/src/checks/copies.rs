@@ -1,0 +1,152 @@
+//! The holders really have the copies that the owners' rows count on, and in the end nothing else.
+//!
+//! Readers fall back on other holders, so they would not notice that copies are missing. These checks look at the disks.
+
+use crate::Promise;
+use crate::promise::{DURABILITY, NO_LEAK, PROGRESS};
+use crate::record::{count, ensure, violate};
+use crate::world::{Endpoint, Sim, World};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+use tablestack_engine::Database;
+use tablestack_engine::volumes::Volume;
+use tablestack_wire::volumes::{Span, VolumeId};
+use tablestack_wire::{HolderId, PartitionId};
+use tokio::time::sleep;
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// Longer than an untouched volume stays open, and a dead holder goes unreplaced.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Copies {
+    /// The copies that a fault may have harmed, and that are not yet mended or replaced.
+    suspects: BTreeMap<HolderId, BTreeSet<VolumeId>>,
+    checked_at: BTreeMap<PartitionId, Duration>,
+    /// The blocks that were found intact in each copy, and the version of its file at that time.
+    intact: BTreeMap<(HolderId, VolumeId), (u64, BTreeSet<Span>)>,
+}
+
+impl Copies {
+    pub(crate) fn suspect(&mut self, holder: HolderId, volumes: BTreeSet<VolumeId>) {
+        self.suspects.entry(holder).or_default().extend(volumes);
+    }
+
+    /// The holders whose disks count as harmed.
+    pub fn harmed(&self) -> impl Iterator<Item = HolderId> {
+        self.suspects.iter().filter(|(_, volumes)| !volumes.is_empty()).map(|(&holder, _)| holder)
+    }
+
+    /// `database` must be the newest that any replica has had, since holders may have acted on that.
+    pub(crate) fn watch(&mut self, world: &World, database: &Database) {
+        let (owner, now) = (database.here(), world.network.now);
+        if self.checked_at.get(&owner).is_some_and(|&at| now < at + CHECK_EVERY) {
+            return;
+        }
+        self.checked_at.insert(owner, now);
+        for (&holder, volumes) in &mut self.suspects {
+            volumes.retain(|&id| {
+                id.owner != owner || database.volume(id).is_some_and(|it| it.holding(holder).is_some())
+            });
+        }
+        for (id, volume) in volumes_of(database) {
+            self.check(world, database, id, volume);
+        }
+    }
+
+    fn check(&mut self, world: &World, database: &Database, id: VolumeId, volume: &Volume) {
+        let blocks = live_blocks(database, id);
+        // A block is linked with a majority of its copies, and loses one only to a fault.
+        let mut copies = vec![0; blocks.len()];
+        for holding in &volume.holdings {
+            let (holder, has) = (holding.holder, self.find(world, holding.holder, id, &blocks));
+            let suspects = self.suspects.entry(holder).or_default();
+            // An open volume may yet gain a block that the holder had synced before the fault.
+            if !volume.is_open() && !has.contains(&false) && suspects.remove(&id) {
+                count("check: a harmed copy was intact again");
+            }
+            let is_suspect = suspects.contains(&id);
+            ensure!(
+                DURABILITY,
+                is_suspect || !holding.is_whole || !has.contains(&false),
+                "holder {holder} counts as whole, and has not synced all of volume {id}: {has:?}"
+            );
+            copies.iter_mut().zip(has).for_each(|(copies, has)| *copies += usize::from(has || is_suspect));
+        }
+        let is_safe = copies.iter().all(|&copies| copies > database.copies() / 2);
+        ensure!(DURABILITY, is_safe, "the blocks of volume {id} have only {copies:?} copies: {volume:?}");
+    }
+
+    /// Whether the holder has each block synced and intact.
+    fn find(&mut self, world: &World, holder: HolderId, volume: VolumeId, blocks: &[Span]) -> Vec<bool> {
+        let Some(file) = place_of(world, holder).and_then(|place| world.volumes(place).synced(volume)) else {
+            return vec![false; blocks.len()];
+        };
+        let (version, intact) = self.intact.entry((holder, volume)).or_default();
+        if std::mem::replace(version, file.version) != file.version {
+            intact.clear();
+        }
+        blocks
+            .iter()
+            .map(|&span| intact.contains(&span) || file.has_intact(span) && intact.insert(span))
+            .collect()
+    }
+}
+
+fn place_of(world: &World, holder: HolderId) -> Option<Endpoint> {
+    world.holders.iter().find(|(_, it)| it.id() == holder).map(|(&place, _)| place)
+}
+
+fn volumes_of(database: &Database) -> impl Iterator<Item = (VolumeId, &Volume)> {
+    let rows = database.volumes.volumes.iter();
+    rows.map(|(serial, volume)| {
+        (VolumeId { owner: database.here(), serial: *serial, lock: volume.lock }, volume)
+    })
+}
+
+fn live_blocks(database: &Database, volume: VolumeId) -> Vec<Span> {
+    let rows = database.volumes.blocks_of(volume.serial);
+    rows.filter(|&(_, is_freed)| !is_freed).map(|(extent, _)| extent.into()).collect()
+}
+
+/// Once writers are idle, a healed cluster gives every block all its copies, and frees all other bytes.
+pub async fn await_protection(sim: &Sim) {
+    let deadline = sim.now() + PATIENCE;
+    loop {
+        let Some((promise, what)) = first_flaw(&sim.world()) else { return };
+        if sim.now() >= deadline {
+            return violate(promise, what);
+        }
+        sleep(Duration::from_millis(537)).await;
+    }
+}
+
+fn first_flaw(world: &World) -> Option<(Promise, String)> {
+    let mut wanted: BTreeMap<Endpoint, usize> = BTreeMap::new();
+    for database in world.databases() {
+        for (id, volume) in volumes_of(database) {
+            let blocks = live_blocks(database, id);
+            let places =
+                volume.holdings.iter().filter(|it| it.is_whole).filter_map(|it| place_of(world, it.holder));
+            let is_intact = |&place: &Endpoint| {
+                world
+                    .volumes(place)
+                    .synced(id)
+                    .is_some_and(|file| blocks.iter().all(|&it| file.has_intact(it)))
+            };
+            let places = Vec::from_iter(places.filter(is_intact));
+            if volume.is_open() || places.len() != database.copies() || volume.holdings.len() != places.len()
+            {
+                return Some((PROGRESS, format!("volume {id} is intact on {places:?}, and is {volume:?}")));
+            }
+            places
+                .into_iter()
+                .for_each(|place| *wanted.entry(place).or_default() += volume.live_bytes as usize);
+        }
+    }
+    world.serving_holders().find_map(|place| {
+        let (has, wanted) = (world.volumes(place).bytes(), wanted.get(&place).copied().unwrap_or(0));
+        (has != wanted)
+            .then(|| (NO_LEAK, format!("{place:?} has {has} bytes of volumes, for {wanted} live ones")))
+    })
+}
