@@ -37,7 +37,8 @@ const WITHOUT_REFERENCES: &str = "\
     tasks_taken_over turn_queues turn_totals unlinked_uploads uploads walked_directories worker_chains \
     worker_health worker_names workers \
     heartbeats holder_rings holder_scans holder_totals holders holding_counts holdings lost_volumes \
-    unsettled_volumes volume_announcements volume_blocks volume_changes volume_expiries volume_totals volumes";
+    unsettled_volumes volume_announcements volume_blocks volume_changes volume_expiries volume_totals volumes \
+    held_temporaries part_temporaries paused_sweeps pending_reads queued_temporaries";
 
 const SMALL: NewContent = NewContent::InBlob { offset: 0, len: 1, checksum: 0 };
 const ALL: [usize; 3] = [MAP, HERE, THERE];
