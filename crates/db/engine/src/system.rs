@@ -160,9 +160,11 @@ impl System {
         self.header.unsafe_recoveries > 0
     }
 
-    /// How many holders each volume should have.
+    /// How many holders each volume should have. An unsafe recovery can leave fewer holders than the map wants copies.
+    /// Large content then goes on with those that are left, as the rows do.
     pub fn copies(&self) -> usize {
-        self.map.copies.max(1).into()
+        let stores = (self.map.stores.len() as u64).saturating_sub(self.holders.removed_stores);
+        (stores + self.holders.separate).min(self.map.copies.into()).max(1) as usize
     }
 
     pub(crate) fn policy(&self) -> Policy<'_> {

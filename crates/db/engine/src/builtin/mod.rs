@@ -124,7 +124,11 @@ impl Handle<Builtin> for SystemMessage {
             SystemMessage::UploadAbandoned(upload, asked_at) => {
                 inherited::on_abandoned(txn, upload, asked_at)
             }
-            SystemMessage::Map(map) => txn.system.map = map,
+            SystemMessage::Map(map) => {
+                let copies = txn.copies();
+                txn.system.map = map;
+                txn.review_copies(copies);
+            }
             SystemMessage::Full => txn.on_full(from.partition),
             SystemMessage::Greeting | SystemMessage::Unused8 | SystemMessage::Unused10 => {}
             SystemMessage::AskIfInStep(at) => txn.send(from.partition, &SystemMessage::InStep(at)),

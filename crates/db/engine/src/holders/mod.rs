@@ -14,7 +14,7 @@ use tablestack_wire::{HolderId, Name};
 /// So many holders are named in alerts.
 const ALERTS: usize = 16;
 
-/// Totals over the holders that are active and up.
+/// Totals over the holders.
 #[derive(Clone, Default, Tables)]
 #[variables(name = "holder_totals")]
 pub struct Holders {
@@ -27,7 +27,11 @@ pub struct Holders {
     /// On partition 0: what it has last heard from each holder.
     #[table(key(holder))]
     pub(crate) heartbeats: Tree<HolderId, Heard>,
-    /// How many they are.
+    /// How many separate holders are not removed.
+    pub(crate) separate: u64,
+    /// How many stores' holders are removed.
+    pub(crate) removed_stores: u64,
+    /// How many holders are active and up.
     pub(crate) serving: u64,
     /// Their room together, in MiB.
     room_mib: u64,
@@ -139,6 +143,9 @@ impl Holders {
         }
         self.serving = self.serving - old.1 + new.1;
         self.room_mib = (self.room_mib.saturating_sub(old.2)).saturating_add(new.2);
+        let counts = |row: &Holder| u64::from((row.state == StoreState::Removed) == holder.store().is_some());
+        let total = if holder.store().is_some() { &mut self.removed_stores } else { &mut self.separate };
+        *total = *total + counts(&row) - self.holders.get(&holder).map_or(0, counts);
         self.holders.insert(holder, row);
     }
 }

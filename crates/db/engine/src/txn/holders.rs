@@ -1,6 +1,7 @@
 //! Keeping the table of holders on the map partition, and its copies on all the others.
 
 use super::{SystemMessage, Txn};
+use std::collections::BTreeSet;
 use tablestack_wire::cluster::{Health, Store, StoreState};
 use tablestack_wire::holders::Holder;
 use tablestack_wire::limits::SILENT_TICKS;
@@ -9,10 +10,12 @@ use tablestack_wire::{HolderId, PartitionId};
 /// The owners hear of a holder's room when it has changed by this share.
 const ROOM_STEPS: u64 = 16;
 const ROLL_CALL_TICKS: u64 = 10;
-/// While more than one holder in this many is silent, the cause is probably the network, and copying would only harm.
+/// While more than one holder in this many is silent, the cause is probably the network, and copying can wait.
 const OUTAGE_SHARE: usize = 10;
 /// So few silent holders are no outage, however small the cluster.
 const OUTAGE_HOLDERS: usize = 2;
+/// An outage makes a holder's death take so many times as long. The machines may really be gone.
+const OUTAGE_PATIENCE: u64 = 3;
 
 impl Txn {
     /// Writes a holder's row on the map partition, and tells the owners if the change matters to them.
@@ -52,13 +55,23 @@ impl Txn {
     }
 
     pub(crate) fn on_holder(&mut self, holder: HolderId, row: Holder) {
-        let before = self.holders.standing(holder);
+        let (before, copies) = (self.holders.standing(holder), self.copies());
         if before.1 != Health::Up && row.health == Health::Up && self.holders.holders.contains(&holder) {
             self.system.holders.last_return = self.ticks();
         }
         self.system.holders.set(holder, row);
         if !self.holders.stays(holder) && self.holders.standing(holder) != before {
             self.system.volumes.scan_holder(holder);
+        }
+        self.review_copies(copies);
+    }
+
+    /// Has all volumes looked at, if they should now have another number of copies than `before`.
+    pub(crate) fn review_copies(&mut self, before: usize) {
+        if self.copies() != before {
+            for (holder, _) in Vec::from_iter(self.volumes.holding_counts.iter().copied()) {
+                self.system.volumes.scan_holder(holder);
+            }
         }
     }
 
@@ -72,8 +85,16 @@ impl Txn {
         let rows = || self.holders.holders.iter().filter(|(_, row)| row.state != StoreState::Removed);
         let silent = rows().filter(|(_, row)| row.health == Health::Silent).count();
         let is_outage = silent > OUTAGE_HOLDERS.max(rows().count() / OUTAGE_SHARE);
+        let up = rows().filter(|(_, row)| silent > 0 && row.health == Health::Up);
+        let taken = BTreeSet::from_iter(up.map(|(_, row)| &row.address));
         let news = rows().filter_map(|(holder, row)| {
-            let health = self.health_by_heartbeats(*holder, row.health, is_outage);
+            let patience = match is_outage {
+                // Its machine has come back with an empty disk, as another holder.
+                _ if taken.contains(&row.address) => 0,
+                true => OUTAGE_PATIENCE,
+                false => 1,
+            };
+            let health = self.health_by_heartbeats(*holder, row.health, patience);
             (health != row.health || holder.store().is_some())
                 .then(|| (*holder, Holder { health, ..row.clone() }))
         });
@@ -88,14 +109,14 @@ impl Txn {
         }
     }
 
-    fn health_by_heartbeats(&self, holder: HolderId, before: Health, is_outage: bool) -> Health {
+    fn health_by_heartbeats(&self, holder: HolderId, before: Health, patience: u64) -> Health {
         let Some(heard) = self.holders.heartbeats.get(&holder) else { return Health::Silent };
         let silence = self.ticks() - heard.at;
         match before {
             _ if holder.store().is_some() && silence > SILENT_TICKS => Health::Silent,
             _ if holder.store().is_some() => Health::Up,
             Health::Up if silence > SILENT_TICKS => Health::Silent,
-            Health::Silent if silence > heard.dead_after && !is_outage => Health::Dead,
+            Health::Silent if silence > heard.dead_after.saturating_mul(patience) => Health::Dead,
             _ => before,
         }
     }

@@ -95,15 +95,25 @@ fn no_copy_is_dropped_for_one_on_a_silent_holder() {
 }
 
 #[test]
-fn nobody_dies_while_many_holders_are_silent() {
+fn holders_take_longer_to_die_while_many_are_silent() {
     let mut farm = Farm::of(20);
     let silent = Vec::from_iter(farm.beating.drain(..3));
     let health = |farm: &Farm| farm.owner().holders.standing(silent[0].identity.holder()).1;
     farm.wait(2 * DEAD_TICKS);
     assert_eq!(health(&farm), Health::Silent);
-    farm.add([silent[2].clone()]);
-    farm.wait(20);
+    farm.wait(DEAD_TICKS + 20);
     assert_eq!(health(&farm), Health::Dead);
+}
+
+#[test]
+fn a_holder_whose_address_another_has_taken_is_dead_once_it_is_silent() {
+    let mut farm = Farm::of(3);
+    let volume = farm.closed_volume();
+    let wiped = farm.silence(farm.holders(volume)[0]);
+    farm.add([Heartbeat { identity: Identity::Key(9), ..wiped }]);
+    farm.wait(SILENT_TICKS + 40);
+    farm.fill(Identity::Key(9).holder(), volume);
+    assert_eq!((farm.holders(volume).len(), farm.unsettled()), (3, 0));
 }
 
 #[test]

@@ -4,6 +4,7 @@ use crate::holders::{Farm, OWNER, beat};
 use crate::scenario::MAP;
 use std::collections::{BTreeMap, BTreeSet};
 use tablestack_protocol::holders::{Heartbeat, Identity};
+use tablestack_protocol::membership::TendMap;
 use tablestack_protocol::procedure::Invocation;
 use tablestack_protocol::roles::{Credential, Role};
 use tablestack_protocol::volumes::OpenVolume;
@@ -74,7 +75,7 @@ fn a_writer_can_shun_a_minority_and_avoid_only_what_costs_nothing() {
     let shun = |count: usize| OpenVolume { shun: all[..count].to_vec(), ..OpenVolume::default() };
     let avoid = OpenVolume { avoid: all.clone(), ..OpenVolume::default() };
     assert_eq!(Vec::from_iter(farm.draw(shun(1))), all[1..]);
-    assert_eq!(Vec::from_iter(farm.draw(shun(2))), all);
+    assert_eq!(Vec::from_iter(farm.draw(shun(2))), all[1..], "the one that failed last stays out");
     farm.add([beat(3, 3), beat(4, 4)]);
     assert_eq!(farm.draw(avoid.clone()).len(), 3);
     farm.add([beat(5, 5)]);
@@ -93,6 +94,20 @@ fn full_holders_get_no_volume_until_they_have_room_again() {
     farm.beating.iter_mut().for_each(|beat| beat.room_bytes = 1);
     farm.wait(0);
     assert_eq!(farm.draw(OpenVolume::default()).len(), 3);
+}
+
+#[test]
+fn the_one_store_that_an_unsafe_recovery_leaves_takes_volumes_until_holders_join() {
+    let mut farm = Farm::of(0);
+    farm.hear_stores();
+    let imposed = farm.scenario.databases[MAP].map().after_unsafe_recovery(&[NodeId(2), NodeId(3)], 0).ok();
+    farm.scenario.call(MAP, TendMap { imposed, ..TendMap::default() }).unwrap();
+    farm.wait(10);
+    let volume = farm.closed_volume();
+    assert_eq!((farm.holders(volume).len(), farm.unsettled()), (1, 0));
+    farm.add([beat(0, 0), beat(1, 1), beat(2, 2)]);
+    farm.wait(10);
+    assert_eq!((farm.holders(volume).len(), farm.unsettled()), (3, 1));
 }
 
 #[test]
