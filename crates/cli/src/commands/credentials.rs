@@ -23,7 +23,7 @@ const POLL: Duration = Duration::from_millis(20);
 ///
 /// An observer reads files, jobs and tables. A submitter also writes files and mail, and submits and
 /// steers jobs. A worker runs tasks. An admin does all of that, and changes the cluster. A store holds
-/// the data.
+/// the data. A holder keeps the bytes of large files.
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder with authority.toml, which `up` or `init` made [default: that of the access file]
@@ -37,7 +37,7 @@ pub struct Args {
 enum Verb {
     /// Write a new credential to NAME.toml in that folder. The cluster need not be running
     Issue {
-        /// observer, submitter, worker, admin or store
+        /// observer, submitter, worker, admin, store or holder
         role: Role,
         /// Who or what it is for
         #[arg(value_parser = name)]

@@ -29,6 +29,7 @@ pub mod down;
 pub mod exec;
 pub mod fs;
 pub mod generate;
+pub mod holder;
 pub mod init;
 pub mod job;
 pub mod keeper;
@@ -74,6 +75,7 @@ commands! {
     Init => init,
     Credentials => credentials,
     Store => store,
+    Holder => holder,
     Worker => worker,
     Completions => completions,
     Keeper => keeper,

@@ -13,6 +13,9 @@ use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::Store;
 use tablestack_store::{Config, Settings, StoreError, machine_memory};
 
+pub(super) const DEFAULT_DISK_RESERVE: u64 = 1 << 30;
+pub(super) const DEFAULT_SCRUB_REST: Duration = Duration::from_secs(3600);
+
 /// Run one store in the foreground
 #[derive(clap::Args)]
 pub struct Args {
@@ -143,7 +146,7 @@ fn serve(args: &Args, settings: &Settings) -> anyhow::Result<()> {
 
 /// Debian and others resolve a machine's own name to 127.0.1.1, where nobody else could reach a store.
 /// This returns where to listen instead, if that is so for this address.
-fn beyond_loopback(address: &str) -> Option<String> {
+pub(super) fn beyond_loopback(address: &str) -> Option<String> {
     let host = Store::host_of(address);
     let resolved = address.to_socket_addrs().ok()?.next()?;
     let means_loopback = host.contains("localhost") || address.parse::<SocketAddr>().is_ok();
@@ -163,6 +166,12 @@ impl Tuning {
         }
     }
 
+    /// The flags that a separate holder has too.
+    pub fn for_holder(&self) -> Tuning {
+        let Tuning { disk_reserve, scrub_rest, dead_after, .. } = *self;
+        Tuning { disk_reserve, scrub_rest, dead_after, ..Tuning::default() }
+    }
+
     pub fn settings(&self, file: &StoreFile, node: u32, data: &Path) -> Settings {
         let (tuning, defaults) = (self.sharing_with(1), Config::default());
         Settings {
@@ -176,8 +185,8 @@ impl Tuning {
             revoked: Default::default(),
             replica_threads: tuning.replica_threads.map_or(1, usize::from),
             memory_limit: tuning.memory_limit.unwrap_or(u64::MAX),
-            disk_reserve: tuning.disk_reserve.unwrap_or(1 << 30),
-            scrub_rest: tuning.scrub_rest.unwrap_or(Duration::from_secs(3600)),
+            disk_reserve: tuning.disk_reserve.unwrap_or(DEFAULT_DISK_RESERVE),
+            scrub_rest: tuning.scrub_rest.unwrap_or(DEFAULT_SCRUB_REST),
             replica: Config {
                 catch_up_rate: tuning.catch_up_rate.unwrap_or(defaults.catch_up_rate),
                 dead_after: tuning.dead_after.unwrap_or(defaults.dead_after),

@@ -13,6 +13,9 @@ pub struct Args {
     /// Join this many new stores to the cluster. Replicas then move to them by themselves
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=1000))]
     pub add_stores: Option<u32>,
+    /// Join this many new holders to the cluster. New volumes then go to them
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=2000))]
+    pub add_holders: Option<u32>,
     #[command(flatten)]
     pub shape: Shape,
 }
@@ -23,6 +26,11 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     if let Some(count) = args.add_stores {
         cluster.add_stores(count, global.timeout)?;
         cluster = LocalCluster::up(&folder, &args.shape, global.timeout)?;
+    }
+    if let Some(count) = args.add_holders {
+        cluster.add_holders(count)?;
+        cluster = LocalCluster::up(&folder, &args.shape, global.timeout)?;
+        cluster.await_holders(&mut [], global.timeout)?;
     }
     // There is no link if the observer's file has been deleted, which is no reason to fail.
     let (access, link) = (cluster.access_file(), cluster.dashboard().ok());

@@ -6,9 +6,10 @@
 //! store.toml, worker.toml, authority.toml    the nodes' credentials, and what issues more
 //! shape.json                                 its nodes, as they were first configured
 //! joined.json                                the stores that were added later
+//! holder.toml, holders.json                  the separate holders' credential and addresses, if there are any
 //! ports.json                                 where its stores serve SQL and HTTP
 //! nodes.json                                 its processes, for scripts
-//! store-1/, worker-1/, ...                   each process's data
+//! store-1/, holder-1/, worker-1/, ...        each process's data
 //! store-1.bootstrapped, ...                  the receipts of the bootstrap
 //! store-1.revocations, ...                   the revocations that each store has heard of
 //! store-1.removed, ...                       the marks of the stores that have been removed
@@ -16,6 +17,7 @@
 //! ```
 
 mod first_start;
+mod holders;
 mod joined;
 mod ports;
 mod processes;
@@ -63,6 +65,7 @@ impl LocalCluster {
         if is_new {
             first_start::prepare(folder, shape)?;
         }
+        holders::prepare(folder, Shape::load(folder)?.holders)?;
         let mut cluster = LocalCluster::open(folder)?;
         if *shape != cluster.shape && *shape != Shape::default() {
             tracing::warn!("{} has a cluster already, which keeps its own configuration", folder.display());
@@ -104,10 +107,10 @@ impl LocalCluster {
         self.folder.join(ACCESS_FILE)
     }
 
-    /// With the stores that it has now, which need not be its initial stores.
+    /// With the stores and holders that it has now.
     pub fn shape(&self) -> Shape {
-        let stores = self.nodes.iter().filter(|node| node.role == Role::Store).count() as u32;
-        Shape { stores, ..self.shape.clone() }
+        let count = |role| self.nodes.iter().filter(|node| node.role == role).count() as u32;
+        Shape { stores: count(Role::Store), holders: count(Role::Holder), ..self.shape.clone() }
     }
 
     pub fn nodes(&self) -> &[Node] {
@@ -125,17 +128,17 @@ impl LocalCluster {
 
     fn open(folder: &Path) -> anyhow::Result<LocalCluster> {
         let folder = folder.canonicalize()?;
-        let shape = tablestack_text::read(&folder.join(SHAPE_FILE))?;
-        let shape: Shape =
-            serde_json::from_str(&shape).with_context(|| format!("{SHAPE_FILE} is damaged"))?;
+        let shape = Shape::load(&folder)?;
         let addresses = StoreFile::load(&folder.join(STORE_FILE))?.access.stores;
         let addresses =
             ports::with_services((1..).zip(addresses).chain(joined::load(&folder)?).collect(), &folder)?;
         let stores = addresses.into_iter().map(|(number, all)| store(&folder, &shape, number, all));
         let workers = (1..).zip(shape.crews()).map(|(number, count)| worker(&folder, &shape, number, count));
-        let mut nodes: Vec<Node> = stores.chain(workers).collect();
+        let mut nodes: Vec<Node> = stores.chain(holders::nodes(&folder, &shape)?).chain(workers).collect();
         processes::find(&mut nodes)?;
-        nodes.retain(|node| node.pid.is_some() || !tablestack_store::was_removed(&node.data));
+        let was_removed =
+            |data: &Path| tablestack_store::was_removed(data) || tablestack_store::holder_was_removed(data);
+        nodes.retain(|node| node.pid.is_some() || !was_removed(&node.data));
         Ok(LocalCluster { folder, shape, nodes })
     }
 
@@ -166,7 +169,7 @@ impl LocalCluster {
                 }
             }
             if survey.health == Health::Healthy {
-                return Ok(());
+                return self.await_holders(&mut children, timeout);
             }
             if started.elapsed() > timeout {
                 return Err(
@@ -234,11 +237,18 @@ impl LocalCluster {
 
     /// Workers go first, so that they can hand back their tasks.
     fn stop(&self) -> anyhow::Result<usize> {
-        for role in [Role::Worker, Role::Store] {
+        for role in [Role::Worker, Role::Holder, Role::Store] {
             let nodes = self.nodes.iter().filter(|node| node.role == role);
             processes::end(&nodes.filter_map(|node| node.pid).collect::<Vec<_>>())?;
         }
         Ok(self.nodes.iter().filter(|node| node.pid.is_some()).count())
+    }
+}
+
+impl Shape {
+    fn load(folder: &Path) -> anyhow::Result<Shape> {
+        let text = tablestack_text::read(&folder.join(SHAPE_FILE))?;
+        serde_json::from_str(&text).with_context(|| format!("{SHAPE_FILE} is damaged"))
     }
 }
 

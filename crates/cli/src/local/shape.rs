@@ -13,6 +13,10 @@ pub struct Shape {
     /// Stores, each a process
     #[arg(long, default_value_t = Shape::default().stores, value_parser = value_parser!(u32).range(1..=1000))]
     pub stores: u32,
+    /// Holders of large files' bytes, each a process. Without them the stores hold the bytes
+    #[arg(long, default_value_t = 0, value_parser = value_parser!(u32).range(0..=2000))]
+    #[serde(default)]
+    pub holders: u32,
     /// Workers
     #[arg(long, default_value_t = Shape::default().workers, value_parser = value_parser!(u32).range(0..=100_000))]
     pub workers: u32,
@@ -34,7 +38,16 @@ pub struct Shape {
 impl Default for Shape {
     fn default() -> Shape {
         let (equipment, partitioning, tuning) = Default::default();
-        Shape { stores: 3, workers: 4, slots: 64, worker_processes: None, equipment, partitioning, tuning }
+        Shape {
+            stores: 3,
+            holders: 0,
+            workers: 4,
+            slots: 64,
+            worker_processes: None,
+            equipment,
+            partitioning,
+            tuning,
+        }
     }
 }
 
@@ -50,6 +63,8 @@ impl Shape {
 impl fmt::Display for Shape {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (stores, workers) = (counted(self.stores, "store"), counted(self.workers, "worker"));
-        write!(f, "{stores}, and {workers} of {}", counted(self.slots, "slot"))
+        let holders =
+            if self.holders > 0 { format!(" {},", counted(self.holders, "holder")) } else { "".into() };
+        write!(f, "{stores},{holders} and {workers} of {}", counted(self.slots, "slot"))
     }
 }

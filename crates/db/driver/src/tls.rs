@@ -25,6 +25,11 @@ impl Network for Connector {
         Box::pin(async move { Ok(connector.connect(&address).await?.into()) })
     }
 
+    fn connect_holder(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+        let (connector, address) = (self.clone(), address.to_owned());
+        Box::pin(async move { Ok(connector.connect_to_holder(&address).await?.into()) })
+    }
+
     fn machine(&self) -> Name {
         static NAME: LazyLock<Name> =
             LazyLock::new(|| rustix::system::uname().nodename().to_string_lossy().as_ref().into());

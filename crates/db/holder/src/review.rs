@@ -232,8 +232,7 @@ impl Holder {
             return Ok(Some(Finding::Lacking { number: listing.number }));
         }
         // A copy that is not whole stays under review, until the owner has heard that it is.
-        held.state.lock().revision =
-            if listing.is_whole || listing.is_leaving { listing.revision } else { 0 };
+        held.state.lock().revision = if listing.is_whole { listing.revision } else { 0 };
         Ok(None)
     }
 

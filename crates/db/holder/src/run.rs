@@ -4,6 +4,7 @@ use crate::holder::Holder;
 use std::io;
 use std::time::Duration;
 use tablestack_driver::{Driver, Error};
+use tablestack_wire::cluster::StoreState;
 use tablestack_wire::holders::{Heartbeat, HolderRefusal};
 use tablestack_wire::limits::{BEAT, BLOCK_BYTES, TICK};
 use tablestack_wire::{PartitionId, Refusal};
@@ -53,6 +54,9 @@ impl Holder {
             };
             sleep(SHORTEST_BEAT).await;
             match outcome {
+                Ok(standing) if standing.state == StoreState::Removed && self.id.store().is_none() => {
+                    return HolderRefusal::Removed(self.settings.name.clone()).into();
+                }
                 Ok(standing) => {
                     let version = standing.map_version;
                     self.map_version.send_if_modified(|known| std::mem::replace(known, version) != version);

@@ -91,22 +91,23 @@ impl Allowance {
             Role::Submitter => (Share::SUBMITTER.at_most(4096), MAX_REQUEST_BYTES),
             // A whole cluster's workers may share one credential.
             Role::Worker | Role::Admin => (Share::WORKER.at_most(65_536), MAX_REQUEST_BYTES),
+            Role::Holder => (Share::WORKER.at_most(65_536), MAX_ARGUMENT_BYTES),
             Role::Store => (usize::MAX, MAX_FRAME_BYTES),
         };
         let unread_bytes = match role {
             Role::Observer => Some(128 << 20),
             Role::Submitter => Some(1 << 30),
-            Role::Worker | Role::Admin | Role::Store => None,
+            Role::Worker | Role::Admin | Role::Store | Role::Holder => None,
         };
         let tunnels = match role {
             Role::Observer => MAX_OBSERVER_TUNNELS,
             Role::Submitter => MAX_SUBMITTER_TUNNELS,
-            Role::Worker | Role::Admin | Role::Store => MAX_TUNNELS,
+            Role::Worker | Role::Admin | Role::Store | Role::Holder => MAX_TUNNELS,
         };
         let tunnels = tunnels.min(Allowance::all_tunnels() / 4 * 3);
         let fetching_bytes = match role {
             Role::Observer => MAX_FETCH_BYTES,
-            Role::Submitter | Role::Worker | Role::Admin | Role::Store => 4 * MAX_FETCH_BYTES,
+            Role::Submitter | Role::Worker | Role::Admin | Role::Store | Role::Holder => 4 * MAX_FETCH_BYTES,
         };
         Allowance {
             connections,

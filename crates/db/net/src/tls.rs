@@ -192,7 +192,16 @@ impl Connector {
     }
 
     pub async fn connect_to(&self, address: &str, service: Service) -> Result<Connection, ConnectError> {
-        promptly(async { self.shake_hands(TcpStream::connect(address).await?, service).await }).await
+        promptly(async { self.shake_hands(TcpStream::connect(address).await?, Role::Store, service).await })
+            .await
+    }
+
+    /// Connects to a holder that is no store. Its certificate cannot pass for a store's.
+    pub async fn connect_to_holder(&self, address: &str) -> Result<Connection, ConnectError> {
+        promptly(async {
+            self.shake_hands(TcpStream::connect(address).await?, Role::Holder, Service::Requests).await
+        })
+        .await
     }
 
     /// Connects to the store `to`, to send it requests, by a tunnel through the store at `via`.
@@ -201,14 +210,19 @@ impl Connector {
             let mut tunnel = self.connect_to(via, Service::Tunnel).await?;
             tunnel.writer.send(&to).await?;
             tunnel.reader.receive::<Result<(), Refusal>>().await??;
-            self.shake_hands(tunnel.into_socket(), Service::Requests).await
+            self.shake_hands(tunnel.into_socket(), Role::Store, Service::Requests).await
         })
         .await
     }
 
-    async fn shake_hands(&self, socket: TcpStream, service: Service) -> Result<Connection, ConnectError> {
+    async fn shake_hands(
+        &self,
+        socket: TcpStream,
+        peer: Role,
+        service: Service,
+    ) -> Result<Connection, ConnectError> {
         let connector = self.tls.with_alpn(vec![service.protocol()]);
-        let stream = connector.connect(server_name(Role::Store), prepare(socket)?).await?;
+        let stream = connector.connect(server_name(peer), prepare(socket)?).await?;
         let mut connection = establish(stream.into())?;
         connection.reader.receive::<Result<(), Refusal>>().await??;
         Ok(connection)
@@ -220,7 +234,7 @@ impl Connector {
     }
 }
 
-/// A store's side of the handshake. It is cheap to clone.
+/// A store's or a holder's side of the handshake. It is cheap to clone.
 #[derive(Clone)]
 pub struct Acceptor {
     tls: TlsAcceptor,
@@ -230,9 +244,11 @@ pub struct Acceptor {
 impl Acceptor {
     pub fn new(access: &Access, gate: Gate) -> Result<Acceptor, AccessError> {
         let Keys { roots, chain, key } = Keys::parse(access)?;
-        if access.credential()?.role != Role::Store {
-            return Err(damaged("they are not a store's"));
-        }
+        let services: &[Service] = match access.credential()?.role {
+            Role::Store => &Service::ALL,
+            Role::Holder => &[Service::Requests],
+            _ => return Err(damaged("they are not a store's")),
+        };
         let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider(ALL_EXCHANGES))
             .build()
             .map_err(damaged)?;
@@ -240,7 +256,7 @@ impl Acceptor {
             .with_protocol_versions(&[&rustls::version::TLS13]);
         let builder = builder.map_err(damaged)?.with_client_cert_verifier(verifier);
         let mut config = builder.with_single_cert(chain, key).map_err(damaged)?;
-        config.alpn_protocols = Service::ALL.map(Service::protocol).into();
+        config.alpn_protocols = services.iter().map(|service| service.protocol()).collect();
         config.send_tls13_tickets = 0;
         Ok(Acceptor { tls: Arc::new(config).into(), gate })
     }

@@ -3,9 +3,9 @@
 use rustix::io::Errno;
 use std::io;
 use std::path::{Path, PathBuf};
-use tablestack_net::AccessError;
+use tablestack_net::{AccessError, Role};
 use tablestack_wire::format::OtherFormat;
-use tablestack_wire::{Format, NodeId, PartitionId, Refusal};
+use tablestack_wire::{Format, NodeId, PartitionId};
 
 pub(crate) type Result<T, E = StoreError> = std::result::Result<T, E>;
 
@@ -34,8 +34,10 @@ pub enum StoreError {
     Superseded(PathBuf),
     #[error(transparent)]
     Credentials(#[from] AccessError),
-    #[error(transparent)]
-    Refused(Refusal),
+    #[error("{0}")]
+    TurnedAway(String),
+    #[error("these are a {0}'s credentials; make a holder's with `tablestack credentials issue holder NAME`")]
+    NotAHolder(Role),
     #[error("the address {0} is in use; stop whatever listens there, or choose another")]
     AddressInUse(String),
     #[error("cannot listen on {address}: {cause}")]

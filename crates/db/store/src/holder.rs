@@ -68,6 +68,6 @@ pub async fn connect(connector: &Connector, addresses: &[Name]) -> tablestack_dr
 pub fn explain(stop: Stop, data: &Path) -> StoreError {
     match stop {
         Stop::Disk(cause) => StoreError::Disk { path: data.into(), cause },
-        Stop::Refused(refusal) => StoreError::Refused(refusal),
+        Stop::Refused(refusal) => StoreError::TurnedAway(refusal.to_string()),
     }
 }

@@ -13,7 +13,7 @@
 //! - `sockets` is the one port, served by an asynchronous runtime. It turns frames into replica threads' inputs.
 //! - `replica_thread` is a thread that runs several replicas and never waits for a socket or a disk, with the threads
 //!   that do its disk work.
-//! - `process` starts them all.
+//! - `process` starts them all. `holder_process` starts only a holder, with its disk and its port.
 //!
 //! On SIGTERM a store transfers its leaderships. Nothing else about stopping is orderly: [`serve`] recovers as from a
 //! crash every time.
@@ -25,6 +25,7 @@ mod damage;
 pub mod disk;
 mod error;
 mod holder;
+mod holder_process;
 mod instruments;
 mod machine;
 mod membership;
@@ -43,6 +44,7 @@ mod tidy;
 mod unsafe_recovery;
 
 pub use error::StoreError;
+pub use holder_process::{HolderSettings, holder_was_removed, serve_holder};
 pub use instruments::{Instruments, LeaderReadings, Readings, ReplicaReadings};
 pub use machine::machine_memory;
 pub use membership::{check_formats_in, check_joining, has_run_in, join, member_in, was_removed};

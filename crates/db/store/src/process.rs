@@ -14,7 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::time::SystemTime;
 use std::{io, mem, panic, process, thread};
-use tablestack_net::{Acceptor, Gate};
+use tablestack_net::{Acceptor, AccessError, Gate, Role};
 use tablestack_wire::cluster::{ClusterMap, FolderId};
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
@@ -51,6 +51,9 @@ pub fn serve(
     end_on_panic();
     let gate = Gate::new(&settings.access);
     let acceptor = Acceptor::new(&settings.access, gate.clone())?;
+    if settings.access.credential()?.role != Role::Store {
+        return Err(AccessError::Damaged("they are not a store's".into()).into());
+    }
     if membership::member_in(&settings.data)?.is_none() {
         address(&settings, &settings.map)?;
     }
@@ -60,7 +63,8 @@ pub fn serve(
     gate.revoke(&revocations::keep(&settings, &map).revoked);
     gate.revoke(&settings.revoked);
     let address = address(&settings, &map)?;
-    let runtime = socket_threads(&settings)?;
+    // Sockets are a third of a store's work. More threads than that takes would only wake each other.
+    let runtime = socket_threads(settings.replica_threads.div_ceil(2).max(2))?;
     let terminate =
         runtime.block_on(async { signal(SignalKind::terminate()) }).map_err(StoreError::NoSignals)?;
     runtime.block_on(membership::learn_revocations(&settings, &map, &gate))?;
@@ -95,14 +99,14 @@ pub fn serve(
     outcome
 }
 
-fn end_sockets(runtime: Runtime) {
+pub fn end_sockets(runtime: Runtime) {
     HAS_STOPPED.store(true, Ordering::SeqCst);
     // Its threads are joined, since glibc can crash in detaching one that is just ending.
     runtime.shutdown_timeout(Duration::from_millis(250));
 }
 
 /// A store that lacks one of its threads would be worse than a dead one.
-fn end_on_panic() {
+pub fn end_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         if crate::disk::is_survivable(panic) {
@@ -126,9 +130,7 @@ fn address(settings: &Settings, map: &ClusterMap) -> Result<String> {
     Ok(settings.listen.clone().unwrap_or_else(|| store.address.to_string()))
 }
 
-/// Sockets are a third of a store's work. More threads than that takes would only wake each other.
-fn socket_threads(settings: &Settings) -> Result<Runtime> {
-    let count = settings.replica_threads.div_ceil(2).max(2);
+pub fn socket_threads(count: usize) -> Result<Runtime> {
     let mut builder = runtime::Builder::new_multi_thread();
     builder
         .worker_threads(count)
@@ -138,7 +140,7 @@ fn socket_threads(settings: &Settings) -> Result<Runtime> {
     builder.enable_all().build().map_err(StoreError::NoThread)
 }
 
-async fn listen(address: &str) -> Result<TcpListener> {
+pub async fn listen(address: &str) -> Result<TcpListener> {
     sockets::listen(address).await.map_err(|cause| match cause.kind() {
         io::ErrorKind::AddrInUse => StoreError::AddressInUse(address.into()),
         _ => StoreError::CannotListen { address: address.into(), cause },

@@ -16,6 +16,7 @@ pub enum Role {
     Submitter,
     Observer,
     Admin,
+    Holder,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +46,8 @@ pub struct Credential {
 }
 
 impl Role {
-    pub const ALL: [Role; 5] = [Role::Store, Role::Worker, Role::Submitter, Role::Observer, Role::Admin];
+    pub const ALL: [Role; 6] =
+        [Role::Store, Role::Worker, Role::Submitter, Role::Observer, Role::Admin, Role::Holder];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -54,6 +56,7 @@ impl Role {
             Role::Submitter => "submitter",
             Role::Observer => "observer",
             Role::Admin => "admin",
+            Role::Holder => "holder",
         }
     }
 
@@ -63,6 +66,7 @@ impl Role {
             Role::Submitter => matches!(right, Right::Read | Right::Watch | Right::Write | Right::Submit),
             Role::Worker => matches!(right, Right::Read | Right::Write | Right::Work),
             Role::Admin => !matches!(right, Right::Replicate | Right::Hold),
+            Role::Holder => matches!(right, Right::Read | Right::Hold),
             // A store holds the rows, so nothing could be kept from it.
             Role::Store => true,
         }
@@ -80,7 +84,7 @@ impl FromStr for Role {
 
     fn from_str(text: &str) -> Result<Role, Self::Err> {
         let role = Role::ALL.into_iter().find(|role| role.name() == text);
-        role.ok_or("expected store, worker, submitter, observer or admin")
+        role.ok_or("expected store, holder, worker, submitter, observer or admin")
     }
 }
 

@@ -2,19 +2,20 @@
 
 mod abandon;
 mod consent;
+pub(crate) mod holders;
 
-use crate::bootstrap::store_number;
 use crate::survey::{Survey, explaining};
 use crate::{Exit, Global, block_on, output};
+use holders::{Named, Until};
 use std::time::{Duration, Instant};
 use tablestack_client::Client;
+use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::SetStoreState;
 use tablestack_protocol::cluster::{ClusterMap, GetMap, Health, Partition, StoreState};
-use tablestack_protocol::{NodeId, PartitionId};
 
 const POLL: Duration = Duration::from_millis(200);
 
-/// List, drain and remove stores, and recover partitions that lost their majority. A store joins with `store --join`
+/// List, drain and remove stores and holders, and recover partitions that lost their majority. A store joins with `store --join`
 #[derive(clap::Args)]
 pub struct Args {
     #[command(subcommand)]
@@ -25,43 +26,46 @@ pub struct Args {
 pub enum Verb {
     /// Show what each store holds and leads, and the replicas that are moving
     List,
-    /// Move all replicas off stores, and wait until they are gone. The stores stay in the cluster
-    Drain(Stores),
-    /// End a drain: the stores take replicas again
-    Undrain(Stores),
-    /// Drain stores, living or dead, and then remove them for good. Their processes exit
+    /// Move all replicas and volumes off stores or holders, and wait until they are gone. The nodes stay in the cluster
+    Drain(Nodes),
+    /// End a drain: the nodes take replicas and volumes again
+    Undrain(Nodes),
+    /// Drain stores or holders, living or dead, and then remove them for good. Their processes exit
     Remove {
         #[command(flatten)]
-        stores: Stores,
-        /// Go ahead even if replicas lack bytes of which these stores may have the last good copy
+        nodes: Nodes,
+        /// Go ahead even if these nodes may have the last good copy of some bytes
         #[arg(long)]
         accept_data_loss: bool,
     },
-    /// Wait until every partition has all its replicas on stores that are up, and none is moving
+    /// Wait until every partition has all its replicas on stores that are up, every volume has its copies, and nothing is moving
     Settle,
     /// Unsafe recovery: give up dead stores or lost logs, and repair the cluster. Run it on each surviving store's machine
     Abandon(abandon::Args),
 }
 
 #[derive(clap::Args)]
-pub struct Stores {
+pub struct Nodes {
     /// By name, such as store-4, or by number
-    #[arg(required = true, value_name = "STORE", value_parser = store_number)]
-    pub stores: Vec<NodeId>,
+    #[arg(required = true, value_name = "NODE")]
+    pub nodes: Vec<String>,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     block_on(async {
         match args.verb {
             Verb::List => list(&Survey::take(&global.access()?, global.timeout).await?, global),
-            Verb::Drain(Stores { stores }) => {
-                explaining(&global.access()?, drain(&global.client().await?, &stores)).await
+            Verb::Drain(Nodes { nodes }) => {
+                let client = &global.client().await?;
+                let named = Named::find(client, &nodes).await?;
+                explaining(&global.access()?, drain(client, &named, Until::NothingCanMove)).await
             }
-            Verb::Undrain(Stores { stores }) => {
-                set(&global.client().await?, &stores, StoreState::Active).await
+            Verb::Undrain(Nodes { nodes }) => {
+                let client = &global.client().await?;
+                set(client, &Named::find(client, &nodes).await?, StoreState::Active).await
             }
-            Verb::Remove { stores, accept_data_loss } => {
-                explaining(&global.access()?, remove(global, stores.stores, accept_data_loss)).await
+            Verb::Remove { nodes, accept_data_loss } => {
+                explaining(&global.access()?, remove(global, &nodes.nodes, accept_data_loss)).await
             }
             Verb::Settle => explaining(&global.access()?, settle(&global.client().await?)).await,
             Verb::Abandon(args) => abandon::run(args, global).await,
@@ -94,32 +98,36 @@ fn list(survey: &Survey, global: &Global) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn set(client: &Client, stores: &[NodeId], state: StoreState) -> anyhow::Result<()> {
-    for &store in stores {
+async fn set(client: &Client, named: &Named, state: StoreState) -> anyhow::Result<()> {
+    for &store in &named.stores {
         client.call(PartitionId::MAP, SetStoreState { store, state }).await?;
     }
-    Ok(())
+    named.set_holders(client, state).await
 }
 
-async fn drain(client: &Client, stores: &[NodeId]) -> anyhow::Result<()> {
-    set(client, stores, StoreState::Draining).await?;
-    await_none(client, "replicas left to move", |map| {
-        // A partition is not safe without the store until it has settled among its new voters.
-        let held: usize = stores.iter().map(|&store| map.held_by(store).count()).sum();
-        if held > 0 { held } else { map.partitions.values().filter(|it| !it.settled).count() }
-    })
-    .await
+async fn drain(client: &Client, named: &Named, until: Until) -> anyhow::Result<()> {
+    set(client, named, StoreState::Draining).await?;
+    if !named.stores.is_empty() {
+        await_none(client, "replicas left to move", |map| {
+            // A partition is not safe without the store until it has settled among its new voters.
+            let held: usize = named.stores.iter().map(|&store| map.held_by(store).count()).sum();
+            if held > 0 { held } else { map.partitions.values().filter(|it| !it.settled).count() }
+        })
+        .await?;
+    }
+    named.await_volumes(client, until).await
 }
 
-async fn remove(global: &Global, mut stores: Vec<NodeId>, accepts_loss: bool) -> anyhow::Result<()> {
+async fn remove(global: &Global, names: &[String], accepts_loss: bool) -> anyhow::Result<()> {
     let client = &global.client().await?;
-    let map = client.read(PartitionId::MAP, GetMap).await?;
-    stores.retain(|&store| !map.is_removed(store));
-    drain(client, &stores).await?;
-    if !accepts_loss && !stores.is_empty() {
+    let (map, mut named) = (client.read(PartitionId::MAP, GetMap).await?, Named::find(client, names).await?);
+    named.stores.retain(|&store| !map.is_removed(store));
+    named.drop_removed(client).await?;
+    drain(client, &named, if accepts_loss { Until::NothingCanMove } else { Until::Empty }).await?;
+    if !accepts_loss && !named.stores.is_empty() {
         await_bytes(global).await?;
     }
-    set(client, &stores, StoreState::Removed).await
+    set(client, &named, StoreState::Removed).await
 }
 
 /// Waits until no replica is looking for bytes, since nobody asks a removed store for any.
@@ -164,7 +172,8 @@ async fn settle(client: &Client) -> anyhow::Result<()> {
         let silent = map.members().filter(|(_, store)| store.health == Health::Silent);
         silent.count() + map.partitions.values().filter(|partition| !is_sound(partition)).count()
     })
-    .await
+    .await?;
+    holders::settle(client).await
 }
 
 /// Waits until the map has none of something. It gives up only while nothing at all is moving.

@@ -14,7 +14,7 @@ mod tunnels;
 pub use catch_up::send_checkpoint;
 pub use links::Links;
 
-use crate::node::{Hello, Node, Purpose};
+use crate::node::{Hello, Holding, Node, Purpose};
 use crate::queries::Queries;
 use crate::snapshots::Snapshots;
 use std::io;
@@ -37,6 +37,22 @@ pub async fn listen(address: &str) -> io::Result<TcpListener> {
 }
 
 pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, queries: Arc<dyn Queries>) {
+    let serve = move |id, connection, budget| serve(node.clone(), queries.clone(), id, connection, budget);
+    accept_each(listener, acceptor, serve).await
+}
+
+pub async fn accept_for_holder(holding: Arc<Holding>, listener: TcpListener, acceptor: Acceptor) {
+    accept_each(listener, acceptor, move |_, connection, budget| {
+        blocks::serve(holding.clone(), connection, budget)
+    })
+    .await
+}
+
+async fn accept_each<F: Future<Output = ()> + Send>(
+    listener: TcpListener,
+    acceptor: Acceptor,
+    serve: impl Fn(ConnectionId, Connection, Budget) -> F + Clone + Send + 'static,
+) {
     let mut lobby = Lobby::new(listener, HANDSHAKES);
     for id in (0..).map(ConnectionId) {
         let accepted = lobby.accept().await;
@@ -45,12 +61,12 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, 
         else {
             continue;
         };
-        let (node, acceptor, queries) = (node.clone(), acceptor.clone(), queries.clone());
+        let (acceptor, serve) = (acceptor.clone(), serve.clone());
         tokio::spawn(async move {
             match seat.during(acceptor.accept(socket)).await {
                 Some(Ok((connection, pass))) => {
                     let budget = pass.budget.clone();
-                    pass.while_valid(serve(node, &*queries, id, connection, budget)).await;
+                    pass.while_valid(serve(id, connection, budget)).await;
                 }
                 Some(Err(error)) => tracing::debug!(%error, "turned a connection away"),
                 None => {}
@@ -61,7 +77,7 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, 
 
 async fn serve(
     node: Arc<Node>,
-    queries: &dyn Queries,
+    queries: Arc<dyn Queries>,
     id: ConnectionId,
     connection: Connection,
     budget: Budget,

@@ -1,0 +1,153 @@
+//! What `tablestack node` does about volumes: those of separate holders, and those that each store holds.
+
+use super::POLL;
+use crate::Exit;
+use crate::bootstrap::store_number;
+use futures::future::try_join_all;
+use std::time::Instant;
+use tablestack_client::Client;
+use tablestack_protocol::cluster::{Health, StoreState};
+use tablestack_protocol::holders::{GetProtection, Holder, ListHolders, Protection, SetHolderState};
+use tablestack_protocol::{HolderId, NodeId, PartitionId};
+
+/// The nodes that an operator has named.
+#[derive(Default)]
+pub struct Named {
+    pub stores: Vec<NodeId>,
+    pub holders: Vec<HolderId>,
+}
+
+/// How long to wait for volumes to leave a holder.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Until {
+    /// Until nothing more can be had from it: it is down, or has only volumes with lost blocks.
+    NothingCanMove,
+    /// Until no volume names it.
+    Empty,
+}
+
+/// All the holders that a partition knows, the stores' too.
+pub async fn list(client: &Client, partition: PartitionId) -> anyhow::Result<Vec<(HolderId, Holder)>> {
+    let mut all: Vec<(HolderId, Holder)> = Vec::new();
+    loop {
+        let page = client.read(partition, ListHolders { after: all.last().map(|&(id, _)| id) }).await?;
+        if page.is_empty() {
+            return Ok(all);
+        }
+        all.extend(page);
+    }
+}
+
+impl Named {
+    pub async fn find(client: &Client, names: &[String]) -> anyhow::Result<Named> {
+        let mut named = Named::default();
+        let (stores, others): (Vec<_>, Vec<_>) = names.iter().partition(|name| store_number(name).is_ok());
+        named.stores.extend(stores.into_iter().flat_map(|name| store_number(name)));
+        if !others.is_empty() {
+            let all = list(client, PartitionId::MAP).await?;
+            named.holders =
+                others.into_iter().map(|name| find_holder(&all, name)).collect::<anyhow::Result<_>>()?;
+        }
+        Ok(named)
+    }
+
+    /// Leaves out the holders that have been removed.
+    pub async fn drop_removed(&mut self, client: &Client) -> anyhow::Result<()> {
+        let all = list(client, PartitionId::MAP).await?;
+        self.holders
+            .retain(|id| all.iter().any(|(other, row)| other == id && row.state != StoreState::Removed));
+        Ok(())
+    }
+
+    pub async fn set_holders(&self, client: &Client, state: StoreState) -> anyhow::Result<()> {
+        for &holder in &self.holders {
+            client.call(PartitionId::MAP, SetHolderState { holder, state }).await?;
+        }
+        Ok(())
+    }
+
+    /// Waits for the volumes to leave these nodes, which are being drained.
+    pub async fn await_volumes(&self, client: &Client, until: Until) -> anyhow::Result<()> {
+        let ids =
+            self.stores.iter().map(|&node| HolderId::of_store(node)).chain(self.holders.iter().copied());
+        let count = async || {
+            let (all, mut left) = (list(client, PartitionId::MAP).await?, 0);
+            for id in ids.clone() {
+                let is_up = all.iter().any(|(other, row)| *other == id && row.health == Health::Up);
+                for it in protection(client, Some(id)).await? {
+                    let only_lost = it.unsettled == it.with_lost_blocks && it.held <= it.with_lost_blocks;
+                    let is_excused = until == Until::NothingCanMove && (!is_up || only_lost);
+                    left += u64::from(it.could_place).max(if is_excused { 0 } else { it.held });
+                }
+            }
+            Ok(left)
+        };
+        let advice = match until {
+            Until::NothingCanMove => {
+                "see `tablestack status`; a volume needs another holder with room to go to"
+            }
+            Until::Empty => {
+                "nothing was removed, since this node may have the last good copy of some bytes; start it, add a holder \
+                 with room, or give those bytes up with --accept-data-loss"
+            }
+        };
+        await_no_volumes(client, "volumes left to move", advice, count).await
+    }
+}
+
+/// Waits until every volume has its copies where they belong, but for blocks that are lost.
+pub async fn settle(client: &Client) -> anyhow::Result<()> {
+    let count = async || {
+        let owners = protection(client, None).await?;
+        Ok(owners.iter().map(|it| it.unsettled.saturating_sub(it.with_lost_blocks)).sum())
+    };
+    let advice = "see `tablestack status`; a volume needs a copy to read from, and a holder with room";
+    await_no_volumes(client, "volumes not yet at rest", advice, count).await
+}
+
+/// A machine whose disk was replaced has two holders of one name. The id tells them apart.
+fn find_holder(all: &[(HolderId, Holder)], name: &str) -> anyhow::Result<HolderId> {
+    let named =
+        all.iter().filter(|(id, row)| id.store().is_none() && (row.name == name || id.to_string() == name));
+    let (removed, present): (Vec<_>, Vec<_>) = named.partition(|(_, row)| row.state == StoreState::Removed);
+    match (&present[..], &removed[..]) {
+        ([(id, _)], _) | ([], [(id, _), ..]) => Ok(*id),
+        ([], []) => {
+            let why = format!("no store or holder is called {name}; see `tablestack node list`");
+            Err(Exit::Usage.because(why))
+        }
+        (several, _) => {
+            let ids = Vec::from_iter(several.iter().map(|(id, row)| format!("{id} ({})", row.condition())));
+            Err(Exit::Usage
+                .because(format!("several holders are called {name}; give an id: {}", ids.join(", "))))
+        }
+    }
+}
+
+async fn protection(client: &Client, holder: Option<HolderId>) -> anyhow::Result<Vec<Protection>> {
+    let owners = Vec::from_iter(client.map().partitions.keys().copied().filter(|&id| id != PartitionId::MAP));
+    Ok(try_join_all(owners.into_iter().map(|owner| client.read(owner, GetProtection { holder }))).await?)
+}
+
+/// Gives up once the count has stood still for the client's timeout.
+async fn await_no_volumes(
+    client: &Client,
+    what: &str,
+    advice: &str,
+    count: impl AsyncFn() -> anyhow::Result<u64>,
+) -> anyhow::Result<()> {
+    let (mut told, mut changed_at) = (0, Instant::now());
+    loop {
+        let left = count().await?;
+        if left == 0 {
+            return Ok(());
+        }
+        if std::mem::replace(&mut told, left) != left {
+            eprintln!("{what}: {left}");
+            changed_at = Instant::now();
+        } else if changed_at.elapsed() > client.timeout() {
+            return Err(Exit::Failed.because(format!("{what}: {left}, and nothing is moving; {advice}")));
+        }
+        tokio::time::sleep(POLL).await;
+    }
+}
