@@ -1,14 +1,29 @@
 //! What `tablestack node` does about volumes: those of separate holders, and those that each store holds.
 
 use super::POLL;
-use crate::Exit;
 use crate::bootstrap::store_number;
+use crate::survey::Survey;
+use crate::{Exit, Global};
 use futures::future::try_join_all;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tablestack_client::Client;
 use tablestack_protocol::cluster::{Health, StoreState};
 use tablestack_protocol::holders::{GetProtection, Holder, ListHolders, Protection, SetHolderState};
 use tablestack_protocol::{HolderId, NodeId, PartitionId};
+
+/// `node list` is for a cluster in trouble too, so it does not wait long for the holders.
+const LIST_PATIENCE: Duration = Duration::from_secs(2);
+
+/// A holder, as `node list` shows it.
+#[derive(serde::Serialize)]
+pub struct Listed {
+    pub node: String,
+    pub address: String,
+    pub zone: String,
+    /// It is text, since JSON's readers would round so large a number.
+    pub id: String,
+    pub state: &'static str,
+}
 
 /// The nodes that an operator has named.
 #[derive(Default)]
@@ -36,6 +51,32 @@ pub async fn list(client: &Client, partition: PartitionId) -> anyhow::Result<Vec
         }
         all.extend(page);
     }
+}
+
+/// The holders that are no stores, and have not been removed. Only a partition with a leader can list them.
+pub async fn separate(survey: &Survey, global: &Global) -> Vec<Listed> {
+    let Some(led) = survey.partitions.iter().find(|partition| partition.leader.is_some()) else {
+        return Vec::new();
+    };
+    let read = async {
+        list(&Global { timeout: LIST_PATIENCE, ..global.clone() }.client().await?, led.partition_id).await
+    };
+    let all = read
+        .await
+        .inspect_err(|error| tracing::warn!("cannot list the holders: {error}"))
+        .unwrap_or_default();
+    let present =
+        all.into_iter().filter(|(id, row)| id.store().is_none() && row.state != StoreState::Removed);
+    let listed = |(id, row): (HolderId, Holder)| Listed {
+        state: row.condition(),
+        node: row.name.into(),
+        address: row.address.into(),
+        zone: row.zone.into(),
+        id: id.to_string(),
+    };
+    let mut listed = Vec::from_iter(present.map(listed));
+    listed.sort_by_cached_key(|it| (it.node.len(), it.node.clone()));
+    listed
 }
 
 impl Named {

@@ -24,7 +24,7 @@ pub struct Args {
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
-    /// Show what each store holds and leads, and the replicas that are moving
+    /// Show what each store holds and leads, the holders, and the replicas that are moving
     List,
     /// Move all replicas and volumes off stores or holders, and wait until they are gone. The nodes stay in the cluster
     Drain(Nodes),
@@ -54,7 +54,7 @@ pub struct Nodes {
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     block_on(async {
         match args.verb {
-            Verb::List => list(&Survey::take(&global.access()?, global.timeout).await?, global),
+            Verb::List => list(&Survey::take(&global.access()?, global.timeout).await?, global).await,
             Verb::Drain(Nodes { nodes }) => {
                 let client = &global.client().await?;
                 let named = Named::find(client, &nodes).await?;
@@ -73,17 +73,18 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     })
 }
 
-fn list(survey: &Survey, global: &Global) -> anyhow::Result<()> {
+async fn list(survey: &Survey, global: &Global) -> anyhow::Result<()> {
     let map = &survey.map;
     if map.stores.is_empty() {
         return Err(Exit::Unavailable.because(survey.summary()));
     }
+    let holders = holders::separate(survey, global).await;
     let name = |node| map.stores[&node].name.as_str();
     let moves = map.partitions.iter().filter_map(|(id, partition)| Some((id, partition.moving?)));
     if global.json {
         let moves = moves.map(|(id, it)| serde_json::json!({ "partition_id": id, "from": it.from.map(name), "to": name(it.to) }));
         return output::json(
-            &serde_json::json!({ "nodes": survey.nodes, "moves": moves.collect::<Vec<_>>() }),
+            &serde_json::json!({ "nodes": survey.nodes, "holders": holders, "moves": moves.collect::<Vec<_>>() }),
         );
     }
     let stores = survey.nodes.iter().map(|store| {
@@ -91,6 +92,10 @@ fn list(survey: &Survey, global: &Global) -> anyhow::Result<()> {
         [store.node.clone(), store.address.clone(), store.zone.clone(), replicas, leads, store.state.into()]
     });
     output::table(["store", "address", "zone", "replicas", "leads", "state"], stores)?;
+    if !holders.is_empty() {
+        let row = |it: holders::Listed| [it.node, it.address, it.zone, it.id, it.state.into()];
+        output::table(["holder", "address", "zone", "id", "state"], holders.into_iter().map(row))?;
+    }
     for (id, moving) in moves {
         let from = moving.from.map_or(String::new(), |from| format!(" from {}", name(from)));
         output::line(format!("A replica of partition {id} is moving{from} to {}.", name(moving.to)))?;
