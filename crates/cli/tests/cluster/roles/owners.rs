@@ -8,12 +8,13 @@ use std::time::Instant;
 use tablestack_client::files::{Unreadable, WriteOptions};
 use tablestack_client::{Client, Error, Options};
 use tablestack_net::{Access, Connector, Role, Service};
-use tablestack_protocol::content::{Content, PutBlock, checksum};
+use tablestack_protocol::content::{Content, checksum};
 use tablestack_protocol::growing::{Additions, ConstantId, Grow};
 use tablestack_protocol::jobs::{JobRefusal, OpenJob, PinBlocks, SealJob};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::procedure::Invocation;
 use tablestack_protocol::tasks::Submit;
+use tablestack_protocol::volumes::{NoteBlocks, OpenVolume, Place, Placed, Secret, Span};
 use tablestack_protocol::{JobId, Misuse, PartitionId};
 
 const MAP: PartitionId = PartitionId::MAP;
@@ -156,18 +157,29 @@ fn a_reader_of_a_deleted_file_gets_no_block_that_another_has_put_in_its_place() 
         let (owner, stranger) = (connect(&alice, 1).await, connect(&bob, 2).await);
         let (path, forged) = ("/large".parse().unwrap(), vec![2; 100_000]);
         owner.files().write(&path, &vec![1; 100_000][..], WriteOptions::default()).await.unwrap();
-        let file = owner.files().open(&path).await.unwrap();
 
         let content = stranger.files().stat(&path).await.unwrap().content.unwrap();
         let Content::Large(striped) = content else { panic!("it is small") };
         stranger.files().delete(&path, false).await.unwrap();
-        let put = PutBlock { upload: striped.upload, block: 0, checksum: checksum(&forged) };
-        // It is refused until the true block has been freed.
+        let (partition, secret) = (striped.stripes[0], Secret(7));
+        let opened =
+            stranger.call(partition, OpenVolume { lock: secret.lock(), ..OpenVolume::default() }).await;
+        let span = Span { offset: 0, len: forged.len() as u32, checksum: checksum(&forged) };
+        let block = Placed { place: Place { volume: opened.unwrap().volume, span }, secret };
+        let note = NoteBlocks { upload: striped.upload, blocks: vec![(0, block)] };
+        // The reader gets the true block until its holders have freed it.
         let began = Instant::now();
-        while stranger.call_with(striped.stripes[0], put.clone(), forged.clone().into()).await.is_err() {
-            assert!(began.elapsed() < DEADLINE);
-        }
-        let read = file.read(0..1).await;
+        let read = loop {
+            let noted = stranger.call(partition, note.clone()).await;
+            assert!(
+                matches!(noted, Err(Error::Refused(tablestack_protocol::Refusal::UploadExpired))),
+                "{noted:?}"
+            );
+            match owner.files().open_content(&path, Content::Large(striped.clone())).read(0..1).await {
+                Ok(read) => assert!(read == [1] && began.elapsed() < DEADLINE),
+                failed => break failed,
+            }
+        };
         assert!(read.as_ref().is_err_and(|error| error.is(Unreadable::Changed(path))), "{read:?}");
     });
 }
