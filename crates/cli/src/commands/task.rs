@@ -178,6 +178,9 @@ fn describe(obstacle: &Obstacle, slots: u32) -> String {
         Obstacle::Outage(partition) => {
             format!("partition {partition}, which is down and has some of what it reads")
         }
+        Obstacle::Holders => {
+            "a holder of one of its inputs; `tablestack status` names those that are down".into()
+        }
         Obstacle::Stranded(partition) => {
             format!(
                 "a good copy of what it reads from partition {partition}: the stores that answer have none"

@@ -205,6 +205,13 @@ impl System {
         Vec::from_iter(self.holders_of(volume).into_iter().map(name)).join(",")
     }
 
+    /// Whether a reader of this volume would get an answer now, if only that its blocks are freed or lost.
+    pub fn is_within_reach(&self, id: VolumeId) -> bool {
+        let Some(volume) = self.volume(id) else { return true };
+        volume.holdings.iter().any(|holding| holding.is_whole && self.holders.is_up(holding.holder))
+            || self.holders_of(volume).into_iter().all(|holder| self.holders.is_up(holder))
+    }
+
     /// How to reach each of these holders, unless it is unknown or removed.
     pub(crate) fn sites(&self, holders: impl IntoIterator<Item = HolderId>) -> Vec<Site> {
         let site = |holder: HolderId| {

@@ -293,6 +293,8 @@ pub enum Obstacle {
     Outage(PartitionId),
     /// Something that it reads is on this partition, whose stores that answer have no good copy.
     Stranded(PartitionId),
+    /// It reads a large file whose holders are all down.
+    Holders,
     /// No worker has the memory, resources or labels that it needs. This says what is lacking.
     Unequipped(String),
 }

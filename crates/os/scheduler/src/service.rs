@@ -48,6 +48,7 @@ impl Service for Scheduler {
         Stored::call::<SaveLog>(),
         Stored::call::<CancelTask>(),
         Stored::Message { number: <TaskMail as engine::Message>::NUMBER, handle: on_task_mail },
+        Stored::message::<crate::attempts::reach::ReachMessage>(),
         Stored::message::<SchedulerMessage>(),
         Stored::message::<PartOrder>(),
         Stored::message::<TurnMessage>(),
@@ -78,6 +79,7 @@ impl Service for Scheduler {
                 self.resume_sweeps(cx.txn);
                 self.review_stranded(cx.txn);
                 self.review_outages(cx.txn);
+                self.review_reach(cx.txn);
                 self.continue_rechecks();
             }
             Occasion::Resume => self.resume(cx),

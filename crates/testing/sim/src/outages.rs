@@ -231,7 +231,6 @@ fn tasks_whose_inputs_are_on_a_holder_that_is_down_leave_the_slots_to_others() {
         let _workers = Workers::start(sim);
         let client = sim.connect(sim.new_process(), Duration::from_secs(30)).await;
         client.files().write(&path("/large"), &vec![1; 100_000][..], WriteOptions::default()).await.unwrap();
-        let owner = sim.world().work_databases().find(|it| !it.content.blocks.is_empty()).unwrap().here();
         sim.world().kill_holder(HOLDER, true);
         let line = |id: u32| {
             let reads = if id.is_multiple_of(20) { r#""reads":["/large"]"# } else { "" };
@@ -247,7 +246,7 @@ fn tasks_whose_inputs_are_on_a_holder_that_is_down_leave_the_slots_to_others() {
         assert_eq!(client.jobs().get("job").await.unwrap().progress.done, 380);
         let last = client.jobs().explain(&job, "380").await.unwrap().explanation;
         assert_eq!((last.task.state, last.task.attempts), (TaskState::Ready, 0));
-        assert_eq!(last.obstacle, Some(Obstacle::Outage(owner)));
+        assert_eq!(last.obstacle, Some(Obstacle::Holders));
 
         client.jobs().cancel_and_wait(&doomed).await.unwrap();
         let deferred =

@@ -108,6 +108,10 @@ impl Holders {
         urgent.into_iter().chain(others).take(ALERTS)
     }
 
+    pub fn is_up(&self, holder: HolderId) -> bool {
+        matches!(self.standing(holder), (StoreState::Active | StoreState::Draining, Health::Up))
+    }
+
     pub fn serves(&self, holder: HolderId) -> bool {
         self.holders.get(&holder).is_some_and(serves)
     }

@@ -36,6 +36,7 @@ const WITHOUT_REFERENCES: &str = "\
     task_attempts task_commands task_endings task_ids task_layout task_numbers task_seals task_sections \
     tasks_taken_over turn_queues turn_totals unlinked_uploads uploads walked_directories worker_chains \
     worker_health worker_names workers \
+    doubted_volumes moved_volumes reach \
     heartbeats holder_rings holder_scans holder_totals holders holding_counts holdings lost_volumes \
     unsettled_volumes volume_announcements volume_blocks volume_changes volume_expiries volume_totals volumes \
     held_temporaries part_temporaries paused_sweeps pending_reads queued_temporaries";

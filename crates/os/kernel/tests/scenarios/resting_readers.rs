@@ -1,16 +1,19 @@
 //! Tasks that rest because an input is out of reach are neither lost nor doubled, and do not rest for good.
 
-use crate::holders::beat;
+use crate::holders::{beat, content, placed};
 use crate::puppet::{DONE, Puppet};
 use crate::scenario::{Call, Kernel, MAP, Scenario};
 use tablestack_engine::{Header, Service};
+use tablestack_protocol::cluster::StoreState;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::exchange::{Assignment, Effects, Outcome, Unanswered};
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::growing::{Additions, BeginJob, CloseJob, Grow, NamedTask, Withdraw, home};
+use tablestack_protocol::holders::{Finding, Identity, ReportHoldings, SetHolderState};
 use tablestack_protocol::jobs::{Job, JobState, OpenJob, StopJob};
 use tablestack_protocol::limits::TICK;
 use tablestack_protocol::tasks::{NewTask, Obstacle, Spec, Submit, TaskState};
+use tablestack_protocol::volumes::VolumeId;
 use tablestack_protocol::{JobId, Name, PartitionId, codec};
 
 const HERE: usize = 2;
@@ -323,4 +326,64 @@ fn all_of_them_try_once_more_when_a_holder_returns() {
     assert_eq!(readers.work(3, |job| job == jobs[7]), (1, 7));
     assert_eq!(readers.work(10, |_| false), (0, 0));
     assert_eq!(readers.mend(), 7);
+}
+
+impl Readers {
+    /// Makes `/large`, on a holder that then falls silent. Returns its volume, and a job of 300 readers that all wait.
+    fn without_holder(&mut self) -> (VolumeId, JobId) {
+        self.scenario.hear(beat(0, 0));
+        let volume = self.scenario.open_volume(KEEPER, Default::default()).unwrap().volume;
+        let write = FileOp::Write {
+            path: "/large".parse().unwrap(),
+            content: content([placed(volume, 0, 1)]),
+            replace: false,
+        };
+        let _parked = self.scenario.call(KEEPER, Transact { ops: vec![write] });
+        self.scenario.close_volume(volume);
+        self.wait(10);
+        let job = self.submit("job", 300, "/large");
+        assert_eq!(self.work(70, |_| false), (0, 0), "none takes a slot");
+        self.wait(2);
+        assert_eq!(self.waiting_for(job, &Obstacle::Holders), 300);
+        (volume, job)
+    }
+}
+
+#[test]
+fn those_whose_holders_are_down_take_no_slot_and_run_when_one_returns() {
+    let readers = &mut Readers::new();
+    readers.without_holder();
+    readers.scenario.hear(beat(0, 0));
+    assert_eq!(readers.work(4, |_| true), (300, 0));
+    assert_eq!(readers.mend(), 0);
+}
+
+#[test]
+fn those_whose_holders_are_down_run_once_their_file_is_replaced_or_given_up() {
+    for is_replaced in [true, false] {
+        let readers = &mut Readers::new();
+        readers.without_holder();
+        if is_replaced {
+            readers.put(KEEPER, "/large");
+        } else {
+            let remove = SetHolderState { holder: Identity::Key(0).holder(), state: StoreState::Removed };
+            readers.scenario.call(MAP, remove).unwrap();
+        }
+        assert_eq!(readers.work(40, |_| true), (300, 0));
+    }
+}
+
+#[test]
+fn a_hint_whose_holders_are_down_keeps_nobody_from_a_volume_that_has_moved() {
+    let readers = &mut Readers::new();
+    let (volume, job) = readers.without_holder();
+    readers.scenario.call(MAP, StopJob { job, flaw: None }).unwrap();
+    readers.scenario.hear(beat(1, 1));
+    readers.wait(1);
+    assert!(readers.scenario.databases[HERE].os().scheduler.deferred.is_empty());
+    let number = readers.scenario.databases[KEEPER].volume(volume).unwrap().holdings[1].number;
+    let findings = vec![(volume, Finding::Whole { number })];
+    readers.scenario.call(KEEPER, ReportHoldings { identity: Identity::Key(1), findings }).unwrap();
+    readers.submit("later", 5, "/large");
+    assert_eq!(readers.work(3, |_| true), (5, 0));
 }

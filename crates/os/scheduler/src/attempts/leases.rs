@@ -98,7 +98,7 @@ impl Scheduler {
         }
         cx.files.unpark_starts(cx.txn, job);
         // An outage may outlast the job.
-        let outages = self.outages.iter().map(|row| Until::Back(row.0));
+        let outages = self.outages.iter().map(|row| Until::Back(row.0)).chain([Until::Holders]);
         for until in outages.chain(self.stranded.iter().map(|row| Until::Mended(row.0))) {
             self.deferred.drain_from(&(until, job, 0), |key| (key.0, key.1) == (until, job), |_, _| {});
         }

@@ -186,6 +186,7 @@ impl Scheduler {
                 Until::Mended(keeper) if self.stranded.contains(&keeper) => {
                     from = Until::Mended(PartitionId(keeper.0 + 1))
                 }
+                Until::Holders => break,
                 _ => {
                     self.deferred.remove(&key);
                     if let Some(mut part) = self.part_if_open(job) {

@@ -1,5 +1,6 @@
 //! Starting one task: finding the files that it reads, and granting its lease.
 
+use crate::attempts::reach::doubtful_volumes;
 use crate::context::Context;
 use crate::messages::notify;
 use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
@@ -71,6 +72,14 @@ impl Scheduler {
         if let Some(keeper) = part.stranded_keeper(number, &inputs) {
             part.deferred.insert((Until::Mended(keeper), job, number), ());
             return None;
+        }
+        let doubtful = doubtful_volumes(cx.txn, &inputs);
+        if !doubtful.is_empty() {
+            if self.awaits_holders(cx.txn, doubtful) {
+                self.deferred.insert((Until::Holders, job, number), ());
+                return None;
+            }
+            part = self.edit_part(job)?;
         }
         let messages = part.begin_attempt(cx, number, id.worker, is_reserved)?;
         part.count_lease(place.slots, is_reserved);

@@ -132,6 +132,9 @@ impl Scheduler {
                 messages: pending.spec.messages.saturating_sub(pending.arrived),
             }),
             TaskState::Ready if self.file_turns.awaited.contains(&(job, number)) => Some(Obstacle::FileTurn),
+            TaskState::Ready if self.deferred.contains(&(Until::Holders, job, number)) => {
+                Some(Obstacle::Holders)
+            }
             TaskState::Ready if outage().is_some() => outage().map(Obstacle::Outage),
             TaskState::Ready if stranded().is_some() => stranded().map(Obstacle::Stranded),
             TaskState::Ready if part.growth.held_back => Some(Obstacle::Congestion),

@@ -24,6 +24,7 @@ mod lookups;
 mod mailbags;
 mod part;
 mod queue;
+mod reach;
 mod referrals;
 mod roster;
 mod scheduler;

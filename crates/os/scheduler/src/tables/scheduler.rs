@@ -7,6 +7,7 @@ use super::empty_part::EmptyPart;
 use super::file_turns::FileTurns;
 use super::health::Health;
 use super::part::Part;
+use super::reach::Reach;
 use super::referrals::{Need, Referrals};
 use super::roster::{WorkerNames, named};
 use super::session::{Lease, Session};
@@ -46,7 +47,7 @@ pub struct Scheduler {
     /// An index of `workers` by name.
     #[table(name = "worker_names", key(name, worker))]
     pub(crate) worker_row_names: WorkerNames,
-    /// The ready tasks that are kept out of their queues until a tick, until an outbox has room, or until a partition is back or has their bytes again.
+    /// The ready tasks that are kept out of their queues until a tick, until an outbox has room, until a partition is back or has their bytes again, or until a holder is up.
     #[table(name = "deferred_tasks", key(until, job, number))]
     pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
     /// The partitions from which a worker could not read an input, and that have confirmed nothing sent since.
@@ -66,6 +67,9 @@ pub struct Scheduler {
     pub file_turns: FileTurns,
     #[tables]
     pub health: Health,
+    #[tables]
+    #[since(12)]
+    pub(crate) reach: Reach,
     #[tables]
     pub activity: Activity,
     #[column(flatten)]
@@ -97,6 +101,8 @@ pub enum Until {
     Back(PartitionId),
     /// Until this partition seems to have its stranded bytes again.
     Mended(PartitionId),
+    /// Until a holder of each input is up.
+    Holders,
 }
 
 /// A job's part for changing, with the other tables that the fate of its tasks can touch. Passing this down saves each

@@ -147,7 +147,7 @@ fn describe(obstacle: &Obstacle) -> &'static str {
         Obstacle::Congestion => "congestion",
         Obstacle::Room => "room",
         Obstacle::FileTurn => "its turn on a file",
-        Obstacle::Outage(_) | Obstacle::Stranded(_) => "an input",
+        Obstacle::Outage(_) | Obstacle::Stranded(_) | Obstacle::Holders => "an input",
         Obstacle::Probation => "its probation",
     }
 }
