@@ -105,9 +105,9 @@ def test_a_transfer_of_400_mib_takes_less_than_150(unstarted):
 def test_deleted_files_and_dead_writers_give_their_disk_back(unstarted):
     cluster = unstarted.start(workers=0)
 
-    def blob_log_mib():
-        blob_logs = [store.data / "blob_logs" for store in cluster.stores]
-        lines = subprocess.run(["du", "-sm", *blob_logs], text=True, capture_output=True).stdout.splitlines()
+    def volume_mib():
+        volumes = [store.data / "volumes" for store in cluster.stores]
+        lines = subprocess.run(["du", "-sm", *volumes], text=True, capture_output=True).stdout.splitlines()
         return [int(line.split()[0]) for line in lines]
 
     source = random_file(cluster.folder / "source", 50)
@@ -115,11 +115,11 @@ def test_deleted_files_and_dead_writers_give_their_disk_back(unstarted):
         cluster.run("fs", "put", source, f"/doomed/{n}")
     writer = cluster.spawn("fs", "put", "-", "/never", stdin=subprocess.PIPE)
     writer.stdin.write(source.read_bytes() * 2)
-    until(lambda: min(blob_log_mib()) >= 280, "all stores have the bytes")
+    until(lambda: min(volume_mib()) >= 280, "all stores have the bytes")
     writer.kill()
     cluster.run("fs", "rm", "--recursive", "/doomed")
     faults.crash_store(cluster, random.choice)
-    until(lambda: max(blob_log_mib()) <= 10, "the disk has been given back", 120)
+    until(lambda: max(volume_mib()) <= 10, "the disk has been given back", 120)
 
 
 def test_one_of_three_clients_wins_a_new_name(cluster):

@@ -41,7 +41,7 @@ def test_no_copy_of_a_disk_outvotes_a_saved_write(unstarted, victim, moment):
     assert cluster.run("fs", "get", "/saved", "-").stdout == "saved"
 
 
-@pytest.mark.parametrize("part", ["blob_logs", "logs", "checkpoints"])
+@pytest.mark.parametrize("part", ["volumes", "blob_logs", "logs", "checkpoints"])
 def test_a_copy_whose_parts_are_of_different_moments_catches_up_before_it_votes(cluster, part):
     """As a copy of a running store's folder is. One store at a time gets one, once all vote again."""
     cluster.run("fs", "put", "-", "/early", input="early")
@@ -215,16 +215,16 @@ def test_what_an_entrys_sender_lacked_is_refilled(unstarted):
     """A follower catches up from the log, while the one store that has the bytes is down."""
     cluster = unstarted.start(workers=0, partitions=1, cuttable=True)
     (keeper, victim, sender), files = cluster.stores, cluster.client().files
-    # So many blocks that the sender has some of their entries only on its disk.
-    blocks = [random.randbytes(1 << 20) for _ in range(62)]
-    starts = [block[:64] for block in blocks]
+    # So many small files that the sender has some of their entries only on its disk.
+    contents = {f"/many/{n}": random.randbytes(60_000) for n in range(1100)}
+    starts = [content[:64] for content in list(contents.values())[::18]]
     with cluster.network.cut([victim], [keeper, sender, None]):
-        files.pipe_file("/large", b"".join(blocks))
+        files.pipe(contents)
         keeper.kill()
         for start in starts:
             zero(sender, start)
-    # Each bulk partition gets a block of this, which it cannot commit before the follower has caught up.
-    files.pipe_file("/later", random.randbytes(12 << 20))
+    # The partition cannot commit this before the follower has caught up.
+    files.pipe_file("/later", b"later")
     keeper.start()
     cluster.await_health()
     assert all(segment_with(victim, start) for start in starts)

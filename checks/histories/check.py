@@ -136,7 +136,6 @@ def trial(options, folder, name, stores):
         recorder,
         options.seed,
         f"{options.store_flags} {scenario.flags}",
-        scenario.bulk_partitions,
         scenario.on_volume,
         scenario.replicas,
     )

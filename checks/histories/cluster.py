@@ -156,7 +156,7 @@ class Cluster:
     """Each store's folder is copied when it is `bootstrapped`, and `early` in its first life, as machine images would be."""
 
     def __init__(
-        self, folder, binary, stores, recorder, seed, flags="", bulk_partitions=3, on_volume=False, replicas=3
+        self, folder, binary, stores, recorder, seed, flags="", on_volume=False, replicas=3
     ):
         self.folder, self.binary, self.recorder, self.flags = folder, binary, recorder, flags.split()
         self.network, self.stores, self.last_host, self.seed = Network(), [], 0, seed
@@ -167,7 +167,7 @@ class Cluster:
         self.access = os.environ["TABLESTACK_CLUSTER"] = f"{folder}/keys/access.toml"
         initial = " ".join(f"--store {ip(host + 1)}:{PORT}" for host in range(stores))
         self.must(
-            f"init --dir {folder}/keys {initial} --partitions {PARTITIONS} --bulk-partitions {bulk_partitions}",
+            f"init --dir {folder}/keys {initial} --partitions {PARTITIONS}",
             f"--replicas={replicas}",
         )
         for number in range(1, stores + 1):
@@ -197,7 +197,7 @@ class Cluster:
         host = self.last_host = self.last_host + 1
         self.network.add(host)
         argv = f"""store --config {self.folder}/keys/store.toml {identity or f"--join {ip(host)}:{PORT}"}
-            --data {self.folder}/data/stores/store-{host} --sql-listen {ip(host)}:{SQL_PORT} --replica-threads 2 --cache 64M
+            --data {self.folder}/data/stores/store-{host} --sql-listen {ip(host)}:{SQL_PORT} --replica-threads 2
             --http-listen {ip(host)}:{HTTP_PORT} --timeout 300""".split()
         self.stores.append(
             Process(

@@ -517,31 +517,35 @@ class Fault:
                         place = os.lseek(file.fileno(), start, os.SEEK_DATA)
                         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, place)[0] ^ 4]), place)
 
+    def rot_content(self, store):
+        for part in ("blob_logs", "volumes"):
+            self.flip_bits(f"{store.data}/{part}", 99)
+
     def damaged_disk(self):
         """Bits flip, always on the same store, since damage may go unseen for a while."""
         store = self.cluster.stores[0]
         self.restart(store, lambda: self.flip_bits(store.data, 6))
 
     def rot_and_rebuild(self):
-        """One store lags, and bits flip in the first one's blob logs. A third is then down until it is replaced."""
+        """One store lags, and bits flip in the first one's blob logs and volumes. A third is then down until it is replaced."""
         rotten = self.cluster.stores[0]
         lagging, crashed = self.random.sample(self.cluster.stores[1:], 2)
         with self.noted(lagging, crashed):
             lagging.signal(signal.SIGSTOP)
             time.sleep(5)
-            self.freeze(rotten, lambda: self.flip_bits(f"{rotten.data}/blob_logs", 99))
+            self.freeze(rotten, lambda: self.rot_content(rotten))
             crashed.kill()
             lagging.signal(signal.SIGCONT)
             time.sleep(20)
             crashed.start()
 
     def rot_in_drain(self):
-        """Bits flip in the first store's blob logs, just as another's replicas begin to move."""
+        """Bits flip in the first store's blob logs and volumes, just as another's replicas begin to move."""
         rotten, drained = self.cluster.stores[0], self.random.choice(self.cluster.stores[1:])
         with self.noted(drained), ThreadPoolExecutor() as pool:
             pool.submit(self.cluster.insist, f"node drain {drained.name}")
             time.sleep(self.random.uniform(0, 1))
-            self.freeze(rotten, lambda: self.flip_bits(f"{rotten.data}/blob_logs", 99))
+            self.freeze(rotten, lambda: self.rot_content(rotten))
         self.cluster.insist(f"node undrain {drained.name}")
         self.cluster.insist("node settle")
 

@@ -112,7 +112,6 @@ class Scenario(NamedTuple):
     stores: list  # One cluster of each size, unless --stores says otherwise.
     exercises: str  # Of promises.OCCASIONAL, the checks that must have something to judge.
     flags: str = "--dead-after 8"
-    bulk_partitions: int = 3
     on_volume: bool = False
     replicas: int = 3
     undoes: bool = False  # It takes history back, and so runs its nights itself.

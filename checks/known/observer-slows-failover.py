@@ -67,7 +67,7 @@ def starve(pids):
 
 
 with cluster_folder() as folder:
-    flags = "--workers 0 --partitions 2 --bulk-partitions 1 --replica-threads 1".split()
+    flags = "--workers 0 --partitions 2 --replica-threads 1".split()
     run("up", "--dir", folder, *flags, check=True)
     run("credentials", "issue", "observer", "watch", cwd=folder, check=True)
     nodes = json.loads(Path(folder, "nodes.json").read_text())
