@@ -12,6 +12,7 @@ use crate::hedge::{Miss, Misses, Wanted};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 use tablestack_wire::cluster::Health;
 use tablestack_wire::content::{Striped, has_checksum};
 use tablestack_wire::frames::Ask;
@@ -22,6 +23,8 @@ use tokio::time::{Instant, sleep};
 
 /// How many blocks are located in one read.
 const LOCATE_BLOCKS: u32 = 1024;
+/// Even a [hasty](Driver::hasty) reader gives holders that have ended this much longer to come back.
+const RESTART: Duration = Duration::from_secs(2);
 
 /// Reads the blocks of large content, in any order and several at a time.
 pub struct Blocks {
@@ -75,8 +78,8 @@ impl Blocks {
             let Misses { deniers, trouble, .. } = misses;
             let undecided = || block.sites.iter().filter(|site| !deniers.contains(&site.holder));
             ensure(undecided().next().is_some() || block.has_unknown_holder, Refusal::NoBytes)?;
-            let is_hopeless =
-                self.driver.is_impatient(timed_from) && undecided().all(|site| site.health != Health::Up);
+            let is_hopeless = self.driver.is_impatient(timed_from + RESTART)
+                && undecided().all(|site| self.driver.directory().sites.has_ended(site));
             if is_hopeless || timed_from.elapsed() >= self.driver.timeout() {
                 let cause = trouble.unwrap_or_else(|| "one of them has not joined yet".into());
                 return Err(Error::OutOfReach { partition: self.striped.stripes[stripe], cause });

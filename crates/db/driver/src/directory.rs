@@ -100,6 +100,7 @@ impl Directory {
     }
 
     pub fn note_refusal(&mut self, address: &str) {
+        self.sites.note_refusal(address);
         if let Some(store) = self.map.store_at(address) {
             self.sightings.note_refusal(store);
         }

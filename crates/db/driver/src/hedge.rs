@@ -26,6 +26,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 pub(crate) const HEAD_START: Duration = Duration::from_millis(300);
 /// A source that has had this many head starts is taken for lost.
 pub(crate) const LOST_AFTER: u32 = 6;
+/// A connection that has been silent for this long is [probed](Link::probe).
+const PROBE_AFTER: Duration = Duration::from_millis(500);
 /// How often a request that moves looks whether it still does.
 const RECHECK: Duration = Duration::from_millis(100);
 
@@ -185,10 +187,14 @@ impl Driver {
         let (mut since, place) = (Instant::now(), link.line.end());
         let mut answer = pin!(link.ask_after(Stamp::default(), ask, bytes));
         loop {
-            match timeout_at(since + patience, &mut answer).await {
+            match timeout_at((since + patience).min(Instant::now() + PROBE_AFTER), &mut answer).await {
                 Ok(Ok(answer)) => return Ok(answer),
                 Ok(Err(Broken { refusal: Some(refusal), .. })) => return Ok(Err(refusal)),
                 Ok(Err(broken)) => return Err(Unanswered::Broken(broken.cause)),
+                Err(_) if since.elapsed() < patience => {
+                    link.probe(Instant::now() - PROBE_AFTER);
+                    continue;
+                }
                 Err(_) => {}
             }
             let Some(moved_at) = link.line.moved_at(place).filter(|&at| at > since) else {

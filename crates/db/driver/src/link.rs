@@ -304,12 +304,9 @@ impl Carrier {
             refusal: error.get_ref().and_then(|inner| inner.downcast_ref()).cloned(),
         });
         state.waiting.clear();
-        if self.is_holder {
-            return;
-        }
-        if state.connected {
+        if state.connected && !self.is_holder {
             self.ears.push(Push::Disconnected);
-        } else if error.kind() == io::ErrorKind::ConnectionRefused {
+        } else if !state.connected && error.kind() == io::ErrorKind::ConnectionRefused {
             lock(&self.ears.directory).note_refusal(address);
         }
     }

@@ -2,12 +2,13 @@
 //!
 //! All of this is hints. A request names its holder, so a wrong address costs only a round trip.
 
+use crate::sightings::STALE;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tablestack_wire::HolderId;
 use tablestack_wire::cluster::Health;
 use tablestack_wire::volumes::Site;
+use tablestack_wire::{HolderId, Name};
 use tokio::time::Instant;
 
 /// A holder that fails a writer is shunned for this long. The time doubles if the holder soon fails again.
@@ -23,6 +24,8 @@ pub(crate) struct Sites {
     known: BTreeMap<HolderId, Site>,
     shunned: BTreeMap<HolderId, Shun>,
     doubted_at: BTreeMap<HolderId, Instant>,
+    /// The addresses at which a connection was refused a moment ago.
+    refused_at: BTreeMap<Name, Instant>,
 }
 
 struct Shun {
@@ -50,6 +53,17 @@ impl Sites {
 
     pub fn is_doubted(&self, holder: HolderId) -> bool {
         self.doubted_at.get(&holder).is_some_and(|at| at.elapsed() < DOUBT)
+    }
+
+    pub fn note_refusal(&mut self, address: &str) {
+        self.refused_at.retain(|_, at| at.elapsed() < STALE);
+        self.refused_at.insert(address.into(), Instant::now());
+    }
+
+    /// Whether a holder's process seems to be gone. One that only stalls refuses no connection.
+    pub fn has_ended(&self, site: &Site) -> bool {
+        site.health == Health::Dead
+            || self.refused_at.get(&site.address).is_some_and(|at| at.elapsed() < STALE)
     }
 
     pub fn shun(&mut self, holder: HolderId) {
