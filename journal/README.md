@@ -62,13 +62,15 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Slots](moving-workers.md) | A whole worker stays at one partition at a time | reasoning |
 | [Reserves](reserves.md) | A worker holds tasks ahead of its slots, sizes that reserve in time, and returns what waits too long | measured |
 | [Memory, GPUs and labels](resources.md) | Workers lend them like slots. A large task earmarks amounts at every partition, and idles no core | measured in the simulator |
+| [The ready queues](ready-queues.md) | An index of all jobs' queues by shape and owner, so that a job that waits costs nothing | measured |
+| [Spreading bulky tasks](spreading-bulky-tasks.md) | A job whose tasks move many bytes uses all workers, and other jobs stay packed | simulated |
 | [Priority across partitions](urgent-tasks.md) | A partition gives its next free slot to a more urgent task elsewhere | measured |
 | [Asking for workers](asking-for-workers.md) | The nearest partitions first: a third of the wait on 100 stores | measured |
 | [A worker that loses a partition](worker-rebirth.md) | It takes a new identity, so the tables stay true | reasoning |
 | [A partition that is only slow](holding-tasks.md) | The worker holds its tasks still, and does not give them back | measured |
 | [Where a task goes](placement.md) | With its group, up to 2,048 tasks, and then with a neighbour in the graph | rivals |
 | [Where a writer goes](placing-writers.md) | To its first output's directory, for 512 writers | rivals |
-| [Pacing the submitter](submitter-pacing.md) | It stays just ahead of the workers | reasoning |
+| [Pacing the submitter](submitter-pacing.md) | It stays just ahead of the workers, and of the stores. That took the night's p99 wait from 13 s to 0.6 | measured |
 | [One submitter](one-submitter.md) | Pins run ahead, by as much as hides their round trip | measured |
 | [Looking ahead](looking-ahead.md) | A block waits for the lines of the tasks that it names | measured |
 | [What a task costs its worker](worker-cost.md) | A small task is done in its worker's turn, and waits in a queue | measured |
@@ -102,6 +104,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Retired stores](retired-stores.md) | The cluster calls them, they greet before they serve, and a client asks witnesses | reasoning |
 | [Overload](overload.md) | A backlog waits in the leader's queue, where renewals and queries pass it, and a starved store hands over | measured |
 | [Slow stores](slow-stores.md) | Each store times itself, and a slow leader hands over | reasoning |
+| [Load moves no leader](load-moves-no-leader.md) | Stores compare their waits for CPU, and a busy one may be late. A night had 22 hand-overs, and has none | measured |
 | [Partial cuts](partial-cuts.md) | A stream goes by way of a third store | reasoning |
 | [Overdue requests](overdue-requests.md) | A client asks who leads, and does not send again | reasoning |
 | [A worker's connections](worker-connections.md) | A bounded number, and cheap handshakes | measured |

@@ -71,7 +71,8 @@ impl Service for Scheduler {
                     self.close_drained_sessions(cx.txn);
                 }
             }
-            Occasion::FinishInRepair | Occasion::Upgraded { .. } => {}
+            Occasion::FinishInRepair => {}
+            Occasion::Upgraded { .. } => self.list_all_jobs(),
             Occasion::Tick => {
                 self.expire_sessions(cx);
                 self.free_slots_of_stuck_commits(cx.txn);
@@ -81,13 +82,17 @@ impl Service for Scheduler {
                 self.review_outages(cx.txn);
                 self.review_reach(cx.txn);
                 self.continue_rechecks();
+                self.tell_load(cx.txn);
             }
             Occasion::Resume => self.resume(cx),
             Occasion::Finish => {
                 self.promote_reservations(cx.txn);
+                self.release_waiting(cx.txn);
+                let mut changed = self.list_changed_jobs(cx);
                 let shortage = self.dispatch(cx);
+                changed.extend(self.list_changed_jobs(cx));
                 self.balance_workers(cx.txn, &shortage);
-                self.report_progress(cx.txn);
+                self.report_progress(cx.txn, changed);
             }
         }
     }
@@ -174,6 +179,7 @@ impl Handle<Scheduler> for SchedulerMessage {
                 scheduler.answer_searches(cx.txn, from, &wants);
                 scheduler.balancer.note(from, wants, cx.txn.ticks());
             }
+            Self::Load { tasks, workers } => scheduler.share_load(cx.txn, from, (tasks, workers)),
             Self::HasIdleSlots => scheduler.balancer.put_off_reserving(cx.txn.ticks()),
             Self::Searched { search, knows_one } => scheduler.referrals.on_answer(from, search, knows_one),
             Self::Evidence(search, evidence) => scheduler.referrals.on_evidence(from, search, &evidence),

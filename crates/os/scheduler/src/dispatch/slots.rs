@@ -1,7 +1,8 @@
 //! Giving free slots to ready tasks, at the end of every entry.
 //!
 //! Tasks take [turns](super::turns). Each goes to the fullest worker that it fits, so that reports arrive in batches
-//! and whole workers stay free. When a wide task's turn comes and it fits nowhere, it makes a [claim](super::claims).
+//! and whole workers stay free, unless it moves [many bytes](super::spreading).
+//! When a wide task's turn comes and it fits nowhere, it makes a [claim](super::claims).
 //! Tasks that have failed and are referred elsewhere go before others of their priority. When no slot is left, tasks
 //! go on into [reserves](super::reserves).
 
@@ -20,15 +21,18 @@ const TASKS_A_SEARCH: usize = 256;
 const SEARCHES_ASKED_FOR: usize = 4;
 
 impl Scheduler {
+    /// Queues the tasks whose wait is over.
+    pub(crate) fn release_waiting(&mut self, txn: &mut Txn) {
+        self.end_outages(txn);
+        self.release_deferred(txn);
+    }
+
     pub(crate) fn dispatch(&mut self, cx: &mut Context) -> Shortage {
-        self.end_outages(cx.txn);
-        self.release_deferred(cx.txn);
         if cx.txn.has_ticked() {
             self.staging = 0;
             self.count_fetching_jobs(cx.txn);
         }
-        let congested = cx.txn.streams.congested();
-        self.hold_back_growth(cx, &congested);
+        let congested = self.queues.congested.clone();
         self.drop_void_claims();
         let turns = Turns::new(self, cx.txn.ticks());
         if turns.is_empty() && self.referrals.is_empty() && self.claims.holds.is_empty()
@@ -38,7 +42,7 @@ impl Scheduler {
         }
 
         let wanted = self.balancer.requests.iter().map(|request| request.want.priority);
-        let lowest_priority = turns.priorities().chain(wanted).min().unwrap_or(i8::MAX);
+        let lowest_priority = wanted.chain(self.queues.levels.lowest_priority()).min().unwrap_or(i8::MAX);
         let pool = self.pool(cx.txn.ticks(), Session::on_offer);
         let mut dispatch = Dispatch::new(pool, self.rivals(cx.txn.ticks()), congested, lowest_priority);
         self.withhold_slots(cx.txn.ticks(), &mut dispatch);
@@ -66,9 +70,11 @@ impl Scheduler {
                 break;
             } else if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
                 dispatch.shortage.staging = true;
-                turns.leave_out();
+                turns.leave_out_queue(self);
             } else if let Some(fullest) = dispatch.pool.iter().rposition(fits) {
-                let chosen = self.choose_offer(cx.txn, job, head.number, fullest);
+                let chosen = self.scatter(cx.txn, job, head.number, fullest);
+                let chosen = chosen.filter(|&it| fits(&dispatch.pool[it]));
+                let chosen = chosen.or_else(|| self.spread(job, &dispatch.pool, fits)).unwrap_or(fullest);
                 let has_slots = self.start_on(cx, dispatch, chosen, job, head);
                 turns.advance(self, has_slots);
                 turns_left -= 1;
@@ -78,7 +84,7 @@ impl Scheduler {
                 turns.advance(self, true);
             } else {
                 self.wait_for_room(cx.txn, dispatch, queue, &needs);
-                turns.leave_out();
+                turns.leave_out_shape(self);
             }
         }
         self.keep_promises(cx.txn, dispatch);
@@ -86,7 +92,7 @@ impl Scheduler {
             dispatch.shortage.staging = false;
             self.claim_next_turn(cx.txn, dispatch, &mut turns);
             self.fill_reserves(cx, dispatch, &mut turns);
-            dispatch.shortage.queues.extend(turns.into_queues());
+            dispatch.shortage.queues.extend(turns.into_queues(self));
         } else {
             dispatch.shortage.staging |= turns.first().is_some();
         }
@@ -158,14 +164,9 @@ impl Scheduler {
     }
 
     /// Poison tasks are spread over all the offers that fit them, so that one which kills its worker takes few with it.
-    /// Any other task takes the `fullest`.
-    fn choose_offer(&self, system: &System, job: JobId, number: TaskNumber, fullest: usize) -> usize {
-        match self.task(job, number) {
-            Some(task) if task.is_poison() => {
-                (u64::from(number) + task.draw(system)) as usize % (fullest + 1)
-            }
-            _ => fullest,
-        }
+    fn scatter(&self, system: &System, job: JobId, number: TaskNumber, fullest: usize) -> Option<usize> {
+        let task = self.task(job, number).filter(|task| task.is_poison())?;
+        Some((u64::from(number) + task.draw(system)) as usize % (fullest + 1))
     }
 
     fn release_deferred(&mut self, system: &System) {
@@ -194,24 +195,6 @@ impl Scheduler {
                     }
                     released += 1;
                 }
-            }
-        }
-    }
-
-    /// Decides for each active growing job whether its tasks may start. They do not name their receivers, so the job
-    /// starts nothing while any of its partitions is congested, or while the last jammed mailbox that it sent to stays
-    /// jammed.
-    fn hold_back_growth(&mut self, cx: &Context, congested: &[PartitionId]) {
-        for job in &self.active {
-            // A job that was removed in this entry stays listed until the entry ends.
-            let Some(part) = self.parts.get_mut(job) else { continue };
-            let is_jammed =
-                part.growth.jammed.as_ref().is_some_and(|mailbox| cx.mail.is_jammed(cx.txn, mailbox));
-            let held_back =
-                is_jammed || congested.iter().any(|partition| part.growth.homes.contains(partition));
-            // A write would copy a part that a snapshot shares.
-            if held_back != part.growth.held_back {
-                part.growth.held_back = held_back;
             }
         }
     }
