@@ -16,6 +16,7 @@ use futures::stream::FuturesUnordered;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::frames::{Ask, BlockAt};
+use tablestack_wire::planted::Bug;
 use tablestack_wire::volumes::{Place, Placed, Site, Span};
 use tablestack_wire::{HolderId, PartitionId, Refusal, content};
 use tokio::time::{Instant, sleep, timeout};
@@ -86,6 +87,7 @@ impl Driver {
             };
             match next {
                 Ok(None) => return Ok(()),
+                Ok(Some(_)) if Bug::OfferBeforeLastAnswer.is_planted() => return Ok(()),
                 Ok(Some((site, Ok(())))) => {
                     awaited.retain(|other| other.holder != site.holder);
                     answered_at = Some(Instant::now());

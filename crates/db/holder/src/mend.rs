@@ -15,6 +15,7 @@ use std::collections::BTreeSet;
 use tablestack_driver::{Driver, Error, Result};
 use tablestack_wire::cluster::Health;
 use tablestack_wire::holders::{Finding, Listing};
+use tablestack_wire::planted::Bug;
 use tablestack_wire::volumes::{Place, Site, Span, VolumeId};
 use tablestack_wire::{HolderId, Refusal, ensure};
 
@@ -112,7 +113,8 @@ impl Holder {
         let filling = match &mut chore.filling {
             Some(filling) if filling.number == number => filling,
             stale => {
-                let missing = self.failing(volume, &listing.blocks).await?;
+                let blocks = if Bug::VouchUnchecked.is_planted() { &[][..] } else { &listing.blocks };
+                let missing = self.failing(volume, blocks).await?;
                 stale.insert(Filling { number, missing, reported_lost: 0 })
             }
         };

@@ -14,6 +14,7 @@ use std::time::Duration;
 use tablestack_driver::{Driver, Result};
 use tablestack_wire::holders::{Finding, Listing, ReportHoldings, Review, Reviewed, Verdict};
 use tablestack_wire::limits::{PAGE_ROWS, REVIEW_FILES};
+use tablestack_wire::planted::Bug;
 use tablestack_wire::volumes::{Site, Span, VolumeId};
 use tablestack_wire::{PartitionId, Refusal};
 use tokio::time::sleep;
@@ -254,7 +255,11 @@ impl Holder {
     }
 
     async fn punch(&self, volume: VolumeId, ranges: Vec<Range<u32>>) -> Result<(), Refusal> {
-        if ranges.is_empty() { Ok(()) } else { self.change(self.disk.punch(volume, ranges)).await }
+        if ranges.is_empty() || Bug::SkipPunch.is_planted() {
+            Ok(())
+        } else {
+            self.change(self.disk.punch(volume, ranges)).await
+        }
     }
 
     pub(crate) async fn occupied(&self, volume: VolumeId) -> Result<Vec<Range<u32>>, Refusal> {

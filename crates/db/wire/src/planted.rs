@@ -55,4 +55,9 @@ planted_bugs! {
     DeltaOlderTables,
     HeedReplacedLives,
     KeepUndoneLog,
+    OfferBeforeLastAnswer,
+    SweepOpenVolume,
+    DropBeforeFilled,
+    VouchUnchecked,
+    SkipPunch,
 }

@@ -10,6 +10,7 @@ use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Exchange;
 use tablestack_protocol::frames::Ask;
+use tablestack_protocol::holders::Finding;
 use tablestack_protocol::mail::{RemoveMailbox, SendMail, Step};
 use tablestack_protocol::procedure::{CallId, Invocation};
 use tablestack_protocol::roles::{Right, Role};
@@ -108,7 +109,26 @@ impl Client {
             | Call::Step(Step { mailbox, .. })
             | Call::RemoveMailbox(RemoveMailbox { mailbox }) => return work.map().home_of(mailbox),
             Call::Submit(_) | Call::Grow(_) | Call::Transact(_) | Call::TouchUploads(_) => {}
-            Call::DrainWorker(_) | Call::BeginUpload(_) => {}
+            Call::DrainWorker(_) | Call::BeginUpload(_) | Call::NoteBlocks(_) => {}
+            Call::OpenVolume(_) | Call::TouchVolumes(_) => {}
+            Call::ReportHoldings(report) => {
+                for (volume, finding) in &mut report.findings {
+                    let holding = work.volume(*volume).and_then(|it| it.holding(report.identity.holder()));
+                    if let (
+                        Some(holding),
+                        Finding::Whole { number }
+                        | Finding::Lacking { number }
+                        | Finding::Lost { number, .. },
+                    ) = (holding, finding)
+                    {
+                        *number = holding.number;
+                    }
+                }
+            }
+            Call::Heartbeat(beat) => {
+                beat.room_bytes = beat.room_bytes.saturating_mul(1 << 30);
+                return PartitionId::MAP;
+            }
             Call::SetLocks(set) => set.id.file = Inode::new(work.here(), set.id.file.0 % 2),
             Call::DateDirectory(date) => date.directory = Inode::new(work.here(), date.directory.0 % 8),
             _ => return PartitionId::MAP,
@@ -159,6 +179,8 @@ fn known(field: &str, databases: &[&Database], here: &Database) -> Vec<u64> {
         }
         "job" => databases[0].os().jobs.rows.iter().map(|(job, _)| job.0.into()).take(MOST).collect(),
         "upload" | "uploads" => here.content.uploads.iter().map(|(upload, _)| upload.0).take(MOST).collect(),
+        "owner" => vec![here.here().0.into()],
+        "serial" => here.volumes.volumes.iter().map(|&(serial, _)| serial).take(MOST).collect(),
         "directory" => here.os().files.visits.iter().map(|(directory, _)| directory.0).take(MOST).collect(),
         "inode" => here.os().files.names.entries().iter().map(|(_, node)| node.inode.0).take(MOST).collect(),
         "watch" => {

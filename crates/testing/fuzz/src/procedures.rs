@@ -11,6 +11,9 @@ use tablestack_protocol::content::{BeginUpload, IsLive, TouchUploads};
 use tablestack_protocol::exchange::{DrainWorker, Exchange};
 use tablestack_protocol::files::{DateDirectory, GetDirectoryTimes, List, Transact};
 use tablestack_protocol::growing::{BeginJob, CloseJob, FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
+use tablestack_protocol::holders::{
+    GetProtection, Heartbeat, ListHolders, ReportHoldings, Review, SetHolderState,
+};
 use tablestack_protocol::jobs::{
     AwaitRound, GetJob, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
 };
@@ -22,7 +25,7 @@ use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
 use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
-use tablestack_protocol::volumes::{LocateBlocks, NoteBlocks};
+use tablestack_protocol::volumes::{GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes};
 use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
 
 macro_rules! any_of {
@@ -59,12 +62,13 @@ any_of!(Call:
     Exchange, Deliver, Trim, Submit, OpenJob, PinBlocks, SealJob, StopJob, RetryJob, RemoveJob, Transact,
     BeginUpload, TouchUploads, NoteBlocks, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
     TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
-    HoldUnsureSaves, TouchJob, SetLocks, DateDirectory, SaveLog, CancelTask
+    HoldUnsureSaves, TouchJob, SetLocks, DateDirectory, SaveLog, CancelTask, OpenVolume, TouchVolumes,
+    Heartbeat, ReportHoldings, SetHolderState
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,
     LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
-    ListDemanding, IsLive, FindConflict, GetDirectoryTimes
+    ListDemanding, IsLive, FindConflict, GetDirectoryTimes, GetSites, Review, ListHolders, GetProtection
 );
 
 impl Call {

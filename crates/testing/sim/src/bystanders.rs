@@ -1,6 +1,6 @@
 //! An unsafe recovery harms no file that was saved long before, and lets no file be saved that cannot be read.
 //!
-//! Files are saved in threes that share a blob. While a majority is lost, one of each three is deleted, another is
+//! Files are saved in threes that share a blob, or now and then a volume. While a majority is lost, one of each three is deleted, another is
 //! moved, directories are moved, and uploads are begun. Afterwards the names that have come back are deleted again, and the uploads are linked.
 
 use crate::RECOVERY;
@@ -14,13 +14,14 @@ use futures::stream;
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_client::content::Blob;
+use tablestack_client::content::{Blob, Uploads};
 use tablestack_client::files::Staged;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::limits::MAX_BLOB_CONTENT_BYTES;
 use tablestack_protocol::{Path, Refusal};
+use tablestack_sim_core::checks::await_protection;
 use tablestack_sim_core::record::{count, ensure, violate};
 use tokio::time::{sleep, timeout};
 
@@ -55,6 +56,7 @@ pub async fn story(sim: &Arc<Sim>) {
         }
         sleep(DELIBERATION).await;
         read_back(client).await;
+        await_protection(sim).await;
     };
     if timeout(RECOVERY, recovery).await.is_err() {
         violate(PROGRESS, crate::checks::describe_stall(&sim.world()));
@@ -74,6 +76,10 @@ fn bytes(number: usize, len: usize) -> Vec<u8> {
     vec![number as u8 + 1; len]
 }
 
+fn old_bytes(number: usize) -> Vec<u8> {
+    bytes(number, if number % 4 == 1 { LARGE } else { 100 })
+}
+
 async fn save(client: &Client) {
     for role in ["kept", "deleted", "from", "to", "here", "there", "large"] {
         for number in 0..DIRECTORIES {
@@ -83,11 +89,20 @@ async fn save(client: &Client) {
     }
     let work: Vec<_> = client.map().of_kind(PartitionKind::Work).collect();
     for number in 0..THREES {
-        let mut blob = Blob::default();
-        let write = |path| FileOp::Write { path, content: blob.add(&bytes(number, 100)), replace: false };
-        let three = ["kept", "deleted", "from"].map(|role| name(role, number));
-        let ops = three.into_iter().chain([inside("here", number)]).map(write).collect();
-        let saved = client.call_with(work[number % work.len()], Transact { ops }, blob.into_bytes()).await;
+        let (partition, mut blob, mut ops) = (work[number % work.len()], Blob::default(), Vec::new());
+        let (uploads, three) =
+            (Uploads::new(client, partition), ["kept", "deleted", "from"].map(|role| name(role, number)));
+        for path in three.into_iter().chain([inside("here", number)]) {
+            let content = match old_bytes(number) {
+                bytes if bytes.len() < LARGE => blob.add(&bytes),
+                bytes => uploads
+                    .write(stream::iter([Ok(bytes.into())]), None, 1)
+                    .await
+                    .expect("nothing has failed yet"),
+            };
+            ops.push(FileOp::Write { path, content, replace: false });
+        }
+        let saved = client.call_with(partition, Transact { ops }, blob.into_bytes()).await;
         saved.expect("nothing has failed yet");
     }
 }
@@ -120,13 +135,13 @@ async fn link(client: &Client, uploads: Vec<(usize, Staged)>) {
 
 async fn read_back(client: &Client) {
     for number in 0..THREES {
-        require_whole(client, &name("kept", number), bytes(number, 100)).await;
+        require_whole(client, &name("kept", number), old_bytes(number)).await;
         let moved = name("to", number);
         if !client.files().stat(&moved).await.is_err_and(|error| is_not_found(&error)) {
-            require_whole(client, &moved, bytes(number, 100)).await;
+            require_whole(client, &moved, old_bytes(number)).await;
         }
         if !client.files().stat(&name("there", number)).await.is_err_and(|error| is_not_found(&error)) {
-            require_whole(client, &inside("there", number), bytes(number, 100)).await;
+            require_whole(client, &inside("there", number), old_bytes(number)).await;
         }
     }
 }

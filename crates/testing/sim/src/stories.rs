@@ -21,7 +21,7 @@ use tablestack_protocol::admin::{AddStore, SetStoreState};
 use tablestack_protocol::cluster::{PartitionKind, Resource, Store, StoreState};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
-use tablestack_protocol::limits::{BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES, MAX_LOSSES, MAX_MESSAGE_BYTES};
+use tablestack_protocol::limits::{BEAT, BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES, MAX_LOSSES, MAX_MESSAGE_BYTES};
 use tablestack_protocol::{NodeId, PartitionId, Path};
 use tablestack_replica::{Config, Shortage};
 use tablestack_sim_core::faults::{Workers as _, await_bootstrap};
@@ -75,6 +75,17 @@ async fn cut_power(sim: &Sim, node: NodeId, time: Duration) {
     sleep(time).await;
     sim.world().network.mend(&pairs);
     sim.world().restart(node);
+}
+
+/// One full holder is passed over, so this fills or frees all of them.
+fn set_room(sim: &Sim, has_room: bool) {
+    sim.world().holders.values_mut().for_each(|holder| holder.is_full = !has_room);
+}
+
+/// Returns when the owners have heard of the new size.
+async fn shrink_disks(sim: &Sim, bytes: u64) {
+    sim.world().holders.values_mut().for_each(|holder| holder.disk_bytes = bytes);
+    sleep(2 * BEAT).await;
 }
 
 /// Waits until some holder has so many blocks.
@@ -168,16 +179,15 @@ fn a_large_upload_waits_for_a_disk_that_fills_on_the_way_but_not_for_ever() {
     for (wait, attempts) in [(40, 1), (100, 2)] {
         tell(async |sim, client| {
             // The task will hold over a quarter of this.
-            sim.world().holder(Endpoint::Store(NodeId(3))).disk_bytes = 64 << 20;
+            shrink_disks(sim, 64 << 20).await;
             let _workers = Workers::start(sim);
             let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
             let job = submit(&client, "job", &line[..], Pace::default()).await.unwrap();
-            let shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
             await_blocks(sim, 20).await;
-            sim.world().set_shortage(shortage.node, Some(shortage));
+            set_room(sim, false);
             sleep(Duration::from_secs(wait)).await;
             assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
-            sim.world().set_shortage(shortage.node, None);
+            set_room(sim, true);
             client.jobs().wait(&job, |_| {}).await.unwrap();
             assert_eq!(client.jobs().explain(&job, "t").await.unwrap().explanation.task.attempts, attempts);
         });
@@ -555,10 +565,11 @@ fn of_two_removals_and_a_new_file_exactly_one_wins() {
 
 #[test]
 fn a_task_whose_file_fills_the_disks_fails_rather_than_filling_them_for_ever() {
+    // The disks seem to have room for the file, until something else fills them.
     const DISK_BYTES: usize = 20 << 20;
     tell_with(with_tcp, async |sim, client| {
         let _workers = Workers::start(sim);
-        let line = br#"{"id":"huge","sim":{"writes":[{"path":"/huge","bytes":1125899906842624}]}}"#;
+        let line = br#"{"id":"huge","sim":{"writes":[{"path":"/huge","bytes":500000000000}]}}"#;
         submit(&client, "job", line, Pace::default()).await.unwrap();
         while client.jobs().get("job").await.unwrap().progress.failed == 0 {
             assert!(sim.now() < Duration::from_secs(300), "it never fails");

@@ -5,8 +5,9 @@
 use std::fmt::Debug;
 use std::time::Duration;
 use tablestack_protocol::planted::Bug as OsBug;
+use tablestack_sim::Fault::*;
 use tablestack_sim::promise::*;
-use tablestack_sim::{Climate, Fault, Promise, Scenario, run};
+use tablestack_sim::{Climate, Fault, HolderFault, Promise, Scenario, run};
 use tablestack_wire::planted::Bug as DbBug;
 
 /// Far more than any of these needs.
@@ -16,9 +17,11 @@ fn is_caught(bug: impl Debug, promise: Promise, climate: Climate, faults: &[Faul
     let mut others = Vec::new();
     for seed in 0..SEEDS {
         let busy = Scenario { submitters: 2, file_clients: 3, mail_senders: 3, ..Scenario::draw(seed) };
-        let small = Scenario { stores: 3, replicas: 3, work_partitions: 2, holders: 0, ..busy };
+        let small = Scenario { stores: 3, replicas: 3, work_partitions: 2, ..busy };
         let scenario = Scenario {
             climate,
+            bytes: is_about_volumes(),
+            holders: if is_about_volumes() { 5 } else { 0 },
             duels: OsBug::WriteLockedName.is_planted(),
             uneven: OsBug::StartWithoutSlots.is_planted() || OsBug::KeepReservations.is_planted(),
             longest_fault: Duration::from_secs(14),
@@ -34,22 +37,30 @@ fn is_caught(bug: impl Debug, promise: Promise, climate: Climate, faults: &[Faul
     panic!("{bug:?} was not caught by the check of {promise:?}; other checks said {others:#?}");
 }
 
+fn is_about_volumes() -> bool {
+    use DbBug::*;
+    [OfferBeforeLastAnswer, SweepOpenVolume, DropBeforeFilled, VouchUnchecked, SkipPunch]
+        .into_iter()
+        .any(DbBug::is_planted)
+}
+
 /// The first violation ends a run, so workloads whose checks would get in first are left out.
 fn narrow(scenario: Scenario, promise: Promise) -> Scenario {
     match promise {
         MAIL => Scenario { submitters: 0, file_clients: 0, crowded_directory: false, ..scenario },
         FILES => Scenario { submitters: 0, mail_senders: 0, ..scenario },
+        _ if is_about_volumes() => Scenario { submitters: 0, mail_senders: 0, ..scenario },
         RIGHT_RESULTS | ONE_LEASE => Scenario { file_clients: 0, mail_senders: 0, ..scenario },
         _ => scenario,
     }
 }
 
 macro_rules! planted {
-    ($($name:ident: $of:ident::$bug:ident breaks $promise:ident in $climate:ident with $($fault:ident),*;)*) => {$(
+    ($($name:ident: $of:ident::$bug:ident breaks $promise:ident in $climate:ident with $($fault:expr),*;)*) => {$(
         #[test]
         fn $name() {
             $of::$bug.plant();
-            is_caught($of::$bug, $promise, Climate::$climate, &[$(Fault::$fault),*]);
+            is_caught($of::$bug, $promise, Climate::$climate, &[$($fault),*]);
         }
     )*};
 }
@@ -75,6 +86,11 @@ planted! {
     a_dead_worker_loses_its_tasks: OsBug::ExpireLate breaks REASSIGNMENT in Minority with KillWorker;
     a_failover_reruns_nothing: OsBug::ExpireAtElection breaks RIGHT_RESULTS in Failovers with KillStore;
     deleting_frees_the_disk: DbBug::SkipFree breaks NO_LEAK in Calm with;
+    a_block_needs_all_its_holders: DbBug::OfferBeforeLastAnswer breaks DURABILITY in Storm with OnHolder(HolderFault::SlowDisk);
+    an_open_volume_is_not_swept: DbBug::SweepOpenVolume breaks DURABILITY in Storm with SlowDisk;
+    a_holding_outlasts_the_filling_of_its_successor: DbBug::DropBeforeFilled breaks DURABILITY in Storm with OnHolder(HolderFault::Drain);
+    a_copy_is_checked_before_it_counts: DbBug::VouchUnchecked breaks DURABILITY in Storm with OnHolder(HolderFault::Drain);
+    a_freed_block_leaves_its_volume: DbBug::SkipPunch breaks NO_LEAK in Calm with;
 }
 
 fn stalls_after_an_unsafe_recovery() -> bool {

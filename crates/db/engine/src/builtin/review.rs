@@ -8,6 +8,7 @@ use tablestack_wire::holders::{
     GetProtection, Listing, Protection, ReportHoldings, Review, Reviewed, Verdict,
 };
 use tablestack_wire::limits::REVIEW_FILES;
+use tablestack_wire::planted::Bug;
 use tablestack_wire::volumes::{Span, VolumeId};
 use tablestack_wire::{HolderId, Refusal};
 
@@ -118,7 +119,7 @@ fn verdict(system: &System, holder: HolderId, id: VolumeId) -> Verdict {
         rows.map(|(extent, _)| Span::from(extent)).collect()
     };
     let (revision, number) = (volume.revision, holding.number);
-    if volume.is_open() {
+    if volume.is_open() && !Bug::SweepOpenVolume.is_planted() {
         return Verdict::Open { revision, number, freed: blocks(true) };
     }
     Verdict::Closed(Listing {

@@ -14,6 +14,7 @@ use tablestack_wire::cluster::Health;
 use tablestack_wire::content::{Address, Segment};
 use tablestack_wire::holders::Finding;
 use tablestack_wire::limits::{RETIRING_TICKS, UPLOAD_TICKS};
+use tablestack_wire::planted::Bug;
 
 /// A tick looks at so many volumes for each of its chores.
 const VOLUMES_A_TICK: usize = 256;
@@ -40,7 +41,8 @@ impl Policy<'_> {
     }
 
     fn sound(&self, volume: &Volume) -> impl Iterator<Item = HolderId> {
-        let whole = volume.holdings.iter().filter(|holding| holding.is_whole).map(|holding| holding.holder);
+        let is_whole = |holding: &&Holding| holding.is_whole || Bug::DropBeforeFilled.is_planted();
+        let whole = volume.holdings.iter().filter(is_whole).map(|holding| holding.holder);
         whole.filter(|&holder| self.holders.serves(holder))
     }
 

@@ -4,7 +4,7 @@ use super::partition::Admitted;
 use crate::asks::Kernel;
 use bytes::Bytes;
 use tablestack_engine::Database;
-use tablestack_protocol::roles::Role::{self, Admin, Submitter, Worker};
+use tablestack_protocol::roles::Role::{self, Admin, Holder, Submitter, Worker};
 use tablestack_protocol::{WorkerId, codec::encode};
 
 /// Some rows, and who may change them besides a store.
@@ -17,7 +17,7 @@ struct Guarded {
 
 const WRITERS: &[Role] = &[Submitter, Worker, Admin];
 
-const GUARDED: [Guarded; 10] = [
+const GUARDED: [Guarded; 12] = [
     Guarded { name: "what was received", writers: &[], rows: |it, _| encode(&it.streams.received) },
     Guarded { name: "the epoch and the time", writers: &[], rows: |it, _| encode(&it.stamp()) },
     Guarded { name: "the map", writers: &[Admin], rows: |it, _| encode(it.map()) },
@@ -28,6 +28,12 @@ const GUARDED: [Guarded; 10] = [
     Guarded { name: "mail", writers: WRITERS, rows: |it, _| encode(&it.os().mail) },
     Guarded { name: "names", writers: WRITERS, rows: |it, _| encode(it.os().files.names.entries()) },
     Guarded { name: "content", writers: WRITERS, rows: |it, _| encode(&it.content) },
+    Guarded {
+        name: "the blocks of volumes",
+        writers: WRITERS,
+        rows: |it, _| encode(&it.volumes.volume_blocks),
+    },
+    Guarded { name: "holders", writers: &[Admin, Holder], rows: |it, _| encode(&it.holders.holders) },
 ];
 
 fn mailbox_states(database: &Database, _: Option<WorkerId>) -> Bytes {

@@ -87,10 +87,11 @@ impl<'de> Deserializer<'de> for &mut Inventor<'_, '_> {
 
     fn deserialize_struct<V: Visitor<'de>>(
         self,
-        _: &str,
+        name: &str,
         names: Names,
         visitor: V,
     ) -> Result<V::Value, Error> {
+        self.is_in_span = name == "Span";
         visitor.visit_seq(Fields { field: "", inventor: self, names, left: names.len() })
     }
 

@@ -9,11 +9,16 @@ mod deserializer;
 use crate::choices::Choices;
 use serde::de::DeserializeOwned;
 use tablestack_protocol::exchange::WorkerKey;
+use tablestack_protocol::holders::Identity;
+use tablestack_protocol::limits::BLOCK_ALIGNMENT;
+use tablestack_protocol::volumes::Secret;
 use tablestack_protocol::{Inode, PartitionId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub const WORK_PARTITIONS: u16 = 3;
 pub const WORKERS: [WorkerKey; 4] = [WorkerKey(0), WorkerKey(1), WorkerKey(2), WorkerKey(3)];
+/// It opens nearly every volume.
+pub const SECRET: Secret = Secret(7);
 
 const NAMES: [&str; 12] = ["a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"];
 const ODD_NAMES: [&str; 6] = ["", "\0", "/", ".", "a/b", "é"];
@@ -52,7 +57,7 @@ impl Style {
             "Exchange" => 40,
             "Transact" | "Submit" => 16,
             "Write" | "Grow" | "Attached" | "Done" => 8,
-            "OpenJob" | "BeginJob" | "Task" => 3,
+            "OpenJob" | "BeginJob" | "Task" | "Heartbeat" | "OpenVolume" | "Placed" => 3,
             _ => [0, 1, 1, 4][self.bias(variant, 4) as usize],
         }
     }
@@ -64,7 +69,8 @@ pub type Known<'a> = &'a dyn Fn(&str) -> Vec<u64>;
 /// None if the type refuses what was made up.
 pub fn invent<T: DeserializeOwned>(choices: &mut Choices, style: Style, known: Known) -> Option<T> {
     let place = Target { field: "", type_name: std::any::type_name::<T>() };
-    T::deserialize(&mut Inventor { choices, style, known, place, serial: None, size: 0 }).ok()
+    T::deserialize(&mut Inventor { choices, style, known, place, serial: None, size: 0, is_in_span: false })
+        .ok()
 }
 
 struct Inventor<'a, 'input> {
@@ -75,6 +81,8 @@ struct Inventor<'a, 'input> {
     /// The items of a crowd or a long list are made by the same choices, and differ by this number.
     serial: Option<u64>,
     size: usize,
+    /// Whether the latest struct is a block's span, whose offset must be aligned.
+    is_in_span: bool,
 }
 
 /// What is being made.
@@ -96,7 +104,7 @@ impl Inventor<'_, '_> {
 
     /// Whether to leave the field zero, false or empty.
     fn is_silent(&mut self) -> bool {
-        let is_needed = matches!(self.place.field, "tasks" | "reports" | "ops" | "outcome" | "stripes");
+        let is_needed = matches!(self.place.field, "tasks" | "reports" | "ops" | "outcome" | "findings");
         let percent =
             if is_needed { 10 } else { [30, 60, 90, 100][self.style.bias(self.place.field, 4) as usize] };
         self.choices.below(100) < percent
@@ -115,6 +123,9 @@ impl Inventor<'_, '_> {
         if !known.is_empty() && !self.choices.one_in(12) {
             return self.choices.pick(&known);
         }
+        if self.is_in_span && self.place.field == "offset" {
+            return self.serial_or_below(40) * u64::from(BLOCK_ALIGNMENT);
+        }
         let work = 1 + self.choices.below(WORK_PARTITIONS.into()) as u16;
         match (self.place.type_name.rsplit("::").next(), self.place.field) {
             (Some("PartitionId"), _) if self.choices.one_in(40) => self.choices.below(6) as u64,
@@ -122,6 +133,9 @@ impl Inventor<'_, '_> {
             (Some("Inode" | "UploadId"), _) => Inode::new(PartitionId(work), self.choices.below(20) as u64).0,
             (Some("WorkerId"), _) => self.choices.pick(&WORKERS).worker().0,
             (Some("WorkerKey"), _) => self.choices.pick(&WORKERS).0,
+            (Some("Secret"), _) => SECRET.0 as u64,
+            (_, "lock") => SECRET.lock(),
+            (Some("HolderId"), _) => Identity::Key(self.choices.below(4) as u128).holder().0,
             (Some("JobKey"), _) => self.choices.one_in(12).into(),
             (_, "number" | "task" | "edges" | "chunk" | "len") => self.serial_or_below(20),
             (_, "count") => self.choices.pick(&[1, 2, 2, 3]),
@@ -138,6 +152,8 @@ impl Inventor<'_, '_> {
     fn length(&mut self) -> usize {
         match () {
             () if self.size > VALUE_SIZE || self.is_silent() => 0,
+            // Only one block can be short, and the inventor makes no full ones.
+            () if self.place.type_name.ends_with("Placed]>") && !self.is_odd() => 1,
             () if self.is_long() => self.choices.pick(&LONG_LISTS),
             () if self.serial.is_none() && self.choices.one_in(16) => CROWD,
             () => self.choices.pick(&[1, 1, 2, 3]),

@@ -136,7 +136,19 @@ fn a_task_that_kills_its_workers_fails_and_takes_no_other_with_it() {
             }
             assert_eq!(deaths, MAX_LOSSES, "{fuse:?}");
             sleep(Duration::from_secs(600)).await;
-            assert_eq!(count(sim, sound, TaskState::Running), 8, "{fuse:?}");
+            assert_eq!(
+                count(sim, sound, TaskState::Running),
+                8,
+                "{fuse:?} {:?}",
+                sim.world()
+                    .work_databases()
+                    .flat_map(|it| os(it).scheduler.parts.get(&sound).into_iter().flat_map(|it| it
+                        .tasks
+                        .iter_from(0)
+                        .filter(|it| it.1.is_defined() && it.1.state != TaskState::Running)
+                        .map(|it| it.1.clone())))
+                    .collect::<Vec<_>>()
+            );
         });
     }
 }

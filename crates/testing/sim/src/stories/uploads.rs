@@ -1,6 +1,9 @@
 //! Uploads that meet a full disk or an outage on their way.
 
-use super::{await_blocks, cut_power, first_of, links, processes, stores, tell, tell_with, with_tcp};
+use super::{
+    await_blocks, cut_power, first_of, links, processes, set_room, shrink_disks, stores, tell, tell_with,
+    with_tcp,
+};
 use crate::sim::Sim;
 use crate::workers::Workers;
 use crate::{Climate, Scenario};
@@ -19,15 +22,14 @@ use tokio::time::sleep;
 /// Longer than an upload lasts untouched.
 const OUTAGE: Duration = Duration::from_secs(45);
 
-/// One full holder is passed over, so this fills or frees all of them.
-fn set_room(sim: &Sim, has_room: bool) {
-    sim.world().holders.values_mut().for_each(|holder| holder.is_full = !has_room);
+async fn submit_writer(client: &Client, bytes: u64) -> Job {
+    let line = format!(r#"{{"id":"t","sim":{{"writes":[{{"path":"/out","bytes":{bytes}}}]}}}}"#);
+    submit(client, "job", line.as_bytes(), Pace::default()).await.unwrap()
 }
 
 /// Submits a task that writes so many bytes, and fills the disks once it has saved more than a window of them.
 async fn fill_a_disk_under(sim: &Sim, client: &Client, bytes: u64) -> Job {
-    let line = format!(r#"{{"id":"t","sim":{{"writes":[{{"path":"/out","bytes":{bytes}}}]}}}}"#);
-    let job = submit(client, "job", line.as_bytes(), Pace::default()).await.unwrap();
+    let job = submit_writer(client, bytes).await;
     await_blocks(sim, 20).await;
     set_room(sim, false);
     job
@@ -55,7 +57,7 @@ fn a_task_that_holds_little_of_a_full_disk_waits_long_and_runs_once() {
 #[test]
 fn a_task_that_holds_a_tenth_of_a_full_disk_gives_it_back_after_some_minutes() {
     tell(async |sim, client| {
-        sim.world().holder(Endpoint::Store(NodeId(3))).disk_bytes = 250 << 20;
+        shrink_disks(sim, 250 << 20).await;
         let _workers = Workers::start(sim);
         let job = fill_a_disk_under(sim, &client, 100_000_000).await;
         sleep(Duration::from_secs(100)).await;
@@ -69,9 +71,10 @@ fn a_task_that_holds_a_tenth_of_a_full_disk_gives_it_back_after_some_minutes() {
 fn a_task_whose_file_is_larger_than_the_disks_does_not_wait_for_room() {
     tell(async |sim, client| {
         let _workers = Workers::start(sim);
-        let job = fill_a_disk_under(sim, &client, 1 << 50).await;
+        submit_writer(&client, 1 << 50).await;
         sleep(Duration::from_secs(30)).await;
-        assert_eq!(attempts(&client, &job).await, 2);
+        assert_eq!(client.jobs().get("job").await.unwrap().progress.failed, 1);
+        assert_eq!(sim.world().volumes(Endpoint::Store(NodeId(3))).bytes(), 0);
     });
 }
 
