@@ -15,12 +15,12 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::content::{Blob, Uploads};
-use tablestack_client::files::Staged;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::limits::MAX_BLOB_CONTENT_BYTES;
-use tablestack_protocol::{Path, Refusal};
+use tablestack_protocol::{PartitionId, Path, Refusal};
 use tablestack_sim_core::checks::await_protection;
 use tablestack_sim_core::record::{count, ensure, violate};
 use tokio::time::{sleep, timeout};
@@ -31,6 +31,14 @@ const PACE: Duration = Duration::from_millis(500);
 /// Directories of different names have their homes on different partitions.
 const DIRECTORIES: usize = 5;
 const LARGE: usize = MAX_BLOB_CONTENT_BYTES + 1;
+
+/// Content that is saved, and not yet linked.
+struct Upload {
+    number: usize,
+    partition: PartitionId,
+    content: NewContent,
+    _care: Uploads,
+}
 
 pub async fn story(sim: &Arc<Sim>) {
     let client = &sim.connect(sim.new_process(), RECOVERY).await;
@@ -108,24 +116,30 @@ async fn save(client: &Client) {
 }
 
 /// It never returns. What fails here does not matter.
-async fn change(client: &Client, uploads: &RefCell<Vec<(usize, Staged)>>) {
+async fn change(client: &Client, uploads: &RefCell<Vec<Upload>>) {
+    let work: Vec<_> = client.map().of_kind(PartitionKind::Work).collect();
     for number in 0..THREES {
         let _ = client.files().delete(&name("deleted", number), false).await;
         let _ = client.files().rename(&name("from", number), &name("to", number), false).await;
         let _ = client.files().rename(&name("here", number), &name("there", number), false).await;
         let blocks = stream::iter([Ok(Bytes::from(bytes(number, LARGE)))]);
-        let staged = client.files().stage(&name("large", number), LARGE as u64, blocks).await;
-        uploads.borrow_mut().extend(staged.map(|staged| (number, staged)));
+        // Some blocks have rows before they are linked, and the others get theirs with the link.
+        let partition = work[number % work.len()];
+        let care = Uploads::new(client, partition);
+        let care = if number % 5 == 0 { care } else { care.linked_later() };
+        if let Ok(content) = care.write(blocks, None, 1).await {
+            uploads.borrow_mut().push(Upload { number, partition, content, _care: care });
+        }
         sleep(PACE).await;
     }
     pending().await
 }
 
-async fn link(client: &Client, uploads: Vec<(usize, Staged)>) {
-    for (number, staged) in uploads {
+async fn link(client: &Client, uploads: Vec<Upload>) {
+    for Upload { number, partition, content, _care } in uploads {
         let path = name("large", number);
-        match staged.link(|content| vec![FileOp::Write { path: path.clone(), content, replace: false }]).await
-        {
+        let ops = vec![FileOp::Write { path: path.clone(), content, replace: false }];
+        match client.call(partition, Transact { ops }).await {
             Ok(_) => require_whole(client, &path, bytes(number, LARGE)).await,
             Err(Error::Refused(Refusal::UploadExpired)) => count("unsafe recovery: uploads that it ended"),
             Err(error) => violate(FILES, format_args!("{path} could not be linked: {error}")),

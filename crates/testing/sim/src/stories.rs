@@ -88,10 +88,11 @@ async fn shrink_disks(sim: &Sim, bytes: u64) {
     sleep(2 * BEAT).await;
 }
 
-/// Waits until some holder has so many blocks.
+/// Waits until the holders have synced all the copies of so many blocks.
 async fn await_blocks(sim: &Sim, count: usize) {
-    let most = |world: &World| world.serving_holders().map(|it| world.volumes(it).bytes()).max();
-    while most(&sim.world()) < Some(count * BLOCK_BYTES) {
+    let all =
+        |world: &World| world.serving_holders().map(|it| world.volumes(it).synced_bytes()).sum::<usize>();
+    while all(&sim.world()) < count * BLOCK_BYTES * sim.setup.replicas {
         sleep(Duration::from_millis(1)).await;
     }
 }
@@ -565,11 +566,10 @@ fn of_two_removals_and_a_new_file_exactly_one_wins() {
 
 #[test]
 fn a_task_whose_file_fills_the_disks_fails_rather_than_filling_them_for_ever() {
-    // The disks seem to have room for the file, until something else fills them.
     const DISK_BYTES: usize = 20 << 20;
     tell_with(with_tcp, async |sim, client| {
         let _workers = Workers::start(sim);
-        let line = br#"{"id":"huge","sim":{"writes":[{"path":"/huge","bytes":500000000000}]}}"#;
+        let line = br#"{"id":"huge","sim":{"writes":[{"path":"/huge","bytes":1125899906842624}]}}"#;
         submit(&client, "job", line, Pace::default()).await.unwrap();
         while client.jobs().get("job").await.unwrap().progress.failed == 0 {
             assert!(sim.now() < Duration::from_secs(300), "it never fails");

@@ -113,6 +113,7 @@ fn live_blocks(database: &Database, volume: VolumeId) -> Vec<Span> {
 pub async fn await_protection(sim: &Sim) {
     let deadline = sim.now() + PATIENCE;
     loop {
+        sim.world().learn_map();
         let Some((promise, what)) = first_flaw(&sim.world()) else { return };
         if sim.now() >= deadline {
             return violate(promise, what);

@@ -63,6 +63,10 @@ impl Volumes {
         self.cached.values().map(File::bytes).sum()
     }
 
+    pub fn synced_bytes(&self) -> usize {
+        self.synced.values().map(File::bytes).sum()
+    }
+
     fn change(&mut self, volume: VolumeId) -> &mut BlobLog {
         self.changes += 1;
         let file = self.cached.entry(volume).or_default();

@@ -3,6 +3,7 @@
 use super::fixture::Fixture;
 use super::{read, run};
 use tablestack_engine::{Database, Header};
+use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::procedure::{Invocation, Opened, Procedure};
 use tablestack_protocol::streams::Deliver;
 use tablestack_protocol::{Format, codec};
@@ -54,17 +55,26 @@ fn old_partition_messages_are_handled_after_the_upgrade() {
 
 #[test]
 fn checkpoints_on_both_sides_of_the_upgrade_keep_every_row_and_blob() {
-    let (fixture, mut blobs) = (read(Format::OLDEST), 0);
+    let (fixture, mut blobs, mut blocks) = (read(Format::OLDEST), 0, 0);
     for excerpt in &fixture.excerpts {
         let mut old = fixture.load(&excerpt.early).unwrap();
         excerpt.entries.iter().for_each(|entry| _ = run(&mut old, entry));
         let mut upgraded = old.clone();
         upgraded.upgrade();
-        assert!(old.content.extents().eq(upgraded.content.extents()));
         blobs += old.content.blobs.len();
         assert_survives_a_checkpoint(&old);
+        let is_bulk = old.is_kind(old.here(), PartitionKind::Bulk);
+        let extents = Vec::from_iter(upgraded.content.extents());
+        assert!(is_bulk || old.content.extents().eq(extents.clone()));
         run_first_entry(&mut upgraded, []);
+        // A bulk partition's blobs become the blocks of volumes.
+        if is_bulk {
+            let volumes = &upgraded.volumes;
+            let rows = volumes.volumes.iter().flat_map(|&(serial, _)| volumes.blocks_of(serial));
+            assert_eq!(Vec::from_iter(rows.map(|(extent, _)| extent)), extents);
+            blocks += extents.len();
+        }
         assert_survives_a_checkpoint(&upgraded);
     }
-    assert!(blobs > 0);
+    assert!(blobs > 0 && blocks > 0);
 }

@@ -10,6 +10,7 @@ use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::limits::MAX_LOSSES;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, NodeId, PartitionId};
+use tablestack_scheduler::Fate;
 use tokio::time::sleep;
 
 const PROMISED: Duration = Duration::from_secs(10);
@@ -113,6 +114,17 @@ fn sound_tasks_all_run_again_however_often_their_worker_dies() {
     });
 }
 
+/// Each lasts four times the task's longest lost attempt and 7 s, and the next begins within 3 s.
+fn probations(sim: &Sim, job: JobId) -> Duration {
+    let world = sim.world();
+    let parts = world.work_databases().filter_map(|database| os(database).scheduler.parts.get(&job));
+    let lost_ms = parts.flat_map(|part| part.tasks.iter_from(0)).filter_map(|(_, task)| match &task.fate {
+        Fate::Pending(pending) => Some(pending.history.as_ref()?.longest_lost_ms),
+        _ => None,
+    });
+    lost_ms.map(|ms| Duration::from_millis(4 * u64::from(ms) + 10_000)).sum()
+}
+
 #[test]
 fn a_task_that_kills_its_workers_fails_and_takes_no_other_with_it() {
     // For how long it runs before each kill.
@@ -135,20 +147,11 @@ fn a_task_that_kills_its_workers_fails_and_takes_no_other_with_it() {
                 workers.restart(0);
             }
             assert_eq!(deaths, MAX_LOSSES, "{fuse:?}");
+            // The probations run one after another, and their lengths depend on the order in which the tasks ran.
+            sleep(probations(sim, sound) + PROMISED).await;
+            assert_eq!(count(sim, sound, TaskState::Running), 8, "{fuse:?}");
             sleep(Duration::from_secs(600)).await;
-            assert_eq!(
-                count(sim, sound, TaskState::Running),
-                8,
-                "{fuse:?} {:?}",
-                sim.world()
-                    .work_databases()
-                    .flat_map(|it| os(it).scheduler.parts.get(&sound).into_iter().flat_map(|it| it
-                        .tasks
-                        .iter_from(0)
-                        .filter(|it| it.1.is_defined() && it.1.state != TaskState::Running)
-                        .map(|it| it.1.clone())))
-                    .collect::<Vec<_>>()
-            );
+            assert_eq!(count(sim, sound, TaskState::Running), 8, "{fuse:?}");
         });
     }
 }
