@@ -9,7 +9,16 @@ use tablestack_client::Client;
 /// Rows and disk are freed in the background. That counts as finished once nothing is freed for this long.
 const SETTLED: Duration = Duration::from_secs(20);
 
-/// Of all stores together.
+pub async fn remove(client: &Client, job: &str, root: &str) -> anyhow::Result<()> {
+    client.jobs().remove(client.jobs().get(job).await?.id).await?;
+    // Some shapes have no files.
+    if client.files().stat(&root.parse()?).await.is_ok() {
+        client.files().delete(&root.parse()?, true).await?;
+    }
+    Ok(())
+}
+
+/// Of all stores and holders together.
 #[derive(Clone, Copy, Serialize)]
 pub struct Leftovers {
     memory_bytes: u64,
@@ -23,11 +32,7 @@ impl Leftovers {
         job: &str,
         root: &str,
     ) -> anyhow::Result<Leftovers> {
-        client.jobs().remove(client.jobs().get(job).await?.id).await?;
-        // Some shapes have no files.
-        if client.files().stat(&root.parse()?).await.is_ok() {
-            client.files().delete(&root.parse()?, true).await?;
-        }
+        remove(client, job, root).await?;
         let (mut before, mut since) = (Leftovers::of(cluster), Instant::now());
         while since.elapsed() < SETTLED {
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -41,7 +46,7 @@ impl Leftovers {
     }
 
     fn of(cluster: &LocalCluster) -> Leftovers {
-        let stores = || cluster.nodes().iter().filter(|node| node.role == Role::Store);
+        let stores = || cluster.nodes().iter().filter(|node| node.role != Role::Worker);
         Leftovers {
             memory_bytes: stores().filter_map(|node| resident_memory(node.pid?)).sum(),
             disk_bytes: stores().map(|node| disk_used(&node.data)).sum(),

@@ -7,7 +7,7 @@ use std::path::Path;
 /// The unit of CPU time in `/proc`, which is the same on all the architectures that matter.
 const MICROS_A_TICK: u64 = 10_000;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Usage {
     pub cpu_micros: Option<u64>,
     /// The sum of each process's own peak.

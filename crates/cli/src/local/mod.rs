@@ -126,7 +126,7 @@ impl LocalCluster {
         Ok(tablestack_web::link(urls.next_back().context("there is no store")?, &gate.password(observer)))
     }
 
-    fn open(folder: &Path) -> anyhow::Result<LocalCluster> {
+    pub fn open(folder: &Path) -> anyhow::Result<LocalCluster> {
         let folder = folder.canonicalize()?;
         let shape = Shape::load(&folder)?;
         let addresses = StoreFile::load(&folder.join(STORE_FILE))?.access.stores;

@@ -6,22 +6,24 @@
 //! They are read before the work is done, so an attempt that gives up on a partition that is down loses nothing, and frees its slots.
 
 use super::{Attempt, AttemptError, Turn, WINDOW, WINDOW_BYTES, Workshop};
+use crate::host::Host;
 use crate::memory::{Key, Room};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use tablestack_client::content::{Blocks, batch_len};
-use tablestack_client::{Result, cipher};
+use tablestack_client::{Client, Result, cipher};
 use tablestack_protocol::Path;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::{Content, Striped};
 use tablestack_protocol::encrypted::ContentKey;
 use tablestack_protocol::exchange::{Input, Particulars};
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
-use tablestack_protocol::limits::PAGE_ROWS;
+use tablestack_protocol::limits::{BLOCK_BYTES, PAGE_ROWS};
 use tablestack_protocol::mail::{Body, Message, ReadMail};
 use tablestack_protocol::sections::ReadSection;
 
@@ -116,6 +118,18 @@ impl Attempt {
         };
         let inputs = mail.iter().map(body).chain(mem::take(&mut self.assignment.inputs)).collect();
         Reader { workshop: &self.workshop, inputs, keys, room: Room::default(), turn: Turn::default() }
+    }
+
+    /// A range within large content, for work that is under way and so is not lightly given up.
+    pub fn stream_range(&self, striped: Arc<Striped>, range: Range<u64>) -> BoxStream<'_, Result<Bytes>> {
+        const BLOCK: u64 = BLOCK_BYTES as u64;
+        let numbers = if range.is_empty() { 0..0 } else { range.start / BLOCK..range.end.div_ceil(BLOCK) };
+        let blocks = cached_blocks(&self.workshop.host, self.client(), striped, numbers.clone());
+        let cut = move |(number, block): (u64, Result<Bytes>)| {
+            let within = |offset: u64| offset.saturating_sub(number * BLOCK).min(BLOCK) as usize;
+            Ok(block?.slice(within(range.start)..within(range.end)))
+        };
+        stream::iter(numbers).zip(blocks).map(cut).boxed()
     }
 
     /// Reads each of these files.
@@ -236,13 +250,30 @@ impl<'a> Reader<'a> {
         let Workshop { host, client, .. } = self.workshop;
         self.room = Room::default();
         let room = host.budget.reserve(striped.size.min(WINDOW_BYTES) as usize).await;
-        let (upload, linked_at, count) = (striped.upload, striped.linked_at, striped.blocks());
-        let source = Arc::new(Blocks::new(&client.hasty(), striped));
-        let read = move |block| {
-            let (source, _reserved_while_the_stream_lasts) = (source.clone(), &room);
-            let fetch = async move { source.read(block).await };
-            host.cache.get_or_fetch(Key::Block { upload, linked_at, block }, fetch)
-        };
-        stream::iter(0..count).map(read).buffered(WINDOW).boxed()
+        let numbers = 0..striped.blocks();
+        let blocks = cached_blocks(host, &client.hasty(), striped, numbers);
+        // The memory stays reserved for as long as the stream lasts.
+        blocks
+            .inspect(move |_| {
+                let _room = &room;
+            })
+            .boxed()
     }
+}
+
+/// Some blocks of large content, in order. All the tasks of a process share one fetch of each.
+fn cached_blocks<'a>(
+    host: &'a Host,
+    client: &Client,
+    striped: Arc<Striped>,
+    numbers: Range<u64>,
+) -> BoxStream<'a, Result<Bytes>> {
+    let (upload, linked_at, source) =
+        (striped.upload, striped.linked_at, Arc::new(Blocks::new(client, striped)));
+    let read = move |block| {
+        let source = source.clone();
+        host.cache
+            .get_or_fetch(Key::Block { upload, linked_at, block }, async move { source.read(block).await })
+    };
+    stream::iter(numbers).map(read).buffered(WINDOW).boxed()
 }

@@ -29,6 +29,7 @@ use futures::FutureExt;
 use futures::future::Either;
 use live_log::LiveLog;
 use std::any::Any;
+use std::fmt::Display;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
@@ -52,6 +53,8 @@ const TURN_BYTES: usize = 256 << 10;
 const COOL_OFF: Duration = Duration::from_millis(500);
 /// A partition knows only roughly when a worker died, so a probation lasts this much longer here than there.
 const PROBATION_MARGIN: Duration = Duration::from_secs(2);
+
+const NO_BYTES: &str = "no replica has the bytes of an input";
 
 /// What all the attempts on one worker share.
 pub struct Workshop {
@@ -116,6 +119,14 @@ pub enum AttemptError {
 }
 
 impl AttemptError {
+    /// Says which `input` it was, if its bytes are gone.
+    pub fn of_reading(error: Error, input: impl Display) -> AttemptError {
+        match error {
+            Error::Refused(Refusal::NoBytes) => AttemptError::Failed(format!("{NO_BYTES}: {input}")),
+            error => error.into(),
+        }
+    }
+
     fn of_panic(panic: &dyn Any) -> AttemptError {
         let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         let why = format!("it has met a bug in its worker: {}", words.unwrap_or("see that worker's log"));
@@ -127,9 +138,7 @@ impl From<Error> for AttemptError {
     fn from(error: Error) -> AttemptError {
         match error {
             // If the bytes were freed because the file has changed, the partition runs the task again for free.
-            Error::Refused(Refusal::NoBytes) => {
-                AttemptError::Failed("no replica has the bytes of an input".into())
-            }
+            Error::Refused(Refusal::NoBytes) => AttemptError::Failed(NO_BYTES.into()),
             Error::Refused(Refusal::Malformed(why)) => AttemptError::Failed(why.to_string()),
             Error::Unavailable { partition, .. } => AttemptError::CutOff(
                 Unanswered { partition, for_bytes: true, is_stranded: error.awaits_mending() },

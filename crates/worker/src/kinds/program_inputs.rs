@@ -104,8 +104,9 @@ async fn fetch(
                 sandbox.append(&name, Default::default(), None).await?;
                 continue;
             }
+            let name_it = |error| AttemptError::of_reading(error, format_args!("{name:?}"));
             let mut pieces = reader.stream_next().await?;
-            while let Some(bytes) = pieces.try_next().await? {
+            while let Some(bytes) = pieces.try_next().await.map_err(name_it)? {
                 sandbox.append(&name, bytes, *time).await?;
             }
         }

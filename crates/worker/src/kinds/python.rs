@@ -8,11 +8,11 @@ use crate::sandbox::signal_wait;
 use blake3::Hasher;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
-use tablestack_client::Error;
+use futures::{Stream, StreamExt, TryStreamExt};
 use tablestack_client::content::batch_len;
 use tablestack_client::growing::Value;
 use tablestack_protocol::Path;
+use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Assignment, Blame, Outcome};
 use tablestack_protocol::growing::ValueName;
 use tablestack_protocol::interpreter::{Sequel, ToInterpreter, ToWorker};
@@ -180,7 +180,7 @@ async fn send_input(
     offset: u64,
     len: u64,
 ) -> Result<(), AttemptError> {
-    let input = attempt.assignment.inputs.get(input as usize);
+    let (number, input) = (u64::from(input) + 1, attempt.assignment.inputs.get(input as usize));
     let input =
         input.ok_or_else(|| AttemptError::Failed("it has read a file that is not among its reads".into()))?;
     let range = offset..offset.saturating_add(len).min(input.content.size()).max(offset);
@@ -190,16 +190,21 @@ async fn send_input(
         return interpreter.announce(bytes.len() as u64, bytes).await;
     }
     let file = attempt.client().files().open_without_path(input.content.clone());
-    pour(interpreter, range.end - range.start, file.stream(range).boxed()).await
+    let pieces = match &input.content {
+        Content::Large(striped) => attempt.stream_range(striped.clone(), range.clone()),
+        Content::Empty | Content::Small { .. } => file.stream(range.clone()).boxed(),
+    };
+    let name_it = |error| AttemptError::of_reading(error, format_args!("number {number} of its reads"));
+    pour(interpreter, range.end - range.start, pieces.map_err(name_it)).await
 }
 
 async fn pour(
     interpreter: &mut Interpreter,
     size: u64,
-    mut pieces: BoxStream<'_, Result<Bytes, Error>>,
+    mut pieces: impl Stream<Item = Result<Bytes, impl Into<AttemptError>>> + Unpin,
 ) -> Result<(), AttemptError> {
     interpreter.announce(size, &[]).await?;
-    while let Some(bytes) = pieces.try_next().await? {
+    while let Some(bytes) = pieces.try_next().await.map_err(Into::into)? {
         interpreter.pour(&bytes).await?;
     }
     Ok(())

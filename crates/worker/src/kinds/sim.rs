@@ -42,9 +42,12 @@ async fn hash_inputs(attempt: &mut Attempt) -> Result<[u8; 32], AttemptError> {
     for message in &mail {
         hash_record(&mut result, message, &mut reader).await?;
     }
+    let mut number = 0;
     while !reader.is_done() {
+        number += 1;
         let mut file = blake3::Hasher::new();
-        reader.read_next(|bytes| _ = file.update(bytes)).await?;
+        let read = reader.read_next(|bytes| _ = file.update(bytes)).await;
+        read.map_err(|error| AttemptError::of_reading(error, format_args!("number {number} of its reads")))?;
         result.update(file.finalize().as_bytes());
     }
     Ok(result.finalize().into())
