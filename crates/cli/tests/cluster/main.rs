@@ -21,6 +21,7 @@ mod lost_bytes;
 mod mailboxes;
 mod manual;
 mod membership;
+mod middling_files;
 mod mount;
 mod nodes;
 mod outage;

@@ -21,6 +21,8 @@ const DOUBT: Duration = Duration::from_secs(10);
 pub(crate) struct Sites {
     /// What all the holders could hold if they were empty, as an owner last said.
     pub capacity_bytes: u64,
+    /// Whether this process's latest volume has only separate holders.
+    pub spares_stores: bool,
     known: BTreeMap<HolderId, Site>,
     shunned: BTreeMap<HolderId, Shun>,
     doubted_at: BTreeMap<HolderId, Instant>,

@@ -28,6 +28,9 @@ pub const TUNNEL_BUFFER_BYTES: usize = 16 << 10;
 
 /// Content up to this size travels in the blob of the call that links it; larger content is uploaded.
 pub const MAX_BLOB_CONTENT_BYTES: usize = 64 << 10;
+/// Where separate holders take the volumes, a task's files go to them from this size on. The night's files below 64 KiB
+/// alone would be twice the bytes that sixteen stores can log.
+pub const SMALLEST_HELD_BYTES: usize = (8 << 10) + 1;
 /// The size of every block of an upload but its last.
 pub const BLOCK_BYTES: usize = 1 << 20;
 /// An upload that is neither touched nor linked for this many ticks is abandoned. An open volume is then closed.

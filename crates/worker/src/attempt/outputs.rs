@@ -62,7 +62,7 @@ impl Attempt {
         size: u64,
         mut fill: impl FnMut(&mut [u8]) + Send,
     ) -> Result<(), AttemptError> {
-        if size <= MAX_BLOB_CONTENT_BYTES as u64 {
+        if self.workshop.client.belongs_in_blob(size) {
             let content = self.draft.blob.add_with(size as usize, fill);
             return self.link(path, content, size as usize, false).await;
         }
@@ -83,7 +83,7 @@ impl Attempt {
         mut blocks: Blocks<'_>,
         replace: bool,
     ) -> Result<(), AttemptError> {
-        let is_one_block = (MAX_BLOB_CONTENT_BYTES as u64 + 1..=BLOCK_BYTES as u64).contains(&size);
+        let is_one_block = size <= BLOCK_BYTES as u64 && !self.workshop.client.belongs_in_blob(size);
         if !is_one_block || self.writes_while_working {
             let (content, bytes) = self.save_blocks(size, blocks).await?;
             return self.link(path, content, bytes, replace).await;
