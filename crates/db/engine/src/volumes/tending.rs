@@ -70,7 +70,10 @@ impl Policy<'_> {
         if volume.holdings.len() <= self.copies || !self.is_safe(volume) {
             return;
         }
-        let (safety, kept) = self.holders.safest(self.sound(volume), self.copies);
+        // Older copies give way only to a safer set, so that a newcomer's word alone cannot displace them.
+        let oldest = self.holders.safest(self.sound(volume).take(self.copies), self.copies);
+        let safest = self.holders.safest(self.sound(volume), self.copies);
+        let (safety, kept) = if safest.0 > oldest.0 { safest } else { oldest };
         // A copy that is still filling may be the only one in another zone.
         if safety >= self.holders.safest(self.staying(volume), self.copies).0 {
             volume.holdings.retain(|holding| kept.contains(&holding.holder));
@@ -128,7 +131,9 @@ impl Volumes {
 
     pub(crate) fn on_finding(&mut self, serial: u64, holder: HolderId, finding: Finding, policy: &Policy) {
         self.edit(serial, policy, |volumes, volume| {
-            let (is_closed, count) = (!volume.is_open(), volume.holdings.len());
+            let is_closed = !volume.is_open();
+            let takes_offers =
+                !policy.is_safe(volume) && volume.holdings.len() < policy.copies + SPARE_HOLDINGS;
             match (volume.holdings.iter_mut().find(|holding| holding.holder == holder), finding) {
                 (Some(holding), Finding::Whole { number }) if holding.number == number && is_closed => {
                     (holding.is_whole, holding.lost) = (true, Vec::new());
@@ -143,7 +148,7 @@ impl Volumes {
                     offsets.truncate(LOST_BLOCKS_KEPT);
                     holding.lost = offsets;
                 }
-                (None, Finding::Offer) if is_closed && count < policy.copies + SPARE_HOLDINGS => {
+                (None, Finding::Offer) if is_closed && takes_offers => {
                     volume.holdings.push(volumes.new_holding(holder));
                 }
                 _ => {}

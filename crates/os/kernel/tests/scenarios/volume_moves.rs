@@ -150,6 +150,24 @@ fn a_copy_that_nobody_knew_of_is_a_source_until_the_others_are_whole() {
 }
 
 #[test]
+fn holders_that_claim_a_volume_displace_none_of_its_whole_copies() {
+    let mut farm = Farm::new((0..3).map(|number| beat(number, number % 2)));
+    let volume = farm.closed_volume();
+    let holders = farm.holders(volume);
+    farm.add((3..6).map(|number| beat(number, number)));
+    let claimants = [3, 4, 5].map(|number| Identity::Key(number).holder());
+    farm.report(claimants[0], volume, Finding::Offer);
+    assert_eq!(farm.holders(volume), holders);
+
+    farm.report(holders[0], volume, Finding::Lacking { number: farm.listing(holders[0], volume).number });
+    claimants.iter().for_each(|&claimant| farm.report(claimant, volume, Finding::Offer));
+    for (claimant, number) in claimants.map(|it| (it, farm.listing(it, volume).number)) {
+        farm.report(claimant, volume, Finding::Whole { number });
+    }
+    assert_eq!(farm.holders(volume), [holders[1], holders[2], claimants[0]]);
+}
+
+#[test]
 fn a_full_holder_that_cannot_fill_its_copy_is_replaced() {
     let mut farm = Farm::of(4);
     let volume = farm.closed_volume();
