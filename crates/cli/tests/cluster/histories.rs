@@ -56,7 +56,7 @@ fn what_an_unsafe_recovery_has_undone_is_set_aside_when_its_folder_is_back() {
     cluster.move_folder("store-3", "unmounted-3");
     let empty = [1, 2, 3].map(|node| cluster.start_store_on(node, &format!("store-{node}")));
     eventually("all partitions are stuck", || {
-        cluster.run(&["status"]).stderr.contains("partition 0, 1, 2: the logs of store-1 and store-3")
+        cluster.run(&["status"]).stderr.contains("partition 0, 1: the logs of store-1 and store-3")
     });
     cluster.abandon(&[]).ok();
     cluster.put("/new", b"new");

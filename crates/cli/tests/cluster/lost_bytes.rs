@@ -3,7 +3,7 @@
 use crate::damage::{CONTENT, SCRUB_NEVER, SCRUB_OFTEN, Spot};
 use crate::harness::*;
 use crate::pieces::WORK;
-use crate::recovery::{blob_log_bytes, rebuild_from};
+use crate::recovery::{content_bytes, rebuild_from};
 use serde_json::json;
 use tablestack_protocol::codec::checksum;
 
@@ -42,6 +42,7 @@ fn a_file_that_is_lost_everywhere_fails_its_readers_though_a_store_is_dead() {
         assert!(spots.iter().all(Spot::damage));
         cluster.run(&["fs", "get", path, "-"]).fails(1, "is damaged");
     }
+    eventually("the holders know", || cluster.run(&["status"]).stderr.contains("bytes of /large, /small;"));
     cluster.kill(&[&cluster.leader(WORK)]);
     for (path, _) in files {
         cluster.run(&["fs", "get", path, "-"]).fails(1, "is damaged");
@@ -83,7 +84,7 @@ fn a_call_with_more_bytes_than_a_fetch_may_bring_is_mended() {
         mailbox.commit((0..1030).fold(step, |step, _| step.send("out", body.clone()))).await?;
         Ok(())
     });
-    eventually("the store has it all", || blob_log_bytes(&cluster, "store-1") >= 1030 << 16);
+    eventually("the store has it all", || content_bytes(&cluster, "store-1") >= 1030 << 16);
     let spot = Spot::at_start_of_blob_log(&cluster, "store-1", 1);
     assert!(spot.damage());
     eventually("it is mended", || spot.is_intact());
@@ -95,9 +96,9 @@ fn deleted_files_give_their_disk_back_though_small_ones_lie_between_them() {
     write_together(&cluster, (0..60).map(|number| [30_000, 100][number % 2]));
     let kept = || Vec::from_iter((1..60).step_by(2).map(|number| cluster.get(&format!("/{number}"))));
     let before = kept();
-    eventually("every store has them", || STORES.iter().all(|it| blob_log_bytes(&cluster, it) > 900_000));
+    eventually("every store has them", || STORES.iter().all(|it| content_bytes(&cluster, it) > 900_000));
     (0..60).step_by(2).for_each(|number| drop(cluster.run(&["fs", "rm", &format!("/{number}")]).ok()));
-    eventually("they have gone", || STORES.iter().all(|it| blob_log_bytes(&cluster, it) < 300_000));
+    eventually("they have gone", || STORES.iter().all(|it| content_bytes(&cluster, it) < 300_000));
     assert!(kept() == before);
 }
 

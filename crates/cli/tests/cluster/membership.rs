@@ -54,7 +54,7 @@ fn column(cluster: &Cluster, name: &str) -> Vec<u64> {
 }
 
 fn holds_files(cluster: &Cluster, store: &str) -> bool {
-    ["blob_logs", "checkpoints"]
+    ["blob_logs", "checkpoints", "volumes"]
         .iter()
         .any(|part| !files_under(&cluster.node(store).data.join(part)).is_empty())
 }
@@ -85,7 +85,7 @@ fn the_stores_double_and_the_initial_stores_leave_during_a_night() {
 
 #[test]
 fn a_dead_stores_replicas_are_rebuilt_and_it_can_still_come_back() {
-    let cluster = Cluster::start(&["--stores=4", "--dead-after=5"]);
+    let cluster = Cluster::start(&["--stores=4", "--partitions=7", "--dead-after=5"]);
     put_files(&cluster);
     let night = start_night(&cluster);
     cluster.kill(&["store-1"]);
@@ -101,7 +101,8 @@ fn a_dead_stores_replicas_are_rebuilt_and_it_can_still_come_back() {
 
 #[test]
 fn a_move_survives_the_death_of_everything() {
-    let cluster = Cluster::start(&["--workers=0", "--catch-up-rate=1M", "--checkpoint-after=64K"]);
+    let cluster =
+        Cluster::start(&["--workers=0", "--partitions=7", "--catch-up-rate=1M", "--checkpoint-after=64K"]);
     put_files(&cluster);
     cluster.up_with(&["--add-stores=1"]).ok();
     let _drain = start(&cluster, &["node", "drain", "store-1"]);
@@ -117,7 +118,7 @@ fn a_move_survives_the_death_of_everything() {
 
 #[test]
 fn a_store_joins_by_hand_and_is_the_same_store_after_a_wipe() {
-    let cluster = Cluster::start(&["--workers=0"]);
+    let cluster = Cluster::start(&["--workers=0", "--partitions=7"]);
     let address = TcpListener::bind("127.0.0.2:0").unwrap().local_addr().unwrap().to_string();
     let (config, data) = (cluster.path("store.toml"), cluster.path("newcomer"));
     let command = [

@@ -4,7 +4,7 @@ use crate::absences::start_store;
 use crate::driving::Background;
 use crate::harness::*;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::{fs, thread};
 
@@ -35,9 +35,12 @@ pub fn rebuild_from(cluster: &Cluster, survivor: &str) {
     }
 }
 
+/// Spoils the files that have this extension, or are in a folder of that name.
 fn damage(folder: &Path, extension: &str) -> usize {
     let mut files = files_under(folder);
-    files.retain(|file| file.extension().is_some_and(|found| found == extension));
+    files.retain(|file| {
+        file.extension().is_some_and(|found| found == extension) || file.starts_with(folder.join(extension))
+    });
     for file in &files {
         let bytes: Vec<_> = fs::read(file).unwrap().into_iter().map(|byte| !byte).collect();
         fs::write(file, bytes).unwrap();
@@ -45,9 +48,17 @@ fn damage(folder: &Path, extension: &str) -> usize {
     files.len()
 }
 
-pub fn blob_log_bytes(cluster: &Cluster, store: &str) -> u64 {
-    let segments = files_under(&cluster.node(store).data.join("blob_logs"));
-    segments.iter().filter_map(|file| file.metadata().ok()).map(|file| file.blocks() * 512).sum()
+/// The segments and volumes in a store's folder.
+fn content_files(data: &Path) -> Vec<PathBuf> {
+    ["blob_logs", "volumes"].map(|part| files_under(&data.join(part))).concat()
+}
+
+pub fn content_bytes(cluster: &Cluster, store: &str) -> u64 {
+    content_files(&cluster.node(store).data)
+        .iter()
+        .filter_map(|file| file.metadata().ok())
+        .map(|file| file.blocks() * 512)
+        .sum()
 }
 
 #[test]
@@ -104,7 +115,7 @@ fn a_store_that_was_down_catches_up_from_the_log() {
 fn damaged_files_are_never_served() {
     let cluster = Cluster::start(&[CHECKPOINT_OFTEN]);
     (0..3).for_each(|round| put_files(&cluster, round));
-    for extension in ["pack", "raftlog", "segment"] {
+    for extension in ["pack", "raftlog", "segment", "volumes"] {
         cluster.kill(&["store-2"]);
         assert!(damage(&cluster.node("store-2").data, extension) > 0, "there is no {extension}");
         cluster.heal();
@@ -115,7 +126,7 @@ fn damaged_files_are_never_served() {
 
 /// As in a copy that was made while the store ran. Each store is harmed only when `status` allows it.
 #[test]
-fn a_blob_log_that_is_older_than_its_checkpoint_is_refilled_before_status_is_content() {
+fn blob_logs_and_volumes_that_are_older_than_their_checkpoint_are_refilled_before_status_is_content() {
     let cluster = Cluster::start(&[CHECKPOINT_OFTEN, "--workers=0"]);
     (0..3).for_each(|round| put_files(&cluster, round));
     for (store, kept_bytes) in STORES.into_iter().zip([None, Some(100), Some(300_000)]) {
@@ -129,7 +140,7 @@ fn a_blob_log_that_is_older_than_its_checkpoint_is_refilled_before_status_is_con
             fs::read_dir(data.join("blob_logs")).unwrap().flatten().all(is_saved)
         });
         cluster.kill(&[store]);
-        for segment in files_under(&data.join("blob_logs")) {
+        for segment in content_files(&data) {
             let file = fs::File::options().write(true).open(&segment).unwrap();
             match kept_bytes {
                 Some(bytes) => file.set_len(file.metadata().unwrap().len().min(bytes)).unwrap(),
@@ -230,10 +241,10 @@ fn deleted_files_give_their_disk_back() {
     put_files(&cluster, 0);
     cluster.put("/large", &noise(9, 30_000_000));
     eventually("every store has it", || {
-        STORES.iter().all(|store| blob_log_bytes(&cluster, store) > 35_000_000)
+        STORES.iter().all(|store| content_bytes(&cluster, store) > 35_000_000)
     });
     cluster.run(&["fs", "rm", "/large"]).ok();
-    eventually("it has gone", || STORES.iter().all(|store| blob_log_bytes(&cluster, store) < 6_000_000));
+    eventually("it has gone", || STORES.iter().all(|store| content_bytes(&cluster, store) < 6_000_000));
     check_files(&cluster, 1);
 }
 

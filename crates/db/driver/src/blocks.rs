@@ -46,6 +46,8 @@ struct Block<'a> {
     sites: Vec<Site>,
     /// Whether the owner also names a holder whose address it does not know yet.
     has_unknown_holder: bool,
+    /// Whether the owner has been told that no holder has it.
+    is_lost: bool,
 }
 
 impl Blocks {
@@ -78,6 +80,7 @@ impl Blocks {
             let Misses { deniers, trouble, .. } = misses;
             let undecided = || block.sites.iter().filter(|site| !deniers.contains(&site.holder));
             ensure(undecided().next().is_some() || block.has_unknown_holder, Refusal::NoBytes)?;
+            ensure(!block.is_lost, Refusal::NoBytes)?;
             let is_hopeless = self.driver.is_impatient(timed_from + RESTART)
                 && undecided().all(|site| self.driver.directory().sites.has_ended(site));
             if is_hopeless || timed_from.elapsed() >= self.driver.timeout() {
@@ -97,7 +100,13 @@ impl Blocks {
         let hint = self.striped.hint.as_ref().filter(|_| number == 0)?;
         let directory = self.driver.directory();
         let sites = hint.holders.iter().map(|&holder| directory.site(holder)).collect::<Option<_>>()?;
-        let block = Block { driver: &self.driver, place: hint.place, sites, has_unknown_holder: false };
+        let block = Block {
+            driver: &self.driver,
+            place: hint.place,
+            sites,
+            has_unknown_holder: false,
+            is_lost: false,
+        };
         (u64::from(hint.place.span.len) == self.due_len(0)).then_some(block)
     }
 
@@ -106,26 +115,26 @@ impl Blocks {
         let (page, owner) = (self.pages[stripe].clone(), self.striped.stripes[stripe]);
         let locate = LocateBlocks { upload: self.striped.upload, from: number, limit: LOCATE_BLOCKS };
         let look_up = move |driver| look_up(driver, page, owner, locate, after);
-        let (place, holders, sites) = self.driver.apart(look_up).await?;
+        let (place, holders, sites, is_lost) = self.driver.apart(look_up).await?;
         ensure(u64::from(place.span.len) == self.due_len(number), Refusal::NoBytes)?;
-        Ok(Block { driver: &self.driver, place, has_unknown_holder: sites.len() < holders, sites })
+        Ok(Block { driver: &self.driver, place, has_unknown_holder: sites.len() < holders, sites, is_lost })
     }
 }
 
-/// A block's place, how many holders its volume has, and the sites of those.
+/// A block's place, how many holders its volume has, the sites of those, and whether it is lost.
 async fn look_up(
     driver: Driver,
     page: Arc<tokio::sync::Mutex<Option<Page>>>,
     owner: PartitionId,
     locate: LocateBlocks,
     after: Option<Instant>,
-) -> Result<(Place, usize, Vec<Site>)> {
+) -> Result<(Place, usize, Vec<Site>, bool)> {
     let number = locate.from;
     let find = move |Page { located, .. }: &Page| {
         let place = located.blocks[located.blocks.binary_search_by_key(&number, |row| row.0).ok()?].1;
         let holders = located.holders_of(place.volume);
         let sites = located.sites.iter().filter(|site| holders.contains(&site.holder));
-        Some((place, holders.len(), sites.cloned().collect()))
+        Some((place, holders.len(), sites.cloned().collect(), located.lost.contains(&number)))
     };
     let mut page = page.lock().await;
     let is_fresh = |page: &&Page| after.is_none_or(|after| page.asked_at > after);
@@ -190,7 +199,13 @@ impl Wanted for Block<'_> {
 impl Driver {
     /// Asks one holder for a block, once. It is refused with [`NoBytes`](Refusal::NoBytes) if that holder denies it.
     pub async fn get_from(&self, site: &Site, place: Place) -> Result<Bytes> {
-        let block = Block { driver: self, place, sites: vec![site.clone()], has_unknown_holder: false };
+        let block = Block {
+            driver: self,
+            place,
+            sites: vec![site.clone()],
+            has_unknown_holder: false,
+            is_lost: false,
+        };
         let out_of_reach = |cause| Error::OutOfReach { partition: place.volume.owner, cause };
         self.ask_one(&block, site.holder).await.map_err(|miss| match miss {
             Miss::NotThere => Refusal::NoBytes.into(),

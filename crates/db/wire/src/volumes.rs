@@ -121,6 +121,8 @@ pub struct LocateBlocks {
 pub struct Located {
     /// By their numbers, in order.
     pub blocks: Vec<(u64, Place)>,
+    /// Those that all holders have denied to each other. A reader need not wait for a holder that has fallen silent since.
+    pub lost: Vec<u64>,
     /// The holders of those blocks' volumes. Whole copies come first.
     pub volumes: Vec<(VolumeId, Vec<HolderId>)>,
     pub sites: Vec<Site>,

@@ -209,7 +209,12 @@ impl State {
             self.lookups += 1;
             let blocks = self.blocks.range(from..).map(|(&number, &place)| (number, place)).collect();
             let volumes = self.volumes.clone().into_iter().collect();
-            codec::encode(&Located { blocks, volumes, sites: sites(HOLDERS.map(HolderId).into()) })
+            codec::encode(&Located {
+                blocks,
+                lost: Vec::new(),
+                volumes,
+                sites: sites(HOLDERS.map(HolderId).into()),
+            })
         } else if let Some(BeginUpload { .. }) = opened(invocation) {
             codec::encode(&UPLOAD)
         } else {

@@ -88,14 +88,18 @@ impl Run<Builtin> for NoteBlocks {
 
 impl Query<Builtin> for LocateBlocks {
     fn answer(&self, _: &Builtin, system: &System) -> Result<Located, Refusal> {
-        let (mut blocks, mut volumes) = (Vec::new(), BTreeMap::new());
+        let (mut blocks, mut lost, mut volumes) = (Vec::new(), Vec::new(), BTreeMap::new());
         let rows = system.content.blocks_of(self.upload, self.from).take(PAGE_ROWS.min(self.limit as usize));
         for (block, extent) in rows {
             let Some((place, volume)) = system.place_of(extent) else { continue };
             volumes.entry(place.volume).or_insert_with(|| system.holders_of(volume));
             blocks.push((block, place));
+            // A whole copy may be a disk that has come back since the loss was found.
+            if volume.has_lost(place.span.offset) && !volume.holdings.iter().any(|holding| holding.is_whole) {
+                lost.push(block);
+            }
         }
         let sites = system.sites(volumes.values().flatten().copied());
-        Ok(Located { blocks, volumes: volumes.into_iter().collect(), sites })
+        Ok(Located { blocks, lost, volumes: volumes.into_iter().collect(), sites })
     }
 }
