@@ -198,6 +198,25 @@ fn a_voter_that_has_no_room_for_the_files_makes_a_majority_and_fetches_them_once
     cluster.put_pieces("/new", &bytes);
 }
 
+#[test]
+fn large_files_leave_a_store_its_reserve_and_deleting_them_gives_the_room_back() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::start(&SMALL);
+    let mut cramped = Cramped::replace(&cluster, 3, 100);
+    cluster.kill(&["store-2"]);
+    let bytes = noise(1, 20 * MIB);
+    let put = |path: &str| cluster.run_with_input(&["fs", "put", "-", path, "--timeout=3"], &bytes);
+    cluster.put("/0", &bytes);
+    let refused = (1..5).map(|number| put(&format!("/{number}"))).find(|put| put.code != Some(0)).unwrap();
+    assert!(refused.stderr.contains("disk") || refused.stderr.contains("room"), "{}", refused.stderr);
+    cluster.put("/small", b"there is room for this");
+    assert!(!cluster.log("cramped").contains("refusing new work") && cluster.get("/0") == bytes);
+    cluster.run(&["fs", "rm", "/0"]).ok();
+    cramped.lives_until("there is room again", |_| put("/again").code == Some(0));
+}
+
 /// By this a worker tells whether its task is what fills the disk.
 #[test]
 fn a_store_says_how_large_its_disk_is_above_the_reserve() {

@@ -14,6 +14,7 @@ mod full_disks;
 mod gaps;
 mod harness;
 mod histories;
+mod holders;
 mod interrupting;
 mod jobs;
 mod local_files;

@@ -29,6 +29,7 @@ impl Scene {
         let (folder, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
         let programs = Programs::prepare(env!("CARGO_BIN_EXE_tablestack").as_ref(), folder.path()).unwrap();
         let size = Size {
+            holders: 0,
             stores,
             store_flags: String::new(),
             partitions: 2 * stores as u16,

@@ -53,8 +53,7 @@ pub enum Standing {
 impl Holder {
     /// Reviews all the owners, for ever.
     pub(crate) async fn keep_reviewing(&self, driver: &Driver) {
-        let owners =
-            Vec::from_iter(driver.map().partitions.keys().copied().filter(|&id| id != PartitionId::MAP));
+        let owners = owners(driver);
         let first_pass = async |owner| {
             let mut progress = Progress { hurried_passes: 1, ..Progress::default() };
             self.review_until(driver, owner, &mut progress, |progress| progress.has_seen_all).await;
@@ -69,6 +68,15 @@ impl Holder {
             self.review_until(driver, owner, &mut progress, |_| false).await;
         };
         join_all(owners.iter().map(|&owner| follow(owner))).await;
+    }
+
+    /// Frees what the holder has been relieved of, before it leaves the cluster.
+    pub(crate) async fn review_once_more(&self, driver: &Driver) {
+        let pass = async |owner| {
+            let mut progress = Progress { hurried_passes: 1, has_seen_all: true, ..Progress::default() };
+            self.review_until(driver, owner, &mut progress, |progress| progress.hurried_passes == 0).await;
+        };
+        join_all(owners(driver).into_iter().map(pass)).await;
     }
 
     async fn review_until(
@@ -268,4 +276,8 @@ impl Holder {
             .inspect_err(|error| tracing::warn!("cannot open volume {volume}: {error}"))
             .or(Err(Refusal::Busy))
     }
+}
+
+fn owners(driver: &Driver) -> Vec<PartitionId> {
+    driver.map().partitions.keys().copied().filter(|&id| id != PartitionId::MAP).collect()
 }

@@ -8,12 +8,15 @@ use tablestack_wire::cluster::StoreState;
 use tablestack_wire::holders::{Heartbeat, HolderRefusal};
 use tablestack_wire::limits::{BEAT, BLOCK_BYTES, TICK};
 use tablestack_wire::{PartitionId, Refusal};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Even urgent heartbeats are this far apart.
 const SHORTEST_BEAT: Duration = Duration::from_millis(100);
 /// A holder with less room than this says that it has none, so that writers do not come for a few bytes.
 const LEAST_ROOM: u64 = 2 * BLOCK_BYTES as u64;
+
+/// A holder that has been removed spends so long at most on freeing its disk.
+const LAST_REVIEW: Duration = Duration::from_secs(10);
 
 /// Why a holder cannot go on.
 #[derive(Debug, thiserror::Error)]
@@ -32,13 +35,21 @@ impl Holder {
         let loops = async {
             tokio::join!(biased; self.keep_reviewing(&driver), self.keep_mending(&driver), self.keep_scrubbing(&driver))
         };
-        tokio::select! {
+        let refusal = tokio::select! {
             biased;
-            _ = has_failed.wait_for(|&has_failed| has_failed) => {}
-            refusal = self.keep_beating(&driver) => return Stop::Refused(refusal),
-            _ = loops => {}
+            _ = has_failed.wait_for(|&has_failed| has_failed) => None,
+            refusal = self.keep_beating(&driver) => Some(refusal),
+            _ = loops => None,
+        };
+        let Some(refusal) = refusal else {
+            return Stop::Disk(
+                self.failure.lock().take().unwrap_or_else(|| io::Error::other("the disk has failed")),
+            );
+        };
+        if let Some(HolderRefusal::Removed(_)) = refusal.named() {
+            let _ = timeout(LAST_REVIEW, self.review_once_more(&driver)).await;
         }
-        Stop::Disk(self.failure.lock().take().unwrap_or_else(|| io::Error::other("the holder has stopped")))
+        Stop::Refused(refusal)
     }
 
     async fn keep_beating(&self, driver: &Driver) -> Refusal {

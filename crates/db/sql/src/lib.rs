@@ -39,7 +39,7 @@ mod sync;
 pub mod view;
 mod wire;
 
-pub use catalog::{Catalog, Procedure, Stores};
+pub use catalog::{AllHolders, Catalog, Procedure, Stores};
 pub use error::{Error, Result};
 pub use holder::Snapshots;
 pub use limits::Limits;

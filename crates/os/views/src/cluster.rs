@@ -4,28 +4,28 @@ use crate::scheduler::workers;
 use crate::services::Services;
 use std::collections::BTreeMap;
 use tablestack_engine::Database;
-use tablestack_protocol::Name;
-use tablestack_protocol::cluster::Store;
+use tablestack_protocol::cluster::Health;
+use tablestack_protocol::{Name, PartitionId};
 use tablestack_scheduler::Part;
 use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
-use tablestack_sql::{Result, Stores, view};
+use tablestack_sql::{AllHolders, Result, Stores, view};
 
 view! {
-    /// One row for each store, and for each process that hosts workers. With `role = 'store'` it needs no
-    /// partition to be up.
+    /// One row for each store, each separate holder, and each process that hosts workers. With `role = 'store'` it needs
+    /// no partition to be up.
     NODES = "nodes", gathered(nodes) |row: Node| {
         /// Its name.
         node: Text = &row.name,
-        /// `store` or `worker`.
-        role: Text = if row.store.is_some() { "store" } else { "worker" },
-        /// `up`, or `down` for a process with no worker left and (live) for a store that does not answer.
+        /// `store`, `holder` or `worker`.
+        role: Text = row.role,
+        /// `up`, or `down` for a process with no worker left, a silent holder and (live) a store that does not answer.
         state: Text = if row.is_up { "up" } else { "down" },
-        /// A store's `host:port`. Workers listen on none.
-        address: Text = &row.store.as_ref()?.address,
-        /// A store's zone.
-        zone: Text = Some(&row.store.as_ref()?.zone).filter(|zone| !zone.is_empty())?,
-        /// What the map says of a store: `up`, `draining`, `silent` or `dead`.
-        condition: Text = row.store.as_ref()?.condition(),
+        /// A store's or holder's `host:port`. Workers listen on none.
+        address: Text = &row.server.as_ref()?.address,
+        /// A store's or holder's zone.
+        zone: Text = Some(&row.server.as_ref()?.zone).filter(|zone| !zone.is_empty())?,
+        /// What partition 0 says of a store or holder: `up`, `draining`, `silent` or `dead`.
+        condition: Text = row.server.as_ref()?.condition,
         /// Whether the row is outside the snapshot, because partition 0 has no majority.
         stale: Boolean = row.stale,
     }
@@ -59,9 +59,16 @@ view! {
 
 struct Node {
     name: Name,
+    role: &'static str,
     is_up: bool,
-    store: Option<Store>,
+    server: Option<Server>,
     stale: bool,
+}
+
+struct Server {
+    address: Name,
+    zone: Name,
+    condition: &'static str,
 }
 
 async fn nodes(wanted: &Wanted) -> Result<Vec<Node>> {
@@ -75,7 +82,8 @@ async fn nodes(wanted: &Wanted) -> Result<Vec<Node>> {
         nodes.extend(processes.into_iter().map(|(name, is_up)| Node {
             name,
             is_up,
-            store: None,
+            role: "worker",
+            server: None,
             stale: false,
         }));
     }
@@ -83,10 +91,26 @@ async fn nodes(wanted: &Wanted) -> Result<Vec<Node>> {
     let stores = map.members().map(|(id, store)| Node {
         name: store.name.clone(),
         is_up: statuses.contains_key(&id),
-        store: Some(store.clone()),
+        role: "store",
+        server: Some(Server {
+            address: store.address.clone(),
+            zone: store.zone.clone(),
+            condition: store.condition(),
+        }),
         stale,
     });
-    Ok(stores.chain(nodes).collect())
+    let mut holders = Vec::new();
+    if wanted.keys.allow("role", "holder") {
+        holders = wanted.snapshot.ask(PartitionId::MAP, AllHolders).await?;
+    }
+    let holders = holders.into_iter().filter(|(id, _)| id.store().is_none()).map(|(_, holder)| Node {
+        role: "holder",
+        is_up: holder.health == Health::Up,
+        server: Some(Server { condition: holder.condition(), address: holder.address, zone: holder.zone }),
+        name: holder.name,
+        stale,
+    });
+    Ok(stores.chain(holders).chain(nodes).collect())
 }
 
 async fn every_partition(wanted: &Wanted) -> Result<Vec<Piece>> {

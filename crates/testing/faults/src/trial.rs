@@ -32,6 +32,9 @@ pub struct Settings {
     /// Work partitions in each cluster
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u16).range(1..))]
     pub partitions: u16,
+    /// Separate holders in each cluster, with faults of their own. It takes four to spare one
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(0..=40))]
+    pub holders: u8,
     /// Fail unless partitions get so busy that followers take deltas. Try --partitions 2 --rate 4000
     #[arg(long)]
     pub deltas: bool,
@@ -108,6 +111,7 @@ impl Settings {
             .copied()
             .filter(wanted)
             .filter(|&fault| self.volumes || fault != Fault::PowerCut)
+            .filter(|fault| self.holders > 0 || !fault.needs_holders())
             .filter(|fault| !self.without.contains(fault))
             .collect()
     }
@@ -137,11 +141,15 @@ impl Trial {
         // A worker does about 580 tasks a second, so one process alone could keep up.
         let size = Size {
             stores,
+            holders: settings.holders.into(),
             store_flags: settings.store_flags(),
             partitions: settings.partitions,
             workers_in_a_process: settings.rate.div_ceil(500).max(2),
         };
         let cluster = Cluster::bootstrap(programs, folder, size, settings.volumes).await?;
+        for (holder, _) in &cluster.holders {
+            holder.set(Dial::SkipSyncs, settings.skip_syncs.into())?;
+        }
         for store in &cluster.stores {
             store.set(Dial::SkipSyncs, settings.skip_syncs.into())?;
             if settings.deltas {

@@ -16,6 +16,7 @@ use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::frames::Ask;
 use tablestack_protocol::procedure::{Answer, CallId, Invocation, Signature};
 use tablestack_protocol::tasks::TaskFilter;
+use tablestack_protocol::volumes::Secret;
 use tablestack_protocol::{Epoch, Misuse, PartitionId, Path, Refusal, SessionId, Stamp, Time, codec};
 
 const SECURITY: &str = include_str!("../../../../../docs/security.md");
@@ -52,9 +53,12 @@ fn requests() -> Vec<(&'static str, Ask)> {
         };
         (name, ask)
     });
+    let (holder, volume) = Default::default();
     let others = [
         ("Stat", transact(vec![stat()])),
         ("Fetch", Ask::Fetch { partition: NOWHERE, extents: Vec::new() }),
+        ("Put", Ask::Put { holder, volume, secret: Secret(0), blocks: Vec::new() }),
+        ("Get", Ask::Get { holder, volume, offset: 0, len: 0, checksum: 0 }),
         ("Status", Ask::Status { known_map: 0 }),
     ];
     procedures.chain(others).collect()

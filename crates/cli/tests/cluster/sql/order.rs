@@ -72,7 +72,8 @@ fn no_snapshot_has_a_save_without_the_one_that_another_process_made_before_it() 
 fn every_store_answers_queries_across_a_dead_link_and_status_names_the_link() {
     let folder = tempfile::tempdir().unwrap();
     let programs = Programs::prepare(env!("CARGO_BIN_EXE_tablestack").as_ref(), folder.path()).unwrap();
-    let size = Size { stores: 3, store_flags: String::new(), partitions: 6, workers_in_a_process: 1 };
+    let size =
+        Size { stores: 3, holders: 0, store_flags: String::new(), partitions: 6, workers_in_a_process: 1 };
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let _inside = runtime.enter();
     let cluster =

@@ -6,6 +6,7 @@ mod partitions;
 mod replicas;
 mod stored;
 
+pub use holders::AllHolders;
 pub use replicas::Stores;
 
 use crate::error::{Error, Result};

@@ -115,11 +115,12 @@ impl Disk {
         copy(&self.backup, &self.data).await
     }
 
-    /// Changes a few bytes of each of this disk's segments on the other disks, and returns how many. This disk's store must
+    /// Changes a few bytes of each of this disk's segments and volumes on the other disks, and returns how many. This disk's store must
     /// be dead.
     pub fn rot_other_copies(&self, others: [&Disk; 2], random: &mut SmallRng) -> Result<usize> {
         let (mut segments, mut rotted) = (Vec::new(), 0);
         find_files(&self.data.join("blob_logs"), &mut segments)?;
+        find_files(&self.data.join("volumes"), &mut segments)?;
         segments.sort();
         others.iter().try_for_each(|other| other.set_damaged(true))?;
         for path in segments {

@@ -1,4 +1,4 @@
-//! A cluster of real processes, set up as on separate machines: `init`, then a `store` or `worker` each.
+//! A cluster of real processes, set up as on separate machines: `init`, then a `store`, `holder` or `worker` each.
 
 pub mod disk;
 pub mod network;
@@ -36,11 +36,13 @@ const LISTENING_PORT: u16 = 7200;
 /// The longer faults outlast `--dead-after`, so that replicas are rebuilt where a store is to spare.
 const TUNING: &str =
     "--replica-threads 2 --checkpoint-after 256K --cache 16M --disk-reserve 64M --dead-after 7";
+const HOLDER_TUNING: &str = "--disk-reserve 64M --dead-after 7";
 pub const SCRUB_REST: Duration = Duration::from_secs(10);
 pub const UNAVAILABLE: Option<i32> = Some(3);
 
 pub struct Size {
     pub stores: usize,
+    pub holders: usize,
     /// Beyond the usual.
     pub store_flags: String,
     pub partitions: u16,
@@ -53,6 +55,8 @@ pub struct Cluster {
     pub partitions: u16,
     pub stores: Vec<Node>,
     pub disks: Vec<Disk>,
+    /// Those that are no stores.
+    pub holders: Vec<(Node, Disk)>,
     pub workers: Vec<Node>,
     pub network: Network,
     programs: Programs,
@@ -63,13 +67,14 @@ pub struct Cluster {
 impl Cluster {
     /// Bootstraps the cluster, but starts none of its nodes.
     pub async fn bootstrap(programs: &Programs, folder: &Path, size: Size, volumes: bool) -> Result<Cluster> {
-        let Size { stores, store_flags, partitions, workers_in_a_process } = size;
+        let Size { stores, holders, store_flags, partitions, workers_in_a_process } = size;
         fs::create_dir_all(folder)?;
         let mut cluster = Cluster {
             folder: folder.into(),
             partitions,
             stores: Vec::new(),
             disks: Vec::new(),
+            holders: Vec::new(),
             workers: Vec::new(),
             network: Network::default(),
             programs: programs.clone(),
@@ -93,6 +98,20 @@ impl Cluster {
             cluster.network.proxy(host, ADVERTISED_PORT, LISTENING_PORT).await?;
             let arguments = format!("{store} --listen {host}:{LISTENING_PORT}");
             cluster.stores.push(Node::new(programs, folder, &name, host, &arguments)?);
+        }
+        if holders > 0 {
+            cluster.expect("credentials issue holder holder").await?;
+        }
+        for number in 1..=holders {
+            let (name, host) = (format!("holder-{number}"), host(50 + number));
+            cluster.network.proxy(host, ADVERTISED_PORT, LISTENING_PORT).await?;
+            let arguments = format!(
+                "holder --cluster holder.toml --name {name} --data {name}/data {HOLDER_TUNING} --scrub-rest {}
+                 --address {host}:{ADVERTISED_PORT} --listen {host}:{LISTENING_PORT}",
+                SCRUB_REST.as_secs()
+            );
+            let disk = Disk::new(folder, &name, volumes)?;
+            cluster.holders.push((Node::new(programs, folder, &name, host, &arguments)?, disk));
         }
         for number in 1..=WORKER_PROCESSES {
             let name = format!("worker-{number}");
@@ -160,7 +179,7 @@ impl Cluster {
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
-        self.stores.iter().chain(&self.workers)
+        self.stores.iter().chain(self.holders.iter().map(|(holder, _)| holder)).chain(&self.workers)
     }
 
     pub async fn kill_all(&self) {

@@ -68,7 +68,7 @@ impl<'a> Harm<'a> {
     /// Always the same store: damage may lie unnoticed, and must not add up on a majority.
     pub(super) async fn damage_disk(&mut self) -> Result<()> {
         let (store, disk) = (&self.cluster.stores[0], &self.cluster.disks[0]);
-        let part = ["logs/", "checkpoint", "blob_logs/"][self.random.random_range(0..3)];
+        let part = ["logs/", "checkpoint", "blob_logs/", "volumes/"][self.random.random_range(0..4)];
         // Bytes at rest may also rot under a store that runs, for its scrub to find.
         if part == "logs/" || self.random.random() {
             store.kill().await;
@@ -93,14 +93,20 @@ impl<'a> Harm<'a> {
     pub(super) async fn power_cut(&mut self) -> Result<()> {
         // Slow syncs first, so that the cut has writes to take.
         let slow = |microseconds| {
-            self.cluster.stores.iter().try_for_each(|store| store.set(Dial::SyncMicroseconds, microseconds))
+            let holders = self.cluster.holders.iter().map(|(holder, _)| holder);
+            self.cluster
+                .stores
+                .iter()
+                .chain(holders)
+                .try_for_each(|store| store.set(Dial::SyncMicroseconds, microseconds))
         };
         slow(100_000)?;
         sleep_ms(self.random.random_range(0..600)).await;
         self.trial.kill_submitters.notify_waiters();
         self.cluster.kill_all().await;
         slow(0)?;
-        let volumes = || self.cluster.disks.iter().filter_map(|disk| disk.volume.as_ref());
+        let disks = || self.cluster.disks.iter().chain(self.cluster.holders.iter().map(|(_, disk)| disk));
+        let volumes = || disks().filter_map(|disk| disk.volume.as_ref());
         volumes().try_for_each(Volume::cut_power)?;
         volumes().try_for_each(Volume::mount_again)?;
         self.cluster.nodes().try_for_each(Node::start)

@@ -6,6 +6,7 @@
 
 mod disks;
 mod flurry;
+mod holders;
 mod membership;
 mod old_stores;
 mod programs;
@@ -87,12 +88,25 @@ pub enum Fault {
     BreakWorker,
     /// As rebuild-dead-store, while the dead store has the last good copy of some bytes.
     RotAndRebuild,
+    /// A separate holder is killed, paused, cut off or slow.
+    StallHolder,
+    /// For longer than `--dead-after`, and perhaps with its disk.
+    LoseHolder,
+    /// It restarts on an old or damaged disk.
+    SpoilHolder,
+    /// Its disk is full, or fails to sync.
+    BreakHoldersDisk,
 }
 
 impl Fault {
     /// Whether it leaves workers and their connections alone, so that no task may run twice.
     pub fn forbids_reruns(self) -> bool {
         matches!(self, Fault::KillLeader | Fault::RollingRestart | Fault::KillSubmitters)
+    }
+
+    /// Whether it is drawn only with `--holders`.
+    pub fn needs_holders(self) -> bool {
+        matches!(self, Fault::StallHolder | Fault::LoseHolder | Fault::SpoilHolder | Fault::BreakHoldersDisk)
     }
 
     /// Whether it comes on top of another.
@@ -269,6 +283,10 @@ impl<'a> Harm<'a> {
             Fault::ChangeMembers => self.change_members().await?,
             Fault::RebuildDeadStore => self.rebuild_dead_store().await?,
             Fault::RotAndRebuild => self.rot_and_rebuild().await?,
+            Fault::StallHolder => self.stall_holder().await?,
+            Fault::LoseHolder => self.lose_holder().await?,
+            Fault::SpoilHolder => self.spoil_holder().await?,
+            Fault::BreakHoldersDisk => self.break_holders_disk().await?,
             Fault::Flurry => self.flurry().await?,
             Fault::StopWorker => self.stop_worker().await?,
             Fault::KillWorker | Fault::PauseWorker | Fault::CutWorker | Fault::KillLeaderAndWorkers => {

@@ -4,6 +4,7 @@ mod folder;
 mod formats;
 mod inheritance;
 pub mod recovery;
+mod volumes;
 
 use crate::disk::listing::list;
 use std::fs;
