@@ -148,10 +148,16 @@ fn a_task_that_kills_its_workers_fails_and_takes_no_other_with_it() {
             }
             assert_eq!(deaths, MAX_LOSSES, "{fuse:?}");
             // The probations run one after another, and their lengths depend on the order in which the tasks ran.
-            sleep(probations(sim, sound) + PROMISED).await;
-            assert_eq!(count(sim, sound, TaskState::Running), 8, "{fuse:?}");
-            sleep(Duration::from_secs(600)).await;
-            assert_eq!(count(sim, sound, TaskState::Running), 8, "{fuse:?}");
+            let deadline = sim.now() + probations(sim, sound) + PROMISED;
+            let mut steady_since = sim.now();
+            // A task that must wait is leased and returned, and counts as running for a moment.
+            while sim.now() < steady_since + PROMISED {
+                if count(sim, sound, TaskState::Running) + count(sim, sound, TaskState::Done) < 8 {
+                    assert!(sim.now() < deadline && count(sim, sound, TaskState::Failed) == 0, "{fuse:?}");
+                    steady_since = sim.now();
+                }
+                sleep(10 * POLL).await;
+            }
         });
     }
 }

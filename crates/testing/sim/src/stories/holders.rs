@@ -1,0 +1,143 @@
+//! Large files while their volumes move, are harmed, or outlive a part of their owner's history.
+
+use super::{tell_with, with_tcp};
+use crate::sim::Sim;
+use crate::unsafe_recovery::{DELIBERATION, recover};
+use crate::workloads::path;
+use crate::{Climate, Scenario};
+use std::time::Duration;
+use tablestack_client::files::{Unreadable, WriteOptions};
+use tablestack_client::{Client, Result};
+use tablestack_protocol::cluster::StoreState;
+use tablestack_protocol::holders::SetHolderState;
+use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_sim_core::checks::await_protection;
+use tablestack_sim_core::world::Endpoint;
+use tokio::time::sleep;
+
+const WORK: PartitionId = PartitionId(1);
+/// Longer than a holder takes to hear of a change, and to act on it.
+const REVIEWS: Duration = Duration::from_secs(15);
+
+fn with_holders(replicas: usize, holders: u32) -> impl FnOnce(Scenario) -> Scenario {
+    move |scenario| Scenario { replicas, holders, climate: Climate::Storm, ..with_tcp(scenario) }
+}
+
+fn bytes_of(name: &str) -> Vec<u8> {
+    name.as_bytes().repeat(100_000)
+}
+
+async fn write(client: &Client, name: &str) {
+    client.files().write(&path(name), &bytes_of(name)[..], WriteOptions::default()).await.unwrap();
+}
+
+async fn read(client: &Client, name: &str) -> Result<()> {
+    assert!(client.files().read(&path(name)).await? == bytes_of(name), "{name} has other bytes");
+    Ok(())
+}
+
+/// The holders that have any bytes.
+fn in_use(sim: &Sim) -> Vec<Endpoint> {
+    let world = sim.world();
+    world.serving_holders().filter(|&place| world.volumes(place).bytes() > 0).collect()
+}
+
+async fn set_state(sim: &Sim, client: &Client, place: Endpoint, state: StoreState) {
+    let holder = sim.world().holder(place).id();
+    client.call(PartitionId::MAP, SetHolderState { holder, state }).await.unwrap();
+}
+
+#[test]
+fn an_only_copy_is_read_without_fail_while_it_moves_back_and_forth() {
+    tell_with(with_holders(1, 2), async |sim, client| {
+        write(&client, "/file").await;
+        let file = client.files().open(&path("/file")).await.unwrap();
+        await_protection(sim).await;
+        for _ in 0..6 {
+            let [old] = in_use(sim)[..] else { panic!("{:?}", in_use(sim)) };
+            set_state(sim, &client, old, StoreState::Draining).await;
+            while in_use(sim).contains(&old) {
+                assert_eq!(file.read(0..5).await.unwrap(), "/file");
+                sleep(Duration::from_millis(20)).await;
+            }
+            set_state(sim, &client, old, StoreState::Active).await;
+        }
+        read(&client, "/file").await.unwrap();
+    });
+}
+
+#[test]
+fn rot_in_two_copies_at_once_is_mended_without_any_reader() {
+    tell_with(with_holders(3, 3), async |sim, client| {
+        for name in ["/a", "/b", "/c"] {
+            write(&client, name).await;
+        }
+        await_protection(sim).await;
+        for _ in 0..4 {
+            for place in &in_use(sim)[..2] {
+                sim.world().rot(*place);
+            }
+            await_protection(sim).await;
+        }
+        for name in ["/a", "/b", "/c"] {
+            read(&client, name).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_lost_block_names_its_file_harms_no_neighbour_and_is_whole_again_when_a_disk_returns() {
+    tell_with(with_holders(3, 4), async |sim, client| {
+        write(&client, "/early").await;
+        let places = in_use(sim);
+        let copies = Vec::from_iter(places.iter().map(|&place| sim.world().volumes(place).clone()));
+        write(&client, "/late").await;
+        await_protection(sim).await;
+        let unplugged = sim.world().volumes(places[0]).clone();
+        for (&place, copy) in places.iter().zip(copies) {
+            sim.world().roll_back_holder(place, copy);
+            sim.world().restart_holder(place);
+        }
+        sleep(REVIEWS).await;
+        let error = read(&client, "/late").await.unwrap_err();
+        assert!(error.named::<Unreadable>().is_some() && error.to_string().contains("/late"), "{error}");
+
+        // The neighbour still gets its third copy back.
+        sim.world().replace_holder(places[1]);
+        sim.world().restart_holder(places[1]);
+        sleep(2 * REVIEWS).await;
+        read(&client, "/early").await.unwrap();
+        assert_eq!(in_use(sim).len(), 3);
+
+        sim.world().roll_back_holder(places[0], unplugged);
+        sim.world().restart_holder(places[0]);
+        await_protection(sim).await;
+        read(&client, "/late").await.unwrap();
+    });
+}
+
+#[test]
+fn a_volume_that_moved_in_the_time_that_an_unsafe_recovery_loses_is_found_on_its_new_holders() {
+    tell_with(with_holders(3, 6), async |sim, client| {
+        let client = client.with_timeout(Duration::from_secs(60));
+        write(&client, "/file").await;
+        await_protection(sim).await;
+        let (old, lost, survivor) = (in_use(sim), vec![NodeId(1), NodeId(2)], NodeId(3));
+        let cut = sim.around(Endpoint::Store(survivor), true);
+        sim.world().network.cut(&cut);
+        for &place in &old {
+            set_state(sim, &client, place, StoreState::Draining).await;
+        }
+        while old.iter().any(|place| in_use(sim).contains(place)) {
+            sleep(Duration::from_millis(100)).await;
+        }
+        lost.iter().for_each(|&node| sim.world().crash(node, true));
+        sim.world().network.mend(&cut);
+        sleep(DELIBERATION).await;
+        recover(sim, lost, &[]).await;
+        assert!(sim.world().leader(WORK).is_some());
+        sleep(REVIEWS).await;
+        read(&client, "/file").await.unwrap();
+        await_protection(sim).await;
+    });
+}
