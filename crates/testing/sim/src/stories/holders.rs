@@ -57,7 +57,7 @@ fn an_only_copy_is_read_without_fail_while_it_moves_back_and_forth() {
             let [old] = in_use(sim)[..] else { panic!("{:?}", in_use(sim)) };
             set_state(sim, &client, old, StoreState::Draining).await;
             while in_use(sim).contains(&old) {
-                assert_eq!(file.read(0..5).await.unwrap(), "/file");
+                assert_eq!(file.read(0..5).await.unwrap(), b"/file");
                 sleep(Duration::from_millis(20)).await;
             }
             set_state(sim, &client, old, StoreState::Active).await;
