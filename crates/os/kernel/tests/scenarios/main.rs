@@ -51,3 +51,4 @@ mod volume_moves;
 mod volume_placement;
 mod volume_reviews;
 mod watches;
+mod widths;
