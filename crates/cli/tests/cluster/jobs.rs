@@ -284,6 +284,21 @@ impl Drop for Bench {
 }
 
 #[test]
+fn bench_runs_on_a_given_cluster_with_holders_and_removes_only_what_it_has_made() {
+    let cluster = Cluster::start(&["--partitions=2", "--holders=3", "--workers=2", WIDE]);
+    let bench =
+        ["bench", "--existing", "--shape=bytes", "--tasks=40", "--seed=1", "--dir", &cluster.path("")];
+    let figures = cluster.run(&bench).ok().json();
+    assert!(figures["verified"] == true && figures["holder_cpu_us_per_task"].is_number(), "{figures}");
+    assert_eq!(cluster.run(&["fs", "ls", "/"]).ok().text(), "");
+    assert_eq!(cluster.run(&["job", "list", "--json"]).ok().json(), serde_json::json!([]));
+
+    cluster.put("/bytes-1/mine", b"kept");
+    cluster.run(&bench).fails(1, "/bytes-1 exists already");
+    assert_eq!(cluster.get("/bytes-1/mine"), b"kept");
+}
+
+#[test]
 fn bench_reports_and_cleans_up_even_when_interrupted() {
     let place = Cluster::unstarted();
     let folder = place.path("");

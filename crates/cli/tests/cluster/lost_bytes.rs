@@ -49,7 +49,7 @@ fn a_file_that_is_lost_everywhere_fails_its_readers_though_a_store_is_dead() {
         let task = json!({"id": "t", "exec": {"argv": ["true"], "inputs": {"in": path}}});
         cluster.with_job("run", &path[1..], [task]).fails(1, "failed");
         let explained = cluster.run(&["task", "explain", &path[1..], "t"]).text();
-        assert!(explained.contains("no replica has the bytes of an input"), "{explained}");
+        assert!(explained.contains(r#"no replica has the bytes of an input: "in""#), "{explained}");
     }
 }
 

@@ -1,12 +1,12 @@
 //! What an attempt reads: its mail and its files.
 //!
 //! Small inputs mostly come with the lease. The rest are taken from the process's cache or fetched:
-//! small ones many to a round trip, and large ones a few blocks ahead of the reader.
+//! small ones many to a round trip, and large ones a [window](super::read_ahead) ahead of the reader.
 //!
 //! They are read before the work is done, so an attempt that gives up on a partition that is down loses nothing, and frees its slots.
 
-use super::{Attempt, AttemptError, Turn, WINDOW, WINDOW_BYTES, Workshop};
-use crate::host::Host;
+use super::read_ahead::ReadAhead;
+use super::{Attempt, AttemptError, Turn, WINDOW_BYTES, Workshop};
 use crate::memory::{Key, Room};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
@@ -15,17 +15,17 @@ use std::collections::VecDeque;
 use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
-use tablestack_client::content::{Blocks, batch_len};
-use tablestack_client::{Client, Result, cipher};
-use tablestack_protocol::Path;
+use tablestack_client::content::batch_len;
+use tablestack_client::{Error, Result, cipher};
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::{Content, Striped};
 use tablestack_protocol::encrypted::ContentKey;
 use tablestack_protocol::exchange::{Input, Particulars};
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
-use tablestack_protocol::limits::{BLOCK_BYTES, PAGE_ROWS};
+use tablestack_protocol::limits::{BLOCK_BYTES, CALL_BYTES, PAGE_ROWS};
 use tablestack_protocol::mail::{Body, Message, ReadMail};
 use tablestack_protocol::sections::ReadSection;
+use tablestack_protocol::{Path, Refusal};
 
 /// How many pages of mail are asked for at a time.
 const MAIL_WINDOW: usize = 4;
@@ -117,14 +117,23 @@ impl Attempt {
             }
         };
         let inputs = mail.iter().map(body).chain(mem::take(&mut self.assignment.inputs)).collect();
-        Reader { workshop: &self.workshop, inputs, keys, room: Room::default(), turn: Turn::default() }
+        Reader {
+            workshop: &self.workshop,
+            inputs,
+            keys,
+            ahead: None,
+            room: Room::default(),
+            turn: Turn::default(),
+        }
     }
 
     /// A range within large content, for work that is under way and so is not lightly given up.
     pub fn stream_range(&self, striped: Arc<Striped>, range: Range<u64>) -> BoxStream<'_, Result<Bytes>> {
         const BLOCK: u64 = BLOCK_BYTES as u64;
         let numbers = if range.is_empty() { 0..0 } else { range.start / BLOCK..range.end.div_ceil(BLOCK) };
-        let blocks = cached_blocks(&self.workshop.host, self.client(), striped, numbers.clone());
+        let ahead =
+            ReadAhead::new(&self.workshop, self.client().clone(), [(striped, numbers.clone())].into());
+        let blocks = stream::unfold(ahead, |mut ahead| async move { Some((ahead.next().await?, ahead)) });
         let cut = move |(number, block): (u64, Result<Bytes>)| {
             let within = |offset: u64| offset.saturating_sub(number * BLOCK).min(BLOCK) as usize;
             Ok(block?.slice(within(range.start)..within(range.end)))
@@ -135,7 +144,14 @@ impl Attempt {
     /// Reads each of these files.
     pub fn reader_of(&mut self, inputs: VecDeque<Input>) -> Reader<'_> {
         let keys = VecDeque::new();
-        Reader { workshop: &self.workshop, inputs, keys, room: Room::default(), turn: Turn::default() }
+        Reader {
+            workshop: &self.workshop,
+            inputs,
+            keys,
+            ahead: None,
+            room: Room::default(),
+            turn: Turn::default(),
+        }
     }
 }
 
@@ -144,12 +160,14 @@ pub struct Reader<'a> {
     inputs: VecDeque<Input>,
     /// The keys of the first inputs that have content. Those are messages, and the rest are files.
     keys: VecDeque<ContentKey>,
+    /// All the large inputs, from when anything is first fetched.
+    ahead: Option<Box<ReadAhead>>,
     /// The memory that is reserved for bytes that have been fetched and not yet read.
     room: Room,
     turn: Turn,
 }
 
-impl<'a> Reader<'a> {
+impl Reader<'_> {
     pub fn is_done(&self) -> bool {
         self.inputs.is_empty()
     }
@@ -173,18 +191,21 @@ impl<'a> Reader<'a> {
     }
 
     /// All of the next input, in one or more pieces of at most a block.
-    pub async fn stream_next(&mut self) -> Result<BoxStream<'a, Result<Bytes>>> {
+    pub async fn stream_next(&mut self) -> Result<BoxStream<'_, Result<Bytes>>> {
         if self.must_fetch() {
             self.fetch_ahead().await?;
         }
-        let striped = match self.inputs.front() {
-            Some(Input { content: Content::Large(striped), bytes: None }) if striped.size > 0 => {
-                striped.clone()
-            }
-            _ => return Ok(stream::iter([Ok(self.take_small())]).boxed()),
+        let Some(striped) = self.inputs.front().and_then(large) else {
+            return Ok(stream::iter([Ok(self.take_small())]).boxed());
         };
+        let count = striped.blocks() as usize;
+        self.begin_large().await;
         self.inputs.pop_front();
-        let blocks = self.blocks(striped).await;
+        let next = |ahead: Option<_>| async move {
+            let ahead: &mut ReadAhead = ahead?;
+            Some((ahead.next().await?, Some(ahead)))
+        };
+        let blocks = stream::unfold(self.ahead.as_deref_mut(), next).take(count).boxed();
         Ok(match self.keys.pop_front() {
             Some(key) => cipher::apply_to_blocks(key, blocks).boxed(),
             None => blocks,
@@ -214,9 +235,19 @@ impl<'a> Reader<'a> {
 
     /// Gets the bytes of the small inputs that come next, as many as fit in a call.
     async fn fetch_ahead(&mut self) -> Result<()> {
+        self.begin_large().await;
+        let mut count = batch_len(self.inputs.iter().map(small_bytes));
+        loop {
+            match self.fetch_small(count).await {
+                // The error must come at the very input that is lost, so that the caller can name it.
+                Err(Error::Refused(Refusal::NoBytes)) if count > 1 => count /= 2,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn fetch_small(&mut self, count: usize) -> Result<()> {
         let Workshop { host, client, .. } = self.workshop;
-        let small = self.inputs.iter().take_while(|input| !matches!(input.content, Content::Large(_)));
-        let count = batch_len(small.map(|input| input.content.size() as usize));
         let (mut wanted, mut gaps) = (Vec::new(), Vec::new());
         for input in self.inputs.range_mut(..count) {
             if let Input { content: Content::Small { partition, extent }, bytes: bytes @ None } = input {
@@ -227,8 +258,10 @@ impl<'a> Reader<'a> {
                 }
             }
         }
-        self.room = Room::default();
-        self.room = host.budget.reserve(wanted.iter().map(|(_, extent)| extent.len as usize).sum()).await;
+        if self.ahead.is_none() {
+            self.room = Room::default();
+            self.room = host.budget.reserve(wanted.iter().map(|(_, extent)| extent.len as usize).sum()).await;
+        }
         let fetched = client.hasty().fetch_scattered(&wanted).await?;
         for (((partition, extent), gap), bytes) in wanted.into_iter().zip(gaps).zip(fetched) {
             host.cache.insert(Key::Small(partition, extent), Bytes::copy_from_slice(&bytes));
@@ -238,42 +271,40 @@ impl<'a> Reader<'a> {
     }
 
     async fn read_large(&mut self, mut sink: impl FnMut(&[u8]) + Send) -> Result<()> {
+        let mut turn = mem::take(&mut self.turn);
         let mut blocks = self.stream_next().await?;
         while let Some(bytes) = blocks.try_next().await? {
             sink(&bytes);
-            self.turn.spend(bytes.len()).await;
+            turn.spend(bytes.len()).await;
         }
+        drop(blocks);
+        self.turn = turn;
         Ok(())
     }
 
-    async fn blocks(&mut self, striped: Arc<Striped>) -> BoxStream<'a, Result<Bytes>> {
-        let Workshop { host, client, .. } = self.workshop;
-        self.room = Room::default();
-        let room = host.budget.reserve(striped.size.min(WINDOW_BYTES) as usize).await;
-        let numbers = 0..striped.blocks();
-        let blocks = cached_blocks(host, &client.hasty(), striped, numbers);
-        // The memory stays reserved for as long as the stream lasts.
-        blocks
-            .inspect(move |_| {
-                let _room = &room;
-            })
-            .boxed()
+    /// Begins to fetch the large inputs, if there are any. A task may not ask for memory while it holds some, so this
+    /// also reserves what the small ones will need.
+    async fn begin_large(&mut self) {
+        let files = || self.inputs.iter().filter_map(large);
+        if self.ahead.is_some() || files().next().is_none() {
+            return;
+        }
+        let large_bytes = files().fold(0, |sum: u64, file| sum.saturating_add(file.size)).min(WINDOW_BYTES);
+        let small_bytes = self.inputs.iter().map(small_bytes).sum::<usize>().min(CALL_BYTES);
+        let unasked = files().map(|file| (file.clone(), 0..file.blocks())).collect();
+        self.room = self.workshop.host.budget.reserve(large_bytes as usize + small_bytes).await;
+        self.ahead = Some(Box::new(ReadAhead::new(self.workshop, self.workshop.client.hasty(), unasked)));
     }
 }
 
-/// Some blocks of large content, in order. All the tasks of a process share one fetch of each.
-fn cached_blocks<'a>(
-    host: &'a Host,
-    client: &Client,
-    striped: Arc<Striped>,
-    numbers: Range<u64>,
-) -> BoxStream<'a, Result<Bytes>> {
-    let (upload, linked_at, source) =
-        (striped.upload, striped.linked_at, Arc::new(Blocks::new(client, striped)));
-    let read = move |block| {
-        let source = source.clone();
-        host.cache
-            .get_or_fetch(Key::Block { upload, linked_at, block }, async move { source.read(block).await })
-    };
-    stream::iter(numbers).map(read).buffered(WINDOW).boxed()
+/// An input that comes from holders.
+fn large(input: &Input) -> Option<&Arc<Striped>> {
+    match input {
+        Input { content: Content::Large(striped), bytes: None } if striped.size > 0 => Some(striped),
+        _ => None,
+    }
+}
+
+fn small_bytes(input: &Input) -> usize {
+    if let Content::Small { extent, .. } = input.content { extent.len as usize } else { 0 }
 }

@@ -12,6 +12,7 @@ mod growth;
 mod inputs;
 mod live_log;
 mod outputs;
+mod read_ahead;
 mod stopwatch;
 
 pub use ending::Ending;

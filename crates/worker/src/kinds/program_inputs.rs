@@ -105,7 +105,7 @@ async fn fetch(
                 continue;
             }
             let name_it = |error| AttemptError::of_reading(error, format_args!("{name:?}"));
-            let mut pieces = reader.stream_next().await?;
+            let mut pieces = reader.stream_next().await.map_err(name_it)?;
             while let Some(bytes) = pieces.try_next().await.map_err(name_it)? {
                 sandbox.append(&name, bytes, *time).await?;
             }
