@@ -28,7 +28,7 @@ Only a bound on the bytes in flight does much, and it is a trade: no size gave b
 The faster their syncs, the more there are, and in one trace the disk served 14,000 small writes and flushes a second.
 Holding pieces back while a work log syncs was tried once, on a busy machine. Some log nearly always does, so the rate fell to 139 MB/s, at a p99 of 49 ms.
 
-**Choice.** [Direct pieces, one at a time](../crates/db/store/src/disk/throttle.rs), whose size follows the work logs' syncs, and has a floor of 512 KiB,
+**Choice.** Direct pieces, one at a time, whose size follows the work logs' syncs, and has a floor of 512 KiB,
 the least that kept half the disk in all three rounds. The first floor was 256 KiB: at a load of 90 to 130 it gave 164, 266 and 181 MB/s against 220, 282 and 270 before, and a p99 of 139, 66 and 229 ms against 188, 188 and 172.
 The aim for those syncs is relative to their time without blocks, so that a disk which is far away or very fast gets larger pieces. That rests on reasoning: we had only one kind of disk.
 Writing through the cache saved two thirds of the disk's reads when the cache was 1 GiB, but gave 3% more rate and needs an unsafe call. A block is now cached once it has been read.

@@ -8,7 +8,7 @@ a block only after it has arrived, and the worker then sends it again.
 **Options.** Only the second was built.
 
 1. *The store stops reading the connection.* But reads share that connection, and a client takes two silent seconds for a dead link.
-2. *The worker sends less.* A worker process lets whole files through [a throttle](../crates/db/driver/src/throttle.rs), whose limit falls with each refusal and
+2. *The worker sends less.* A worker process lets whole files through a throttle, whose limit falls with each refusal and
    rises with each block that is saved. Chosen (`5bc4f69`).
 
 **Measured** on a busy machine: 4,000 tasks went from 187 to 263 MB/s a store, and the workers' CPU was halved. The same change widened a file's window

@@ -17,3 +17,5 @@ A task whose file can never fit now fails sooner, after 73 s in one run. `test_a
 
 **Open.** A task that holds much of a disk still runs again if that stays full, as the script now shows. A function that writes files without end looks just the same, and must not stop the cluster for good.
 Nor may ten tasks that fill a disk between them, and leave nobody a file to delete. So some limit must stay. A worker could give a program's blocks back and send them again without running it again, but a function's bytes are gone once they are sent.
+
+**With holders**, one full disk is passed over, and the script's program ran once. With all three disks full it still ran twice, so the script now fills all three. Room is checked before a file of over 64 MiB, but not reserved.

@@ -11,5 +11,6 @@ The bytes of the second came back, as when one of two dead stores returns. Four 
 
 **Cost.** Two more fields in format 11. A worker does not say which input it lacked, so the wait is up to two turns for each such set. A task that none of those stands for has its own turn half as often as before.
 
-**Open.** `mended-input-waits-its-turn`. Where the readers of the files that are still stranded all have different inputs, each is a set of its own, and this fix does not help. With four of those, the fifth reader still waited 100 s after its file could be read.
-Letting all try would give them the slots again, which was the first bug. Somebody would have to ask the stores for the bytes without running a task, and that was not built.
+**A second fix.** Where the readers of the stranded files all had different inputs, each was a set of its own. With four of those, the fifth reader still waited 100 s after its file could be read.
+Since [holders](../owners.md), every partition hears when a store or a holder returns, and then lets all resting readers try once. The same script then took 14 s, in one run of each.
+The test is `resting_readers::all_of_them_try_once_more_when_a_holder_returns`. Readers of small files that are still stranded take a slot for that one try, so a mended reader can wait 15 s for each round of them.
