@@ -11,7 +11,9 @@ use std::process::Child;
 use std::time::{Duration, Instant};
 use std::{fs, io};
 use tablestack_net::{Access, private};
+use tablestack_protocol::PartitionId;
 use tablestack_protocol::cluster::Health;
+use tablestack_protocol::holders::Holder;
 
 pub(super) const HOLDER_FILE: &str = "holder.toml";
 const ADDRESSES_FILE: &str = "holders.json";
@@ -61,21 +63,24 @@ impl LocalCluster {
         prepare(&self.folder, addresses(&self.folder)?.len() as u32 + count)
     }
 
-    /// Waits until every partition would place volumes on every holder that runs. Until then the stores would take them.
+    /// Waits until every partition would place volumes on every holder, also inside the stores among `children`.
+    /// A volume that was opened sooner would be short of a copy, or on the wrong holders.
     pub fn await_holders(&self, children: &mut [(Node, Child)], timeout: Duration) -> anyhow::Result<()> {
-        let holders = Vec::from_iter(self.nodes.iter().filter(|node| node.role == Role::Holder));
-        if holders.is_empty() {
-            return Ok(());
-        }
+        let is_new = |node: &Node| children.iter().any(|(child, _)| child.name == node.name);
+        let counts = |node: &&Node| node.role == Role::Holder || node.role == Role::Store && is_new(node);
+        let holders = Vec::from_iter(self.nodes.iter().filter(counts));
         let (access, started) = (Access::load(&self.access_file())?, Instant::now());
         block_on(async {
             let client = connect(&access, timeout).await?;
             for &partition in client.map().partitions.keys() {
                 loop {
                     let known = list(&client, partition).await?;
-                    let is_up = |node: &Node| {
-                        known.iter().any(|(_, it)| it.name == node.name && it.health == Health::Up)
+                    // Only partition 0 hears how far a holder is with its first review.
+                    let is_ready = |it: &Holder| {
+                        it.health == Health::Up && (it.unchecked_bytes == 0 || partition != PartitionId::MAP)
                     };
+                    let is_up =
+                        |node: &Node| known.iter().any(|(_, it)| it.name == node.name && is_ready(it));
                     let is_awaited =
                         |node: &&&Node| !is_up(node) && !tablestack_store::holder_was_removed(&node.data);
                     let Some(slow) = holders.iter().find(is_awaited) else { break };

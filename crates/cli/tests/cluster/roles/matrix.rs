@@ -102,6 +102,8 @@ fn commands_and_sql_succeed_for_the_roles_that_may_and_tell_the_others_why_not()
     let tasks = [json!({"id": "task", "sim": {"writes": [{"path": "/made", "bytes": 3_000_000}]}})];
     cluster.with_job("run", "done", tasks).ok();
     cluster.with_job("submit", "long", [json!({"id": "task", "sim": {"sleep_ms": FOR_EVER}})]).ok();
+    // A holder that was slow to take the file gets its copy later.
+    cluster.await_health();
     let (done, long) = (cluster.path("done.jsonl"), cluster.path("long.jsonl"));
     let (watchers, submitters) = (&[Observer, Submitter, Admin][..], &[Submitter, Admin][..]);
     let commands: [(&[&str], &[Role]); 16] = [

@@ -1,4 +1,4 @@
-//! Any role may fetch any bytes of a blob log. So what is private there must be of no use without its row.
+//! Any role may fetch any bytes of a blob log or a volume. So what is private there must be of no use without its row.
 
 use super::block_on;
 use crate::harness::{Cluster, DEADLINE, files_under, noise};
@@ -10,10 +10,11 @@ use tablestack_client::growing::Feeder;
 use tablestack_protocol::content::{Address, Extent, Segment};
 use tablestack_protocol::growing::ConstantId;
 use tablestack_protocol::limits::BLOCK_BYTES;
-use tablestack_protocol::{PartitionId, codec};
+use tablestack_protocol::volumes::{GetSites, Place, Span};
+use tablestack_protocol::{HolderId, PartitionId, codec};
 
-/// The map's, one for work, and the one that has the blocks of all uploads.
-const PARTITIONS: [PartitionId; 3] = [PartitionId(0), PartitionId(1), PartitionId(2)];
+/// The map's, and one for work.
+const PARTITIONS: [PartitionId; 2] = [PartitionId(0), PartitionId(1)];
 /// So many equal bytes are no accident.
 const PHRASE_BYTES: usize = 32;
 
@@ -31,12 +32,32 @@ fn extents(cluster: &Cluster, partition: PartitionId) -> Vec<Extent> {
     extents
 }
 
+/// Every page of every volume, without the zeros that pad a block to its page's end.
+fn pages(cluster: &Cluster) -> Vec<Place> {
+    let mut places = Vec::new();
+    for file in files_under(&cluster.node("store-1").data.join("volumes")) {
+        let volume = file.file_name().unwrap().to_str().unwrap().parse().unwrap();
+        for (offset, page) in (0..).step_by(4096).zip(fs::read(&file).unwrap().chunks(4096)) {
+            let zeros = page.iter().rev().take_while(|&&byte| byte == 0).count();
+            let bytes = &page[..page.len() - if zeros > 4 { zeros } else { 0 }];
+            let span = Span { offset, len: bytes.len() as u32, checksum: codec::checksum(bytes) };
+            places.extend((span.len > 0).then_some(Place { volume, span }));
+        }
+    }
+    places
+}
+
 fn sweep(cluster: &Cluster, access_file: &str) -> Vec<u8> {
     let on = |partition| extents(cluster, partition).into_iter().map(move |extent| (partition, extent));
     let wanted: Vec<_> = PARTITIONS.into_iter().flat_map(on).collect();
     block_on(async {
         let thief = tablestack::global::connect(&cluster.access(access_file), DEADLINE).await.unwrap();
-        thief.fetch_scattered(&wanted).await.unwrap().concat()
+        let mut swept = thief.fetch_scattered(&wanted).await.unwrap();
+        let site = &thief.read(PARTITIONS[1], GetSites { holders: vec![HolderId(1)] }).await.unwrap()[0];
+        for place in pages(cluster) {
+            swept.push(thief.get_from(site, place).await.unwrap());
+        }
+        swept.concat()
     })
 }
 
