@@ -14,6 +14,7 @@ mod fuzzed;
 mod growing;
 mod guards;
 mod holders;
+mod inherited;
 mod intents;
 mod late_requests;
 mod lending_ahead;
