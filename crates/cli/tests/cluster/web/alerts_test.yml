@@ -47,6 +47,7 @@ tests:
       - {series: 'tablestack_invariants_broken_total{job="tablestack",instance="a",partition="0"}', values: '1x3 stale'}
       - {series: 'tablestack_invariants_broken_total{job="tablestack",instance="b",partition="0"}', values: '_x4 2x11'}
       - {series: 'tablestack_lost_values{job="tablestack"}', values: '2x15'}
+      - {series: 'tablestack_holders_down{job="tablestack",partition="0"}', values: '1x15'}
       - {series: 'tablestack_clock_skew_seconds{job="tablestack"}', values: '5x15'}
       - {series: 'tablestack_tunnels{job="tablestack"}', values: '3x15'}
       - {series: 'tablestack_map_partitions_lacking_copies{job="tablestack"}', values: '1x15'}
@@ -68,6 +69,7 @@ tests:
           - {labels: '{alertname="TablestackStoreDown"}', value: 1}
           - {labels: '{alertname="TablestackPartitionDown"}', value: 1}
           - {labels: '{alertname="TablestackTooFewCopies"}', value: 1}
+          - {labels: '{alertname="TablestackHolderDown"}', value: 1}
           - {labels: '{alertname="TablestackReplicaLags"}', value: 1}
           - {labels: '{alertname="TablestackInvariantBroken"}', value: 1}
           - {labels: '{alertname="TablestackDataLost"}', value: 1}
@@ -80,6 +82,18 @@ tests:
           - {labels: '{alertname="TablestackMemoryLow"}', value: 1}
           - {labels: '{alertname="TablestackDiskLow"}', value: 1}
           - {labels: '{alertname="TablestackNothingStarts"}', value: 1}
+
+  - name: a volume has a lost block, and so is never whole
+    interval: 1m
+    input_series:
+      - {series: 'tablestack_volumes_lost{job="tablestack",partition="1"}', values: '1x40'}
+      - {series: 'tablestack_volumes_unsettled{job="tablestack",partition="1"}', values: '1x40'}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="TablestackDataLost"}', value: 1}
+          - {labels: '{alertname="TablestackVolumesLackCopies"}', value: 1}
 
   - name: no partition has a leader
     interval: 1m
