@@ -40,6 +40,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | --- | --- | --- |
 | [Owners of volumes](owners.md) | A log of changes and one rule for moves, at about 1 µs a block | reasoning; its cost is measured |
 | [How a holder keeps its files](holder-process.md) | Async code that the simulator runs, one lock for each volume, and mending apart from freeing | reasoning |
+| [Checking the holders' protocol](checking-holders.md) | A model of its rules, and checks that look at the simulated disks | measured |
 | [Streams](streams.md) | Outboxes and numbered streams, so that no partition waits for another | reasoning |
 | [Borrowing names](borrowing-names.md) | A transaction borrows rows like cache lines, instead of two-phase commit | reasoning |
 | [Lending ahead](lending-ahead.md) | A new file's name travels with the news of it: from 98 and 86 ms at p99 to 66 and 31 | rivals |

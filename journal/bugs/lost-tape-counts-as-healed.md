@@ -6,6 +6,6 @@
 
 **Fix.** It had been mended already: [every start verifies the whole blob log](../refill.md). That also did away with the marker for an unfinished refill, whose write a full disk could fail.
 
-**Test.** `recovery::a_blob_log_that_is_older_than_its_checkpoint_is_refilled_before_status_is_content`.
+**Test.** `recovery::blob_logs_and_volumes_that_are_older_than_their_checkpoint_are_refilled_before_status_is_content`.
 
 **Cost.** One read of the blob logs after each start.
