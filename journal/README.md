@@ -85,6 +85,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 
 | decision | outcome | rests on |
 | --- | --- | --- |
+| [Bytes go straight to holders](holders.md) | Three copies from the writer, in volumes that many files share. A lagging holder is left for another volume | rivals in a spike; measured |
 | [Files' bytes](bytes-to-disk.md) | Written once when the disk is busy, and twice when it has time | rivals |
 | [Checkpoints](checkpoints.md) | Only changed pages are written | reasoning |
 | [Spare log files](spare-log-files.md) | A busy log writes over its old files: 5 to 23% faster, on a noisy host | rivals |

@@ -1,5 +1,7 @@
 # Two bulk partitions a store, and uploads go where the least is waiting
 
+> Since then, large files go [straight to holders](holders.md), and this code is gone.
+
 **Problem.** The bytes run got 54 to 61% of the link on three stores, and 33% on twelve, with all slots busy and the stores a third idle.
 
 **How it was found.** The workers' sockets had nothing waiting, and the disks were half idle. So we timed each wait in a worker, with a patch that was not committed. A file waited one to three seconds at

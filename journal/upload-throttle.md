@@ -1,6 +1,6 @@
 # A worker uploads only as much as the stores take
 
-> Since then, [uploads go where the least is waiting](bytes-across-stores.md), and on separate machines more bulk partitions did help.
+> Since then, large files go [straight to holders](holders.md), and this code is gone.
 
 **Problem.** In the bytes run, blocks were sent about four times, judging by the time that workers spent encrypting. A leader whose queue is full refuses
 a block only after it has arrived, and the worker then sends it again.

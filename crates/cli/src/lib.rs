@@ -88,3 +88,10 @@ fn raise_open_files_limit() {
         tracing::debug!(%error, "cannot raise the limit on open files");
     }
 }
+
+/// For a process through which blocks flow. The allocator would give their memory back to the system every second, and
+/// fault it in again at once. See `journal/holders.md`.
+fn keep_free_buffers() {
+    const PURGE_DELAY_MS: i64 = 10_000;
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+}

@@ -39,6 +39,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    crate::keep_free_buffers();
     let outcome = tablestack_store::serve_holder(HolderSettings {
         access: global.access()?,
         data: args.data,

@@ -61,6 +61,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    crate::keep_free_buffers();
     let outfits = args.outfits().or_exit(Exit::Usage)?;
     let keepers = Arc::new(args.programs.keepers(global)?);
     // This thread only waits for signals, and a machine may have hundreds of these processes.
