@@ -28,6 +28,8 @@ const PAGE: usize = BLOCK_ALIGNMENT as usize;
 const WRITE_BYTES: usize = 1 << 20;
 /// The threads that may wait for this disk. The runtime has others, for those who need no disk.
 const THREADS: usize = 32;
+/// Many small volumes can use up the inodes before the bytes. A store's logs and checkpoints need some.
+const SPARE_INODES: u64 = 4096;
 
 pub struct VolumeFiles {
     folder: Arc<VolumeFolder>,
@@ -102,10 +104,10 @@ impl Disk for VolumeFiles {
     fn room(&self) -> Pending<'_, Room> {
         Box::pin(async {
             let disk = rustix::fs::fstatvfs(&self.folder.handle)?;
-            Ok(Room {
-                free: disk.f_bavail * disk.f_frsize,
-                size: disk.f_blocks.saturating_mul(disk.f_frsize),
-            })
+            // Some file systems count no inodes.
+            let lacks_inodes = disk.f_files > 0 && disk.f_favail < SPARE_INODES.min(disk.f_files / 16);
+            let free = if lacks_inodes { 0 } else { disk.f_bavail * disk.f_frsize };
+            Ok(Room { free, size: disk.f_blocks.saturating_mul(disk.f_frsize) })
         })
     }
 }
