@@ -3,7 +3,6 @@
 //! The map partition makes each version, and every store keeps the newest that it has heard of on its
 //! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
-use crate::holders::Protection;
 use crate::repair::{Consent, Progress};
 use crate::roles::Credential;
 use crate::{Name, NodeId, PartitionId, Since, Time, ids};
@@ -457,6 +456,24 @@ pub struct ReplicaStatus {
     pub protection: Protection,
     /// Its partition's latest repair, if there has been one.
     pub repair: Option<Progress>,
+}
+
+/// How well one owner's volumes are protected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Protection {
+    pub volumes: u64,
+    /// The size of their blocks, without the copies.
+    pub live_bytes: u64,
+    /// The volumes that are short of a whole copy, or are moving.
+    pub unsettled: u64,
+    /// Those of them with a block that no holder has.
+    pub with_lost_blocks: u64,
+    /// Fewer holders are left than the cluster keeps copies.
+    pub lacks_holders: bool,
+    /// The volumes that name the holder that was asked about.
+    pub held: u64,
+    /// Whether the owner could still give that holder another. A holder is drained once no owner holds or could.
+    pub could_place: bool,
 }
 
 /// The values that a replica's rows refer to, and that its disk is known to lack.

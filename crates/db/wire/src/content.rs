@@ -8,7 +8,7 @@
 //! [volumes](crate::volumes).
 
 use crate::limits::BLOCK_BYTES;
-use crate::volumes::{Hint, Placed};
+use crate::volumes::{Hint, Place, Placed, Span, VolumeId};
 use crate::{PartitionId, Since, Time, UploadId, codec};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -81,6 +81,36 @@ impl Extent {
     /// The address after its last byte.
     pub fn end(self) -> Address {
         Address { offset: self.address.offset.saturating_add(self.len), ..self.address }
+    }
+}
+
+impl VolumeId {
+    /// The volume that a segment of a bulk partition's blob log has become, on leaving format 11.
+    pub fn of_segment(owner: PartitionId, segment: Segment) -> VolumeId {
+        VolumeId { owner, serial: segment.serial(), lock: 0 }
+    }
+}
+
+/// An owner's rows address a volume as they do a segment, so the rows of format 11 need no conversion.
+impl Segment {
+    pub fn of_volume(serial: u64) -> Segment {
+        Segment { term: (serial >> 32) as u32, number: serial as u32 }
+    }
+
+    pub fn serial(self) -> u64 {
+        u64::from(self.term) << 32 | u64::from(self.number)
+    }
+}
+
+impl From<Extent> for Span {
+    fn from(Extent { address, len, checksum }: Extent) -> Span {
+        Span { offset: address.offset, len, checksum }
+    }
+}
+
+impl From<Place> for Extent {
+    fn from(Place { volume, span: Span { offset, len, checksum } }: Place) -> Extent {
+        Extent { address: Address { segment: Segment::of_volume(volume.serial), offset }, len, checksum }
     }
 }
 

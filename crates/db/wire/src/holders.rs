@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use tablestack_schema::Row;
 
+pub use crate::cluster::Protection;
+
 /// How a holder proves who it is.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Identity {
@@ -170,23 +172,6 @@ pub enum Finding {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct GetProtection {
     pub holder: Option<HolderId>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Protection {
-    pub volumes: u64,
-    /// The size of their blocks, without the copies.
-    pub live_bytes: u64,
-    /// The volumes that are short of a whole copy, or are moving.
-    pub unsettled: u64,
-    /// Those of them with a block that no holder has.
-    pub with_lost_blocks: u64,
-    /// Fewer holders are left than the cluster keeps copies.
-    pub lacks_holders: bool,
-    /// The volumes that name the holder that was asked about.
-    pub held: u64,
-    /// Whether the owner could still give that holder another. A holder is drained once no owner holds or could.
-    pub could_place: bool,
 }
 
 refusals! {

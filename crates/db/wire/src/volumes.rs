@@ -5,7 +5,6 @@
 //! a block to the owner only after every holder that the volume opened with has synced the block.
 
 use crate::cluster::Health;
-use crate::content::{Address, Extent, Segment};
 use crate::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES, VOLUME_BYTES};
 use crate::{HolderId, Name, PartitionId, UploadId, refusals};
 use serde::{Deserialize, Serialize};
@@ -170,13 +169,6 @@ pub(crate) fn hash(secret: u128) -> u64 {
     u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
-impl VolumeId {
-    /// The volume that a segment of a bulk partition's blob log has become, on leaving format 11.
-    pub fn of_segment(owner: PartitionId, segment: Segment) -> VolumeId {
-        VolumeId { owner, serial: segment.serial(), lock: 0 }
-    }
-}
-
 impl fmt::Display for VolumeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}-{:016x}", self.owner, self.serial, self.lock)
@@ -197,17 +189,6 @@ impl std::str::FromStr for VolumeId {
     }
 }
 
-/// An owner's rows address a volume as they do a segment, so the rows of format 11 need no conversion.
-impl Segment {
-    pub fn of_volume(serial: u64) -> Segment {
-        Segment { term: (serial >> 32) as u32, number: serial as u32 }
-    }
-
-    pub fn serial(self) -> u64 {
-        u64::from(self.term) << 32 | u64::from(self.number)
-    }
-}
-
 impl Span {
     pub fn end(self) -> u64 {
         u64::from(self.offset) + u64::from(self.len)
@@ -218,18 +199,6 @@ impl Span {
         (1..=BLOCK_BYTES).contains(&(self.len as usize))
             && self.offset.is_multiple_of(BLOCK_ALIGNMENT)
             && self.end() <= VOLUME_BYTES.into()
-    }
-}
-
-impl From<Extent> for Span {
-    fn from(Extent { address, len, checksum }: Extent) -> Span {
-        Span { offset: address.offset, len, checksum }
-    }
-}
-
-impl From<Place> for Extent {
-    fn from(Place { volume, span: Span { offset, len, checksum } }: Place) -> Extent {
-        Extent { address: Address { segment: Segment::of_volume(volume.serial), offset }, len, checksum }
     }
 }
 
