@@ -1,7 +1,7 @@
 //! What an owner does for the writers and readers of its volumes.
 
 use super::Builtin;
-use crate::holders::Wishes;
+use crate::holders::placement::Wishes;
 use crate::{Query, Run, System, Txn};
 use std::collections::BTreeMap;
 use tablestack_wire::cluster::PartitionKind;

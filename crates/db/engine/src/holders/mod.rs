@@ -1,8 +1,7 @@
 //! The table of holders. The map partition keeps it, and sends each change to all owners of volumes.
 
-mod placement;
-
-pub(crate) use placement::Wishes;
+pub(crate) mod placement;
+mod rings;
 
 use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
@@ -137,7 +136,7 @@ impl Holders {
     pub(crate) fn set(&mut self, holder: HolderId, row: Holder) {
         let old = self.holders.get(&holder).filter(|old| serves(old));
         let [old, new] = [old, Some(&row).filter(|row| serves(row))].map(|row| {
-            let keys = row.filter(|row| row.room_bytes > 0).map(|row| placement::keys_of(holder, row));
+            let keys = row.filter(|row| row.room_bytes > 0).map(|row| rings::keys_of(holder, row));
             let room_mib = row.map_or(0, |row| row.room_bytes.div_ceil(1 << 20));
             (keys.unwrap_or_default(), u64::from(row.is_some()), room_mib)
         });

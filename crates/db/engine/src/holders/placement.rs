@@ -7,16 +7,13 @@
 //! The stores have a ring of their own. They get a volume only if it would be less safe without them.
 
 use super::Holders;
+use super::rings::{MACHINES, STORES, mix, position};
 use std::cmp::Reverse;
 use tablestack_wire::HolderId;
 use tablestack_wire::cluster::Store;
 use tablestack_wire::holders::Holder;
 use tablestack_wire::ids::stable_hash;
 
-/// Rings 0 and 1 have the separate holders.
-const STORES: u8 = 2;
-/// This ring finds the holders of a machine.
-const MACHINES: u8 = 3;
 /// A search looks at so many holders of a ring.
 const NEIGHBOURS: usize = 48;
 /// The gaps on a ring are uneven, so the holder after a long gap would be drawn several times as often as the mean. A
@@ -34,25 +31,6 @@ pub(crate) struct Wishes<'a> {
 pub(crate) type Safety = (usize, usize, usize);
 
 type Member<'a> = (HolderId, &'a Holder);
-
-pub(super) fn keys_of(holder: HolderId, row: &Holder) -> Vec<(u8, u64, HolderId)> {
-    let on = |ring: u8| (ring, position(ring, holder), holder);
-    match holder.store() {
-        Some(_) => vec![on(STORES)],
-        None => vec![on(0), on(1), (MACHINES, stable_hash(&row.machine), holder)],
-    }
-}
-
-fn position(ring: u8, holder: HolderId) -> u64 {
-    mix(mix(holder.0) ^ u64::from(ring))
-}
-
-/// The finalizer of SplitMix64.
-fn mix(number: u64) -> u64 {
-    let number = (number ^ number >> 30).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    let number = (number ^ number >> 27).wrapping_mul(0x94d0_49bb_1331_11eb);
-    number ^ number >> 31
-}
 
 impl Holders {
     /// The holders of a new volume. They are fewer than `copies` if no more can take it.

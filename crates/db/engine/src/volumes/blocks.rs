@@ -1,6 +1,7 @@
 //! Adding blocks to volumes, and freeing them.
 
-use super::{Policy, Volume, VolumeBlock, Volumes};
+use super::tending::Policy;
+use super::{Volume, VolumeBlock, Volumes};
 use crate::OrBroken;
 use tablestack_wire::content::{Address, Extent};
 use tablestack_wire::volumes::{Placed, VolumeMisuse};

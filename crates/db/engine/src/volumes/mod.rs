@@ -9,9 +9,7 @@
 //!   number that it names, so a late report cannot vouch for a copy that was deleted or damaged since.
 
 mod blocks;
-mod tending;
-
-pub(crate) use tending::Policy;
+pub(crate) mod tending;
 
 use crate::check;
 use serde::{Deserialize, Serialize};
