@@ -78,6 +78,33 @@ fn a_task_whose_file_is_larger_than_the_disks_does_not_wait_for_room() {
     });
 }
 
+#[test]
+fn a_task_pays_no_round_trip_for_each_of_its_many_files() {
+    const FILES: u32 = 240;
+    const ROUND_TRIP: Duration = Duration::from_millis(10);
+    tell_with(
+        |scenario| Scenario { latency_ms: 5, ..scenario },
+        async |sim, client| {
+            let _workers = Workers::start(sim);
+            let list = |item: fn(u32) -> String| Vec::from_iter((0..FILES).map(item)).join(",");
+            // Small files lie between the large ones, and must not cut the window short.
+            let writes = list(|n| {
+                format!(r#"{{"path":"/d/{n}","bytes":{}}}"#, [70_000, 70_000, 5_000][n as usize % 3])
+            });
+            let reads = list(|n| format!(r#""/d/{n}""#));
+            for (name, files) in [("writes", writes), ("reads", reads)] {
+                let line = format!(r#"{{"id":"t","sim":{{"{name}":[{files}]}}}}"#);
+                let job = submit(&client, name, line.as_bytes(), Pace::default()).await.unwrap();
+                client.jobs().wait(&job, |_| {}).await.unwrap();
+                let task = client.jobs().explain(&job, "t").await.unwrap().explanation.task;
+                let took = task.ended_at.unwrap().since(task.started_at.unwrap());
+                assert!(task.attempts == 1 && task.error.is_none(), "{task:?}");
+                assert!(took < ROUND_TRIP * FILES / 5, "its {name} took {took:?}");
+            }
+        },
+    );
+}
+
 /// A patient feeder saves a large constant, and `outage` strikes once some blocks of that are saved.
 fn save_a_constant_despite(outage: impl AsyncFnOnce(&Sim, &Client)) {
     tell_with(
