@@ -161,6 +161,17 @@ fn work_goes_round_a_firewall_that_refuses_connections_to_a_leader() {
     });
 }
 
+/// A large file needs a majority of its holders, so one of the two must be reached through the third.
+#[test]
+fn a_large_file_goes_round_a_firewall_before_two_stores() {
+    let (scene, bytes) = (Scene::new(), noise(7, 3 << 20));
+    (0..2).for_each(|store| scene.cluster.network.refuse(CLIENTS, scene.cluster.stores[store].host));
+    fs::write(scene.folder.path().join("in"), &bytes).unwrap();
+    scene.run("fs put in /large");
+    scene.run("fs get /large back");
+    assert!(fs::read(scene.folder.path().join("back")).unwrap() == bytes);
+}
+
 #[test]
 fn a_client_that_reaches_no_replica_of_a_partition_goes_by_way_of_another_store() {
     let scene = Scene::of(4);

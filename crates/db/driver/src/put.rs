@@ -81,11 +81,7 @@ impl Driver {
         let mut answers: FuturesUnordered<_> = volume.holders.iter().map(put).collect();
         let (mut awaited, mut answered_at) = (Vec::from_iter(&volume.holders), None);
         loop {
-            let next = match answered_at {
-                None => Ok(answers.next().await),
-                Some(_) => timeout(LAG / 3, answers.next()).await,
-            };
-            match next {
+            match timeout(LAG / 3, answers.next()).await {
                 Ok(None) => return Ok(()),
                 Ok(Some(_)) if Bug::OfferBeforeLastAnswer.is_planted() => return Ok(()),
                 Ok(Some((site, Ok(())))) => {
@@ -100,7 +96,15 @@ impl Driver {
                     return Err(Failure { is_final: failure.is_final && answered_at.is_none(), ..failure });
                 }
                 Err(_) => {
-                    let since = answered_at.unwrap_or(started);
+                    let stands_still = |site: &&Site| {
+                        self.moved_at(&Route::to_holder(site)).unwrap_or(started).max(started).elapsed()
+                            >= LAG
+                    };
+                    // A store that only this client is cut from is reached by a tunnel, on the word of other stores.
+                    if awaited.iter().any(|site| site.holder.store().is_some() && stands_still(site)) {
+                        self.survey(volume.id.owner);
+                    }
+                    let Some(since) = answered_at else { continue };
                     let lags = |site: &&&Site| {
                         let lag =
                             if volume.last_resorts.contains(&site.holder) { LAG_OF_LAST_RESORT } else { lag };
@@ -122,7 +126,8 @@ impl Driver {
     async fn put_on(&self, site: &Site, volume: &Volume, block: &BlockAt) -> Result<(), Failure> {
         let failure = |error, is_final| Failure { culprits: vec![site.holder], error, is_final };
         let (route, len) = (Route::to_holder(site), block.bytes.len());
-        let (mut silent_for, mut has_broken) = (Duration::ZERO, false);
+        let (started, mut silent_for, mut has_broken) = (Instant::now(), Duration::ZERO, false);
+        let may_tunnel = site.holder.store().is_some() && volume.last_resorts.contains(&site.holder);
         loop {
             let (link, blocks) = (self.link(&route), vec![block.clone()]);
             let was_connected = link.heard_at().is_some();
@@ -134,6 +139,11 @@ impl Driver {
                 Ok(Err(refusal)) => return Err(failure(refusal.into(), false)),
                 // An old connection that breaks says little about its holder.
                 Err(Unanswered::Broken(_)) if was_connected && !std::mem::replace(&mut has_broken, true) => {
+                    continue;
+                }
+                // A firewall refuses at once, and a tunnel opens only after some time of trying.
+                Err(Unanswered::Broken(_)) if may_tunnel && started.elapsed() < LAG_OF_LAST_RESORT => {
+                    sleep(LAG).await;
                     continue;
                 }
                 Err(Unanswered::Broken(cause)) => cause,
