@@ -68,7 +68,7 @@ pub struct Findings {
     pub names_dropped: u64,
     /// The directories that had lost their only name, and were given a new one.
     pub directories_rescued: u64,
-    /// The references to bytes that are gone. A large value counts once for each bulk partition that lacks some.
+    /// The references to bytes that are gone. A large value counts once for each owner that lacks some.
     pub broken_references: u64,
     /// The bytes that it freed, since no row referred to them.
     pub bytes_freed: u64,

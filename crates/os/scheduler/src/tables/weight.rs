@@ -52,6 +52,6 @@ fn disk_for(Effects { files, sends, yields, .. }: &Effects<Content>) -> u64 {
         FileOp::Write { content, .. } => Some(content),
         _ => None,
     });
-    // Large content is on the bulk partitions, which refuse its blocks when they are full.
+    // Large content is on the holders, which refuse its blocks when they are full.
     written.chain(bodies).filter(|content| matches!(content, Content::Small { .. })).map(Content::size).sum()
 }
