@@ -155,9 +155,7 @@ class Process:
 class Cluster:
     """Each store's folder is copied when it is `bootstrapped`, and `early` in its first life, as machine images would be."""
 
-    def __init__(
-        self, folder, binary, stores, recorder, seed, flags="", on_volume=False, replicas=3
-    ):
+    def __init__(self, folder, binary, stores, recorder, seed, flags="", on_volume=False, replicas=3):
         self.folder, self.binary, self.recorder, self.flags = folder, binary, recorder, flags.split()
         self.network, self.stores, self.last_host, self.seed = Network(), [], 0, seed
         self.random, self.ghosts, self.hub, self.mounts = random.Random(seed), [], [], []
