@@ -10,7 +10,7 @@ use super::{Change, Holding, Volume, Volumes};
 use crate::holders::Holders;
 use tablestack_tables::Tree;
 use tablestack_wire::HolderId;
-use tablestack_wire::cluster::Health;
+use tablestack_wire::cluster::{ClusterMap, Health, StoreState};
 use tablestack_wire::content::{Address, Segment};
 use tablestack_wire::holders::Finding;
 use tablestack_wire::limits::{RETIRING_TICKS, UPLOAD_TICKS};
@@ -30,6 +30,7 @@ const LOST_BLOCKS_KEPT: usize = 256;
 /// What the volumes need to know of the rest of the partition.
 pub(crate) struct Policy<'a> {
     pub holders: &'a Holders,
+    pub map: &'a ClusterMap,
     pub copies: usize,
     pub ticks: u64,
 }
@@ -62,8 +63,29 @@ impl Policy<'_> {
         let staying = Vec::from_iter(self.staying(volume));
         // Without any holding there is nothing to copy from.
         let has_space = (1..self.copies + 2 * SPARE_HOLDINGS).contains(&volume.holdings.len());
-        let is_wanted = staying.len() < self.copies && has_space;
-        is_wanted.then(|| self.holders.replacement(&staying, &Vec::from_iter(volume.holders())))?
+        let is_short = staying.len() < self.copies;
+        if !has_space || !(is_short || self.is_crowded(&staying)) {
+            return None;
+        }
+        let holder = self.holders.replacement(&staying, &Vec::from_iter(volume.holders()))?;
+        (is_short || !self.is_crowded(&[&staying[..], &[holder]].concat())).then_some(holder)
+    }
+
+    /// Whether these holders are all in one zone, though the rows would outlive that zone.
+    fn is_crowded(&self, holders: &[HolderId]) -> bool {
+        let zone = |holder| self.holders.holders.get(holder).map(|row| &row.zone);
+        let Some(first) = holders.first().and_then(zone) else { return false };
+        let is_active = |&node| self.holders.standing(HolderId::of_store(node)).0 == StoreState::Active;
+        let mut zones = self.map.stores.iter().filter(|(node, _)| is_active(*node)).map(|(_, it)| &it.zone);
+        self.copies > 1
+            && holders.iter().all(|holder| zone(holder) == Some(first))
+            && zones.next().is_some_and(|one| zones.any(|other| other != one))
+    }
+
+    fn is_settled(&self, volume: &Volume) -> bool {
+        volume.holdings.len() == self.copies
+            && self.is_faultless(volume)
+            && !self.is_crowded(&Vec::from_iter(volume.holders()))
     }
 
     fn drop_spare_holdings(&self, volume: &mut Volume) {
@@ -231,7 +253,7 @@ impl Volumes {
         if is_gone {
             volume.holdings.clear();
         }
-        let is_settled = is_gone || volume.holdings.len() == policy.copies && policy.is_faultless(&volume);
+        let is_settled = is_gone || policy.is_settled(&volume);
         mark(&mut self.unsettled_volumes, serial, !is_settled);
         let has_lost = volume.holdings.is_empty() || volume.holdings.iter().any(|it| !it.lost.is_empty());
         mark(&mut self.lost_volumes, serial, has_lost && !is_gone);

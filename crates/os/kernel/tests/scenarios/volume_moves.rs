@@ -134,6 +134,20 @@ fn a_volume_that_opened_on_two_holders_retires_and_gains_its_third() {
 }
 
 #[test]
+fn a_volume_whose_copies_share_a_zone_is_unsettled_until_one_has_moved_to_another() {
+    let mut farm = Farm::new((0..4).map(|number| beat(number, "a")));
+    let volume = farm.closed_volume();
+    farm.wait(20);
+    assert_eq!((farm.holders(volume).len(), farm.unsettled()), (3, 1));
+    farm.add([beat(4, "b")]);
+    farm.wait(20);
+    let elsewhere = Identity::Key(4).holder();
+    farm.fill(elsewhere, volume);
+    assert!(farm.holders(volume).contains(&elsewhere));
+    assert_eq!((farm.holders(volume).len(), farm.unsettled()), (3, 0));
+}
+
+#[test]
 fn a_copy_that_nobody_knew_of_is_a_source_until_the_others_are_whole() {
     let mut farm = Farm::of(4);
     let volume = farm.closed_volume();
