@@ -14,6 +14,7 @@ use tablestack_protocol::NodeId;
 
 const MIB: usize = 1 << 20;
 const RESERVE_MIB: usize = 40;
+const INODES: u64 = 2048;
 /// Whichever store leads the map partition decides this, so all need it.
 const DEAD_SOON: &str = "--dead-after=4";
 const SMALL: [&str; 2] = ["--partitions=1", "--workers=0"];
@@ -53,8 +54,9 @@ impl Cramped {
         let flags = format!(
             "--node={number} --replica-threads=1 --disk-reserve={RESERVE_MIB}M {CHECKPOINT_OFTEN} {DEAD_SOON} {flag}"
         );
-        let script =
-            format!("mount -t tmpfs -o size={mib}m none $1 && exec $0 store --data $1 --config $2 {flags}");
+        let script = format!(
+            "mount -t tmpfs -o size={mib}m,nr_inodes={INODES} none $1 && exec $0 store --data $1 --config $2 {flags}"
+        );
         let mut command = in_namespaces(&script);
         command.args([env!("CARGO_BIN_EXE_tablestack"), &data, &config]);
         let process =
@@ -196,6 +198,24 @@ fn a_voter_that_has_no_room_for_the_files_makes_a_majority_and_fetches_them_once
         it.bytes_under("blob_logs") < 12 * MIB && bytes.chunks(PIECE_BYTES).all(holds)
     });
     cluster.put_pieces("/new", &bytes);
+}
+
+#[test]
+fn a_holder_has_no_room_while_its_disk_is_short_of_inodes() {
+    if !can_mount() {
+        return;
+    }
+    let cluster = Cluster::start(&SMALL);
+    let mut cramped = Cramped::replace(&cluster, 3, 100);
+    let query = "select count(*) as n from holders where room_bytes = 0";
+    let full = || cluster.run(&["sql", "--json", query]).ok().json()[0]["n"].clone();
+    assert_eq!(full(), 0);
+    let ballast = cramped.data.join("ballast");
+    let spare = rustix::fs::statvfs(&cramped.data).unwrap().f_favail - INODES / 32;
+    (0..spare).for_each(|number| fs::create_dir_all(ballast.join(number.to_string())).unwrap());
+    cramped.lives_until("it takes no more blocks", |_| full() == 1);
+    fs::remove_dir_all(ballast).unwrap();
+    cramped.lives_until("it takes blocks again", |_| full() == 0);
 }
 
 #[test]
