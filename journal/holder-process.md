@@ -33,6 +33,21 @@ That keeps the rule that an answer is carried out before the next question, and 
 
 A block that fails its check may just have been freed. So the holder asks the owner again before it reports damage, and again before it reports a loss.
 
+## What it costs
+
+All on one machine of 32 cores, at a load of 50 to 140, with a release build.
+
+For 2,000 tasks of the shape `bytes` on three holders and ext4, the profile of the holders has 15% copies, 20% wake-ups, 7% AES, 4% CRC and 5% page faults. Fewer socket threads gain little, and would cap a holder at about a gigabyte a second, so it keeps four.
+
+| socket threads | holders' CPU a task, two runs | context switches a task |
+| --- | --- | --- |
+| 1 | 4.8 and 5.1 ms | 34 |
+| 2 | 5.8 and 5.5 ms | 41 |
+| 4 | 5.2 and 5.3 ms | 46 |
+
+`up --holders 500` takes 6 s, and a job on it verifies. At rest a holder has 7 MB and takes 2 ms of CPU a second.
+But the three stores then take 1.8 cores. The likely cause is the reviews: each holder asks each of 16 owners every 3.5 s, which is 2,300 fresh reads a second.
+
 ## Wrong guesses
 
 - *A start need only doubt the open volumes whose files it finds.* A holder that restarts on an empty disk may get the writer's next block before its first review, and the file then looks new. Now every volume that is open during the first review is reported as lacking, which closes it.
@@ -42,6 +57,7 @@ A block that fails its check may just have been freed. So the holder asks the ow
 
 ## Open
 
+- The stores' cost at rest grows with holders times owners. Owners could push their changes instead.
 - A writer can invent a volume's name. The holders keep such a file, since they delete nothing that an owner has never heard of.
 - A worker that is cut from a separate holder gets no tunnel to it.
 - Rot in an open volume is mended only once that has closed.

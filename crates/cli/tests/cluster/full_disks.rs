@@ -229,6 +229,9 @@ fn large_files_leave_a_store_its_reserve_and_deleting_them_gives_the_room_back()
     let bytes = noise(1, 20 * MIB);
     let put = |path: &str| cluster.run_with_input(&["fs", "put", "-", path, "--timeout=3"], &bytes);
     cluster.put("/0", &bytes);
+    // Until the owner knows that store-2 has gone, a writer is sent there, and rightly blames that store.
+    let gone = "select count(*) as n from holders where condition <> 'up'";
+    eventually("it is silent", || cluster.run(&["sql", "--json", gone]).ok().json()[0]["n"] == 1);
     let refused = (1..5).map(|number| put(&format!("/{number}"))).find(|put| put.code != Some(0)).unwrap();
     assert!(refused.stderr.contains("disk") || refused.stderr.contains("room"), "{}", refused.stderr);
     cluster.put("/small", b"there is room for this");
