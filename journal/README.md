@@ -18,6 +18,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Tables](tables.md) | Sorted copy-on-write pages, so a clone is a frozen image | reasoning |
 | [Versioned formats](versioned-formats.md) | Pages, entries and batches carry the version, so a row spends no byte on it. An old entry runs wholly in its own format | reasoning; tried with two builds |
 | [Old behaviour](old-behaviour.md) | A frozen copy of format 11 replays old logs and hands its rows over, so live code has no branch for an old way | reasoning; tried on real folders |
+| [The large files of format 11 become volumes](inherited-volumes.md) | Renaming segments, and why old entries travel without their bytes | reasoning; tried on real folders |
 | [Batching](batching.md) | Two entries in flight, and no timer | reasoning |
 | [Gathering](gathering.md) | Under load, calls wait up to 12 ms for their entry, which saves up to a third of a store's CPU. One sync for a commit writes half as much again, and lost | rivals |
 | [TLS records](tls-records.md) | A record layer of our own saved too little; only a cheaper exchange and cipher stay | measured |
@@ -37,6 +38,9 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 
 | decision | outcome | rests on |
 | --- | --- | --- |
+| [Owners of volumes](owners.md) | A log of changes and one rule for moves, at about 1 µs a block | reasoning; its cost is measured |
+| [How a holder keeps its files](holder-process.md) | Async code that the simulator runs, one lock for each volume, and mending apart from freeing | reasoning |
+| [Checking the holders' protocol](checking-holders.md) | A model of its rules, and checks that look at the simulated disks | measured |
 | [Streams](streams.md) | Outboxes and numbered streams, so that no partition waits for another | reasoning |
 | [Borrowing names](borrowing-names.md) | A transaction borrows rows like cache lines, instead of two-phase commit | reasoning |
 | [Lending ahead](lending-ahead.md) | A new file's name travels with the news of it: from 98 and 86 ms at p99 to 66 and 31 | rivals |
@@ -81,6 +85,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 
 | decision | outcome | rests on |
 | --- | --- | --- |
+| [Bytes go straight to holders](holders.md) | Three copies from the writer, in volumes that many files share. A lagging holder is left for another volume | rivals in a spike; measured |
 | [Files' bytes](bytes-to-disk.md) | Written once when the disk is busy, and twice when it has time | rivals |
 | [Checkpoints](checkpoints.md) | Only changed pages are written | reasoning |
 | [Spare log files](spare-log-files.md) | A busy log writes over its old files: 5 to 23% faster, on a noisy host | rivals |

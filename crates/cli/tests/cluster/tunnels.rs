@@ -29,6 +29,7 @@ impl Scene {
         let (folder, runtime) = (tempfile::tempdir().unwrap(), Runtime::new().unwrap());
         let programs = Programs::prepare(env!("CARGO_BIN_EXE_tablestack").as_ref(), folder.path()).unwrap();
         let size = Size {
+            holders: 0,
             stores,
             store_flags: String::new(),
             partitions: 2 * stores as u16,
@@ -158,6 +159,17 @@ fn work_goes_round_a_firewall_that_refuses_connections_to_a_leader() {
         });
         has_tunnelled
     });
+}
+
+/// A large file needs a majority of its holders, so one of the two must be reached through the third.
+#[test]
+fn a_large_file_goes_round_a_firewall_before_two_stores() {
+    let (scene, bytes) = (Scene::new(), noise(7, 3 << 20));
+    (0..2).for_each(|store| scene.cluster.network.refuse(CLIENTS, scene.cluster.stores[store].host));
+    fs::write(scene.folder.path().join("in"), &bytes).unwrap();
+    scene.run("fs put in /large");
+    scene.run("fs get /large back");
+    assert!(fs::read(scene.folder.path().join("back")).unwrap() == bytes);
 }
 
 #[test]

@@ -88,6 +88,10 @@ impl Driver {
         } else {
             self.send_with_id(partition, class, call, envelope).await
         };
+        if matches!(answer, Err(Error::Refused(Refusal::UploadExpired))) {
+            // Otherwise a caller that writes its content again could be given the same closed volume.
+            self.shelves().retire_all(partition);
+        }
         Ok(codec::decode(&answer?)?)
     }
 
@@ -217,6 +221,7 @@ mod tests {
     fn status_of(address: &str) -> Bytes {
         let map = ClusterMap::bootstrap(vec![Store::new(STORE, address, "")], 1, 1, 0);
         codec::encode(&StoreStatus {
+            unchecked_bytes: 0,
             node: STORE,
             map_version: map.version,
             history: map.history(),

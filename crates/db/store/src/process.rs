@@ -5,8 +5,8 @@ use crate::error::{Result, StoreError};
 use crate::membership::{self, claim, patiently};
 use crate::node::Node;
 use crate::{
-    Instruments, QUERY_THREADS, Queries, Settings, damage, pressure, replica_thread, revocations, sockets,
-    starvation, tidy, unsafe_recovery,
+    Instruments, QUERY_THREADS, Queries, Settings, damage, holder, pressure, replica_thread, revocations,
+    sockets, starvation, tidy, unsafe_recovery,
 };
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,7 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 use std::time::SystemTime;
 use std::{io, mem, panic, process, thread};
-use tablestack_net::{Acceptor, Gate};
+use tablestack_net::{Acceptor, AccessError, Gate, Role};
 use tablestack_wire::cluster::{ClusterMap, FolderId};
 use tokio::net::TcpListener;
 use tokio::runtime::{self, Runtime};
@@ -51,6 +51,9 @@ pub fn serve(
     end_on_panic();
     let gate = Gate::new(&settings.access);
     let acceptor = Acceptor::new(&settings.access, gate.clone())?;
+    if settings.access.credential()?.role != Role::Store {
+        return Err(AccessError::Damaged("they are not a store's".into()).into());
+    }
     if membership::member_in(&settings.data)?.is_none() {
         address(&settings, &settings.map)?;
     }
@@ -60,14 +63,17 @@ pub fn serve(
     gate.revoke(&revocations::keep(&settings, &map).revoked);
     gate.revoke(&settings.revoked);
     let address = address(&settings, &map)?;
-    let runtime = socket_threads(&settings)?;
+    // Sockets are a third of a store's work. More threads than that takes would only wake each other.
+    let runtime = socket_threads(settings.replica_threads.div_ceil(2).max(2))?;
     let terminate =
         runtime.block_on(async { signal(SignalKind::terminate()) }).map_err(StoreError::NoSignals)?;
     runtime.block_on(membership::learn_revocations(&settings, &map, &gate))?;
     let listener = patiently(|| runtime.block_on(listen(&address)))?;
+    let holding = runtime.block_on(holder::open(&settings, &folder, &layout, &map))?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let queries: Arc<dyn Queries> = start_queries(&map, &gate).map_err(StoreError::NoQueries)?.into();
-    let node = Arc::new(Node::new(settings, folder, layout, map, gate, runtime.handle().clone(), stop)?);
+    let node =
+        Arc::new(Node::new(settings, (folder, layout), holding, map, gate, runtime.handle().clone(), stop)?);
     queries.watch(Instruments(node.clone())).map_err(StoreError::NoQueries)?;
     for number in 0..node.replica_threads.len() {
         node.spawn(format!("replicas-{number}"), move |node| replica_thread::run(node, number));
@@ -79,6 +85,8 @@ pub fn serve(
     runtime.spawn(pressure::watch(node.clone()));
     runtime.spawn(starvation::watch(node.clone()));
     runtime.spawn(unsafe_recovery::watch(node.clone()));
+    let (holding, host) = (holder::run(node.clone()), node.clone());
+    runtime.spawn(async move { host.end(holding.await) });
     tracing::info!(node = %node.settings.node, address, replica_threads = node.replica_threads.len(), "listening");
 
     let outcome = stopped.recv().expect("the node holds a sender");
@@ -91,14 +99,14 @@ pub fn serve(
     outcome
 }
 
-fn end_sockets(runtime: Runtime) {
+pub fn end_sockets(runtime: Runtime) {
     HAS_STOPPED.store(true, Ordering::SeqCst);
     // Its threads are joined, since glibc can crash in detaching one that is just ending.
     runtime.shutdown_timeout(Duration::from_millis(250));
 }
 
 /// A store that lacks one of its threads would be worse than a dead one.
-fn end_on_panic() {
+pub fn end_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
         if crate::disk::is_survivable(panic) {
@@ -122,9 +130,7 @@ fn address(settings: &Settings, map: &ClusterMap) -> Result<String> {
     Ok(settings.listen.clone().unwrap_or_else(|| store.address.to_string()))
 }
 
-/// Sockets are a third of a store's work. More threads than that takes would only wake each other.
-fn socket_threads(settings: &Settings) -> Result<Runtime> {
-    let count = settings.replica_threads.div_ceil(2).max(2);
+pub fn socket_threads(count: usize) -> Result<Runtime> {
     let mut builder = runtime::Builder::new_multi_thread();
     builder
         .worker_threads(count)
@@ -134,7 +140,7 @@ fn socket_threads(settings: &Settings) -> Result<Runtime> {
     builder.enable_all().build().map_err(StoreError::NoThread)
 }
 
-async fn listen(address: &str) -> Result<TcpListener> {
+pub async fn listen(address: &str) -> Result<TcpListener> {
     sockets::listen(address).await.map_err(|cause| match cause.kind() {
         io::ErrorKind::AddrInUse => StoreError::AddressInUse(address.into()),
         _ => StoreError::CannotListen { address: address.into(), cause },

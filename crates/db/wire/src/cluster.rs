@@ -125,7 +125,7 @@ pub enum PartitionKind {
     Map,
     /// The services' rows, and small content.
     Work,
-    /// The blocks of large content, kept apart so that they never queue ahead of a small call.
+    /// The owner of large content that was saved in format 11. A new cluster has none.
     Bulk,
 }
 
@@ -168,7 +168,13 @@ impl Store {
 
     /// Its state and health, in one word.
     pub fn condition(&self) -> &'static str {
-        match (self.state, self.health) {
+        self.state.condition(self.health)
+    }
+}
+
+impl StoreState {
+    pub(crate) fn condition(self, health: Health) -> &'static str {
+        match (self, health) {
             (StoreState::Removed, _) => "removed",
             (_, Health::Dead) => "dead",
             (_, Health::Silent) => "silent",
@@ -385,6 +391,8 @@ pub struct StoreStatus {
     pub short_of: Option<Resource>,
     /// The size of its disk, less the reserve.
     pub disk_bytes: Option<u64>,
+    /// What its holder has yet to read back since it started.
+    pub unchecked_bytes: u64,
     pub ailment: Option<Ailment>,
     /// The unsafe recovery that an operator on its machine is waiting to start.
     pub consent: Option<Consent>,
@@ -444,8 +452,28 @@ pub struct ReplicaStatus {
     /// replica: itself, while its blob log may lack bytes that its rows refer to.
     pub behind: Vec<NodeId>,
     pub gaps: Gaps,
+    /// From a leader: the state of its partition's volumes.
+    pub protection: Protection,
     /// Its partition's latest repair, if there has been one.
     pub repair: Option<Progress>,
+}
+
+/// How well one owner's volumes are protected.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Protection {
+    pub volumes: u64,
+    /// The size of their blocks, without the copies.
+    pub live_bytes: u64,
+    /// The volumes that are short of a whole copy, or are moving.
+    pub unsettled: u64,
+    /// Those of them with a block that no holder has.
+    pub with_lost_blocks: u64,
+    /// Fewer holders are left than the cluster keeps copies.
+    pub lacks_holders: bool,
+    /// The volumes that name the holder that was asked about.
+    pub held: u64,
+    /// Whether the owner could still give that holder another. A holder is drained once no owner holds or could.
+    pub could_place: bool,
 }
 
 /// The values that a replica's rows refer to, and that its disk is known to lack.
@@ -471,6 +499,9 @@ pub struct Alert {
 impl Alert {
     /// The kind for a partition that refuses everything as [`OutOfStep`](crate::Refusal::OutOfStep).
     pub const OUT_OF_STEP: &str = "out_of_step";
+    /// The kinds for a separate holder whose copies cannot be counted on for now.
+    pub const HOLDER_SILENT: &str = "holder_silent";
+    pub const HOLDER_CHECKING: &str = "holder_checking";
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

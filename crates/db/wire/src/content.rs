@@ -4,11 +4,12 @@
 //! address space that every replica keeps in files, at the same offsets. Rows hold only addresses. This is key-value
 //! separation (Lu et al., "WiscKey", 2016).
 //!
-//! Small content travels in the blob of the call that links it. Large content is first uploaded in blocks to bulk
-//! partitions.
+//! Small content travels in the blob of the call that links it. Large content is first sent in blocks to the holders of
+//! [volumes](crate::volumes).
 
 use crate::limits::BLOCK_BYTES;
-use crate::{PartitionId, Time, UploadId, codec};
+use crate::volumes::{Hint, Place, Placed, Span, VolumeId};
+use crate::{PartitionId, Since, Time, UploadId, codec};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_schema::Row;
@@ -56,8 +57,11 @@ pub struct Striped {
     /// Tells this upload from another with the same number, which a restored backup has undone.
     pub linked_at: Time,
     pub size: u64,
-    /// Block `n` is on `stripes[n % stripes.len()]`.
+    /// The owner of block `n` is `stripes[n % stripes.len()]`. Only content from format 11 has several.
     pub stripes: Vec<PartitionId>,
+    /// It saves most readers a lookup. Content from format 11 has none.
+    #[serde(with = "Since::<12>")]
+    pub hint: Option<Hint>,
 }
 
 /// The checksum of a value. What a disk lacks reads as zeros, so only zeros may have the checksum of zeros.
@@ -80,6 +84,36 @@ impl Extent {
     }
 }
 
+impl VolumeId {
+    /// The volume that a segment of a bulk partition's blob log has become, on leaving format 11.
+    pub fn of_segment(owner: PartitionId, segment: Segment) -> VolumeId {
+        VolumeId { owner, serial: segment.serial(), lock: 0 }
+    }
+}
+
+/// An owner's rows address a volume as they do a segment, so the rows of format 11 need no conversion.
+impl Segment {
+    pub fn of_volume(serial: u64) -> Segment {
+        Segment { term: (serial >> 32) as u32, number: serial as u32 }
+    }
+
+    pub fn serial(self) -> u64 {
+        u64::from(self.term) << 32 | u64::from(self.number)
+    }
+}
+
+impl From<Extent> for Span {
+    fn from(Extent { address, len, checksum }: Extent) -> Span {
+        Span { offset: address.offset, len, checksum }
+    }
+}
+
+impl From<Place> for Extent {
+    fn from(Place { volume, span: Span { offset, len, checksum } }: Place) -> Extent {
+        Extent { address: Address { segment: Segment::of_volume(volume.serial), offset }, len, checksum }
+    }
+}
+
 impl Content {
     pub fn size(&self) -> u64 {
         match self {
@@ -97,7 +131,7 @@ impl Striped {
 }
 
 /// Content as a caller offers it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NewContent {
     Empty,
     /// A range of this call's blob.
@@ -111,12 +145,15 @@ pub enum NewContent {
         upload: UploadId,
         size: u64,
     },
+    /// All its blocks in order, in open volumes of this partition. All but the last have [`BLOCK_BYTES`].
+    Placed(Box<[Placed]>),
 }
 
 /// Begins an upload, on the work partition that will link it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginUpload {
-    pub stripes: Vec<PartitionId>,
+    /// The expected size, or 0. The call is refused as full if the holders have no room for that.
+    pub size: u64,
 }
 
 /// Keeps uploads from being abandoned.
@@ -125,29 +162,10 @@ pub struct TouchUploads {
     pub uploads: Vec<UploadId>,
 }
 
-/// Saves the call's blob as one block of an upload, on a bulk partition. The answer is how many unsafe recoveries that
-/// has had: if the number changes during an upload, the earlier blocks may be gone.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PutBlock {
-    pub upload: UploadId,
-    pub block: u64,
-    pub checksum: u32,
-}
-
 /// Asks whether a partition's rows refer to this value. If they do and no store has it, it is damaged, and not freed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IsLive {
     pub extent: Extent,
-}
-
-/// Asks a bulk partition where its blocks of an upload are, from block `from` on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct LocateBlocks {
-    pub upload: UploadId,
-    /// No block that came after this is the upload's own.
-    pub linked_at: Time,
-    pub from: u64,
-    pub limit: u32,
 }
 
 #[cfg(test)]

@@ -28,12 +28,29 @@ pub const TUNNEL_BUFFER_BYTES: usize = 16 << 10;
 
 /// Content up to this size travels in the blob of the call that links it; larger content is uploaded.
 pub const MAX_BLOB_CONTENT_BYTES: usize = 64 << 10;
+/// Where separate holders take the volumes, a task's files go to them from this size on. The night's files below 64 KiB
+/// alone would be twice the bytes that sixteen stores can log.
+pub const SMALLEST_HELD_BYTES: usize = (8 << 10) + 1;
 /// The size of every block of an upload but its last.
 pub const BLOCK_BYTES: usize = 1 << 20;
-/// The most bulk partitions that one upload is striped over.
-pub const MAX_STRIPES: usize = 8;
-/// An upload that is neither touched nor linked for this many ticks is abandoned.
+/// An upload that is neither touched nor linked for this many ticks is abandoned. An open volume is then closed.
 pub const UPLOAD_TICKS: u64 = 300;
+/// A volume that must move stays open for so long, so that its writer can link the blocks that are already there.
+pub const RETIRING_TICKS: u64 = 3000;
+/// The size of a volume.
+pub const VOLUME_BYTES: u32 = 64 << 20;
+/// Blocks begin at multiples of this, so that each can give its disk space back alone.
+pub const BLOCK_ALIGNMENT: u32 = 4 << 10;
+/// The call that links content can list this many blocks of it. Longer content needs an upload.
+pub const MAX_LISTED_BLOCKS: usize = 64;
+/// How often a holder sends a heartbeat.
+pub const BEAT: Duration = Duration::from_secs(2);
+/// A holder that has sent none for this many ticks is silent, and gets no new volume.
+pub const SILENT_TICKS: u64 = 70;
+/// All the holders that a cluster has ever had.
+pub const MAX_HOLDERS: usize = 1 << 16;
+/// The files that a holder lists in one review.
+pub const REVIEW_FILES: usize = 1024;
 
 /// Senders cut their work into calls of about this size, blob included.
 pub const CALL_BYTES: usize = 1 << 20;
@@ -96,8 +113,15 @@ limits! {
     ARGUMENTS: "a call without its blob", MAX_ARGUMENT_BYTES, "bytes", "send it in several";
     VALUES: "a call", MAX_CALL_VALUES, "values in its lists", "send it in several";
     ROWS: "a call", MAX_CALL_ROWS, "rows to touch", "send it in several";
+    LISTED_BLOCKS: "content that is linked without an upload", MAX_LISTED_BLOCKS, "blocks", "begin an upload";
+    VOLUME_LIST: "a request about volumes or holders", PAGE_ROWS, "items in a list", "send it in several";
+    HOLDER_NAME: "a holder's name, address, zone or machine", 255, "bytes", "shorten it";
     WEIGHT: "a call", CALL_WEIGHT, "bytes of weight", "send it in several, or give the stores more memory";
 }
+
+/// Its true maximum is what the holders' disks could hold if they were empty.
+pub const CONTENT: Limit =
+    Limit { what: "a file on these holders' disks", max: usize::MAX, unit: "bytes", advice: "add holders" };
 
 /// A size that a request can exceed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -10,13 +10,13 @@ use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Exchange;
 use tablestack_protocol::frames::Ask;
+use tablestack_protocol::holders::Finding;
 use tablestack_protocol::mail::{RemoveMailbox, SendMail, Step};
 use tablestack_protocol::procedure::{CallId, Invocation};
 use tablestack_protocol::roles::{Right, Role};
 use tablestack_protocol::{Inode, NodeId, PartitionId, Time};
 
 pub const STORE: NodeId = NodeId(1);
-pub const BULK: PartitionId = PartitionId(WORK_PARTITIONS + 1);
 /// The highest numbers of 16, 32 and 64 bits, as they are encoded.
 const EXTREMES: [&[u8]; 3] =
     [b"\xff\xff\x03", b"\xff\xff\xff\xff\x0f", b"\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01"];
@@ -59,7 +59,7 @@ impl Client {
         let blob = Bytes::from_static(&[7; 24][..choices.pick(&[24, 24, 24, 24, 24, 3, 0])]);
         let partition = match choices.one_in(24) {
             true => choices.pick(databases).here(),
-            false => self.aim(&mut call, choices, work, &blob),
+            false => self.aim(&mut call, choices, work),
         };
         let role = role(choices, call.listed().signature.right);
         let mut ask = self.ask(partition, call, blob, now);
@@ -102,19 +102,33 @@ impl Client {
     }
 
     /// Fills in what chance would seldom get right, and says where the call belongs.
-    fn aim(&mut self, call: &mut Call, choices: &mut Choices, work: &Database, blob: &[u8]) -> PartitionId {
+    fn aim(&mut self, call: &mut Call, choices: &mut Choices, work: &Database) -> PartitionId {
         match call {
             Call::Exchange(exchange) => self.aim_exchange(exchange, choices, work),
-            Call::BeginUpload(begin) => begin.stripes.fill(BULK),
-            Call::PutBlock(put) => {
-                put.checksum = codec::checksum(blob);
-                return BULK;
-            }
             Call::SendMail(SendMail { mailbox, .. })
             | Call::Step(Step { mailbox, .. })
             | Call::RemoveMailbox(RemoveMailbox { mailbox }) => return work.map().home_of(mailbox),
             Call::Submit(_) | Call::Grow(_) | Call::Transact(_) | Call::TouchUploads(_) => {}
-            Call::DrainWorker(_) => {}
+            Call::DrainWorker(_) | Call::BeginUpload(_) | Call::NoteBlocks(_) => {}
+            Call::OpenVolume(_) | Call::TouchVolumes(_) => {}
+            Call::ReportHoldings(report) => {
+                for (volume, finding) in &mut report.findings {
+                    let holding = work.volume(*volume).and_then(|it| it.holding(report.identity.holder()));
+                    if let (
+                        Some(holding),
+                        Finding::Whole { number }
+                        | Finding::Lacking { number }
+                        | Finding::Lost { number, .. },
+                    ) = (holding, finding)
+                    {
+                        *number = holding.number;
+                    }
+                }
+            }
+            Call::Heartbeat(beat) => {
+                beat.room_bytes = beat.room_bytes.saturating_mul(1 << 30);
+                return PartitionId::MAP;
+            }
             Call::SetLocks(set) => set.id.file = Inode::new(work.here(), set.id.file.0 % 2),
             Call::DateDirectory(date) => date.directory = Inode::new(work.here(), date.directory.0 % 8),
             _ => return PartitionId::MAP,
@@ -165,6 +179,8 @@ fn known(field: &str, databases: &[&Database], here: &Database) -> Vec<u64> {
         }
         "job" => databases[0].os().jobs.rows.iter().map(|(job, _)| job.0.into()).take(MOST).collect(),
         "upload" | "uploads" => here.content.uploads.iter().map(|(upload, _)| upload.0).take(MOST).collect(),
+        "owner" => vec![here.here().0.into()],
+        "serial" => here.volumes.volumes.iter().map(|&(serial, _)| serial).take(MOST).collect(),
         "directory" => here.os().files.visits.iter().map(|(directory, _)| directory.0).take(MOST).collect(),
         "inode" => here.os().files.names.entries().iter().map(|(_, node)| node.inode.0).take(MOST).collect(),
         "watch" => {

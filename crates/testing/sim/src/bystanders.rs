@@ -1,6 +1,6 @@
 //! An unsafe recovery harms no file that was saved long before, and lets no file be saved that cannot be read.
 //!
-//! Files are saved in threes that share a blob. While a majority is lost, one of each three is deleted, another is
+//! Files are saved in threes that share a blob, or now and then a volume. While a majority is lost, one of each three is deleted, another is
 //! moved, directories are moved, and uploads are begun. Afterwards the names that have come back are deleted again, and the uploads are linked.
 
 use crate::RECOVERY;
@@ -14,13 +14,14 @@ use futures::stream;
 use std::cell::RefCell;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_client::content::Blob;
-use tablestack_client::files::Staged;
+use tablestack_client::content::{Blob, Uploads};
 use tablestack_client::{Client, Error};
 use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::limits::MAX_BLOB_CONTENT_BYTES;
-use tablestack_protocol::{Path, Refusal};
+use tablestack_protocol::{PartitionId, Path, Refusal};
+use tablestack_sim_core::checks::await_protection;
 use tablestack_sim_core::record::{count, ensure, violate};
 use tokio::time::{sleep, timeout};
 
@@ -30,6 +31,14 @@ const PACE: Duration = Duration::from_millis(500);
 /// Directories of different names have their homes on different partitions.
 const DIRECTORIES: usize = 5;
 const LARGE: usize = MAX_BLOB_CONTENT_BYTES + 1;
+
+/// Content that is saved, and not yet linked.
+struct Upload {
+    number: usize,
+    partition: PartitionId,
+    content: NewContent,
+    _care: Uploads,
+}
 
 pub async fn story(sim: &Arc<Sim>) {
     let client = &sim.connect(sim.new_process(), RECOVERY).await;
@@ -55,6 +64,7 @@ pub async fn story(sim: &Arc<Sim>) {
         }
         sleep(DELIBERATION).await;
         read_back(client).await;
+        await_protection(sim).await;
     };
     if timeout(RECOVERY, recovery).await.is_err() {
         violate(PROGRESS, crate::checks::describe_stall(&sim.world()));
@@ -74,6 +84,10 @@ fn bytes(number: usize, len: usize) -> Vec<u8> {
     vec![number as u8 + 1; len]
 }
 
+fn old_bytes(number: usize) -> Vec<u8> {
+    bytes(number, if number % 4 == 1 { LARGE } else { 100 })
+}
+
 async fn save(client: &Client) {
     for role in ["kept", "deleted", "from", "to", "here", "there", "large"] {
         for number in 0..DIRECTORIES {
@@ -83,34 +97,49 @@ async fn save(client: &Client) {
     }
     let work: Vec<_> = client.map().of_kind(PartitionKind::Work).collect();
     for number in 0..THREES {
-        let mut blob = Blob::default();
-        let write = |path| FileOp::Write { path, content: blob.add(&bytes(number, 100)), replace: false };
-        let three = ["kept", "deleted", "from"].map(|role| name(role, number));
-        let ops = three.into_iter().chain([inside("here", number)]).map(write).collect();
-        let saved = client.call_with(work[number % work.len()], Transact { ops }, blob.into_bytes()).await;
+        let (partition, mut blob, mut ops) = (work[number % work.len()], Blob::default(), Vec::new());
+        let (uploads, three) =
+            (Uploads::new(client, partition), ["kept", "deleted", "from"].map(|role| name(role, number)));
+        for path in three.into_iter().chain([inside("here", number)]) {
+            let content = match old_bytes(number) {
+                bytes if bytes.len() < LARGE => blob.add(&bytes),
+                bytes => uploads
+                    .write(stream::iter([Ok(bytes.into())]), None, 1)
+                    .await
+                    .expect("nothing has failed yet"),
+            };
+            ops.push(FileOp::Write { path, content, replace: false });
+        }
+        let saved = client.call_with(partition, Transact { ops }, blob.into_bytes()).await;
         saved.expect("nothing has failed yet");
     }
 }
 
 /// It never returns. What fails here does not matter.
-async fn change(client: &Client, uploads: &RefCell<Vec<(usize, Staged)>>) {
+async fn change(client: &Client, uploads: &RefCell<Vec<Upload>>) {
+    let work: Vec<_> = client.map().of_kind(PartitionKind::Work).collect();
     for number in 0..THREES {
         let _ = client.files().delete(&name("deleted", number), false).await;
         let _ = client.files().rename(&name("from", number), &name("to", number), false).await;
         let _ = client.files().rename(&name("here", number), &name("there", number), false).await;
         let blocks = stream::iter([Ok(Bytes::from(bytes(number, LARGE)))]);
-        let staged = client.files().stage(&name("large", number), LARGE as u64, blocks).await;
-        uploads.borrow_mut().extend(staged.map(|staged| (number, staged)));
+        // Some blocks have rows before they are linked, and the others get theirs with the link.
+        let partition = work[number % work.len()];
+        let care = Uploads::new(client, partition);
+        let care = if number % 5 == 0 { care } else { care.linked_later() };
+        if let Ok(content) = care.write(blocks, None, 1).await {
+            uploads.borrow_mut().push(Upload { number, partition, content, _care: care });
+        }
         sleep(PACE).await;
     }
     pending().await
 }
 
-async fn link(client: &Client, uploads: Vec<(usize, Staged)>) {
-    for (number, staged) in uploads {
+async fn link(client: &Client, uploads: Vec<Upload>) {
+    for Upload { number, partition, content, _care } in uploads {
         let path = name("large", number);
-        match staged.link(|content| vec![FileOp::Write { path: path.clone(), content, replace: false }]).await
-        {
+        let ops = vec![FileOp::Write { path: path.clone(), content, replace: false }];
+        match client.call(partition, Transact { ops }).await {
             Ok(_) => require_whole(client, &path, bytes(number, LARGE)).await,
             Err(Error::Refused(Refusal::UploadExpired)) => count("unsafe recovery: uploads that it ended"),
             Err(error) => violate(FILES, format_args!("{path} could not be linked: {error}")),
@@ -120,13 +149,13 @@ async fn link(client: &Client, uploads: Vec<(usize, Staged)>) {
 
 async fn read_back(client: &Client) {
     for number in 0..THREES {
-        require_whole(client, &name("kept", number), bytes(number, 100)).await;
+        require_whole(client, &name("kept", number), old_bytes(number)).await;
         let moved = name("to", number);
         if !client.files().stat(&moved).await.is_err_and(|error| is_not_found(&error)) {
-            require_whole(client, &moved, bytes(number, 100)).await;
+            require_whole(client, &moved, old_bytes(number)).await;
         }
         if !client.files().stat(&name("there", number)).await.is_err_and(|error| is_not_found(&error)) {
-            require_whole(client, &inside("there", number), bytes(number, 100)).await;
+            require_whole(client, &inside("there", number), old_bytes(number)).await;
         }
     }
 }

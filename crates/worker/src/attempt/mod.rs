@@ -11,6 +11,8 @@ mod ending;
 mod growth;
 mod inputs;
 mod live_log;
+mod outputs;
+mod read_ahead;
 mod stopwatch;
 
 pub use ending::Ending;
@@ -28,6 +30,7 @@ use futures::FutureExt;
 use futures::future::Either;
 use live_log::LiveLog;
 use std::any::Any;
+use std::fmt::Display;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
@@ -51,6 +54,8 @@ const TURN_BYTES: usize = 256 << 10;
 const COOL_OFF: Duration = Duration::from_millis(500);
 /// A partition knows only roughly when a worker died, so a probation lasts this much longer here than there.
 const PROBATION_MARGIN: Duration = Duration::from_secs(2);
+
+const NO_BYTES: &str = "no replica has the bytes of an input";
 
 /// What all the attempts on one worker share.
 pub struct Workshop {
@@ -93,6 +98,7 @@ pub struct Attempt {
     /// Boxed, since most attempts are not measured.
     usage: Option<Box<Usage>>,
     draft: Draft,
+    writes_while_working: bool,
     /// The built-in kinds have none.
     live_log: Option<Arc<LiveLog>>,
     /// Set once the work has begun.
@@ -114,6 +120,14 @@ pub enum AttemptError {
 }
 
 impl AttemptError {
+    /// Says which `input` it was, if its bytes are gone.
+    pub fn of_reading(error: Error, input: impl Display) -> AttemptError {
+        match error {
+            Error::Refused(Refusal::NoBytes) => AttemptError::Failed(format!("{NO_BYTES}: {input}")),
+            error => error.into(),
+        }
+    }
+
     fn of_panic(panic: &dyn Any) -> AttemptError {
         let words = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
         let why = format!("it has met a bug in its worker: {}", words.unwrap_or("see that worker's log"));
@@ -125,12 +139,14 @@ impl From<Error> for AttemptError {
     fn from(error: Error) -> AttemptError {
         match error {
             // If the bytes were freed because the file has changed, the partition runs the task again for free.
-            Error::Refused(Refusal::NoBytes) => {
-                AttemptError::Failed("no replica has the bytes of an input".into())
-            }
+            Error::Refused(Refusal::NoBytes) => AttemptError::Failed(NO_BYTES.into()),
             Error::Refused(Refusal::Malformed(why)) => AttemptError::Failed(why.to_string()),
             Error::Unavailable { partition, .. } => AttemptError::CutOff(
                 Unanswered { partition, for_bytes: true, is_stranded: error.awaits_mending() },
+                error.to_string(),
+            ),
+            Error::OutOfReach { partition, .. } => AttemptError::CutOff(
+                Unanswered { partition, for_bytes: true, is_stranded: true },
                 error.to_string(),
             ),
             error => AttemptError::Hindered(error.to_string()),
@@ -164,6 +180,7 @@ impl Attempt {
             gpus,
             usage: None,
             draft: Draft::default(),
+            writes_while_working: false,
             live_log: None,
             stopwatch: None,
             length: Duration::ZERO,
@@ -281,6 +298,10 @@ impl Attempt {
             None => AssertUnwindSafe(kinds::run(&mut self)).catch_unwind().await,
         };
         let outcome = outcome.unwrap_or_else(|panic| Err(AttemptError::of_panic(&*panic)));
+        let outcome = match outcome {
+            Ok(outcome) if self.draft.is_saving() => Box::pin(self.await_files(0)).await.map(|()| outcome),
+            outcome => outcome,
+        };
         let outcome = self.draft.await_earlier_part().await.and(outcome);
         if outcome.is_err() {
             self.draft.discard();

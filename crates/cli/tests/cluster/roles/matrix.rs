@@ -16,6 +16,7 @@ use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::frames::Ask;
 use tablestack_protocol::procedure::{Answer, CallId, Invocation, Signature};
 use tablestack_protocol::tasks::TaskFilter;
+use tablestack_protocol::volumes::Secret;
 use tablestack_protocol::{Epoch, Misuse, PartitionId, Path, Refusal, SessionId, Stamp, Time, codec};
 
 const SECURITY: &str = include_str!("../../../../../docs/security.md");
@@ -52,9 +53,12 @@ fn requests() -> Vec<(&'static str, Ask)> {
         };
         (name, ask)
     });
+    let (holder, volume) = Default::default();
     let others = [
         ("Stat", transact(vec![stat()])),
         ("Fetch", Ask::Fetch { partition: NOWHERE, extents: Vec::new() }),
+        ("Put", Ask::Put { holder, volume, secret: Secret(0), blocks: Vec::new() }),
+        ("Get", Ask::Get { holder, volume, offset: 0, len: 0, checksum: 0 }),
         ("Status", Ask::Status { known_map: 0 }),
     ];
     procedures.chain(others).collect()
@@ -98,6 +102,8 @@ fn commands_and_sql_succeed_for_the_roles_that_may_and_tell_the_others_why_not()
     let tasks = [json!({"id": "task", "sim": {"writes": [{"path": "/made", "bytes": 3_000_000}]}})];
     cluster.with_job("run", "done", tasks).ok();
     cluster.with_job("submit", "long", [json!({"id": "task", "sim": {"sleep_ms": FOR_EVER}})]).ok();
+    // A holder that was slow to take the file gets its copy later.
+    cluster.await_health();
     let (done, long) = (cluster.path("done.jsonl"), cluster.path("long.jsonl"));
     let (watchers, submitters) = (&[Observer, Submitter, Admin][..], &[Submitter, Admin][..]);
     let commands: [(&[&str], &[Role]); 16] = [

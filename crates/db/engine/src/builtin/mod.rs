@@ -1,8 +1,12 @@
 //! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
 
+mod holders;
+mod inherited;
 mod references;
+mod review;
 mod step;
 mod uploads;
+mod volumes;
 
 use crate::dedup::MARK_EVERY_TICKS;
 use crate::txn::SystemMessage;
@@ -12,13 +16,17 @@ use tablestack_wire::builtin::{AwaitAnswer, BUILTIN};
 use tablestack_wire::cluster::{
     AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, PartitionKind,
 };
-use tablestack_wire::content::{BeginUpload, IsLive, LocateBlocks, PutBlock, TouchUploads};
+use tablestack_wire::content::{BeginUpload, IsLive, TouchUploads};
+use tablestack_wire::holders::{
+    GetProtection, Heartbeat, ListHolders, ReportHoldings, Review, SetHolderState,
+};
 use tablestack_wire::limits::KEPT_ANSWER_BYTES;
 use tablestack_wire::membership::TendMap;
 use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::repair::Phase;
 use tablestack_wire::streams::{Deliver, Trim};
-use tablestack_wire::{Epoch, Refusal, ensure};
+use tablestack_wire::volumes::{GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes};
+use tablestack_wire::{Epoch, PartitionId, Refusal, ensure};
 
 /// Long enough for a query to open an epoch, and for the partition to hear of it.
 const HOLD_TICKS: u64 = 10;
@@ -36,15 +44,25 @@ impl Service for Builtin {
         Stored::call::<HoldUnsureSaves>(),
         Stored::call::<BeginUpload>(),
         Stored::call::<TouchUploads>(),
-        Stored::call::<PutBlock>(),
+        Stored::call::<OpenVolume>(),
+        Stored::call::<TouchVolumes>(),
+        Stored::call::<NoteBlocks>(),
+        Stored::call::<Heartbeat>(),
+        Stored::call::<ReportHoldings>(),
+        Stored::call::<SetHolderState>(),
+        Stored::read::<LocateBlocks>(),
+        Stored::read::<GetSites>(),
+        Stored::read::<Review>(),
+        Stored::read::<ListHolders>(),
+        Stored::read::<GetProtection>(),
         Stored::read::<AwaitAnswer>(),
         Stored::read::<GetMap>(),
         Stored::read::<GetEpoch>(),
-        Stored::read::<LocateBlocks>(),
         Stored::read::<IsLive>(),
         Stored::message::<SystemMessage>(),
         Stored::message::<Reference>(),
         Stored::message::<references::Scan>(),
+        Stored::message::<inherited::Heirs>(),
     ];
     type Context<'a> = &'a mut Txn;
 
@@ -52,10 +70,17 @@ impl Service for Builtin {
         match occasion {
             Occasion::Tick => {
                 uploads::review(txn);
+                inherited::on_tick(txn);
                 review_answers(txn);
+                if txn.here() == PartitionId::MAP {
+                    txn.watch_holders();
+                }
+                let (volumes, policy) = txn.system.volumes_mut();
+                volumes.on_tick(&policy);
             }
             // Before the first election there is no history that could have been undone.
             Occasion::Elected { last_term: 1.. } => step::on_election(txn),
+            Occasion::Upgraded { .. } => inherited::on_upgrade(txn),
             Occasion::Repair(phase) => references::on_phase(txn, phase),
             _ => {}
         }
@@ -79,23 +104,31 @@ impl Handle<Builtin> for SystemMessage {
             | SystemMessage::UploadFreed(_)
             | SystemMessage::RepeatUploadFreed(..)
             | SystemMessage::UploadFreedAgain(_)
+            | SystemMessage::FreeRest(_)
             | SystemMessage::UploadDoubted(..)
             | SystemMessage::UploadAbandoned(..)
                 if is_repairing => {}
             SystemMessage::FreeExtent(address) => content.free_extent(address),
             SystemMessage::UploadLinked(upload) => _ = content.unlinked.remove(&upload),
-            SystemMessage::UploadFreed(upload) => content.release_upload(upload),
+            SystemMessage::UploadFreed(upload) => txn.release_upload(upload),
+            SystemMessage::FreeRest(upload) => txn.free_blocks(upload),
+            SystemMessage::Holder(holder, row) => txn.on_holder(holder, row),
             SystemMessage::RepeatUploadFreed(upload, stripes) => {
                 stripes.into_iter().for_each(|to| txn.send(to, &SystemMessage::UploadFreedAgain(upload)))
             }
             SystemMessage::UploadFreedAgain(upload) if content.shared_uploads.contains(&upload) => {}
-            SystemMessage::UploadFreedAgain(upload) => content.free_blocks(upload),
-            SystemMessage::UploadDoubted(upload, _) if content.uploads.contains(&upload) => {}
+            SystemMessage::UploadFreedAgain(upload) => txn.free_blocks(upload),
             SystemMessage::UploadDoubted(upload, asked_at) => {
                 txn.send(from.partition, &SystemMessage::UploadAbandoned(upload, asked_at))
             }
-            SystemMessage::UploadAbandoned(upload, asked_at) => uploads::on_abandoned(txn, upload, asked_at),
-            SystemMessage::Map(map) => txn.system.map = map,
+            SystemMessage::UploadAbandoned(upload, asked_at) => {
+                inherited::on_abandoned(txn, upload, asked_at)
+            }
+            SystemMessage::Map(map) => {
+                let copies = txn.copies();
+                txn.system.map = map;
+                txn.review_copies(copies);
+            }
             SystemMessage::Full => txn.on_full(from.partition),
             SystemMessage::Greeting | SystemMessage::Unused8 | SystemMessage::Unused10 => {}
             SystemMessage::AskIfInStep(at) => txn.send(from.partition, &SystemMessage::InStep(at)),

@@ -27,6 +27,7 @@ mod mailbags;
 mod part;
 mod queue;
 mod queues;
+mod reach;
 mod ready;
 mod referrals;
 mod roster;

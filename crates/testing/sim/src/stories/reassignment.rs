@@ -10,6 +10,7 @@ use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::limits::MAX_LOSSES;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, NodeId, PartitionId};
+use tablestack_scheduler::Fate;
 use tokio::time::sleep;
 
 const PROMISED: Duration = Duration::from_secs(10);
@@ -113,6 +114,17 @@ fn sound_tasks_all_run_again_however_often_their_worker_dies() {
     });
 }
 
+/// Each lasts four times the task's longest lost attempt and 7 s, and the next begins within 3 s.
+fn probations(sim: &Sim, job: JobId) -> Duration {
+    let world = sim.world();
+    let parts = world.work_databases().filter_map(|database| os(database).scheduler.parts.get(&job));
+    let lost_ms = parts.flat_map(|part| part.tasks.iter_from(0)).filter_map(|(_, task)| match &task.fate {
+        Fate::Pending(pending) => Some(pending.history.as_ref()?.longest_lost_ms),
+        _ => None,
+    });
+    lost_ms.map(|ms| Duration::from_millis(4 * u64::from(ms) + 10_000)).sum()
+}
+
 #[test]
 fn a_task_that_kills_its_workers_fails_and_takes_no_other_with_it() {
     // For how long it runs before each kill.
@@ -135,8 +147,17 @@ fn a_task_that_kills_its_workers_fails_and_takes_no_other_with_it() {
                 workers.restart(0);
             }
             assert_eq!(deaths, MAX_LOSSES, "{fuse:?}");
-            sleep(Duration::from_secs(600)).await;
-            assert_eq!(count(sim, sound, TaskState::Running), 8, "{fuse:?}");
+            // The probations run one after another, and their lengths depend on the order in which the tasks ran.
+            let deadline = sim.now() + probations(sim, sound) + PROMISED;
+            let mut steady_since = sim.now();
+            // A task that must wait is leased and returned, and counts as running for a moment.
+            while sim.now() < steady_since + PROMISED {
+                if count(sim, sound, TaskState::Running) + count(sim, sound, TaskState::Done) < 8 {
+                    assert!(sim.now() < deadline && count(sim, sound, TaskState::Failed) == 0, "{fuse:?}");
+                    steady_since = sim.now();
+                }
+                sleep(10 * POLL).await;
+            }
         });
     }
 }

@@ -1,6 +1,9 @@
 //! Uploads that meet a full disk or an outage on their way.
 
-use super::{cut_power, first_of, links, processes, stores, tell, tell_with, with_tcp};
+use super::{
+    await_blocks, cut_power, first_of, links, processes, set_room, shrink_disks, stores, tell, tell_with,
+    with_tcp,
+};
 use crate::sim::Sim;
 use crate::workers::Workers;
 use crate::{Climate, Scenario};
@@ -9,29 +12,26 @@ use tablestack_client::Client;
 use tablestack_client::growing::Feeder;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::NodeId;
-use tablestack_protocol::cluster::{PartitionKind, Resource};
+use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::growing::ConstantId;
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::limits::BLOCK_BYTES;
-use tablestack_replica::Shortage;
+use tablestack_sim_core::world::Endpoint;
 use tokio::time::sleep;
 
 /// Longer than an upload lasts untouched.
 const OUTAGE: Duration = Duration::from_secs(45);
-const FULL: Shortage = Shortage { severe: false, of: Resource::Disk, node: NodeId(3) };
 
-async fn await_blocks(sim: &Sim, count: usize) {
-    while sim.world().databases().map(|it| it.content.blocks.len()).sum::<usize>() < count {
-        sleep(Duration::from_millis(1)).await;
-    }
+async fn submit_writer(client: &Client, bytes: u64) -> Job {
+    let line = format!(r#"{{"id":"t","sim":{{"writes":[{{"path":"/out","bytes":{bytes}}}]}}}}"#);
+    submit(client, "job", line.as_bytes(), Pace::default()).await.unwrap()
 }
 
-/// Submits a task that writes so many bytes, and fills a disk once it has saved more than a window of them.
+/// Submits a task that writes so many bytes, and fills the disks once it has saved more than a window of them.
 async fn fill_a_disk_under(sim: &Sim, client: &Client, bytes: u64) -> Job {
-    let line = format!(r#"{{"id":"t","sim":{{"writes":[{{"path":"/out","bytes":{bytes}}}]}}}}"#);
-    let job = submit(client, "job", line.as_bytes(), Pace::default()).await.unwrap();
+    let job = submit_writer(client, bytes).await;
     await_blocks(sim, 20).await;
-    sim.world().store(FULL.node).set_shortage(Some(FULL));
+    set_room(sim, false);
     job
 }
 
@@ -46,7 +46,7 @@ fn a_task_that_holds_little_of_a_full_disk_waits_long_and_runs_once() {
         let job = fill_a_disk_under(sim, &client, 50_000_000).await;
         sleep(Duration::from_secs(200)).await;
         assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
-        sim.world().store(FULL.node).set_shortage(None);
+        set_room(sim, true);
         client.jobs().wait(&job, |_| {}).await.unwrap();
         assert_eq!(attempts(&client, &job).await, 1);
         assert_eq!(client.files().read(&"/out".parse().unwrap()).await.unwrap().len(), 50_000_000);
@@ -57,7 +57,7 @@ fn a_task_that_holds_little_of_a_full_disk_waits_long_and_runs_once() {
 #[test]
 fn a_task_that_holds_a_tenth_of_a_full_disk_gives_it_back_after_some_minutes() {
     tell(async |sim, client| {
-        sim.world().store(FULL.node).disk_bytes = 250 << 20;
+        shrink_disks(sim, 250 << 20).await;
         let _workers = Workers::start(sim);
         let job = fill_a_disk_under(sim, &client, 100_000_000).await;
         sleep(Duration::from_secs(100)).await;
@@ -71,21 +71,44 @@ fn a_task_that_holds_a_tenth_of_a_full_disk_gives_it_back_after_some_minutes() {
 fn a_task_whose_file_is_larger_than_the_disks_does_not_wait_for_room() {
     tell(async |sim, client| {
         let _workers = Workers::start(sim);
-        let job = fill_a_disk_under(sim, &client, 1 << 50).await;
+        submit_writer(&client, 1 << 50).await;
         sleep(Duration::from_secs(30)).await;
-        assert_eq!(attempts(&client, &job).await, 2);
+        assert_eq!(client.jobs().get("job").await.unwrap().progress.failed, 1);
+        assert_eq!(sim.world().volumes(Endpoint::Store(NodeId(3))).bytes(), 0);
     });
+}
+
+#[test]
+fn a_task_pays_no_round_trip_for_each_of_its_many_files() {
+    const FILES: u32 = 240;
+    const ROUND_TRIP: Duration = Duration::from_millis(10);
+    tell_with(
+        |scenario| Scenario { latency_ms: 5, ..scenario },
+        async |sim, client| {
+            let _workers = Workers::start(sim);
+            let list = |item: fn(u32) -> String| Vec::from_iter((0..FILES).map(item)).join(",");
+            // Small files lie between the large ones, and must not cut the window short.
+            let writes = list(|n| {
+                format!(r#"{{"path":"/d/{n}","bytes":{}}}"#, [70_000, 70_000, 5_000][n as usize % 3])
+            });
+            let reads = list(|n| format!(r#""/d/{n}""#));
+            for (name, files) in [("writes", writes), ("reads", reads)] {
+                let line = format!(r#"{{"id":"t","sim":{{"{name}":[{files}]}}}}"#);
+                let job = submit(&client, name, line.as_bytes(), Pace::default()).await.unwrap();
+                client.jobs().wait(&job, |_| {}).await.unwrap();
+                let task = client.jobs().explain(&job, "t").await.unwrap().explanation.task;
+                let took = task.ended_at.unwrap().since(task.started_at.unwrap());
+                assert!(task.attempts == 1 && task.error.is_none(), "{task:?}");
+                assert!(took < ROUND_TRIP * FILES / 5, "its {name} took {took:?}");
+            }
+        },
+    );
 }
 
 /// A patient feeder saves a large constant, and `outage` strikes once some blocks of that are saved.
 fn save_a_constant_despite(outage: impl AsyncFnOnce(&Sim, &Client)) {
     tell_with(
-        |scenario| Scenario {
-            climate: Climate::Storm,
-            replicas: 1,
-            bulk_partitions: 1,
-            ..with_tcp(scenario)
-        },
+        |scenario| Scenario { climate: Climate::Storm, replicas: 1, holders: 1, ..with_tcp(scenario) },
         async |sim, client| {
             let client = client.with_timeout(Duration::from_secs(300));
             let job = client.jobs().begin("job", false).await.unwrap();

@@ -1,0 +1,158 @@
+//! The table of holders. The map partition keeps it, and sends each change to all owners of volumes.
+
+pub(crate) mod placement;
+mod rings;
+
+use serde::{Deserialize, Serialize};
+use tablestack_schema::Row;
+use tablestack_tables::{Tables, Tree};
+use tablestack_wire::cluster::{Alert, Health, StoreState};
+use tablestack_wire::holders::Holder;
+use tablestack_wire::{HolderId, Name};
+
+/// So many holders are named in alerts.
+const ALERTS: usize = 16;
+
+/// Totals over the holders.
+#[derive(Clone, Default, Tables)]
+#[variables(name = "holder_totals")]
+pub struct Holders {
+    /// Every holder that the cluster has had.
+    #[table(key(holder))]
+    pub holders: Tree<HolderId, Holder>,
+    /// The holders that can take a new volume, in the orders from which volumes draw them.
+    #[table(key(ring, position, holder))]
+    holder_rings: Tree<(u8, u64, HolderId), ()>,
+    /// On partition 0: what it has last heard from each holder.
+    #[table(key(holder))]
+    pub(crate) heartbeats: Tree<HolderId, Heard>,
+    /// How many separate holders are not removed.
+    pub(crate) separate: u64,
+    /// How many stores' holders are removed.
+    pub(crate) removed_stores: u64,
+    /// How many holders are active and up.
+    pub(crate) serving: u64,
+    /// Their room together, in MiB.
+    room_mib: u64,
+    /// The tick at which the partition last heard that a holder was up again.
+    pub last_return: u64,
+    /// On partition 0: the version of the map that the stores' holders agree with.
+    pub(crate) map_version: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
+pub(crate) struct Heard {
+    /// The tick of its last heartbeat.
+    pub at: u64,
+    /// After so many ticks of silence it is dead.
+    pub dead_after: u64,
+    /// The room that the owners were last told.
+    pub told_room_bytes: u64,
+}
+
+impl Holders {
+    /// A store may hold volumes of format 11 before it has a row. A separate holder lacks one only if an unsafe recovery
+    /// has taken it, and the holder has not been heard since.
+    pub fn standing(&self, holder: HolderId) -> (StoreState, Health) {
+        match self.holders.get(&holder) {
+            Some(row) => (row.state, row.health),
+            None if holder.store().is_some() => (StoreState::Active, Health::Silent),
+            None => (StoreState::Active, Health::Dead),
+        }
+    }
+
+    pub fn is_removed(&self, holder: HolderId) -> bool {
+        self.standing(holder).0 == StoreState::Removed
+    }
+
+    /// Whether its volumes need no other holder in its place.
+    pub fn stays(&self, holder: HolderId) -> bool {
+        matches!(self.standing(holder), (StoreState::Active, Health::Up | Health::Silent))
+    }
+
+    /// The holders that have a row, and [stay](Self::stays).
+    pub(crate) fn staying(&self) -> impl Iterator<Item = HolderId> {
+        self.holders.iter().map(|&(holder, _)| holder).filter(|&holder| self.stays(holder))
+    }
+
+    /// What an operator should know of the separate holders. Each store speaks for its own.
+    pub(crate) fn alerts(&self) -> impl Iterator<Item = Alert> {
+        let separate =
+            self.holders.iter().filter(|(id, row)| id.store().is_none() && row.state != StoreState::Removed);
+        let alerts = separate.filter_map(|(_, row)| {
+            let (kind, detail) = match row.health {
+                Health::Dead => (
+                    "holder_dead",
+                    "its volumes are copied elsewhere; start it, or see `tablestack node remove`",
+                ),
+                _ if row.state != StoreState::Active => return None,
+                Health::Silent => (Alert::HOLDER_SILENT, "it does not answer; start it again"),
+                Health::Up if row.unchecked_bytes > 0 => {
+                    (Alert::HOLDER_CHECKING, "it is verifying its volumes")
+                }
+                Health::Up if row.room_bytes == 0 => {
+                    ("holder_full", "it takes no blocks; delete files, or add holders")
+                }
+                Health::Up => return None,
+            };
+            Some(Alert {
+                kind: Name::new_static(kind),
+                subject: row.name.clone(),
+                detail: Name::new_static(detail),
+            })
+        });
+        // Those that make the cluster degraded must not be crowded out.
+        let (urgent, others): (Vec<_>, Vec<_>) =
+            alerts.partition(|it| [Alert::HOLDER_SILENT, Alert::HOLDER_CHECKING].contains(&&*it.kind));
+        urgent.into_iter().chain(others).take(ALERTS)
+    }
+
+    pub fn is_up(&self, holder: HolderId) -> bool {
+        matches!(self.standing(holder), (StoreState::Active | StoreState::Draining, Health::Up))
+    }
+
+    pub fn serves(&self, holder: HolderId) -> bool {
+        self.holders.get(&holder).is_some_and(serves)
+    }
+
+    pub(crate) fn is_full(&self, holder: HolderId) -> bool {
+        self.holders.get(&holder).is_some_and(|row| row.room_bytes == 0)
+    }
+
+    /// About how much more content the holders could take, with so many copies of it.
+    pub(crate) fn room_for(&self, copies: usize) -> u64 {
+        (self.room_mib / self.serving.clamp(1, copies as u64)).saturating_mul(1 << 20)
+    }
+
+    /// The same if they were all empty and up.
+    pub(crate) fn capacity_for(&self, copies: usize) -> u64 {
+        let disks = self.holders.iter().filter(|(_, row)| row.state == StoreState::Active);
+        let (count, mib) =
+            disks.fold((0, 0), |(count, mib), (_, row)| (count + 1, mib + (row.disk_bytes >> 20)));
+        (mib / count.clamp(1, copies as u64)).saturating_mul(1 << 20)
+    }
+
+    /// Writes a row, and keeps the rings and the totals in step.
+    pub(crate) fn set(&mut self, holder: HolderId, row: Holder) {
+        let old = self.holders.get(&holder).filter(|old| serves(old));
+        let [old, new] = [old, Some(&row).filter(|row| serves(row))].map(|row| {
+            let keys = row.filter(|row| row.room_bytes > 0).map(|row| rings::keys_of(holder, row));
+            let room_mib = row.map_or(0, |row| row.room_bytes.div_ceil(1 << 20));
+            (keys.unwrap_or_default(), u64::from(row.is_some()), room_mib)
+        });
+        if old.0 != new.0 {
+            old.0.iter().for_each(|key| _ = self.holder_rings.remove(key));
+            new.0.iter().for_each(|&key| _ = self.holder_rings.insert(key, ()));
+        }
+        self.serving = self.serving - old.1 + new.1;
+        self.room_mib = (self.room_mib.saturating_sub(old.2)).saturating_add(new.2);
+        let counts = |row: &Holder| u64::from((row.state == StoreState::Removed) == holder.store().is_some());
+        let total = if holder.store().is_some() { &mut self.removed_stores } else { &mut self.separate };
+        *total = *total + counts(&row) - self.holders.get(&holder).map_or(0, counts);
+        self.holders.insert(holder, row);
+    }
+}
+
+fn serves(row: &Holder) -> bool {
+    (row.state, row.health) == (StoreState::Active, Health::Up)
+}
