@@ -15,8 +15,20 @@ A dispatch merges the first entries of each shape and owner in heaps, and looks 
 
 Owners are a level of their own, with a row that sums their jobs' slots. The time of an owner's last lease breaks ties: without it, a thousand jobs that have never run would all go before another owner's second task.
 
+**Figures.** 30,000 empty tasks wait behind a job that holds all 256 slots, which is then cancelled. Three stores, release builds side by side, one run, at a load of about 60.
+
+| | as 1 job, before and after | as 1,500 jobs, before | after |
+| --- | --- | --- | --- |
+| the stores' cores while the tasks wait | 0.56 | 5.10 | 0.55 |
+| the stores' CPU a task | 0.05 ms | 0.61 ms | 0.18 ms |
+
+The target for that last figure is twice the cost of one job. What is left was not profiled. Each of those jobs has about one task on a partition, and pays there for a part and its reports.
+
 **What went wrong.** Seeds 10 and 277 with `--needs` never ended. The smallest task of a shape could have an older claim than the shape's first, and ask for the only worker with it.
 The first has its turn before, and would yield that worker to the next partition. Both seeds end since the smallest task's claim counts as no older than the first's.
 
 **What remains.** An entry still costs one lookup for each shape and owner that waits, and one for each claim, also when no slot is free. A job with tasks of 64 widths moves 64 entries when its share changes.
 Owners get even shares within each partition. Workers are shared evenly between the partitions that have a backlog, so an owner whose tasks all lie on one partition gets less than one whose tasks lie on all.
+
+Empty tasks of 1 to 1,500 MB on two workers of 8 slots and 8 GB take 1.3 s for 10,000, before and after, against 0.8 s at 100 MB each. So the queues were not the cause of that.
+A reservation holds its memory, and a worker whose memory is full therefore has no reserve.

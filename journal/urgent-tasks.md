@@ -36,6 +36,10 @@ Holding slots for *every* higher want was rejected by reasoning: fifteen wants o
 | 8 workers of 64 slots | 6.3 s | 36.8 s, 20,110 moves | 6.7 s, 3,178 moves |
 | 12 workers | 5.7 s | 30.4 s | 6.2 s |
 
+On a real cluster of 16 workers, at a load of over 100 and side by side, the job took 7.8 and 7.9 s before, and 4.7 and 4.7 s after. With one priority it took 4.6 to 5.1 s.
+A backlog with 19 priorities kept 91% of the slots busy, before and after.
+
+The simulator's check of idle slots had missed this, since each worker did start a task now and then. It now also checks that no task waits for 1.5 s while there are slots for all.
 With 16 workers and quick disks the simulator showed nothing: each partition kept its worker, so none ever asked.
 
 **What remains.** A want is repeated at each tick, and a partition that has sent enough workers for it forgets it until then. A slot that comes free in that 100 ms, or before the want has arrived, can go to a lesser task.

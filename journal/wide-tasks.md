@@ -33,6 +33,13 @@ My guess had been that filling would do. It is the order that counts: tasks of l
 | even; 16, 8 | not run | not run | 78% | 89% |
 | tailed; 16, 4 | 49% | 59% | 57% | about 60% |
 
+On real clusters of 16 partitions, with even tasks, release builds side by side, one run each at a load of about 100. The jobs were verified, and the share is of the whole job's time.
+
+| workers of 64 slots; tasks | before | after |
+| --- | --- | --- |
+| 32; 96,000 | 76% | 92% |
+| 4; 24,000 | 71% | 89% |
+
 **What failed.**
 
 - At first only the worker filled gaps, and the rows promoted in order. Running fillers then counted as waiting, so too few were sent. Both now call one function.

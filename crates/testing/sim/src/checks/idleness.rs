@@ -5,6 +5,7 @@
 //!
 //! A task with needs may wait while amounts are earmarked for another, but not beside a fitting worker that runs nothing.
 
+use super::plenty::Plenty;
 use crate::promise::PROGRESS;
 use crate::sim::{Sim, os};
 use std::cmp::Reverse;
@@ -29,9 +30,10 @@ type Ready = (u32, JobId, PartitionId, TaskNumber, Time);
 
 pub async fn watch_idleness(sim: &Sim) {
     let (mut idle, mut ready, mut last_starts) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-    let mut neglected = BTreeMap::new();
+    let (mut neglected, mut plenty) = (BTreeMap::new(), Plenty::default());
     while sim.is_stormy() {
         sleep(SAMPLE_EVERY).await;
+        plenty.check(sim);
         let (world, now) = (sim.world(), sim.now());
         idle = first_seen(idle_workers(&world, &mut last_starts), &idle, now);
         let (plain, needy): (Vec<_>, Vec<_>) =

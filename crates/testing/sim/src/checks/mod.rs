@@ -5,6 +5,7 @@ mod idleness;
 mod inspector;
 mod leases;
 mod losses;
+mod plenty;
 mod reserves;
 mod stall;
 mod strangers;
@@ -14,5 +15,7 @@ pub use idleness::watch_idleness;
 pub use inspector::Inspector;
 pub use leases::{Leases, await_reassignment};
 pub use losses::Losses;
+#[cfg(test)]
+pub use plenty::Plenty;
 pub use reserves::watch_reserves;
 pub use stall::describe_stall;

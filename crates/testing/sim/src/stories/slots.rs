@@ -2,17 +2,19 @@
 
 use super::{tell_with, with_tcp};
 use crate::Scenario;
+use crate::checks::Plenty;
 use crate::sim::{Sim, os};
 use crate::workers::Workers;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::time::Duration;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::jobs::JobState;
 use tablestack_protocol::tasks::TaskState;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 const SLOTS: u32 = 64;
 
@@ -48,7 +50,15 @@ fn run(
         let _workers = Workers::start(sim);
         sleep(Duration::from_secs(2)).await;
         let job = submit(&client, "job", file.as_bytes(), Pace::default()).await.unwrap();
-        assert_eq!(client.jobs().wait(&job, |_| {}).await.unwrap().state, JobState::Done);
+        let (jobs, mut plenty) = (client.jobs(), Plenty::default());
+        let mut end = pin!(jobs.wait(&job, |_| {}));
+        let ended = loop {
+            match timeout(Duration::from_millis(250), &mut end).await {
+                Ok(ended) => break ended.unwrap(),
+                Err(_) => plenty.check(sim),
+            }
+        };
+        assert_eq!(ended.state, JobState::Done);
         run = measure(sim);
     });
     run
