@@ -64,7 +64,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Slots](moving-workers.md) | A whole worker stays at one partition at a time | reasoning |
 | [Reserves](reserves.md) | A worker holds tasks ahead of its slots, sizes that reserve in time, and returns what waits too long | measured |
 | [Memory, GPUs and labels](resources.md) | Workers lend them like slots. A large task earmarks amounts at every partition, and idles no core | measured in the simulator |
-| [The ready queues](ready-queues.md) | An index of all jobs' queues by shape and owner, so that a job that waits costs nothing | measured |
+| [The ready queues](ready-queues.md) | An index of all jobs' queues by footprint and owner, so that a job that waits costs nothing | measured |
 | [Spreading bulky tasks](spreading-bulky-tasks.md) | A job whose tasks move many bytes uses all workers, and other jobs stay packed | simulated |
 | [Wide tasks](wide-tasks.md) | A backlog of wide tasks runs widest first, and narrow ones fill the gaps | measured |
 | [Priority across partitions](urgent-tasks.md) | A partition gives its next free slot to a more urgent task elsewhere | measured |

@@ -92,7 +92,7 @@ impl Scheduler {
                 break;
             }
             self.wait_for_room(txn, dispatch, queue, &needs);
-            turns.leave_out_shape(self);
+            turns.leave_out_footprint(self);
         }
         if let Some(queue) = turns.first().filter(|queue| queue.width() > 1 || queue.has_needs()) {
             self.claims.make(queue.job, queue.head, txn.ticks());

@@ -36,7 +36,7 @@ impl Scheduler {
             let needs = self.needs_at(job, head);
             let has_room = |offer: &Offer| self.has_room(&dispatch.shortage, offer.session, &needs);
             let Some(largest) = dispatch.pool.iter().position(has_room) else {
-                turns.leave_out_shape(self);
+                turns.leave_out_footprint(self);
                 continue;
             };
             if self.fetches_enough(cx.txn, job, head.number, staging_limit) {

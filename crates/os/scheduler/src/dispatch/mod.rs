@@ -1,11 +1,11 @@
 //! Granting leases, at the end of every entry, and finding the workers for that.
 //!
-//! From the bottom up: `listing` keeps the queues up to date, `turns` says whose turn it is, and `start` starts one task. `inquiries` and `searches` look
-//! after the tasks that must avoid some nodes. `pool` has the slots on offer, and `urgent` gives some of them up to
-//! other partitions. `needs` matches tasks to memory, resources and labels.
-//! `claims` keeps slots for tasks that cannot start at once, `gaps` fills those that they leave over,
-//! `reserves` leases tasks ahead of their slots,
-//! and `slots` gives out all free slots, with `spreading` for tasks that move many bytes. `wants` says what is still lacking, and the `balancer` asks for it.
+//! From the bottom up: `listing` keeps the queues up to date, `turns` says whose turn it is, and `start` starts one task.
+//! `inquiries` and `searches` look after the tasks that must avoid some nodes. `pool` has the slots on offer, and `urgent`
+//! gives some of them up to other partitions. `needs` matches tasks to memory, resources and labels, and `spreading`
+//! places those that move many bytes. `claims` keeps slots for tasks that cannot start at once, and `gaps` fills what
+//! those leave over. `reserves` leases tasks ahead of their slots, and `slots` gives out all free slots. `wants` says
+//! what is still lacking, and the `balancer` asks for it.
 
 mod balancer;
 mod claims;

@@ -91,7 +91,7 @@ impl Scheduler {
             };
             let Some(roomiest) = dispatch.pool.iter().position(suits) else {
                 self.wait_for_room(cx.txn, dispatch, queue, &needs);
-                turns.leave_out_shape(self);
+                turns.leave_out_footprint(self);
                 continue;
             };
             if !self.task(job, head.number).is_some_and(Task::may_be_reserved) {

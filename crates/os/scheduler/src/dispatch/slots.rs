@@ -87,7 +87,7 @@ impl Scheduler {
                 turns.advance(self, true);
             } else {
                 self.wait_for_room(cx.txn, dispatch, queue, &needs);
-                turns.leave_out_shape(self);
+                turns.leave_out_footprint(self);
             }
         }
         self.keep_promises(cx.txn, dispatch);

@@ -64,7 +64,9 @@ impl Scheduler {
         (its_tasks, its_workers): (u64, u64),
     ) {
         let (tasks, workers) = self.load(txn.ticks());
-        let is_lighter = 5 * tasks * its_workers < 4 * its_tasks * workers.saturating_sub(1) || tasks == 0;
+        let is_lighter = its_workers.saturating_mul(5 * tasks)
+            < its_tasks.saturating_mul(4 * workers.saturating_sub(1))
+            || tasks == 0;
         let has_waiting = self.queues.levels.lowest_priority().is_some() || !self.referrals.is_empty();
         if !is_lighter || has_waiting || self.staging > 0 {
             return;

@@ -2,13 +2,14 @@
 //!
 //! The highest priority goes first; within it the oldest [claim](super::claims); or else the owner that holds the fewest
 //! slots, and of its jobs the one that holds the fewest. Within a job the task that comes first in its file goes first,
-//! which finishes what has been started before starting more. But in a *descent* the widest takes the turns of the narrower.
+//! which finishes what has been started before starting more.
+//! But in a *descent* the widest takes the turns of the narrower.
 //!
-//! Thousands of jobs may wait, and the [queues](crate::tables::Queues) have them in order for each shape and owner. A
+//! Thousands of jobs may wait, and the [queues](crate::tables::Queues) have them in order for each footprint and owner. A
 //! dispatch merges those lists in a heap for each owner. It *draws* a job only when its row comes to the top, and from
 //! then on follows the job's queues itself.
 
-use crate::tables::{QueueKey, QueueRow, Scheduler, Shape, Share};
+use crate::tables::{Footprint, QueueKey, QueueRow, Scheduler, Share};
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
@@ -80,7 +81,7 @@ struct Rank {
 enum Source {
     /// A job that has been drawn, by its position in [`Turns::heads`].
     Drawn(usize),
-    /// The smallest task of a shape whose first task did not fit.
+    /// The smallest task of a footprint whose first task did not fit.
     Smallest(Head),
     /// It stands for the rows behind it too.
     Listed(QueueRow),
@@ -98,8 +99,8 @@ pub(crate) struct Turns {
     lines: BTreeMap<Owner, Line>,
     drawn: BTreeSet<JobId>,
     heads: Vec<BinaryHeap<Head>>,
-    /// The shapes that fit nowhere, each with the queue that showed it.
-    unfit: BTreeMap<Shape, Queue>,
+    /// The footprints that fit nowhere, each with the queue that showed it.
+    unfit: BTreeMap<Footprint, Queue>,
     /// It is at the top of that owner's line.
     first: Option<(Owner, Rank, Head)>,
 }
@@ -112,7 +113,7 @@ impl Turns {
     /// Only the tasks of at most so many slots get turns.
     pub fn up_to(widest: u32, scheduler: &Scheduler, ticks: u64) -> Turns {
         let mut turns = Turns { ticks, widest, ..Turns::default() };
-        let firsts = scheduler.queues.firsts().take_while(|row| row.shape.slots <= widest);
+        let firsts = scheduler.queues.firsts().take_while(|row| row.footprint.slots <= widest);
         firsts.for_each(|row| turns.add_row(scheduler, row));
         let claims = scheduler.claims.places().filter(|(_, place)| place.slots <= widest);
         claims.for_each(|(job, _)| turns.draw(scheduler, job));
@@ -153,7 +154,7 @@ impl Turns {
                 self.heads[position].push(Head::new(next, claim, if inherits { turn } else { next.number }));
             }
             self.put_back(owner, rank, position);
-        } else if let Some(&first) = self.unfit.get(&place.shape())
+        } else if let Some(&first) = self.unfit.get(&place.footprint())
             && let Some(next) = scheduler.smallest(first).filter(|it| (it.job, it.head) != (job, place))
         {
             self.add_smallest(scheduler, next);
@@ -167,10 +168,10 @@ impl Turns {
         self.settle(scheduler);
     }
 
-    /// The first task fits nowhere. So no other of its shape gets a turn, unless it needs less memory.
-    pub fn leave_out_shape(&mut self, scheduler: &mut Scheduler) {
+    /// The first task fits nowhere. So no other of its footprint gets a turn, unless it needs less memory.
+    pub fn leave_out_footprint(&mut self, scheduler: &mut Scheduler) {
         let Some(first @ Queue { head, .. }) = self.drop_first() else { return };
-        if let Entry::Vacant(unfit) = self.unfit.entry(head.shape())
+        if let Entry::Vacant(unfit) = self.unfit.entry(head.footprint())
             && let Some(smallest) =
                 scheduler.smallest(*unfit.insert(first)).filter(|it| it.head.class < head.class)
         {
@@ -179,7 +180,7 @@ impl Turns {
         self.settle(scheduler);
     }
 
-    /// For each shape that has not been left out, some queues: the first of each owner, and the one with the smallest task.
+    /// For each footprint that has not been left out, some queues: the first of each owner, and the one with the smallest task.
     pub fn into_queues(self, scheduler: &mut Scheduler) -> Vec<Queue> {
         let (mut queues, mut smallest) = (Vec::new(), Vec::new());
         for Reverse(Rank { job, source, .. }) in self.lines.into_values().flat_map(|line| line.ranks) {
@@ -189,16 +190,16 @@ impl Turns {
                 Source::Listed(row) => {
                     let mut rows = successors(Some(row), |&it| scheduler.queues.behind(it));
                     let undrawn = rows.find(|row| !self.drawn.contains(&row.job));
-                    queues.extend(undrawn.and_then(|QueueRow { job, shape, .. }| {
-                        let head = scheduler.parts.get(&job)?.first_from(shape.first_place())?;
+                    queues.extend(undrawn.and_then(|QueueRow { job, footprint, .. }| {
+                        let head = scheduler.parts.get(&job)?.first_from(footprint.first_place())?;
                         Some(Queue { job, head, claimed_at: None })
                     }));
                 }
             }
         }
-        queues.retain(|queue| !self.unfit.contains_key(&queue.head.shape()));
+        queues.retain(|queue| !self.unfit.contains_key(&queue.head.footprint()));
         let with_memory = queues.iter().filter(|queue| queue.head.class.has_memory());
-        let firsts = BTreeMap::from_iter(with_memory.map(|&queue| (queue.head.shape(), queue)));
+        let firsts = BTreeMap::from_iter(with_memory.map(|&queue| (queue.head.footprint(), queue)));
         smallest.extend(firsts.into_values().filter_map(|first| scheduler.smallest(first)));
         queues.extend(smallest);
         queues
@@ -289,13 +290,13 @@ impl Turns {
                 Source::Smallest(head) => self.first = Some((owner, rank, head)),
                 Source::Drawn(position) => {
                     self.first = self.heads[position].peek().map(|&head| (owner, rank, head));
-                    if self.first().is_some_and(|queue| self.unfit.contains_key(&queue.head.shape())) {
+                    if self.first().is_some_and(|queue| self.unfit.contains_key(&queue.head.footprint())) {
                         self.drop_first();
                     }
                 }
                 Source::Listed(row) => {
                     line.ranks.pop();
-                    if !self.unfit.contains_key(&row.shape) {
+                    if !self.unfit.contains_key(&row.footprint) {
                         scheduler.queues.behind(row).into_iter().for_each(|it| self.add_row(scheduler, it));
                         self.draw(scheduler, row.job);
                     }
@@ -306,15 +307,15 @@ impl Turns {
 }
 
 impl Scheduler {
-    /// The task that needs the least memory in the shape of this `first` one, in any job.
+    /// The task that needs the least memory in the footprint of this `first` one, in any job.
     ///
     /// Its turn comes only after the first's, so its claim counts as no older. Otherwise it could win a worker from
     /// another partition, which the first would yield again at once.
     fn smallest(&mut self, first: Queue) -> Option<Queue> {
-        let shape = first.head.shape();
+        let footprint = first.head.footprint();
         loop {
-            let (job, listed) = self.queues.smallest(shape)?;
-            match self.parts.get(&job).and_then(|part| part.smallest(shape)) {
+            let (job, listed) = self.queues.smallest(footprint)?;
+            match self.parts.get(&job).and_then(|part| part.smallest(footprint)) {
                 Some(head) if (QueueKey { number: 0, ..head }) == listed => {
                     let claims = self.claims.since(job, head).zip(first.claimed_at);
                     return Some(Queue {

@@ -36,9 +36,9 @@ impl Scheduler {
         if queues.is_empty() {
             return Vec::new();
         }
-        let shape = |queue: &Queue| QueueKey { number: 0, ..queue.head };
-        queues.sort_by_key(|queue| (shape(queue), Reverse(queue.waited(ticks))));
-        queues.dedup_by_key(|queue| shape(queue));
+        let footprint = |queue: &Queue| QueueKey { number: 0, ..queue.head };
+        queues.sort_by_key(|queue| (footprint(queue), Reverse(queue.waited(ticks))));
+        queues.dedup_by_key(|queue| footprint(queue));
         queues.sort_by_key(|queue| Reverse((queue.priority(), queue.waited(ticks))));
         if queues.len() > NEEDS_ASKED_FOR {
             let others = &mut queues[NEEDS_ASKED_FOR / 2..];

@@ -61,7 +61,7 @@ pub(crate) use health::Standing;
 pub use health::{Health, Verdict};
 pub(crate) use part::OtherLog;
 pub use part::Part;
-pub(crate) use queue::{Class, QueueKey, Shape};
+pub(crate) use queue::{Class, Footprint, QueueKey};
 pub use queues::Queues;
 pub(crate) use queues::{QueueRow, Share};
 pub use referrals::{Evidence, Question, Referrals, SearchId};

@@ -1,10 +1,10 @@
 //! The order of a job's ready tasks.
 //!
-//! Tasks that are about equally hard to place have one [`Shape`]. A job's tasks of one shape form a *queue*, by priority
+//! Tasks that are about equally hard to place have one [`Footprint`]. A job's tasks of one footprint form a *queue*, by priority
 //! and then in the order of the file. So if the first of a queue fits nowhere, a dispatch need not look at the others.
 //!
-//! Each task may ask for a different amount of memory, and a shape for each amount would make a dispatch slow. So
-//! amounts between two powers of two have one shape, and its smallest task is offered when its first does not fit.
+//! Each task may ask for a different amount of memory, and a footprint for each amount would make a dispatch slow. So
+//! amounts between two powers of two have one footprint, and its smallest task is offered when its first does not fit.
 
 use super::task::Task;
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,7 @@ use tablestack_protocol::resources::Needs;
 use tablestack_protocol::{Since, TaskNumber, codec};
 use tablestack_tables::Row;
 
-/// A ready task's place among its job's. Places are ordered by shape, priority and number.
+/// A ready task's place among its job's. Places are ordered by footprint, priority and number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, Row)]
 pub(crate) struct QueueKey {
     /// The task's priority.
@@ -39,21 +39,21 @@ pub(crate) struct Class {
 
 /// What the tasks of a queue have in common.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Row)]
-pub(crate) struct Shape {
+pub(crate) struct Footprint {
     /// The slots that each task occupies.
     pub slots: u32,
     #[column(flatten)]
     pub class: Class,
 }
 
-impl Shape {
-    /// The least shape that is greater. No task need have it.
-    pub fn next(self) -> Option<Shape> {
-        let Shape { slots, class: Class { kind, memory_mb } } = self;
+impl Footprint {
+    /// The least footprint that is greater. No task need have it.
+    pub fn next(self) -> Option<Footprint> {
+        let Footprint { slots, class: Class { kind, memory_mb } } = self;
         let larger = memory_mb.checked_mul(2).map(|twice| Class { kind, memory_mb: twice.max(1) });
         match larger.or_else(|| Some(Class { kind: kind.checked_add(1)?, memory_mb: 0 })) {
-            Some(class) => Some(Shape { slots, class }),
-            None => Some(Shape { slots: slots.checked_add(1)?, class: Class::default() }),
+            Some(class) => Some(Footprint { slots, class }),
+            None => Some(Footprint { slots: slots.checked_add(1)?, class: Class::default() }),
         }
     }
 
@@ -83,7 +83,7 @@ impl Class {
         self.memory_mb > 0
     }
 
-    /// The first class of the same shape.
+    /// The first class of the same footprint.
     pub fn least(self) -> Class {
         Class { memory_mb: self.memory_mb.checked_ilog2().map_or(0, |power| 1 << power), ..self }
     }
@@ -98,8 +98,8 @@ impl QueueKey {
         QueueKey::new(task.priority(), task.slots, Class::of(task.needs()), number)
     }
 
-    pub fn shape(&self) -> Shape {
-        Shape { slots: self.slots, class: self.class.least() }
+    pub fn footprint(&self) -> Footprint {
+        Footprint { slots: self.slots, class: self.class.least() }
     }
 
     /// No place lies between this one and that.
@@ -116,7 +116,7 @@ impl QueueKey {
     }
 }
 
-/// A place in the order that has the smallest task of each shape first.
+/// A place in the order that has the smallest task of each footprint first.
 pub(crate) type SizeKey = (u32, Class, Reverse<i8>, TaskNumber);
 
 impl Ord for QueueKey {
@@ -124,7 +124,7 @@ impl Ord for QueueKey {
         if (self.slots, self.class) == (other.slots, other.class) {
             return (self.priority, self.number).cmp(&(other.priority, other.number));
         }
-        let key = |place: &QueueKey| (place.shape(), place.priority, place.number, place.class);
+        let key = |place: &QueueKey| (place.footprint(), place.priority, place.number, place.class);
         key(self).cmp(&key(other))
     }
 }

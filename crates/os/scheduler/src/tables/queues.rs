@@ -1,12 +1,12 @@
 //! All jobs' [queues](super::queue), in the order in which they get turns.
 //!
 //! This is an index of the jobs' parts. Whatever changes a part notes its job, and only such jobs are listed anew. So a
-//! job that only waits costs nothing. The queues of one shape lie together, so a dispatch passes over all of them at once
-//! if the shape fits no worker.
+//! job that only waits costs nothing. The queues of one footprint lie together, so a dispatch passes over all of them at once
+//! if the footprint fits no worker.
 
 use super::levels::Levels;
 use super::part::Part;
-use super::queue::{Class, QueueKey, Shape};
+use super::queue::{Class, Footprint, QueueKey};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -20,7 +20,7 @@ use tablestack_tables::{Row, Tables, Tree};
 #[derive(Clone, Default, Tables)]
 #[variables(name = "queue_totals")]
 pub struct Queues {
-    /// Each job's queues of ready tasks. Those of one shape and owner are in the order of their turns.
+    /// Each job's queues of ready tasks. Those of one footprint and owner are in the order of their turns.
     #[table(name = "queues", key(..))]
     rows: Tree<QueueRow, ()>,
     /// The smallest task of each queue whose tasks need memory.
@@ -47,7 +47,7 @@ pub struct Queues {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Row)]
 pub(crate) struct QueueRow {
     #[column(flatten)]
-    pub shape: Shape,
+    pub footprint: Footprint,
     /// The job's owner.
     pub owner: Owner,
     /// The priority of the queue's first task.
@@ -71,8 +71,8 @@ struct Listing {
     owner: Owner,
     /// The slots that the job holds, and the serial number of its latest lease.
     share: Share,
-    /// The shape of each queue, and the priority of its first task.
-    heads: Vec<(Shape, Reverse<i8>)>,
+    /// The footprint of each queue, and the priority of its first task.
+    heads: Vec<(Footprint, Reverse<i8>)>,
     /// The slots, class and priority of each queue's smallest task.
     sizes: Vec<(u32, Class, Reverse<i8>)>,
     /// How many tasks of each priority are queued, and may start.
@@ -97,9 +97,10 @@ impl Listing {
     fn of(part: &Part) -> Option<Listing> {
         let mut listing = Listing { owner: part.owner, share: Share::of(part), ..Listing::default() };
         if !part.is_blocked() {
-            listing.heads.extend(part.heads().map(|head| (head.shape(), head.priority)));
-            let shapes = listing.heads.iter().map(|&(shape, _)| shape).filter(|it| it.class.has_memory());
-            let smallest = shapes.filter_map(|shape| part.smallest(shape));
+            listing.heads.extend(part.heads().map(|head| (head.footprint(), head.priority)));
+            let footprints =
+                listing.heads.iter().map(|&(footprint, _)| footprint).filter(|it| it.class.has_memory());
+            let smallest = footprints.filter_map(|footprint| part.smallest(footprint));
             listing.sizes.extend(smallest.map(|place| (place.slots, place.class, place.priority)));
             listing.levels = part.levels.clone();
         }
@@ -108,7 +109,10 @@ impl Listing {
 
     fn rows(&self, job: JobId) -> Vec<QueueRow> {
         let Listing { owner, share, .. } = *self;
-        self.heads.iter().map(|&(shape, priority)| QueueRow { shape, owner, priority, share, job }).collect()
+        self.heads
+            .iter()
+            .map(|&(footprint, priority)| QueueRow { footprint, owner, priority, share, job })
+            .collect()
     }
 
     fn sizes(&self, job: JobId) -> Vec<(u32, Class, Reverse<i8>, JobId)> {
@@ -189,7 +193,7 @@ impl Queues {
         self.owners.get(&owner).map_or(Share::default(), |holdings| holdings.share)
     }
 
-    /// The first row of each shape and owner.
+    /// The first row of each footprint and owner.
     pub(crate) fn firsts(&self) -> impl Iterator<Item = QueueRow> {
         let share = Share { slots: u64::MAX, last_lease: u64::MAX };
         successors(self.rows.first().map(|&(first, ())| first), move |&first| {
@@ -197,17 +201,18 @@ impl Queues {
         })
     }
 
-    /// The next row of the same shape and owner.
+    /// The next row of the same footprint and owner.
     pub(crate) fn behind(&self, row: QueueRow) -> Option<QueueRow> {
         let &(next, ()) = self.rows.iter_from(&row).find(|(other, ())| *other != row)?;
-        ((next.shape, next.owner) == (row.shape, row.owner)).then_some(next)
+        ((next.footprint, next.owner) == (row.footprint, row.owner)).then_some(next)
     }
 
-    /// The job that was listed with the smallest task of this shape, and that task's place but for its number.
-    pub(crate) fn smallest(&self, shape: Shape) -> Option<(JobId, QueueKey)> {
-        let first = (shape.slots, shape.class, Reverse(i8::MAX), JobId(0));
+    /// The job that was listed with the smallest task of this footprint, and that task's place but for its number.
+    pub(crate) fn smallest(&self, footprint: Footprint) -> Option<(JobId, QueueKey)> {
+        let first = (footprint.slots, footprint.class, Reverse(i8::MAX), JobId(0));
         let &((slots, class, priority, job), ()) = self.sizes.iter_from(&first).next()?;
-        Some((job, QueueKey { priority, slots, class, number: 0 })).filter(|(_, it)| it.shape() == shape)
+        Some((job, QueueKey { priority, slots, class, number: 0 }))
+            .filter(|(_, it)| it.footprint() == footprint)
     }
 
     pub(crate) fn rows(&self) -> usize {

@@ -2,7 +2,7 @@
 
 use super::descent::Descent;
 use super::part::Part;
-use super::queue::{QueueKey, Shape};
+use super::queue::{Footprint, QueueKey};
 use super::task::Task;
 use std::iter::successors;
 use std::mem;
@@ -68,12 +68,18 @@ impl Part {
     /// The first place of each of its queues.
     pub(crate) fn heads(&self) -> impl Iterator<Item = QueueKey> {
         let first = self.ready.first().map(|&(first, ())| first);
-        successors(first, |head| Some(self.ready.iter_from(&head.shape().next()?.first_place()).next()?.0))
+        successors(first, |head| {
+            Some(self.ready.iter_from(&head.footprint().next()?.first_place()).next()?.0)
+        })
     }
 
     /// The first place of the same queue, from this one on.
     pub(crate) fn first_from(&self, from: QueueKey) -> Option<QueueKey> {
-        self.ready.iter_from(&from).next().map(|&(place, ())| place).filter(|it| it.shape() == from.shape())
+        self.ready
+            .iter_from(&from)
+            .next()
+            .map(|&(place, ())| place)
+            .filter(|it| it.footprint() == from.footprint())
     }
 
     pub(crate) fn is_in_descent(&self, place: &QueueKey) -> bool {
@@ -89,10 +95,10 @@ impl Part {
         is_due.then(|| Some(Descent::new(wide().map(|head| head.number).min()?, now)))?
     }
 
-    /// The task of this shape that needs the least memory, if they need any.
-    pub(crate) fn smallest(&self, shape: Shape) -> Option<QueueKey> {
-        let (key, ()) = self.ready_sizes.iter_from(&shape.first_place().by_size()).next()?;
-        Some(QueueKey::from_size(key)).filter(|place| place.shape() == shape)
+    /// The task of this footprint that needs the least memory, if they need any.
+    pub(crate) fn smallest(&self, footprint: Footprint) -> Option<QueueKey> {
+        let (key, ()) = self.ready_sizes.iter_from(&footprint.first_place().by_size()).next()?;
+        Some(QueueKey::from_size(key)).filter(|place| place.footprint() == footprint)
     }
 
     /// Whether a queued task differs from this place in its number at most.
@@ -110,7 +116,8 @@ impl Part {
     /// The largest task of each queue whose tasks do not fit every worker.
     pub fn demanding_tasks(&self) -> impl Iterator<Item = &Task> {
         let largest = |head: QueueKey| {
-            let last = self.ready_sizes.floor(&head.shape().last_size()).filter(|_| head.class.has_memory());
+            let last =
+                self.ready_sizes.floor(&head.footprint().last_size()).filter(|_| head.class.has_memory());
             last.map_or(head, |(key, ())| QueueKey::from_size(key))
         };
         let heads = self.heads().filter(|head| head.slots > 1 || head.class.has_needs());
