@@ -40,7 +40,7 @@ These were reasoned. No rival was built. The throttle on uploads is gone: a hold
 ## Measured on one machine
 
 Each row is `generate bytes --tasks 6000` with seeds 11, 12 and 13, run in turn on 8 workers and one disk, with fsync and TLS. The load was 35 to 120, and all runs were verified.
-CPU is in ms a task. It includes the stores' cost at rest, which was 0.36 to 0.49 cores in every version, or 0.8 to 1.5 ms a task.
+CPU is in ms a task. It includes the stores' cost at rest, which was 0.36 to 0.49 cores in every version, or 0.8 to 1.6 ms a task.
 
 | | seconds | stores | holders | workers |
 | --- | --- | --- | --- | --- |
