@@ -27,10 +27,11 @@ Five bugs are planted in the real writer, holder and owner. Each is caught withi
 | reading | A holder on an empty disk took a `Put` before its first review, and then never reported the open volume's earlier blocks missing | Every volume that is open at a holder's start closes |
 | reading | Stores that were bootstrapped again by mistake would have told separate holders to delete the old cluster's files | A holder's folder names its cluster |
 | reading | A reader could call a block lost that had moved between two of its requests | Denials count only if the owner then names the same holders |
+| reading | A volume whose writer had shunned the other zones kept all its copies in one zone for good | It gets a copy in another zone when it closes |
 | seed 1 | Once three holders were gone for good, the cluster took that for a network outage for ever, and **repaired nothing** | An outage only delays a death |
 | old stories, ported | Readers of a dead holder kept their slots for 8.4 s, against under 6 s before; readers of a paused one ran again; a writer sat 5 s on a dead connection | Each meets its old bound |
 
-After those fixes, 708 seeds passed: 120 with `--bytes`, 150 more with `--moves`, 80 with `--old-disks`, 80 with `--unsafe-recovery`, 60 with `--bystanders`, and 218 as drawn.
+After those fixes, 708 seeds passed: 120 with `--bytes`, 150 more with `--moves`, 80 with `--old-disks`, 80 with `--unsafe-recovery`, 60 with `--bystanders`, and 218 as drawn. So did 360 new `--bytes` seeds on the later code.
 
 The simulator does not migrate. So 12 clusters of the real `4637c3a` were killed under writes and deletions: with a store behind, in the middle of a drain, with one replica,
 and after an unsafe recovery. Each was then killed twice during its upgrade. Every acknowledged file read back right, and deleting gave back every byte. Three of the clusters also had each store emptied in turn.
@@ -43,4 +44,4 @@ and after an unsafe recovery. Each was then killed twice during its upgrade. Eve
 
 ## Not covered
 
-The model has one block, and no recovery. The simulator has no zones, no restored backup and none of the real disk's code. A large file that was deleted in the time that an unsafe recovery loses comes back without its bytes.
+The model has one block, and no recovery. The simulator has no zones, no tunnels, no restored backup and none of the real disk's code. A large file that was deleted in the time that an unsafe recovery loses comes back without its bytes.
