@@ -75,7 +75,7 @@ def test_status_and_the_tables_of_stores_answer_without_a_majority(outage):
         down = outage.value("select count(*) from nodes where role = 'store' and state = 'down'")
         assert down == 2 + len(more_dead)
         assert outage.value("select count(*) from partitions where leader is null") > 0
-        assert outage.value("select count(*) from replicas") == 3 * 13
+        assert outage.value("select count(*) from replicas") == 3 * 7
 
 
 def test_new_work_keeps_off_a_partition_without_a_majority(outage):
