@@ -31,7 +31,7 @@ Files of 8 to 64 KiB still went through the stores in this build. Page faults we
 
 ## With read-ahead, and files of over 8 KiB on holders
 
-This build was `2d5f68b4`, but for changes to tests and documents. New machines received 196 to 501 MB/s when 16 sent at once, 318 on the mean, and their disks wrote 2.1 to 5.1 GB/s. With 64 they received 160 to 520 MB/s, 310 on the mean.
+This build was `2d5f68b4`. New machines received 196 to 501 MB/s when 16 sent at once, 318 on the mean, and their disks wrote 2.1 to 5.1 GB/s. With 64 they received 160 to 520 MB/s, 310 on the mean.
 Every run was verified, with no rerun. No operator's query ran beside them.
 
 | machines | tasks | seed | GB | seconds | tasks/s | p99 wait, s | stores, µs a task |
