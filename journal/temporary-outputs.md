@@ -15,6 +15,7 @@ Only the last was built.
 
 - *Closing a growing job ends its submission.* A reader can spawn a reader on a partition that the ticket has passed. A lap without a wait does not rule that out either. Tickets therefore carry Mattern's counters. Without them, `readers_that_readers_spawn_are_waited_for` fails.
 - *Delete by directory and name, wherever the directory is.* The night moves each sample's directory, and a later task may read the file under its new path. So a pending move holds the ticket, and an output that has moved waits for all readers of anything.
+- *A temporary folder can go with all that it holds.* An independent check put another task's output into one, and lost it in silence. The commit now begins [a watch](removing-directories.md) on the folder, and the deletion needs that watch to last.
 - *A failed job can end at once.* Its other temporary outputs would vanish after the report. It ends when every ticket that is left is held.
 
 ## Cost

@@ -8,7 +8,7 @@ use tablestack_protocol::JobId;
 use tablestack_protocol::files::FileOp;
 
 pub enum Removal {
-    /// The output has been deleted, or is no longer in its directory under its name.
+    /// The output has been deleted, or is no longer in its directory as its task left it.
     Ended,
     /// The deletion waits for names, and will be [woken](crate::Woken::Removal).
     Parked,
@@ -27,7 +27,7 @@ impl Namespace<'_> {
     ) -> Removal {
         let steps = [
             FileOp::InDirectory(output.directory),
-            FileOp::Expect { path: output.path.clone(), inode: output.inode },
+            FileOp::ExpectVersion { path: output.path.clone(), version: output.version },
             FileOp::Delete { path: output.path.clone(), recursive: true },
         ];
         let steps = &steps[usize::from(!output.has_moved)..];

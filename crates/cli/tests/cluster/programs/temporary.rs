@@ -67,6 +67,19 @@ fn outputs_are_followed_into_a_moved_directory_and_may_be_read_there() {
 }
 
 #[test]
+fn a_folder_stays_if_a_name_has_been_added_to_it() {
+    let cluster = &Cluster::start(&[]);
+    let make = script("make", "mkdir -p d/sub; touch d/sub/x", json!({"outputs": {"d/": "/d"}}));
+    let add = script(
+        "add",
+        "printf result > r",
+        json!({"inputs": {"x": "/d/sub/x"}, "outputs": {"r": "/d/sub/r"}}),
+    );
+    cluster.with_job("run", "job", [with(make, "temporary", &["/d"]), with(add, "after", &["make"])]).ok();
+    assert_eq!(cluster.get("/d/sub/r"), b"result");
+}
+
+#[test]
 fn only_a_tasks_own_output_can_be_temporary() {
     let cluster = &Cluster::start(&["--workers=0"]);
     let task = json!({"id": "t", "temporary": ["/input"], "sim": {"reads": ["/input"]}});

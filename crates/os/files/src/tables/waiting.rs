@@ -3,7 +3,7 @@
 use super::key::{Demand, Key, Need, TxnTimestamp};
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{FileOp, Node};
+use tablestack_protocol::files::{FileOp, Node, VersionId};
 use tablestack_protocol::procedure::CallId;
 use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, Path, SessionId, TaskNumber};
 use tablestack_tables::Row;
@@ -93,7 +93,7 @@ pub struct Temporary {
     /// Whether that path has been found to name it no longer.
     pub has_moved: bool,
     pub(crate) directory: Inode,
-    pub(crate) inode: Inode,
+    pub(crate) version: VersionId,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]

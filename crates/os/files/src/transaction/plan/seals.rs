@@ -4,7 +4,7 @@ use super::{Found, Halt, Plan};
 use crate::tables::{Key, Need, Temporary};
 use std::collections::BTreeSet;
 use tablestack_engine::OrBroken;
-use tablestack_protocol::files::{FileError, Mark, Node};
+use tablestack_protocol::files::{FileError, Mark, Node, VersionId};
 use tablestack_protocol::seals::{Imprint, Sealed};
 use tablestack_protocol::{Inode, Path};
 
@@ -29,8 +29,14 @@ impl<'p> Plan<'_, 'p> {
         let key = self.locate(path.as_str(), Need::Read)?;
         let is_own = |node: &&Node| node.writer() == self.writer || node.sealed().is_some();
         let node = self.changes.rows.get(&key).and_then(Option::as_ref).filter(is_own);
-        let inode = node.ok_or_else(|| FileError::NotAnOutput(path.to_string()))?.inode;
-        let output = Temporary { path: path.clone(), has_moved: false, directory: key.directory, inode };
+        let mut node = node.ok_or_else(|| FileError::NotAnOutput(path.to_string()))?.clone();
+        if node.is_directory() {
+            // A name that anybody adds to the folder ends this watch, and so saves the folder from deletion.
+            node = node.with_watch(Some(self.new_inode().0));
+            self.change_paths(key.clone(), Some(node.clone()));
+        }
+        let version = VersionId::of(&node);
+        let output = Temporary { path: path.clone(), has_moved: false, directory: key.directory, version };
         self.changes.temporaries.push(output);
         Ok(())
     }
