@@ -37,4 +37,13 @@ the median partition has *no* ready task: 60,000 are leased, and their reports w
 | `by-stage`, 600,000 | 83, 81 | 79, 82 | 3.0, 3.9 |
 | night, 300,000, on 50 workers | 24, 26 | 226, 254 | 6.8, 7.3 |
 
+**On a quiet machine** the gain is smaller, since a night of 2M floods less there. `977bb65` took turns with a build that had the allowance, [steadier leaders](load-moves-no-leader.md) and new ready queues, as in [the beat](beat.md).
+
+| | thousand tasks/s | store µs | p99 wait, s | memory, bytes |
+| --- | --- | --- | --- | --- |
+| before | 201, 208, 260 | 89, 72, 60 | 2.1, 2.1, 1.5 | 1,322, 1,315, 1,327 |
+| after | 247, 247, 228 | 63, 64, 64 | 0.66, 0.66, 0.75 | 1,200, 1,208, 1,185 |
+
+The rates and the CPU lie within the old range, so only the wait and the memory are firm gains.
+
 **What remains.** About 200,000 tasks are on their way before the first answers come, so a small job is not held at all. A shuffled file is saved almost whole before anything can run, and its p99 stays at 8 to 23 s.
