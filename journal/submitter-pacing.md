@@ -46,4 +46,7 @@ the median partition has *no* ready task: 60,000 are leased, and their reports w
 
 The rates and the CPU lie within the old range, so only the wait and the memory are firm gains.
 
+**A trickle of ends.** An independent check put 100,000 tasks that run one to a worker before 50,000 that need only a slot. `run` held back behind the first, and 124 of 128 slots idled. `977bb65` did so too, but later in the file.
+A backlog now counts as worked off only at 1,000 ends a second, unless 500,000 tasks are unfinished. Beyond either number the slots still idle: the cure is a backlog that tells of idle slots.
+
 **What remains.** About 200,000 tasks are on their way before the first answers come, so a small job is not held at all. A shuffled file is saved almost whole before anything can run, and its p99 stays at 8 to 23 s.

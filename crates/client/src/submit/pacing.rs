@@ -10,6 +10,8 @@
 //!
 //! The allowance alone holds nothing back, since long tasks, deep graphs and shuffled lines all need more. And the
 //! submitter holds back only while tasks are seen to be ending, so it cannot wait for tasks that it has not sent.
+//! Ready tasks that end only in a trickle may be waiting for memory or a GPU, beside slots that later lines could use.
+//! So a trickle holds back only a job that is very far ahead.
 //!
 //! That also leaves it time to see which partitions are slow, and to give those less.
 
@@ -46,6 +48,10 @@ const LOOK_EVERY: Duration = Duration::from_millis(15);
 /// A backlog is not being worked off if no task has ended for this long. Its size does not tell: it grows by
 /// itself, as the tasks that end release others.
 const STALLED_AFTER: Duration = Duration::from_millis(300);
+/// Ends are a trickle if fewer than the job's share of so many come within [`STALLED_AFTER`].
+const BRISK_ENDS: u64 = 300;
+/// With so many unfinished tasks even a trickle holds a job back, or a slow job could fill the stores' memory.
+const TRICKLE_ALLOWANCE: u64 = 500_000;
 
 /// The default is as fast as the stores will take it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -80,13 +86,18 @@ pub(super) struct Pacer {
 struct Ends {
     count: u64,
     changed_at: Instant,
+    /// The count when it had last risen by a whole step, and that time.
+    stepped: (u64, Instant),
     per_second: f64,
     /// The count when the rate was last measured, and that time.
     measured: (u64, Instant),
 }
 
 impl Ends {
-    fn note(&mut self, count: u64, now: Instant) {
+    fn note(&mut self, count: u64, step: u64, now: Instant) {
+        if count >= self.stepped.0 + step {
+            self.stepped = (count, now);
+        }
         if count != self.count {
             (self.count, self.changed_at) = (count, now);
         }
@@ -105,7 +116,7 @@ impl Ends {
 impl Pacer {
     pub fn new(pace: Pace, saved_before: u64) -> Pacer {
         let now = Instant::now();
-        let ends = Ends { count: 0, changed_at: now, per_second: 0.0, measured: (0, now) };
+        let ends = Ends { count: 0, changed_at: now, stepped: (0, now), per_second: 0.0, measured: (0, now) };
         Pacer { pace, saved_before, next_turn: None, sent: 0, ends, quickest_answer: Duration::MAX }
     }
 
@@ -125,15 +136,17 @@ impl Pacer {
     /// it is enough that most partitions are fed.
     pub fn hold(&mut self, sightings: impl Iterator<Item = Sighting>) -> Option<Instant> {
         let (now, all) = (Instant::now(), Vec::from_iter(sightings));
-        self.ends.note(all.iter().map(|it| it.backlog.ended).sum(), now);
         self.quickest_answer = all.iter().filter_map(|it| it.took).fold(self.quickest_answer, Duration::min);
 
         let shares = |it: &Sighting| it.backlog.jobs.clamp(1, MOST_SHARES);
         let mean_shares = f64::from(all.iter().map(shares).sum::<u32>()) / all.len().max(1) as f64;
+        let ended = all.iter().map(|it| it.backlog.ended).sum();
+        self.ends.note(ended, (BRISK_ENDS as f64 / mean_shares) as u64, now);
         let allowance =
             ((LEAST_ALLOWANCE as f64 / mean_shares) as u64).max(self.ends.expected_in(ALLOWED_TIME));
         // A backlog's own count of unfinished tasks has those of other jobs, which may not be running at all.
-        let is_far_ahead = self.sent.saturating_sub(self.ends.count) > allowance;
+        let unfinished = self.sent.saturating_sub(ended);
+        let is_far_ahead = unfinished > allowance;
         // By Little's law, a lease lasts as long as it takes for as many tasks to end as are running.
         let running: u64 = all.iter().map(|it| u64::from(it.backlog.running)).sum();
         let are_short = running < self.ends.expected_in(SHORT_TASK);
@@ -145,7 +158,9 @@ impl Pacer {
             backlog.ready >= (AMPLE_TASKS / shares).max(backlog.running / 4)
                 || (is_far_ahead && (backlog.ready >= FEW_READY / shares || is_swamped))
         };
-        let is_worked_off = now < self.ends.changed_at + STALLED_AFTER;
+        let advanced_at =
+            if unfinished > TRICKLE_ALLOWANCE { self.ends.changed_at } else { self.ends.stepped.1 };
+        let is_worked_off = now < advanced_at + STALLED_AFTER;
         (self.pace.follow_workers && is_worked_off && 2 * all.iter().filter(is_fed).count() > all.len())
             .then(|| now + LOOK_EVERY.mul_f64(mean_shares))
     }
@@ -224,6 +239,13 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_trickle_of_ends_holds_back_only_a_job_that_is_very_far_ahead() {
+        let trickle = Steady { unfinished: 100_000, ends_a_second: 40, ready: 6_000, running: 4, ..SWAMPED };
+        assert!(!holds(trickle).await);
+        assert!(holds(Steady { unfinished: 600_000, ..trickle }).await);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn the_allowance_keeps_no_work_from_idle_workers() {
         let deep_graph = Steady { delay_ms: 5, ..SWAMPED };
         let distant_cluster = Steady { distance_ms: 150, ..deep_graph };
@@ -255,15 +277,15 @@ mod tests {
         let mut pacer = Pacer::new(Pace { follow_workers: true, ..Pace::default() }, 0);
         assert_eq!(pacer.hold(backlogs([9000, 0, 0], 0)), None);
         for ended in 0..100 {
-            sleep_until(pacer.hold(backlogs([9000 + ended, 9000, 0], ended.into())).unwrap()).await;
+            sleep_until(pacer.hold(backlogs([9000 + ended, 9000, 0], 100 * u64::from(ended))).unwrap()).await;
         }
         let stalled_at = Instant::now();
-        while let Some(next_look) = pacer.hold(backlogs([8000, 9000, 0], 100)) {
+        while let Some(next_look) = pacer.hold(backlogs([8000, 9000, 0], 10_200)) {
             sleep_until(next_look).await;
         }
         assert!(stalled_at.elapsed() <= STALLED_AFTER + LOOK_EVERY);
-        assert_eq!(pacer.hold(backlogs([9000; 3], 100)), None);
-        assert!(pacer.hold(backlogs([9000; 3], 101)).is_some());
+        assert_eq!(pacer.hold(backlogs([9000; 3], 10_200)), None);
+        assert!(pacer.hold(backlogs([9000; 3], 10_500)).is_some());
     }
 
     #[tokio::test(start_paused = true)]
