@@ -186,3 +186,23 @@ fn many_jobs_with_inputs_on_a_partition_that_is_down_do_not_hold_slots_in_turn()
     crew.wait(25);
     assert_eq!(stream.finish(&mut crew, usize::MAX), 2);
 }
+
+#[test]
+fn a_task_on_a_partition_without_workers_gets_memory_that_a_backlog_fills() {
+    for memory_mb in [10, 1000, 4000] {
+        let mut crew = Crew::new();
+        crew.memory_mb = 4000;
+        crew.hire(HERE, 8, 0);
+        crew.memory_mb = 1000;
+        let Stream(backlog) = Stream::submit(&mut crew, HERE);
+        crew.memory_mb = memory_mb;
+        let [late] = crew.submit(THERE, 1, 0);
+        for oldest in backlog.take(40) {
+            if crew.states([oldest]) == [Running] {
+                crew.finish(oldest);
+            }
+            crew.wait(1);
+        }
+        assert_eq!(crew.states([late]), [Running], "with {memory_mb} MB");
+    }
+}

@@ -7,6 +7,7 @@ use tablestack_protocol::files::Transact;
 use tablestack_protocol::jobs::OpenJob;
 use tablestack_protocol::limits::TICK;
 use tablestack_protocol::procedure::{CallId, Invocation};
+use tablestack_protocol::resources::{Amounts, Demand, Equipment};
 use tablestack_protocol::roles::{Credential, Role};
 use tablestack_protocol::streams::Trim;
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, TaskState};
@@ -25,6 +26,8 @@ pub struct Crew {
     /// The job of the tasks that are submitted next, and the file that they read.
     pub job: JobId,
     pub reads: Option<&'static str>,
+    /// The memory of the tasks that are submitted next, or of the workers that are hired next.
+    pub memory_mb: u32,
     /// Whether the two partitions hear nothing of each other.
     pub is_split: bool,
 }
@@ -32,6 +35,7 @@ pub struct Crew {
 struct Hand {
     slots: u32,
     reserve: u32,
+    memory_mb: u32,
     /// The partition of each stay so far.
     stays: Vec<usize>,
     is_alive: bool,
@@ -45,6 +49,7 @@ impl Crew {
             homes: Vec::new(),
             job: JOB,
             reads: None,
+            memory_mb: 0,
             is_split: false,
         };
         // The start of 1970 stands for never.
@@ -66,7 +71,8 @@ impl Crew {
         priority: i8,
     ) -> TaskNumber {
         let first = self.homes.len() as TaskNumber;
-        let spec = Spec { priority, reads: self.reads.into_iter().collect(), ..Spec::default() };
+        let needs = Demand { amounts: memory(self.memory_mb), ..Demand::default() }.into();
+        let spec = Spec { priority, needs, reads: self.reads.into_iter().collect(), ..Spec::default() };
         let task = |(number, slots): (TaskNumber, _)| NewTask {
             number,
             id: number.to_string().into(),
@@ -102,7 +108,7 @@ impl Crew {
 
     /// Returns the new worker's number.
     pub fn hire(&mut self, at: usize, slots: u32, reserve: u32) -> usize {
-        self.hands.push(Hand { slots, reserve, stays: vec![at], is_alive: true });
+        self.hands.push(Hand { slots, reserve, memory_mb: self.memory_mb, stays: vec![at], is_alive: true });
         self.follow_orders(self.hands.len() - 1);
         self.hands.len() - 1
     }
@@ -192,9 +198,15 @@ impl Crew {
     }
 
     fn exchange(&mut self, at: usize, session: SessionId, lent: u64, reports: Vec<Report>) {
-        let Hand { slots, reserve, .. } = self.hands[session.worker.0 as usize];
+        let hand = session.worker.0 as usize;
+        let Hand { slots, reserve, memory_mb, ref stays, .. } = self.hands[hand];
+        // The current session is lent all the memory that the earlier ones do not use.
+        let earlier = (0..stays.len() - 1).filter_map(|stay| self.session(hand, stay));
+        let spare = earlier.fold(memory(memory_mb), |spare, it| spare.minus(&it.busy_amounts));
+        let lent_amounts = if session == id(hand, stays.len() - 1) { spare } else { Amounts::NONE };
+        let equipment = Equipment { amounts: memory(memory_mb), ..Equipment::default() };
         let name: Name = session.worker.to_string().into();
-        let worker = Worker { name: name.clone(), node: name, slots, equipment: Default::default() };
+        let worker = Worker { name: name.clone(), node: name, slots, equipment };
         let opening = Some(Opening { worker, at: Time(0) });
         let exchange = Exchange {
             session,
@@ -206,7 +218,7 @@ impl Crew {
             resend_from: None,
             renewals: 0,
             reports,
-            lent_amounts: Default::default(),
+            lent_amounts,
         };
         self.scenario.call(at, exchange).unwrap();
         self.scenario.databases[at].check().unwrap();
@@ -221,4 +233,8 @@ impl Crew {
 
 fn id(hand: usize, stay: usize) -> SessionId {
     SessionId { worker: WorkerId(hand as u64), stay: stay as u64 + 1 }
+}
+
+fn memory(memory_mb: u32) -> Amounts {
+    Amounts { memory_mb, ..Amounts::NONE }
 }

@@ -84,11 +84,15 @@ impl Scheduler {
         if turns.first().is_none_or(|queue| queue.width() == 1 && !queue.has_needs()) {
             return;
         }
-        let Some(widest) = self.widest_worker(txn) else { return };
+        let widest = self.widest_worker(txn);
+        // A task with needs claims even where no worker is: only the age of its claim wins it one as a rival.
+        if widest.is_none() && self.queues.levels.with_needs() == 0 {
+            return;
+        }
         while let Some(queue) = turns.first() {
             let needs = self.needs_at(queue.job, queue.head);
             let has_room = |(id, _): &(SessionId, Session)| self.has_room(&dispatch.shortage, *id, &needs);
-            if queue.width() <= widest && self.available_sessions(txn.ticks()).any(has_room) {
+            if Some(queue.width()) <= widest && self.available_sessions(txn.ticks()).any(has_room) {
                 break;
             }
             self.wait_for_room(txn, dispatch, queue, &needs);

@@ -119,3 +119,16 @@ fn a_task_that_fits_no_worker_holds_up_none_that_needs_a_little_less() {
         is_done_within(client, &start(client, "fitting", 60, line).await, 5.0).await;
     });
 }
+
+#[test]
+fn a_backlog_that_fills_the_memory_starves_no_later_job() {
+    tell(async |client| {
+        let line = |number: u32| json!({"memory_mb": 1000, "sim": {"sleep_ms": 200 + number % 7 * 30}});
+        start(client, "backlog", 3000, line).await;
+        sleep(Duration::from_secs(1)).await;
+        for memory_mb in [1000, 10, 3000, 100, 2000] {
+            let line = |_| json!({"memory_mb": memory_mb, "sim": {}});
+            is_done_within(client, &start(client, &format!("of{memory_mb}"), 1, line).await, 8.0).await;
+        }
+    });
+}
