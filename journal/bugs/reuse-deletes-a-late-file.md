@@ -11,3 +11,9 @@ Two more faults lay on the way. A watch erased a folder's seal, so an `rmdir` th
 And the second listing did not look for outputs of the same job, which another task could have put there during the work.
 
 The tests are in the kernel's `stale_folders`.
+
+## Two equal jobs that raced
+
+`a_resumed_job_has_the_outputs_of_a_fresh_one` failed once in about 40 runs, and in 17 of 48 with `SEED=5724330377257070965`: the earlier of two equal jobs failed, since "a later job has made it differently".
+Both had remade one harmed output, and the later job replaced the earlier one's copy. All seals downstream then differed between them.
+So the rule now covers files too, and the watch begins before the program runs: a program replaces only the versions that it saw at its start. Otherwise it looks again, and reuses what its rival made.

@@ -123,7 +123,8 @@ impl Namespace<'_> {
         let mut changed = None;
         let planned = self.0.plan(txn, parked, Some(writer), |plan| {
             if reuses {
-                plan.replace_stale(inputs.files.iter().map(|(inode, _)| *inode).collect());
+                let is_program = ops.clone().any(|op| matches!(op, FileOp::Seal { .. }));
+                plan.replace_stale(inputs.files.iter().map(|(inode, _)| *inode).collect(), is_program);
             }
             match inputs_stand {
                 true => plan.pass_over(inputs.files.len()),

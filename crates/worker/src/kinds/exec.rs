@@ -45,8 +45,12 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     if let Some(reused) = old_outputs.reuse(attempt, &recipe).await? {
         return Ok(Outcome::Sealed(reused.into()));
     }
-    old_outputs.require_stale(job, inputs.iter().flat_map(program_inputs::Input::contents))?;
-    let result = run_in_sandbox(attempt, command, inputs, outputs).await;
+    let result = async {
+        old_outputs.require_stale(job, inputs.iter().flat_map(program_inputs::Input::contents))?;
+        old_outputs.expect(attempt).await?;
+        run_in_sandbox(attempt, command, inputs, outputs).await
+    };
+    let result = result.await;
     if !matches!(result, Err(AttemptError::Hindered(_) | AttemptError::CutOff(..))) {
         folders.require_unchanged(attempt.client()).await?;
     }

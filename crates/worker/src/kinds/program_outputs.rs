@@ -1,7 +1,6 @@
 //! Saving the files and folders that a program has left. All of them appear in the transaction that records its result.
 
 use super::recipe::Product;
-use super::reuse;
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{FOLDER_ITEMS, Sandbox};
 use blake3::{Hash, Hasher};
@@ -35,9 +34,6 @@ pub async fn save(
         match name.ends_with('/') {
             false => hash = Some(save_file(attempt, sandbox, &name, path.clone(), size).await?.into()),
             true => {
-                if !is_in_folder {
-                    reuse::watch_old_folder(attempt, &path).await?;
-                }
                 attempt.add_step(FileOp::MakeDirectory { path: path.clone(), existing_ok: false }).await?
             }
         }

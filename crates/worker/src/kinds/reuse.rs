@@ -111,9 +111,23 @@ impl OldOutputs {
         Some(products)
     }
 
+    /// Lets the commit replace these versions, and no others. A rival that makes an output meanwhile has this task look
+    /// again, and perhaps reuse that. A folder is watched, so that [`spare_added_files`] sees all that would be deleted.
+    pub async fn expect(self, attempt: &mut Attempt) -> Result<(), AttemptError> {
+        for OldOutput { path, mut node, .. } in self.found {
+            if node.is_directory() {
+                let watched = attempt.watch(path.clone()).await.map_err(blame)?;
+                let watched = watched.filter(|watched| watched.inode == node.inode);
+                node = watched.ok_or_else(|| AttemptError::Hindered(format!("{path} has changed")))?;
+            }
+            attempt.add_step(FileOp::ExpectVersion { path, version: VersionId::of(&node) }).await?;
+        }
+        Ok(())
+    }
+
     /// Fails the task before its work, if an old output must not be replaced.
     pub fn require_stale<'a>(
-        self,
+        &self,
         job: JobId,
         inputs: impl Iterator<Item = &'a Content>,
     ) -> Result<(), AttemptError> {
@@ -138,19 +152,6 @@ impl OldOutputs {
         }
         Ok(())
     }
-}
-
-/// Has the commit replace the old output folder at `path` only if no name is added to its tree from now on.
-/// [`spare_added_files`] then sees all that the commit would delete.
-pub async fn watch_old_folder(attempt: &mut Attempt, path: &Path) -> Result<(), AttemptError> {
-    let is_output_folder = |node: Node| node.is_directory() && node.sealed().is_some();
-    if !attempt.assignment.reuses
-        || !attempt.look_up(path.clone()).await.map_err(blame)?.is_some_and(is_output_folder)
-    {
-        return Ok(());
-    }
-    let Some(watched) = attempt.watch(path.clone()).await.map_err(blame)? else { return Ok(()) };
-    attempt.add_step(FileOp::ExpectVersion { path: path.clone(), version: VersionId::of(&watched) }).await
 }
 
 fn blame(error: Error) -> AttemptError {

@@ -137,7 +137,9 @@ fn a_resumed_job_has_the_outputs_of_a_fresh_one() {
         let report = cluster.run(&["job", "wait", &name, "--json"]).ok().json();
         let rivals_end = cluster.run(&["job", "wait", &rival, "--json"]);
         if rivals_tasks == tasks {
-            assert_eq!(rivals_end.ok().json()["digest"], report["digest"], "round {round}");
+            let rivals_report = rivals_end.json();
+            assert_eq!(rivals_report["digest"], report["digest"], "round {round}: {rivals_report}");
+            rivals_end.ok();
         } else if rivals_tasks.is_empty() {
             assert_eq!(ran(cluster), pipeline.downstream_of(changed), "round {round}");
         }

@@ -64,8 +64,9 @@ pub(crate) struct Plan<'a, 'p> {
     has_expected_version: bool,
     /// See [`Plan::replace_stale`].
     replaces_stale_but: Option<BTreeSet<Inode>>,
-    /// The watched directories whose versions a step has expected.
-    listed_folders: BTreeSet<Inode>,
+    is_program: bool,
+    /// The files and watched directories whose versions a step has expected.
+    expected: BTreeSet<Inode>,
 }
 
 impl<'a, 'p> Plan<'a, 'p> {
@@ -93,7 +94,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             in_directory: None,
             has_expected_version: false,
             replaces_stale_but: None,
-            listed_folders: BTreeSet::new(),
+            is_program: false,
+            expected: BTreeSet::new(),
             missing: Missing::default(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
@@ -300,7 +302,9 @@ impl<'a, 'p> Plan<'a, 'p> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
         self.has_expected_version = true;
         if VersionId::of(&node) == version {
-            self.listed_folders.extend(node.watch().map(|_| node.inode));
+            if !node.is_directory() || node.watch().is_some() {
+                self.expected.insert(node.inode);
+            }
             Ok(())
         } else {
             Err(FileError::Changed(path.to_string()).into())

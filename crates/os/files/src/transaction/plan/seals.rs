@@ -10,17 +10,18 @@ use tablestack_protocol::{Inode, Path};
 
 impl<'p> Plan<'_, 'p> {
     /// Lets a task's new names replace those that are [stale](Node::is_stale_for), other than its own `inputs`.
-    pub fn replace_stale(&mut self, inputs: BTreeSet<Inode>) {
+    pub fn replace_stale(&mut self, inputs: BTreeSet<Inode>, is_program: bool) {
+        self.is_program = is_program;
         self.replaces_stale_but = Some(inputs);
     }
 
-    /// Whether there is a stale node at `key`, which the plan may replace. A folder takes its whole tree with it, so the
-    /// worker must have listed that tree under a watch which still lasts.
+    /// Whether there is a stale node at `key`, which the plan may replace. A program's worker must have seen
+    /// that very version, and a folder's tree under a watch which still lasts.
     pub(super) fn has_stale(&mut self, key: &Key, is_directory: bool) -> Result<bool, Halt> {
         let (Some(_), Some((job, _))) = (&self.replaces_stale_but, self.writer) else { return Ok(false) };
         let Some(Found { node, .. }) = self.get_last(key, Need::Write)? else { return Ok(false) };
         let is_input = self.replaces_stale_but.as_ref().is_some_and(|inputs| inputs.contains(&node.inode));
-        let is_known = !is_directory || self.listed_folders.contains(&node.inode);
+        let is_known = !(is_directory || self.is_program) || self.expected.contains(&node.inode);
         Ok(node.is_directory() == is_directory && node.is_stale_for(job) && !is_input && is_known)
     }
 
