@@ -39,6 +39,12 @@ The changes below were not timed one by one, except where a figure is given.
 - **Trials and known issues have their own cores.** Trials judge failover times, and two known issues put up to 256 spinners on a core. All steps still share the disk.
 - **Below 16 cores or 48 GiB the steps run in a row**, as before. These bounds are reasoned, not measured.
 
+## The build's unwritten pages
+
+Two SQL tests once found a partition silent for 5 s, and a killed worker's task once took 28 s to start again. A probe that synced 4 kB five times a second ran beside two later runs of all tests.
+Its only stalls, of up to 5.0 and 3.3 s, came two minutes after the build, while 5.6 to 6.1 GB of pages were dirty. A run of the cluster tests long after its build had none. So `scripts/test` now syncs before the tests.
+That those earlier failures had this cause is a guess: they came later in their runs, and neither has been seen again.
+
 ## Wrong guesses
 
 - `cargo build` after `cargo test` looked like a second build. It is not: the tests' dependencies change no feature of the others.

@@ -49,3 +49,7 @@ After the terabyte, 226 GB were left in 17,893 volumes. Three seconds after `fs 
 The third run on 64 machines was a fifth slower than the first, and we did not find out why. Two of the three stores called themselves starved and passed leaderships on, 18 times each, on 16 machines. That did not recur on 64.
 
 **Not measured:** slow holders, small tasks beside the run, 500 holders, and other systems.
+
+## The scripted checks
+
+`scripts/check scripts` passed all 149 scripts and attacks at `9d641d44`, with large files on holders.

@@ -253,6 +253,7 @@ def wait_after_a_slow_read_of_failures():
 
 
 def see_a_misfit():
+    submit("train", [{"id": MARKUP, "labels": ["fast"], "sim": {}}], state="running")
     expect("#notice", re.escape(f"Task {MARKUP} of job train") + ".*the label fast, which no worker has")
     photograph("misfit")
     tablestack("job", "cancel", "train")

@@ -56,7 +56,6 @@ fn a_worker_that_is_set_aside_is_shown_and_so_is_what_follows_it_on_the_page() {
 fn a_task_that_fits_no_worker_is_named_with_what_it_lacks() {
     let cluster = Cluster::unstarted();
     let said = cluster.up_with(&["--partitions=2", "--workers=1", "--disk-reserve=16M"]).ok();
-    cluster.with_job("submit", "train", [json!({"id": MARKUP, "labels": ["fast"], "sim": {}})]).ok();
     browse(&cluster, &said, "see_a_misfit");
 }
 
