@@ -23,7 +23,8 @@ These were reasoned. No rival was built.
 - **Stores for a third zone.** Holders in two zones drew in a store for a third, which would have sent a copy of every volume through the stores. A store is now taken only for a second zone, or a further host.
 - **An outage that never ended.** Nobody was declared dead while a tenth of the holders were silent. The simulator lost three holders for good, and their volumes were never mended. An outage now only triples the wait.
 - **One store left.** After an unsafe recovery to a single store, a new volume still needed two holders, so no large file could be written. A cluster now wants no more copies than it has holders.
-- **One zone.** A volume that opened while the other zones were down or shunned kept all its copies in one zone for good. It now counts as unsettled, if the stores have several zones.
+- **One zone.** A volume that opened while the other zones were down or shunned kept all its copies in one zone for good. The first fix counted it as unsettled only if the *stores* had several zones.
+  That left four holes: zones that only holders have, copies on one host, a zone that appears or changes later, and a zone so small that 48 neighbours on a ring miss it. Owners now count the zones and hosts of all active stores and holders, look at every volume when that count changes, and index holders by zone and host.
 - **Readers kept their slots.** The scheduler knew only of partitions that were down. A task whose holder was down had to fail once on each partition.
 
 ## Cost

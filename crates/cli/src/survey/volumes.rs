@@ -59,7 +59,7 @@ impl VolumesView {
     pub(super) fn troubles(&self) -> Vec<String> {
         let (unsettled, count) = (self.unsettled, self.count);
         let filling = (unsettled > 0 && !self.lacks_holders).then(|| {
-            format!("{unsettled} of {count} volumes lack a copy or are moving; if that lasts, see the table `holders`")
+            format!("{unsettled} of {count} volumes lack a copy, share a zone or are moving; if that lasts, see the table `holders`")
         });
         let silent =
             self.silent_holders.iter().map(|it| format!("{it} does not answer, and may hold volumes"));

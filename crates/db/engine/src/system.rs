@@ -169,12 +169,11 @@ impl System {
     }
 
     pub(crate) fn policy(&self) -> Policy<'_> {
-        Policy { holders: &self.holders, map: &self.map, copies: self.copies(), ticks: self.all_ticks }
+        Policy { holders: &self.holders, copies: self.copies(), ticks: self.all_ticks }
     }
 
     pub(crate) fn volumes_mut(&mut self) -> (&mut Volumes, Policy<'_>) {
-        let policy =
-            Policy { holders: &self.holders, map: &self.map, copies: self.copies(), ticks: self.all_ticks };
+        let policy = Policy { holders: &self.holders, copies: self.copies(), ticks: self.all_ticks };
         (&mut self.volumes, policy)
     }
 

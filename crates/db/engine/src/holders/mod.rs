@@ -4,14 +4,17 @@ pub(crate) mod placement;
 mod rings;
 
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
-use tablestack_wire::cluster::{Alert, Health, StoreState};
+use tablestack_wire::cluster::{Alert, ClusterMap, Health, Store, StoreState};
 use tablestack_wire::holders::Holder;
 use tablestack_wire::{HolderId, Name};
 
 /// So many holders are named in alerts.
 const ALERTS: usize = 16;
+/// No volume needs more zones or hosts than this.
+const DOMAINS_COUNTED: usize = 8;
 
 /// Totals over the holders.
 #[derive(Clone, Default, Tables)]
@@ -32,7 +35,11 @@ pub struct Holders {
     pub(crate) removed_stores: u64,
     /// How many holders are active and up.
     pub(crate) serving: u64,
-    /// Their room together, in MiB.
+    /// How many zones the active stores and holders are in, whether they are up or not. It stops at 8.
+    zones: u64,
+    /// The same for hosts.
+    hosts: u64,
+    /// The serving holders' room together, in MiB.
     room_mib: u64,
     /// The tick at which the partition last heard that a holder was up again.
     pub last_return: u64,
@@ -130,6 +137,33 @@ impl Holders {
         let (count, mib) =
             disks.fold((0, 0), |(count, mib), (_, row)| (count + 1, mib + (row.disk_bytes >> 20)));
         (mib / count.clamp(1, copies as u64)).saturating_mul(1 << 20)
+    }
+
+    /// Counts the zones and hosts anew, and returns whether volumes must now lie further apart, or need not.
+    pub(crate) fn count_domains(&mut self, map: &ClusterMap, copies: usize) -> bool {
+        let before = self.wanted_spread(copies);
+        let stores = map.stores.values().map(|it| (it.state, &it.zone, &it.address));
+        let separate = self.holders.iter().filter(|(holder, _)| holder.store().is_none());
+        let all = stores.chain(separate.map(|(_, it)| (it.state, &it.zone, &it.address)));
+        let active = all.filter(|&(state, ..)| state == StoreState::Active);
+        let (mut zones, mut hosts) = (BTreeSet::new(), BTreeSet::new());
+        for (_, zone, address) in active {
+            zones.extend(Some(zone).filter(|_| zones.len() < DOMAINS_COUNTED));
+            hosts.extend(Some(Store::host_of(address)).filter(|_| hosts.len() < DOMAINS_COUNTED));
+        }
+        (self.zones, self.hosts) = (zones.len() as u64, hosts.len() as u64);
+        self.wanted_spread(copies) != before
+    }
+
+    /// The zones and hosts that a volume needs to outlive one zone, or a minority of hosts, as far as the cluster has them.
+    fn wanted_spread(&self, copies: usize) -> (usize, usize) {
+        ((self.zones as usize).min(copies).min(2), (self.hosts as usize).min(copies / 2 + 1))
+    }
+
+    /// How many zones and hosts a volume on these holders is short of.
+    pub fn crowding(&self, holders: impl Iterator<Item = HolderId>, copies: usize) -> usize {
+        let ((_, zones, hosts), wanted) = (self.safest(holders, copies).0, self.wanted_spread(copies));
+        wanted.0.saturating_sub(zones) + wanted.1.saturating_sub(hosts)
     }
 
     /// Writes a row, and keeps the rings and the totals in step.

@@ -7,7 +7,7 @@
 //! The stores have a ring of their own. They get a volume only if it would be less safe without them.
 
 use super::Holders;
-use super::rings::{MACHINES, STORES, mix, position};
+use super::rings::{HOSTS, MACHINES, STORES, ZONES, mix, position};
 use std::cmp::Reverse;
 use tablestack_wire::HolderId;
 use tablestack_wire::cluster::Store;
@@ -90,14 +90,7 @@ impl Holders {
 
     /// A holder on this machine, unless it has under half the mean room.
     fn local(&self, machine: &str, excluded: &[HolderId], seed: u64) -> Option<Member<'_>> {
-        let hash = stable_hash(machine);
-        let from = |first| {
-            let keys = self.holder_rings.iter_from(&(MACHINES, hash, HolderId(first)));
-            keys.map_while(move |&((_, other, holder), ())| (other == hash).then_some(holder))
-        };
-        // The ids of separate holders are spread evenly from 2^62 to 2^63.
-        let candidates = from(seed >> 2 | 1 << 62).chain(from(0)).take(NEIGHBOURS);
-        let holder = candidates.into_iter().find(|holder| !excluded.contains(holder))?;
+        let holder = self.within(MACHINES, stable_hash(machine), seed, excluded)?;
         let is_roomy = |row: &&Holder| row.room_bytes >> 20 >= self.room_mib / self.serving.max(1) / 2;
         Some((holder, self.holders.get(&holder).filter(is_roomy)?))
     }
@@ -112,13 +105,41 @@ impl Holders {
         copies: usize,
     ) -> Vec<Member<'a>> {
         let mut candidates = self.neighbours(ring, point, excluded);
-        let without_stores = spread(fixed, &candidates, copies);
+        let mut without_stores = spread(fixed, &candidates, copies);
+        let ((_, zones, hosts), wanted) = (safety(&without_stores), self.wanted_spread(copies));
+        if zones < wanted.0 || hosts < wanted.1 {
+            candidates
+                .extend([ZONES, HOSTS].into_iter().flat_map(|ring| self.strangers(ring, point, excluded)));
+            without_stores = spread(fixed, &candidates, copies);
+        }
         if safety(&without_stores) == (copies, copies.min(2), copies) {
             return without_stores;
         }
         candidates.extend(self.neighbours(STORES, point, excluded));
         let with_stores = spread(fixed, &candidates, copies);
         if safety(&with_stores) > safety(&without_stores) { with_stores } else { without_stores }
+    }
+
+    /// A holder from each of some zones, or hosts.
+    fn strangers(&self, ring: u8, point: u64, excluded: &[HolderId]) -> Vec<Member<'_>> {
+        let from =
+            |hash| self.holder_rings.iter_from(&(ring, hash, HolderId(0))).next().filter(|it| it.0.0 == ring);
+        let domains = std::iter::successors(from(0), |((_, hash, _), ())| from(hash.checked_add(1)?));
+        self.members(
+            domains
+                .take(NEIGHBOURS)
+                .filter_map(|((_, hash, _), ())| self.within(ring, *hash, point, excluded)),
+        )
+    }
+
+    /// One of the holders of a machine, zone or host.
+    fn within(&self, ring: u8, hash: u64, seed: u64, excluded: &[HolderId]) -> Option<HolderId> {
+        let from = |first| {
+            let keys = self.holder_rings.iter_from(&(ring, hash, HolderId(first)));
+            keys.map_while(move |&((on, other, holder), ())| ((on, other) == (ring, hash)).then_some(holder))
+        };
+        // The ids of separate holders are spread evenly from 2^62 to 2^63.
+        from(seed >> 2 | 1 << 62).chain(from(0)).take(NEIGHBOURS).find(|holder| !excluded.contains(holder))
     }
 
     fn neighbours(&self, ring: u8, point: u64, excluded: &[HolderId]) -> Vec<Member<'_>> {

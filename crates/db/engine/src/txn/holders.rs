@@ -59,16 +59,23 @@ impl Txn {
         if before.1 != Health::Up && row.health == Health::Up && self.holders.holders.contains(&holder) {
             self.system.holders.last_return = self.ticks();
         }
+        let old = self.holders.holders.get(&holder);
+        let has_moved = old.is_none_or(|old| (&old.zone, &old.address) != (&row.zone, &row.address));
         self.system.holders.set(holder, row);
-        if !self.holders.stays(holder) && self.holders.standing(holder) != before {
+        let after = self.holders.standing(holder);
+        if has_moved || !self.holders.stays(holder) && after != before {
             self.system.volumes.scan_holder(holder);
         }
-        self.review_copies(copies);
+        if has_moved || after.0 != before.0 {
+            self.review_copies(copies);
+        }
     }
 
-    /// Has all volumes looked at, if they should now have another number of copies than `before`.
+    /// Has all volumes looked at, if they should now have another number of copies than `before`, or another spread.
     pub(crate) fn review_copies(&mut self, before: usize) {
-        if self.copies() != before {
+        let copies = self.copies();
+        let system = &mut self.system;
+        if system.holders.count_domains(&system.map, copies) || copies != before {
             for (holder, _) in Vec::from_iter(self.volumes.holding_counts.iter().copied()) {
                 self.system.volumes.scan_holder(holder);
             }

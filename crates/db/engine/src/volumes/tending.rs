@@ -10,7 +10,7 @@ use super::{Change, Holding, Volume, Volumes};
 use crate::holders::Holders;
 use tablestack_tables::Tree;
 use tablestack_wire::HolderId;
-use tablestack_wire::cluster::{ClusterMap, Health, StoreState};
+use tablestack_wire::cluster::Health;
 use tablestack_wire::content::{Address, Segment};
 use tablestack_wire::holders::Finding;
 use tablestack_wire::limits::{RETIRING_TICKS, UPLOAD_TICKS};
@@ -30,7 +30,6 @@ const LOST_BLOCKS_KEPT: usize = 256;
 /// What the volumes need to know of the rest of the partition.
 pub(crate) struct Policy<'a> {
     pub holders: &'a Holders,
-    pub map: &'a ClusterMap,
     pub copies: usize,
     pub ticks: u64,
 }
@@ -64,28 +63,22 @@ impl Policy<'_> {
         // Without any holding there is nothing to copy from.
         let has_space = (1..self.copies + 2 * SPARE_HOLDINGS).contains(&volume.holdings.len());
         let is_short = staying.len() < self.copies;
-        if !has_space || !(is_short || self.is_crowded(&staying)) {
+        if !has_space || !is_short && self.crowding(&staying) == 0 {
             return None;
         }
         let holder = self.holders.replacement(&staying, &Vec::from_iter(volume.holders()))?;
-        (is_short || !self.is_crowded(&[&staying[..], &[holder]].concat())).then_some(holder)
+        let helps = || self.crowding(&[&staying[..], &[holder]].concat()) < self.crowding(&staying);
+        (is_short || helps()).then_some(holder)
     }
 
-    /// Whether these holders are all in one zone, though the rows would outlive that zone.
-    fn is_crowded(&self, holders: &[HolderId]) -> bool {
-        let zone = |holder| self.holders.holders.get(holder).map(|row| &row.zone);
-        let Some(first) = holders.first().and_then(zone) else { return false };
-        let is_active = |&node| self.holders.standing(HolderId::of_store(node)).0 == StoreState::Active;
-        let mut zones = self.map.stores.iter().filter(|(node, _)| is_active(*node)).map(|(_, it)| &it.zone);
-        self.copies > 1
-            && holders.iter().all(|holder| zone(holder) == Some(first))
-            && zones.next().is_some_and(|one| zones.any(|other| other != one))
+    fn crowding(&self, holders: &[HolderId]) -> usize {
+        self.holders.crowding(holders.iter().copied(), self.copies)
     }
 
     fn is_settled(&self, volume: &Volume) -> bool {
         volume.holdings.len() == self.copies
             && self.is_faultless(volume)
-            && !self.is_crowded(&Vec::from_iter(volume.holders()))
+            && self.holders.crowding(volume.holders(), self.copies) == 0
     }
 
     fn drop_spare_holdings(&self, volume: &mut Volume) {

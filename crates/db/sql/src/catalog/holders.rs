@@ -58,6 +58,9 @@ view! {
         copies: Integer = copies(row.0, row.2),
         /// Whether those are fewer than the cluster keeps.
         lacks_copies: Boolean = copies(row.0, row.2) < row.0.copies(),
+        /// Whether it lacks copies, or they share a zone or a host though the cluster has others.
+        under_protected: Boolean = copies(row.0, row.2) < row.0.copies()
+            || row.0.holders.crowding(whole_and_up(row.0, row.2), row.0.copies()) > 0,
         /// Whether it has a block that no holder has.
         lost: Boolean = row.0.volumes.lost_volumes.contains(&row.1.serial) && !row.0.content.awaits_heirs(),
     }
@@ -112,6 +115,10 @@ fn volumes(source: &Source) -> impl Iterator<Item = (&Database, VolumeId, &Volum
 }
 
 fn copies(snapshot: &Database, volume: &Volume) -> usize {
-    let whole = volume.holdings.iter().filter(|holding| holding.is_whole);
-    whole.filter(|holding| snapshot.holders.standing(holding.holder).1 == Health::Up).count()
+    whole_and_up(snapshot, volume).count()
+}
+
+fn whole_and_up(snapshot: &Database, volume: &Volume) -> impl Iterator<Item = HolderId> {
+    let whole = volume.holdings.iter().filter(|holding| holding.is_whole).map(|holding| holding.holder);
+    whole.filter(|&holder| snapshot.holders.standing(holder).1 == Health::Up)
 }

@@ -74,7 +74,10 @@ pub struct Farm {
 
 impl Farm {
     pub fn new(holders: impl IntoIterator<Item = Heartbeat>) -> Farm {
-        let store = |node| Store::new(NodeId(node), &format!("store-{node}:1"), &node.to_string());
+        Farm::beside(|node| Store::new(NodeId(node), &format!("store-{node}:1"), &node.to_string()), holders)
+    }
+
+    pub fn beside(store: impl Fn(u32) -> Store, holders: impl IntoIterator<Item = Heartbeat>) -> Farm {
         let map = ClusterMap::bootstrap((1..=3).map(store).collect(), 3, 1, 0);
         let mut scenario = Scenario::new(1);
         scenario.databases = map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect();

@@ -2,7 +2,7 @@
 
 use crate::holders::{DEAD_TICKS, Farm, OWNER, beat, content, placed};
 use crate::scenario::MAP;
-use tablestack_protocol::cluster::{Health, StoreState};
+use tablestack_protocol::cluster::{Health, Store, StoreState};
 use tablestack_protocol::holders::{Finding, Heartbeat, HolderRefusal, Identity, SetHolderState, Verdict};
 use tablestack_protocol::limits::{RETIRING_TICKS, SILENT_TICKS};
 use tablestack_protocol::volumes::OpenVolume;
@@ -145,6 +145,48 @@ fn a_volume_whose_copies_share_a_zone_is_unsettled_until_one_has_moved_to_anothe
     farm.fill(elsewhere, volume);
     assert!(farm.holders(volume).contains(&elsewhere));
     assert_eq!((farm.holders(volume).len(), farm.unsettled()), (3, 0));
+}
+
+/// So many holders and all stores are in the zone `a`, on one host.
+fn crowd(count: u128) -> Farm {
+    let holders = (0..count).map(|it| Heartbeat { address: format!("host:{it}").into(), ..beat(it, "a") });
+    Farm::beside(|node| Store::new(NodeId(node), &format!("host:900{node}"), "a"), holders)
+}
+
+#[test]
+fn a_volume_that_closed_while_the_other_zone_or_host_was_down_spreads_when_that_returns() {
+    let in_other_zone = Heartbeat { address: "host:999".into(), ..beat(999, "b") };
+    for stranger in [in_other_zone, beat(999, "a")] {
+        let mut farm = crowd(400);
+        farm.add([stranger.clone()]);
+        farm.silence(stranger.identity.holder());
+        farm.wait(DEAD_TICKS + 50);
+        let volumes = Vec::from_iter((0..20).map(|_| farm.closed_volume()));
+        farm.wait(20);
+        assert_eq!(farm.unsettled(), 20);
+        farm.add([stranger.clone()]);
+        farm.wait(20);
+        volumes.iter().for_each(|&volume| farm.fill(stranger.identity.holder(), volume));
+        assert!(volumes.iter().all(|&volume| farm.holders(volume).contains(&stranger.identity.holder())));
+        assert_eq!(farm.unsettled(), 0);
+    }
+}
+
+#[test]
+fn settled_volumes_spread_when_a_second_zone_appears_and_when_a_holder_changes_its_zone() {
+    let mut farm = crowd(3);
+    let volume = farm.closed_volume();
+    assert_eq!(farm.unsettled(), 0);
+    for number in [3, 4] {
+        let holder = Identity::Key(number).holder();
+        farm.add([beat(number, "b"), beat(number + 10, "a")]);
+        farm.wait(100);
+        assert_eq!(farm.unsettled(), 1);
+        farm.fill(holder, volume);
+        assert!(farm.holders(volume).contains(&holder) && farm.unsettled() == 0);
+        farm.silence(holder);
+        farm.add([Heartbeat { room_bytes: 0, ..beat(number + 20, "b") }, beat(number, "a")]);
+    }
 }
 
 #[test]
