@@ -12,6 +12,7 @@ pub struct Process {
     pub session: Pid,
     is_stopped: bool,
     is_exiting: bool,
+    started_at: u64,
 }
 
 /// Kills the living processes that are `wanted`. Returns whether there were any.
@@ -40,6 +41,11 @@ pub fn is_stopped_or_dead(id: Pid) -> bool {
     describe(id.as_raw()).is_none_or(|process| process.is_stopped || process.is_exiting)
 }
 
+/// In clock ticks since the machine started.
+pub fn started_at(id: Pid) -> Option<u64> {
+    Some(describe(id.as_raw())?.started_at)
+}
+
 fn describe(id: i32) -> Option<Process> {
     let status = fs::read(format!("/proc/{id}/stat")).ok()?;
     // The name, in brackets, may hold any bytes.
@@ -55,5 +61,6 @@ fn describe(id: i32) -> Option<Process> {
         session: pid(session)?,
         is_stopped: matches!(state, "T" | "t"),
         is_exiting: fields[6].parse().is_ok_and(|flags: i32| flags & nix::libc::PF_EXITING != 0),
+        started_at: fields.get(19)?.parse().ok()?,
     })
 }

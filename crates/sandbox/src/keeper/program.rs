@@ -81,7 +81,7 @@ impl Watch {
         folders: &Folders,
         line: &Line,
     ) -> Result<Ended, SandboxError> {
-        let _marks = self.await_gpus(&command, folders, line)?;
+        let _marks = self.await_gpus(&command, line)?;
         if self.has_expired() {
             return Err(SandboxError::Interrupted);
         }
@@ -125,19 +125,14 @@ impl Watch {
     }
 
     /// Marks the command's GPUs, and waits until no program of a dead worker has them.
-    fn await_gpus(
-        &self,
-        command: &Command,
-        folders: &Folders,
-        line: &Line,
-    ) -> Result<Option<Marks>, SandboxError> {
+    fn await_gpus(&self, command: &Command, line: &Line) -> Result<Option<Marks>, SandboxError> {
         let gpus = environment::gpus(command);
         if gpus.is_empty() {
             return Ok(None);
         }
-        let failed = format!("lock its GPUs in {}", folders.scratch().display());
-        let marks = Marks::set(folders.scratch(), &gpus).map_err(cannot(&failed))?;
-        while marks.are_shared_with_an_orphan().map_err(cannot(&failed))? {
+        let failed = "mark its GPUs with locks on /proc";
+        let marks = Marks::set(&gpus).map_err(cannot(failed))?;
+        while marks.are_shared_with_an_orphan().map_err(cannot(failed))? {
             let mut ends = [line.0.as_fd(), self.timer.as_fd()].map(|fd| PollFd::new(fd, PollFlags::POLLIN));
             if poll(&mut ends, GPU_PAUSE_MS).is_ok_and(|ready| ready > 0) {
                 return Err(SandboxError::Interrupted);
