@@ -15,3 +15,6 @@ A mount whose `/proc` belongs to an outer namespace had the same fault: it looke
 **Test.** `mount::tasks::a_mount_that_cannot_identify_a_writer_refuses_it`.
 
 **Cost.** One more read of `/proc/N/status` at each open for writing, and two at a creation. A mount in a container needs the host's PID namespace to serve writers outside.
+
+**A later edge: `hidepid`.** That option can show the mount a writer and hide its keeper, as when programs run as another user. The writer then passed for no task.
+Where the line of ancestors ends early, the mount now looks for the keeper's socket in `/proc/PID/net/unix`. The test is `a_mount_finds_a_keeper_that_proc_hides`.

@@ -8,6 +8,7 @@ use std::{fs, io};
 
 /// The name of the process above a task's own. A mount knows a task by it.
 pub const KEEPER_NAME: &CStr = c"task-keeper";
+const SOCKET_PREFIX: &str = "tablestack-keeper-";
 
 /// Asks the mount to save all that was written under the keeper.
 pub const SETTLE: u8 = b'?';
@@ -29,5 +30,15 @@ pub fn socket_of(keeper: u32) -> io::Result<String> {
     let status = fs::read_to_string(format!("/proc/{keeper}/status"))?;
     let innermost =
         status.lines().find_map(|line| line.strip_prefix("NSpid:")?.rsplit('\t').next()?.parse().ok());
-    Ok(format!("tablestack-keeper-{}-{started}", innermost.unwrap_or(keeper)))
+    Ok(format!("{SOCKET_PREFIX}{}-{started}", innermost.unwrap_or(keeper)))
+}
+
+/// Finds the socket of a keeper that `/proc` hides, among the sockets that the process `beside` can reach.
+/// The keeper has one of `numbers` in its own PID namespace.
+pub fn socket_of_hidden(numbers: [u32; 2], beside: u32) -> io::Result<Option<String>> {
+    let sockets = fs::read(format!("/proc/{beside}/net/unix"))?;
+    let sockets = String::from_utf8_lossy(&sockets);
+    let prefixes = numbers.map(|number| format!("{SOCKET_PREFIX}{number}-"));
+    let mut names = sockets.lines().filter_map(|line| Some(line.split_once(" @")?.1));
+    Ok(names.find(|name| prefixes.iter().any(|prefix| name.starts_with(prefix))).map(String::from))
 }

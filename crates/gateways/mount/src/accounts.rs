@@ -13,7 +13,7 @@ use std::os::unix::net;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::{fs, io, thread};
-use tablestack_client::settling::{REFUSED, SAVED, SAVED_SO_FAR, SETTLE, socket_of};
+use tablestack_client::settling::{REFUSED, SAVED, SAVED_SO_FAR, SETTLE};
 use tokio::net::UnixStream;
 
 #[derive(Default)]
@@ -109,8 +109,8 @@ impl Volume {
     /// If a task is opening this writer, has its worker wait for this mount's word.
     pub fn charge(&self, thread: Thread, handle: FileHandle, number: INodeNo) -> Result<()> {
         require_visible(thread)?;
-        let (Some(keeper), Some(volume)) = (thread.keeper(), self.itself.upgrade()) else { return Ok(()) };
-        let socket = socket_of(keeper.0).map_err(Errno::from)?;
+        let keeper = thread.keeper().map_err(Errno::from)?;
+        let (Some((keeper, socket)), Some(volume)) = (keeper, self.itself.upgrade()) else { return Ok(()) };
         let mut books = self.accounts.0.lock();
         if !books.by_socket.contains_key(&socket) {
             let account = Account::open(keeper, &socket).map_err(|error| {

@@ -2,8 +2,8 @@
 
 use std::ffi::OsString;
 use std::sync::LazyLock;
-use std::{fs, iter};
-use tablestack_client::settling::KEEPER_NAME;
+use std::{fs, io, iter};
+use tablestack_client::settling::{KEEPER_NAME, socket_of, socket_of_hidden};
 
 /// A thread, or a process by its first thread. One outside the mount's PID namespace has the number 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -87,10 +87,26 @@ impl Thread {
         })
     }
 
-    /// The keeper of the task that the thread belongs to.
-    pub fn keeper(self) -> Option<Thread> {
+    pub fn is_of_a_task(self) -> bool {
+        matches!(self.keeper(), Ok(Some(_)))
+    }
+
+    /// The keeper of the task that the thread belongs to, and the name of that keeper's socket.
+    pub fn keeper(self) -> io::Result<Option<(Thread, String)>> {
         let is_keeper = |name: String| name.trim_end().as_bytes() == KEEPER_NAME.to_bytes();
-        self.lineage().skip(1).find(|process| process.read("comm").is_some_and(is_keeper))
+        let mut eldest = self;
+        for process in self.lineage().skip(1) {
+            if process.read("comm").is_some_and(is_keeper) {
+                return Ok(Some((process, socket_of(process.0)?)));
+            }
+            eldest = process;
+        }
+        // The option `hidepid` can end the lineage early. A keeper is then the eldest's parent, or leads its session.
+        let Some(status) = eldest.read("status") else { return Ok(None) };
+        let Some(parent @ 1..) = field(&status, "PPid:").map(|it| it as u32) else { return Ok(None) };
+        let session = text_field(&status, "NSsid:").and_then(|ids| ids.rsplit('\t').next()?.parse().ok());
+        let socket = socket_of_hidden([parent, session.unwrap_or(parent)], self.0)?;
+        Ok(socket.map(|socket| (Thread(parent), socket)))
     }
 
     fn descriptors_of(self, path: &str) -> impl Iterator<Item = OsString> {

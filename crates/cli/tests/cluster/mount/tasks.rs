@@ -2,7 +2,8 @@
 
 use super::Mount;
 use super::sharing::play_on;
-use crate::harness::{Cluster, Outcome, report_untested};
+use crate::driving::Background;
+use crate::harness::{Cluster, Outcome, eventually, report_untested};
 use std::fs;
 use std::process::Command;
 
@@ -61,4 +62,32 @@ fn a_mount_that_cannot_identify_a_writer_refuses_it() {
 
     assert_eq!(mount.shell("ls; cat old").ok().text(), "old\nkept");
     assert!(fs::read_to_string(cluster.path("here.log")).unwrap().contains("cannot find it in /proc"));
+}
+
+#[test]
+fn a_mount_finds_a_keeper_that_proc_hides() {
+    let hide = "mount -t proc -o hidepid=ptraceable proc /proc";
+    let probe = format!("{hide} && : <>/dev/fuse");
+    if Outcome::of(Command::new("unshare").args(["--mount", "sh", "-c", &probe]), b"").code != Some(0) {
+        return report_untested("hidepid");
+    }
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
+    let _worker = cluster.start_worker(&["--trust-programs"]);
+    let folder = cluster.path("here");
+    fs::create_dir(&folder).unwrap();
+    // The mount and the writer lack a right of the keeper's, so the mount sees only the writer.
+    let lowly = "setpriv --bounding-set=-sys_ptrace";
+    let script = format!("{hide} && exec {lowly} {} mount {folder}", env!("CARGO_BIN_EXE_tablestack"));
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "sh", "-c", &script]).env("TABLESTACK_CLUSTER", cluster.path("access.toml"));
+    let mount = Background::start(command.env("TMPDIR", cluster.path("")));
+    let id = mount.0.id();
+    eventually("it is mounted", || {
+        fs::read_to_string(format!("/proc/{id}/mounts")).unwrap().contains(&folder)
+    });
+
+    let doomed = format!("exec 3>{folder}/file; echo lost >&3; kill -9 {id}");
+    let script = format!("exec nsenter --target={id} --mount {lowly} sh -ec '{doomed}'");
+    let report = cluster.run(&["exec", "--", "sh", "-c", &script]).fails(1, "failed").text();
+    assert!(report.contains("a mount could not save what it wrote"), "{report}");
 }

@@ -26,7 +26,7 @@ impl Volume {
         loop {
             let turn = self.await_backlog(thread, Some(entry)).await;
             let Err(failure) = self.lock(entry).await?.close(caller, turn).await else { return Ok(()) };
-            if !failure.is_outage() || thread.keeper().is_none() || thread.is_dying() || thread.was_killed() {
+            if !failure.is_outage() || !thread.is_of_a_task() || thread.is_dying() || thread.was_killed() {
                 return Err(failure);
             }
             tokio::time::sleep(RETRY).await;
