@@ -203,3 +203,23 @@ fn a_holder_cannot_pass_for_a_store_and_turns_away_a_revoked_credential() {
     eventually("the holder has ended", || !holder.is_running());
     assert!(cluster.log("holder-1").contains("has been revoked"));
 }
+
+#[test]
+fn a_clone_of_a_holders_folder_is_refused_while_the_first_runs_and_replaces_one_that_is_silent() {
+    let (cluster, bytes) = with_file(&["--holders=4"]);
+    let had = cluster.copies_of(&bytes);
+    // The clone borrows the address of the holder that has no copy. It was made before the file was written.
+    let spare = (1..=4).map(|number| format!("holder-{number}")).find(|name| !had.contains(name)).unwrap();
+    cluster.kill(&[&spare]);
+    fs::copy(cluster.node(&had[0]).data.join("holder"), cluster.node(&spare).data.join("holder")).unwrap();
+    Outcome::of(&mut by_hand(&cluster, "holder.toml", &spare, &spare), &[])
+        .fails(2, "on a copy of this folder");
+
+    let first = cluster.node(&had[0]).process();
+    cluster.pause(&had[0]);
+    let _clone = start_by_hand(&cluster, &spare);
+    eventually("the clone has the copy that is counted", || cluster.copies_of(&bytes).contains(&spare));
+    cluster.resume(&had[0]);
+    eventually("the first has ended", || !first.is_running());
+    assert!(cluster.log(&had[0]).contains("on a copy of this folder") && cluster.get("/file") == bytes);
+}

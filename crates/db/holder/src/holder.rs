@@ -4,6 +4,7 @@ use crate::chores::Chores;
 use crate::disk::{Disk, Pending};
 use crate::held::Held;
 use crate::ranges::range_of;
+use crate::tenure::Tenure;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +26,10 @@ const HUNG_AFTER: Duration = Duration::from_secs(15);
 #[derive(Clone, Debug)]
 pub struct Settings {
     pub identity: Identity,
+    /// See [`Heartbeat::seat`](tablestack_wire::holders::Heartbeat::seat).
+    pub seat: u64,
+    /// Drawn at random, to tell this start from all others.
+    pub incarnation: u64,
     pub name: Name,
     /// `host:port`
     pub address: Name,
@@ -63,6 +68,7 @@ pub struct Holder {
     pub(crate) failure: Mutex<Option<io::Error>>,
     pub(crate) has_failed: watch::Sender<bool>,
     pub(crate) map_version: watch::Sender<u64>,
+    pub(crate) tenure: watch::Sender<Tenure>,
 }
 
 /// Calls a function when it is dropped.
@@ -94,6 +100,7 @@ impl Holder {
             failure: Mutex::default(),
             has_failed: watch::Sender::new(false),
             map_version: watch::Sender::new(0),
+            tenure: watch::Sender::new(Tenure::new(settings.incarnation)),
             disk,
             settings,
         }))

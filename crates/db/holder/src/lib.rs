@@ -14,7 +14,7 @@
 //! - `held` is what a holder remembers of one volume, and `chores` is the queue of volumes to mend.
 //! - `holder` has all the state, and `requests` answers writers and readers.
 //! - `review` asks the owners what to free. `mend` fetches what is missing, and `scrub` looks for rot.
-//! - `run` sends the heartbeats, and drives the other loops.
+//! - `run` sends the heartbeats, and drives the other loops. `tenure` says whether this process may act.
 
 mod chores;
 mod disk;
@@ -26,6 +26,7 @@ mod requests;
 mod review;
 mod run;
 mod scrub;
+mod tenure;
 
 pub use disk::{Disk, Pending, Room};
 pub use holder::{Holder, Settings};

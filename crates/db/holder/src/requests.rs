@@ -18,7 +18,7 @@ impl Holder {
         match ask {
             Ask::Put { holder, volume, secret, blocks } => {
                 role.require(Right::Write, "upload data")?;
-                ensure(holder == self.id, Refusal::WrongHolder)?;
+                ensure(holder == self.id && !self.tenure.borrow().is_kept_out(), Refusal::WrongHolder)?;
                 ensure(secret.opens(volume), VolumeMisuse::WrongSecret)?;
                 self.put(volume, blocks).await.map(|()| Bytes::new())
             }

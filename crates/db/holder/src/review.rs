@@ -109,7 +109,8 @@ impl Holder {
     ) -> Result<Reviewed> {
         let most = if progress.hurried_passes > 0 { REVIEW_FILES } else { PAGE_FILES };
         let (serials, files) = self.page(owner, progress.serial, most);
-        let review = Review { holder: self.id, changed_after: progress.revision, serials, files };
+        let review =
+            Review { holder: self.id, life: self.life(), changed_after: progress.revision, serials, files };
         let reviewed = self.review(driver, owner, review, !progress.has_seen_all).await?;
         for (volume, verdict) in &reviewed.verdicts {
             if matches!(verdict, Verdict::Closed(listing) if !listing.is_whole && !listing.is_leaving) {
@@ -141,7 +142,13 @@ impl Holder {
     /// Reviews one volume, out of turn.
     pub(crate) async fn look_up(&self, driver: &Driver, volume: VolumeId) -> Result<Standing> {
         let serials = volume.serial..volume.serial.saturating_add(1);
-        let review = Review { holder: self.id, changed_after: u64::MAX, serials, files: vec![(volume, 0)] };
+        let review = Review {
+            holder: self.id,
+            life: self.life(),
+            changed_after: u64::MAX,
+            serials,
+            files: vec![(volume, 0)],
+        };
         // If the entry is replaced meanwhile, the old one is marked as deleted.
         let held = self.held(volume);
         let Reviewed { verdicts, sites, .. } = self.review(driver, volume.owner, review, false).await?;
@@ -185,7 +192,9 @@ impl Holder {
     ) -> Result<()> {
         let lacking = findings.iter().filter(|(_, finding)| matches!(finding, Finding::Lacking { .. }));
         let lacking = Vec::from_iter(lacking.map(|&(volume, _)| volume));
-        driver.call(owner, ReportHoldings { identity: self.settings.identity, findings }).await?;
+        driver
+            .call(owner, ReportHoldings { identity: self.settings.identity, life: self.life(), findings })
+            .await?;
         lacking.into_iter().for_each(|volume| self.chores.add(volume, None));
         Ok(())
     }

@@ -1,11 +1,12 @@
 //! A holder's own work: heartbeats, and the loops that free, mend and scrub.
 
 use crate::holder::Holder;
+use crate::tenure::Claim;
 use std::io;
 use std::time::Duration;
 use tablestack_driver::{Driver, Error};
 use tablestack_wire::cluster::StoreState;
-use tablestack_wire::holders::{Heartbeat, HolderRefusal};
+use tablestack_wire::holders::{Heartbeat, HolderRefusal, Life};
 use tablestack_wire::limits::{BEAT, BLOCK_BYTES, TICK};
 use tablestack_wire::{PartitionId, Refusal};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -33,6 +34,7 @@ impl Holder {
     pub async fn run(&self, driver: Driver) -> Stop {
         let mut has_failed = self.has_failed.subscribe();
         let loops = async {
+            let _ = self.tenure.subscribe().wait_for(|tenure| tenure.has_begun).await;
             tokio::join!(biased; self.keep_reviewing(&driver), self.keep_mending(&driver), self.keep_scrubbing(&driver))
         };
         let refusal = tokio::select! {
@@ -52,6 +54,10 @@ impl Holder {
         Stop::Refused(refusal)
     }
 
+    pub(crate) fn life(&self) -> Life {
+        self.tenure.borrow().life
+    }
+
     async fn keep_beating(&self, driver: &Driver) -> Refusal {
         // A heartbeat that has waited long is out of date.
         let driver = driver.with_timeout(2 * BEAT);
@@ -63,6 +69,23 @@ impl Holder {
                 Some(beat) => driver.call(PartitionId::MAP, beat).await,
                 None => Err(Refusal::Busy.into()),
             };
+            if let Ok(standing) = outcome
+                && standing.state != StoreState::Removed
+            {
+                let mut tenure = *self.tenure.borrow();
+                let claim = tenure.hear(standing);
+                self.tenure.send_replace(tenure);
+                match claim {
+                    Claim::Accepted => {}
+                    Claim::Raised => continue,
+                    Claim::Waiting => tracing::info!("waiting until this holder's last process is silent"),
+                    // Which of two stores goes on is for their replicas to settle.
+                    Claim::Refused if self.id.store().is_some() => {
+                        tracing::error!("{}", HolderRefusal::Taken(self.id))
+                    }
+                    Claim::Refused | Claim::Replaced => return HolderRefusal::Taken(self.id).into(),
+                }
+            }
             sleep(SHORTEST_BEAT).await;
             match outcome {
                 Ok(standing) if standing.state == StoreState::Removed && self.id.store().is_none() => {
@@ -87,6 +110,8 @@ impl Holder {
         let room_bytes = room.free.saturating_sub(self.reserve());
         Some(Heartbeat {
             identity: settings.identity,
+            life: self.life(),
+            seat: settings.seat,
             name: settings.name,
             address: settings.address,
             zone: settings.zone,

@@ -74,6 +74,8 @@ async fn start(disk: &Arc<Blocks>) -> Arc<Holder> {
     let identity = Identity::Store(NodeId(1));
     let settings = Settings {
         identity,
+        seat: 0,
+        incarnation: 0,
         name,
         address,
         zone,

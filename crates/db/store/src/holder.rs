@@ -2,9 +2,10 @@
 
 use crate::Settings;
 use crate::disk::{Folder, Layout, VolumeFiles, hand_over_bulk_segments, path_of};
-use crate::error::{Result, StoreError};
+use crate::error::{At, Result, StoreError};
 use crate::node::{Holding, Node};
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -36,6 +37,8 @@ pub async fn open(
     let store = map.stores.get(&settings.node).ok_or(StoreError::NoSuchNode(settings.node))?;
     let settings = tablestack_holder::Settings {
         identity: Identity::Store(settings.node),
+        seat: seat(data, &store.address)?,
+        incarnation: RandomState::new().hash_one(SystemTime::now()),
         name: Store::name_of(settings.node),
         address: store.address.clone(),
         zone: store.zone.clone(),
@@ -45,6 +48,17 @@ pub async fn open(
         dead_after: settings.replica.dead_after,
     };
     Holding::open(files, data, settings).await
+}
+
+/// A number that no clone of the folder has, here or on another machine.
+pub fn seat(data: &Path, address: &str) -> Result<u64> {
+    let folder = std::fs::metadata(data).at(data)?;
+    Ok(match std::fs::read("/proc/sys/kernel/random/boot_id") {
+        Ok(boot) => {
+            BuildHasherDefault::<DefaultHasher>::new().hash_one((boot, folder.dev(), folder.ino(), address))
+        }
+        Err(_) => RandomState::new().hash_one(address),
+    })
 }
 
 pub async fn run(node: Arc<Node>) -> Result<()> {

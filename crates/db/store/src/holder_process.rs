@@ -8,7 +8,7 @@
 
 use crate::disk::{Folder, VolumeFiles, atomic_file};
 use crate::error::{At, Result, StoreError};
-use crate::holder::{RETRY, connect, explain};
+use crate::holder::{RETRY, connect, explain, seat};
 use crate::membership::patiently;
 use crate::node::Holding;
 use crate::process::{end_on_panic, end_sockets, listen, socket_threads};
@@ -110,6 +110,8 @@ async fn hold(settings: &HolderSettings, listener: TcpListener) -> Result<()> {
     };
     let own = Settings {
         identity: Identity::Key(key),
+        seat: seat(data, &settings.address)?,
+        incarnation: driver.random(),
         name: settings.name.as_ref().map_or_else(|| connector.machine(), Name::from),
         address: settings.address.as_str().into(),
         zone: settings.zone.as_str().into(),
@@ -125,8 +127,16 @@ async fn hold(settings: &HolderSettings, listener: TcpListener) -> Result<()> {
         stop = holding.holder.run(driver.clone()) => stop,
         never = follow_revocations(&holding.holder, &driver, &gate) => match never {},
     };
-    if matches!(&stop, Stop::Refused(refusal) if matches!(refusal.named(), Some(HolderRefusal::Removed(_)))) {
-        private::write(&data.join(REMOVED), &[]).at(data)?;
+    if let Stop::Refused(refusal) = &stop {
+        match refusal.named() {
+            Some(HolderRefusal::Removed(_)) => private::write(&data.join(REMOVED), &[]).at(data)?,
+            Some(HolderRefusal::Taken(_)) => {
+                let key = data.join(IDENTITY);
+                let advice = format!("stop that one, or delete {} to join as a new holder", key.display());
+                return Err(StoreError::TurnedAway(format!("{refusal}; {advice}")));
+            }
+            _ => {}
+        }
     }
     Err(explain(stop, data))
 }

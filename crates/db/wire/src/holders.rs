@@ -3,6 +3,9 @@
 //! A *holder* is a process with a disk, which keeps copies of [volumes](crate::volumes). Every store contains one. A
 //! holder sends [`Heartbeat`]s to the map partition, and asks each owner in turn for a [`Review`]. It deletes only what
 //! a [`Verdict`] names, and it finishes deleting before it asks that owner again.
+//!
+//! A folder can be cloned, so several processes may have one identity. Only the one whose [`Life`] is in the holder's row
+//! is heard, by the map partition and by each owner. A new life begins by comparing its disk with every owner's rows.
 
 use crate::cluster::{Health, StoreState};
 use crate::volumes::{self, Site, Span, VolumeId};
@@ -22,10 +25,17 @@ pub enum Identity {
     Key(u128),
 }
 
+/// Tells a holder's processes apart. The upper half counts them, and the lower half is random.
+pub type Life = u64;
+
 /// Registers a holder, and keeps it up. It goes to the map partition, every [`BEAT`](crate::limits::BEAT).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub identity: Identity,
+    /// A higher life replaces the row's, if that one is silent or had the same seat.
+    pub life: Life,
+    /// A number for one folder on one running machine. The folder's lock lets only one process have that seat.
+    pub seat: u64,
     /// A store's holder has the store's own name, address and zone, whatever these three say.
     pub name: Name,
     pub address: Name,
@@ -45,6 +55,10 @@ pub struct Standing {
     pub state: StoreState,
     /// The map lists the revoked credentials.
     pub map_version: u64,
+    /// The process that acts as this holder. Another's heartbeat has changed nothing.
+    pub life: Life,
+    /// The tick of that process's last heartbeat.
+    pub heard_at: u64,
 }
 
 /// A row of the table of holders.
@@ -68,6 +82,8 @@ pub struct Holder {
     pub room_bytes: u64,
     /// What it has yet to read back since it started. Only partition 0 has the latest figure.
     pub unchecked_bytes: u64,
+    /// Which process acts as this holder. It rises with each start.
+    pub life: u64,
 }
 
 /// Reads a page of the table of holders, on any partition. An empty page is the last.
@@ -91,6 +107,7 @@ pub struct SetHolderState {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Review {
     pub holder: HolderId,
+    pub life: Life,
     /// [`Reviewed::revision`] of the last review that the holder has acted on, or 0. `u64::MAX` asks for no changes.
     pub changed_after: u64,
     pub serials: Range<u64>,
@@ -153,6 +170,7 @@ pub struct Listing {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportHoldings {
     pub identity: Identity,
+    pub life: Life,
     pub findings: Vec<(VolumeId, Finding)>,
 }
 
@@ -186,6 +204,8 @@ refusals! {
         NotAStore,
         #[error("the cluster has had too many holders")]
         TooMany,
+        #[error("another process acts as holder {0}, on a copy of this folder")]
+        Taken(HolderId),
     }
 }
 

@@ -70,6 +70,8 @@ fn owner() -> Timed {
         let number = number % HOLDERS;
         first.call(Heartbeat {
             identity: Identity::Key(number),
+            life: 0,
+            seat: 0,
             name: format!("holder-{number}").into(),
             address: format!("machine-{number}:1").into(),
             zone: (number % 50).to_string().into(),
@@ -157,7 +159,8 @@ fn review(database: &Database) {
         codec::decode::<Reviewed>(&answer.expect("no read is refused")).expect("the kernel encoded it")
     };
     for holder in (0..HOLDERS).map(|number| Identity::Key(number).holder()) {
-        let review = Review { holder, changed_after: u64::MAX, serials: 0..u64::MAX, files: Vec::new() };
+        let review =
+            Review { holder, life: 0, changed_after: u64::MAX, serials: 0..u64::MAX, files: Vec::new() };
         let Reviewed { verdicts, revision, .. } = ask(&review, &mut first);
         let seen = |(volume, _)| (volume, database.volume(volume).map_or(0, |row| row.revision));
         ask(

@@ -7,7 +7,7 @@ use tablestack_wire::cluster::{Health, PartitionKind, StoreState};
 use tablestack_wire::holders::{
     Heartbeat, Holder, HolderRefusal, Identity, ListHolders, SetHolderState, Standing,
 };
-use tablestack_wire::limits::{MAX_HOLDERS, PAGE_ROWS};
+use tablestack_wire::limits::{MAX_HOLDERS, PAGE_ROWS, SILENT_TICKS};
 use tablestack_wire::roles::Role;
 use tablestack_wire::volumes::{GetSites, Site};
 use tablestack_wire::{HolderId, Refusal, ensure};
@@ -31,10 +31,12 @@ impl Run<Builtin> for Heartbeat {
         ensure(has_row || has_space, HolderRefusal::TooMany)?;
 
         let (state, _) = txn.holders.standing(holder);
-        if state != StoreState::Removed {
-            let told_room_bytes =
-                txn.holders.heartbeats.get(&holder).map_or(0, |heard| heard.told_room_bytes);
-            let heard = Heard { at: txn.ticks(), dead_after: self.dead_after_ticks, told_room_bytes };
+        let (life, seat, last) = (self.life, self.seat, txn.holders.heartbeats.get(&holder).copied());
+        let acting = |txn: &Txn| txn.holders.holders.get(&holder).map_or(0, |row| row.life);
+        let is_vacant = last.is_none_or(|last| last.seat == seat || txn.ticks() - last.at > SILENT_TICKS);
+        if state != StoreState::Removed && (life == acting(txn) || life > acting(txn) && is_vacant) {
+            let told_room_bytes = last.map_or(0, |heard| heard.told_room_bytes);
+            let heard = Heard { at: txn.ticks(), dead_after: self.dead_after_ticks, told_room_bytes, seat };
             txn.system.holders.heartbeats.insert(holder, heard);
             let Heartbeat { name, address, zone, machine, disk_bytes, room_bytes, unchecked_bytes, .. } =
                 self;
@@ -49,10 +51,16 @@ impl Run<Builtin> for Heartbeat {
                 disk_bytes,
                 room_bytes,
                 unchecked_bytes,
+                life,
             };
             txn.commit_holder(holder, row);
         }
-        Ok(Standing { state: txn.holders.standing(holder).0, map_version: txn.map().version })
+        Ok(Standing {
+            state: txn.holders.standing(holder).0,
+            map_version: txn.map().version,
+            life: acting(txn),
+            heard_at: txn.holders.heartbeats.get(&holder).map_or(0, |heard| heard.at),
+        })
     }
 }
 

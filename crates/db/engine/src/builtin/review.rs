@@ -27,6 +27,7 @@ struct Verdicts<'a> {
 
 impl Query<Builtin> for Review {
     fn answer(&self, _: &Builtin, system: &System) -> Result<Reviewed, Refusal> {
+        system.holders.require_life(self.holder, self.life)?;
         let latest = system.volumes.revision;
         let mut verdicts = Verdicts { system, holder: self.holder, given: BTreeMap::new(), rows: 0 };
         let has_feed = (system.volumes.forgotten_through..=latest).contains(&self.changed_after);
@@ -135,7 +136,8 @@ fn verdict(system: &System, holder: HolderId, id: VolumeId) -> Verdict {
 impl Run<Builtin> for ReportHoldings {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
         let holder = holders::identify(txn, self.identity)?;
-        // The news of a new holder may still be on its way. Made-up holders must not fill a volume's list.
+        txn.holders.require_life(holder, self.life)?;
+        // Made-up holders must not fill a volume's list.
         if holder.store().is_none() && !txn.holders.holders.contains(&holder) {
             return Ok(());
         }

@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::cluster::{Alert, ClusterMap, Health, Store, StoreState};
-use tablestack_wire::holders::Holder;
-use tablestack_wire::{HolderId, Name};
+use tablestack_wire::holders::{Holder, HolderRefusal, Life};
+use tablestack_wire::{HolderId, Name, Refusal, ensure};
 
 /// So many holders are named in alerts.
 const ALERTS: usize = 16;
@@ -55,6 +55,8 @@ pub(crate) struct Heard {
     pub dead_after: u64,
     /// The room that the owners were last told.
     pub told_room_bytes: u64,
+    /// Stands for its folder and its machine's boot.
+    pub seat: u64,
 }
 
 impl Holders {
@@ -70,6 +72,13 @@ impl Holders {
 
     pub fn is_removed(&self, holder: HolderId) -> bool {
         self.standing(holder).0 == StoreState::Removed
+    }
+
+    /// Refuses any process but the one that acts as this holder. No copy on a removed holder counts, so any process
+    /// may free those.
+    pub(crate) fn require_life(&self, holder: HolderId, life: Life) -> Result<(), Refusal> {
+        let acting = self.holders.get(&holder).map_or(0, |row| row.life);
+        ensure(life == acting || self.is_removed(holder), HolderRefusal::Taken(holder))
     }
 
     /// Whether its volumes need no other holder in its place.

@@ -141,5 +141,16 @@ impl Txn {
 fn unheard_holder(store: &Store) -> Holder {
     let Store { name, address, zone, state, host: machine, .. } = store.clone();
     let health = Health::Silent;
-    Holder { name, address, zone, machine, state, health, disk_bytes: 0, room_bytes: 0, unchecked_bytes: 0 }
+    Holder {
+        name,
+        address,
+        zone,
+        machine,
+        state,
+        health,
+        disk_bytes: 0,
+        room_bytes: 0,
+        unchecked_bytes: 0,
+        life: 0,
+    }
 }

@@ -23,6 +23,8 @@ pub const DEAD_TICKS: u64 = 200;
 pub fn beat(number: u128, zone: impl ToString) -> Heartbeat {
     Heartbeat {
         identity: Identity::Key(number),
+        life: 0,
+        seat: 0,
         name: format!("holder-{number}").into(),
         address: format!("machine-{number}:1").into(),
         zone: zone.to_string().into(),
@@ -168,12 +170,12 @@ impl Farm {
     pub fn verdict(&self, holder: HolderId, volume: VolumeId) -> Verdict {
         let serials = volume.serial..volume.serial + 1;
         let reviewed =
-            self.read(Review { holder, changed_after: u64::MAX, serials, files: vec![(volume, 0)] });
+            self.read(Review { holder, life: 0, changed_after: u64::MAX, serials, files: vec![(volume, 0)] });
         reviewed.verdicts.into_iter().find(|(named, _)| *named == volume).unwrap().1
     }
 
     pub fn changes(&self, holder: HolderId, changed_after: u64) -> Reviewed {
-        self.read(Review { holder, changed_after, serials: 0..0, files: Vec::new() })
+        self.read(Review { holder, life: 0, changed_after, serials: 0..0, files: Vec::new() })
     }
 
     #[track_caller]
@@ -186,7 +188,9 @@ impl Farm {
 
     pub fn report(&mut self, holder: HolderId, volume: VolumeId, finding: Finding) {
         let identity = *self.identities.iter().find(|identity| identity.holder() == holder).unwrap();
-        self.scenario.call(OWNER, ReportHoldings { identity, findings: vec![(volume, finding)] }).unwrap();
+        self.scenario
+            .call(OWNER, ReportHoldings { identity, life: 0, findings: vec![(volume, finding)] })
+            .unwrap();
         self.owner().check().unwrap();
     }
 

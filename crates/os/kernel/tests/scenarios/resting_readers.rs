@@ -383,7 +383,7 @@ fn a_hint_whose_holders_are_down_keeps_nobody_from_a_volume_that_has_moved() {
     assert!(readers.scenario.databases[HERE].os().scheduler.deferred.is_empty());
     let number = readers.scenario.databases[KEEPER].volume(volume).unwrap().holdings[1].number;
     let findings = vec![(volume, Finding::Whole { number })];
-    readers.scenario.call(KEEPER, ReportHoldings { identity: Identity::Key(1), findings }).unwrap();
+    readers.scenario.call(KEEPER, ReportHoldings { identity: Identity::Key(1), life: 0, findings }).unwrap();
     readers.submit("later", 5, "/large");
     assert_eq!(readers.work(3, |_| true), (5, 0));
 }

@@ -1,9 +1,11 @@
 //! Volumes move off holders that die or leave, and no copy goes while it could be needed.
 
 use crate::holders::{DEAD_TICKS, Farm, OWNER, beat, content, placed};
-use crate::scenario::MAP;
+use crate::scenario::{Kernel, MAP};
 use tablestack_protocol::cluster::{Health, Store, StoreState};
-use tablestack_protocol::holders::{Finding, Heartbeat, HolderRefusal, Identity, SetHolderState, Verdict};
+use tablestack_protocol::holders::{
+    Finding, Heartbeat, HolderRefusal, Identity, ReportHoldings, Review, SetHolderState, Verdict,
+};
 use tablestack_protocol::limits::{RETIRING_TICKS, SILENT_TICKS};
 use tablestack_protocol::volumes::OpenVolume;
 use tablestack_protocol::{NodeId, Refusal};
@@ -296,4 +298,32 @@ fn after_an_unsafe_recovery_no_copy_is_trusted_and_no_number_returns() {
     assert_eq!(farm.link("late", content([placed(open, 4096, 1)])), Err(Refusal::UploadExpired));
     assert_eq!(farm.verdict(successor, undone), Verdict::Delete);
     assert!(farm.open().serial > undone.serial);
+}
+
+#[test]
+fn only_one_process_at_a_time_is_heard_as_a_holder() {
+    let mut farm = Farm::of(3);
+    let (identity, holder) = (Identity::Key(0), Identity::Key(0).holder());
+    let heard = |farm: &mut Farm| {
+        Vec::from_iter((0..3).filter(|&life| {
+            let review = Review { holder, life, changed_after: 0, serials: 0..0, files: Vec::new() };
+            let report = farm.scenario.call(OWNER, ReportHoldings { identity, life, findings: Vec::new() });
+            assert_eq!(farm.owner().ask(&review).is_ok(), report.is_ok());
+            report.is_ok()
+        }))
+    };
+    let clone = Heartbeat { life: 1, seat: 1, address: "clone:1".into(), ..beat(0, 0) };
+    farm.add([clone.clone()]);
+    farm.wait(100);
+    assert_eq!(heard(&mut farm), [0]);
+
+    let first = farm.silence(holder);
+    farm.wait(100);
+    farm.add([first]);
+    assert_eq!(heard(&mut farm), [1]);
+    assert_eq!(farm.owner().holders.holders.get(&holder).unwrap().address, clone.address);
+
+    // A restart in the same seat need not wait.
+    farm.add([Heartbeat { life: 2, ..clone }]);
+    assert_eq!(heard(&mut farm), [2]);
 }

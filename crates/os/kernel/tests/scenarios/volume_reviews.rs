@@ -69,8 +69,13 @@ fn an_empty_holder_learns_of_all_its_volumes_in_pages_and_then_hears_nothing() {
     let volumes = BTreeSet::from_iter((0..REVIEW_FILES + 10).map(|_| farm.closed_volume()));
     let (holder, mut files, mut from) = (farm.beating[0].identity.holder(), Vec::new(), 0);
     while from < u64::MAX {
-        let page =
-            farm.read(Review { holder, changed_after: u64::MAX, serials: from..u64::MAX, files: Vec::new() });
+        let page = farm.read(Review {
+            holder,
+            life: 0,
+            changed_after: u64::MAX,
+            serials: from..u64::MAX,
+            files: Vec::new(),
+        });
         assert!(page.verdicts.len() <= REVIEW_FILES);
         files
             .extend(page.verdicts.iter().map(|&(volume, _)| (volume, farm.listing(holder, volume).revision)));
@@ -78,7 +83,7 @@ fn an_empty_holder_learns_of_all_its_volumes_in_pages_and_then_hears_nothing() {
     }
     assert!(files.iter().map(|(volume, _)| volume).eq(&volumes));
     files.truncate(100);
-    let again = farm.read(Review { holder, changed_after: u64::MAX, serials: 0..101, files });
+    let again = farm.read(Review { holder, life: 0, changed_after: u64::MAX, serials: 0..101, files });
     assert_eq!((again.verdicts, again.covered_below), (vec![], 101));
 }
 
@@ -86,7 +91,7 @@ fn an_empty_holder_learns_of_all_its_volumes_in_pages_and_then_hears_nothing() {
 fn a_holder_without_the_file_hears_of_an_open_volume_once_that_has_a_block() {
     let mut farm = Farm::of(3);
     let (volume, holder) = (farm.open(), farm.beating[0].identity.holder());
-    let review = Review { holder, changed_after: u64::MAX, serials: 0..u64::MAX, files: Vec::new() };
+    let review = Review { holder, life: 0, changed_after: u64::MAX, serials: 0..u64::MAX, files: Vec::new() };
     assert_eq!(farm.read(review.clone()).verdicts, []);
     farm.link("file", content([placed(volume, 0, 1)])).unwrap();
     assert!(matches!(farm.read(review).verdicts[..], [(_, Verdict::Open { .. })]));
@@ -103,7 +108,13 @@ fn an_answer_ends_once_it_has_many_blocks() {
         farm.scenario.close_volume(volume);
     }
     let holder = farm.beating[0].identity.holder();
-    let page = farm.read(Review { holder, changed_after: u64::MAX, serials: 0..u64::MAX, files: Vec::new() });
+    let page = farm.read(Review {
+        holder,
+        life: 0,
+        changed_after: u64::MAX,
+        serials: 0..u64::MAX,
+        files: Vec::new(),
+    });
     assert_eq!((page.verdicts.len(), page.covered_below), (2, 3));
     let (mut changes, mut heard) = (farm.changes(holder, 0), BTreeSet::new());
     loop {

@@ -134,6 +134,7 @@ impl Inventor<'_, '_> {
             (Some("WorkerId"), _) => self.choices.pick(&WORKERS).worker().0,
             (Some("WorkerKey"), _) => self.choices.pick(&WORKERS).0,
             (Some("Secret"), _) => SECRET.0 as u64,
+            (_, "life") => self.choices.one_in(40).into(),
             (_, "lock") => SECRET.lock(),
             (Some("HolderId"), _) => Identity::Key(self.choices.below(4) as u128).holder().0,
             (Some("JobKey"), _) => self.choices.one_in(12).into(),

@@ -216,6 +216,9 @@ async fn live(
     let Drive { sim, place, .. } = &drive;
     let settings = Settings {
         identity,
+        // Now and then the machine has booted, so the holder must wait until its last life is silent.
+        seat: u64::from(drive.life % 8 == 7),
+        incarnation: drive.life,
         name: format!("holder-{}", place.address()).into(),
         address: place.address(),
         zone: "".into(),
