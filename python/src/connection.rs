@@ -18,7 +18,6 @@ use tablestack_client::files::WriteOptions;
 use tablestack_client::submit::{Pace, Submission};
 use tablestack_client::{Client, Error, Options};
 use tablestack_net::{Access, Connector};
-use tablestack_protocol::files::FileError;
 use tablestack_sql_client::{self as sql, Piece};
 
 #[pyclass(frozen, module = "tablestack._native")]
@@ -118,8 +117,7 @@ impl Connection {
         let at = existing_path(at)?;
         let node = self.home.wait(python, self.client.files().stat(&at))?;
         let stat = stat(&node);
-        let content =
-            node.content.ok_or_else(|| Error::refused(FileError::IsADirectory(at.to_string())).raise())?;
+        let content = node.into_bytes(at.as_str()).map_err(|error| Error::refused(error).raise())?;
         Ok(Reader { home: self.home, file: self.client.files().open_content(&at, content), stat })
     }
 

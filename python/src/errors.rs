@@ -73,7 +73,8 @@ fn errno(refusal: &Refusal) -> Option<Errno> {
         FileError::NotADirectory(_) => Errno::ENOTDIR,
         FileError::IsADirectory(_) => Errno::EISDIR,
         FileError::NotEmpty(_) => Errno::ENOTEMPTY,
-        FileError::TooLate | FileError::NotAnOutput(_) => Errno::EIO,
+        FileError::TooLate | FileError::NotAnOutput(_) | FileError::NotExtensible(_) => Errno::EIO,
+        FileError::Special { .. } => Errno::EINVAL,
         FileError::IntoItself { .. } | FileError::Root => Errno::EINVAL,
         FileError::Changed(_) => Errno::ESTALE,
     })

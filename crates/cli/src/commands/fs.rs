@@ -18,6 +18,7 @@ use tablestack_client::Error;
 use tablestack_client::files::{File, Files, WriteOptions};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::unix::Special;
 use tablestack_protocol::{Inode, Path, path};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -137,6 +138,7 @@ async fn run_verb(args: Args, client: &Client, global: &Global) -> anyhow::Resul
         }
         Verb::Get { path, local, offset, length, recursive } => {
             let node = files.stat(&path).await?;
+            node.require_not_special(path.as_str())?;
             let Some(content) = node.content else {
                 ensure!(recursive, "{}; --recursive copies it", FileError::IsADirectory(path.to_string()));
                 if local.as_os_str() == "-" {
@@ -257,6 +259,8 @@ struct Description {
     name: String,
     path: String,
     kind: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    target: Option<String>,
     size: u64,
     inode: Inode,
     created_at: String,
@@ -267,7 +271,8 @@ impl Description {
         Description {
             name: path::split(&path).map_or("/", |(_, name)| name).into(),
             path,
-            kind: if node.is_directory() { "directory" } else { "file" },
+            kind: node.kind(),
+            target: node.special().and_then(Special::target).map(String::from),
             size: node.content.as_ref().map_or(0, Content::size),
             inode: node.inode,
             created_at: output::timestamp(node.created_at),
@@ -282,6 +287,9 @@ impl Description {
         let path = escape::one_line(path);
         output::line(format!(
             "path     {path}\nkind     {kind}\nsize     {size}\ninode    {inode}\ncreated  {created_at}"
-        ))
+        ))?;
+        self.target
+            .iter()
+            .try_for_each(|target| output::line(format!("target   {}", escape::one_line(target))))
     }
 }

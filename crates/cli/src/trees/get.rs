@@ -31,6 +31,10 @@ pub async fn get(
     make_folder(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
     for (path, node) in stored::list(client, (root.clone(), inode), |_| true).await? {
         let local = folder.join(path.as_str()[root.as_str().len()..].trim_start_matches('/'));
+        if let Err(error) = node.require_not_special(path.as_str()) {
+            tally.failed(&local, error);
+            continue;
+        }
         match node.content {
             Some(content) => items.push(Item { local, path, size: content.size(), stored: Some(content) }),
             None => make_folder(&local).unwrap_or_else(|error| tally.failed(&local, error)),

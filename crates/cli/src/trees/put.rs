@@ -33,7 +33,10 @@ pub async fn put(client: &Client, folder: &std::path::Path, root: &Path) -> anyh
                 "{} is a directory in the cluster and a file here; nothing was copied",
                 item.path
             );
-            item.stored = node.content;
+            item.stored = Some(
+                node.into_bytes(item.path.as_str())
+                    .map_err(|it| anyhow::anyhow!("{it}; nothing was copied"))?,
+            );
         }
     }
 

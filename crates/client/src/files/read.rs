@@ -39,11 +39,7 @@ pub struct File {
 
 impl Files<'_> {
     pub async fn open(self, path: &Path) -> Result<File> {
-        let content = self
-            .stat(path)
-            .await?
-            .content
-            .ok_or_else(|| Error::refused(FileError::IsADirectory(path.to_string())))?;
+        let content = self.stat(path).await?.into_bytes(path.as_str()).map_err(Error::refused)?;
         Ok(self.open_content(path, content))
     }
 

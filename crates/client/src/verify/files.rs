@@ -118,7 +118,7 @@ async fn hash_all(
     for (position, file) in files.iter().enumerate() {
         let node =
             nodes.next().flatten().ok_or_else(|| Error::refused(FileError::NotFound(file.path.clone())))?;
-        match node.content.ok_or_else(|| Error::refused(FileError::IsADirectory(file.path.clone())))? {
+        match node.into_bytes(&file.path).map_err(Error::refused)? {
             Content::Empty => {}
             Content::Small { partition, extent } => {
                 let (positions, extents) = small.entry(partition).or_default();

@@ -40,5 +40,5 @@ pub use invariant::OrBroken;
 pub use service::{Handle, NextCalls, NextMessages, Occasion, Query, Recall, Run, Service, Stored};
 pub use streams::{Message, Outbox, Sender};
 pub use system::System;
-pub use txn::{Adoption, SystemMessage, Txn};
+pub use txn::{Adoption, Extension, SystemMessage, Txn};
 pub use upgrade::{Frozen, Outline, Translation, Upgrade};

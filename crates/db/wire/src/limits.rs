@@ -43,6 +43,8 @@ pub const VOLUME_BYTES: u32 = 64 << 20;
 pub const BLOCK_ALIGNMENT: u32 = 4 << 10;
 /// The call that links content can list this many blocks of it. Longer content needs an upload.
 pub const MAX_LISTED_BLOCKS: usize = 64;
+/// The most blocks by which one step extends large content.
+pub const MAX_TAIL_BLOCKS: u64 = 16 << 10;
 /// How often a holder sends a heartbeat.
 pub const BEAT: Duration = Duration::from_secs(2);
 /// A holder that has sent none for this many ticks is silent, and gets no new volume.

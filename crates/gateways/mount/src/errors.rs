@@ -110,7 +110,8 @@ fn of_file(error: &FileError) -> Errno {
         FileError::Root => Errno::EPERM,
         FileError::Changed(_) => Errno::ESTALE,
         FileError::NotEmpty(_) => Errno::ENOTEMPTY,
-        FileError::TooLate | FileError::NotAnOutput(_) => Errno::EIO,
+        FileError::TooLate | FileError::NotAnOutput(_) | FileError::NotExtensible(_) => Errno::EIO,
+        FileError::Special { .. } => Errno::EINVAL,
     }
 }
 

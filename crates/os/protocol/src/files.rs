@@ -4,6 +4,7 @@ use crate::content::{Content, Extent, NewContent};
 use crate::ids::stable_hash;
 use crate::path::any_length;
 use crate::seals::{Imprint, Sealed};
+use crate::unix::{Attributes, Special, Unix};
 use crate::{Inode, JobId, Name, PartitionId, Path, Refusal, Since, Stamp, TaskRef, Time, ensure, limits};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
@@ -31,14 +32,32 @@ pub enum Mark {
     Writer(JobId, TaskRef),
     /// No name has been added to this directory since the [watch](FileOp::Watch) with this number began.
     Watch(u64),
-    /// It was written over an earlier version, or has been signed.
+    /// It was written over an earlier version, has been signed, has attributes or is special.
     Revision(Box<Revision>),
     /// This directory has been moved, last at that time.
     Moved(Time),
     /// It is a program's output, or lies in one, and is as the program left it.
     Sealed(Box<Sealed>),
-    /// This directory is both [moved](Mark::Moved) and under a [watch](Mark::Watch).
-    MovedAndWatched(Box<(Time, u64)>),
+    /// This directory has attributes, or is both [moved](Mark::Moved) and under a [watch](Mark::Watch).
+    Directory(Box<DirectoryMarks>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryMarks {
+    moved_at: Option<Time>,
+    watch: Option<u64>,
+    unix: Option<Box<Unix>>,
+}
+
+impl From<DirectoryMarks> for Mark {
+    fn from(marks: DirectoryMarks) -> Mark {
+        match (marks.moved_at, marks.watch, &marks.unix) {
+            (Some(at), None, None) => Mark::Moved(at),
+            (None, Some(number), None) => Mark::Watch(number),
+            (None, None, None) => Mark::None,
+            _ => Mark::Directory(Box::new(marks)),
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,6 +76,8 @@ pub struct Revision {
     /// See [`Node::lead_micros`].
     #[serde(with = "Since::<12>")]
     pub lead_micros: u64,
+    #[serde(with = "Since::<12>")]
+    pub unix: Option<Box<Unix>>,
 }
 
 /// The run of appends that has led to a version.
@@ -84,12 +105,57 @@ impl Node {
         self.content.is_none()
     }
 
+    pub fn unix(&self) -> Option<&Unix> {
+        match &self.mark {
+            Mark::Revision(revision) => revision.unix.as_deref(),
+            Mark::Sealed(sealed) => sealed.unix.as_deref(),
+            Mark::Directory(marks) => marks.unix.as_deref(),
+            _ => None,
+        }
+    }
+
+    pub fn attributes(&self) -> Attributes {
+        self.unix().map(|unix| unix.attributes).unwrap_or_default()
+    }
+
+    pub fn special(&self) -> Option<&Special> {
+        self.unix()?.special.as_ref()
+    }
+
+    /// Its kind in one word, for listings.
+    pub fn kind(&self) -> &'static str {
+        self.special().map_or(if self.is_directory() { "directory" } else { "file" }, Special::kind)
+    }
+
+    /// Every reader but a mount checks this, or it would take a link or a pipe for an empty file.
+    pub fn require_not_special(&self, path: &str) -> Result<(), FileError> {
+        self.special()
+            .map_or(Ok(()), |it| Err(FileError::Special { path: path.into(), what: it.to_string() }))
+    }
+
+    /// The bytes of the file at `path`, or why this is no file.
+    pub fn into_bytes(self, path: &str) -> Result<Content, FileError> {
+        self.require_not_special(path)?;
+        self.content.ok_or_else(|| FileError::IsADirectory(path.into()))
+    }
+
+    /// The same node with other attributes. That is a [change](Node::changed) to a file.
+    pub fn with_unix(self, unix: Unix, now: Stamp) -> Node {
+        let (mut node, unix) = (self.changed(now), Some(Box::new(unix)));
+        match &mut node.mark {
+            Mark::Revision(revision) => revision.unix = unix,
+            Mark::Sealed(sealed) => sealed.unix = unix,
+            _ => node.mark = DirectoryMarks { unix, ..node.directory_marks() }.into(),
+        }
+        node
+    }
+
     pub fn writer(&self) -> Option<(JobId, TaskRef)> {
         match &self.mark {
             Mark::Writer(job, task) => Some((*job, *task)),
             Mark::Revision(revision) => revision.writer,
             Mark::Sealed(sealed) => sealed.writer,
-            Mark::None | Mark::Watch(_) | Mark::Moved(_) | Mark::MovedAndWatched(_) => None,
+            Mark::None | Mark::Watch(_) | Mark::Moved(_) | Mark::Directory(_) => None,
         }
     }
 
@@ -159,6 +225,7 @@ impl Node {
             changed_at: Some(now.date()),
             appends: Some(Box::new(self.appends())),
             lead_micros: now.lead_micros,
+            unix: self.unix().cloned().map(Box::new),
         };
         Node { mark: Mark::Revision(Box::new(revision)), ..self }
     }
@@ -166,7 +233,7 @@ impl Node {
     pub fn watch(&self) -> Option<u64> {
         match &self.mark {
             Mark::Watch(number) => Some(*number),
-            Mark::MovedAndWatched(both) => Some(both.1),
+            Mark::Directory(marks) => marks.watch,
             Mark::Sealed(sealed) => sealed.watch,
             _ => None,
         }
@@ -176,7 +243,7 @@ impl Node {
     pub fn moved_at(&self) -> Option<Time> {
         match &self.mark {
             Mark::Moved(at) => Some(*at),
-            Mark::MovedAndWatched(both) => Some(both.0),
+            Mark::Directory(marks) => marks.moved_at,
             _ => None,
         }
     }
@@ -187,13 +254,23 @@ impl Node {
             sealed.watch = watch;
             return self;
         }
-        let mark = match (self.moved_at(), watch) {
-            (Some(at), Some(number)) => Mark::MovedAndWatched(Box::new((at, number))),
-            (Some(at), None) => Mark::Moved(at),
-            (None, Some(number)) => Mark::Watch(number),
-            (None, None) => Mark::None,
-        };
-        Node { mark, ..self }
+        Node { mark: DirectoryMarks { watch, ..self.directory_marks() }.into(), ..self }
+    }
+
+    /// The same directory after a move, which ends its watch and its seal.
+    pub fn moved(self, at: Time) -> Node {
+        Node {
+            mark: DirectoryMarks { moved_at: Some(at), watch: None, ..self.directory_marks() }.into(),
+            ..self
+        }
+    }
+
+    fn directory_marks(&self) -> DirectoryMarks {
+        DirectoryMarks {
+            moved_at: self.moved_at(),
+            watch: self.watch(),
+            unix: self.unix().cloned().map(Box::new),
+        }
     }
 }
 
@@ -289,6 +366,21 @@ pub enum FileOp<C = NewContent> {
     Seal { path: Path, imprint: Box<Imprint> },
     /// Has an output of this task deleted once its job's readers are done. Only a task may.
     Temporary { path: Path },
+    /// Makes a link, a pipe or the like, at a path that is free.
+    MakeSpecial { path: Path, special: Box<Special> },
+    /// Sets those attributes that are given. A file's later versions keep its mode and owner.
+    SetAttributes {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        attributes: Box<Attributes>,
+    },
+    /// Makes a longer version of a large file out of its whole blocks, followed by `content`, which is large too.
+    /// Only the partition that owns those blocks can.
+    Extend {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        content: C,
+    },
 }
 
 /// One version of a file. A cluster that has been restored from a backup gives out inodes again, so the bytes have a part in it.
@@ -336,7 +428,10 @@ impl<C> FileOp<C> {
 
     pub fn new_path(&self) -> Option<&Path> {
         match self {
-            FileOp::Write { path, .. } | FileOp::MakeDirectory { path, .. } => Some(path),
+            FileOp::Write { path, .. }
+            | FileOp::Extend { path, .. }
+            | FileOp::MakeDirectory { path, .. }
+            | FileOp::MakeSpecial { path, .. } => Some(path),
             FileOp::Rename { to, .. } => Some(to),
             _ => None,
         }
@@ -357,6 +452,9 @@ impl<C> FileOp<C> {
             | FileOp::ExpectVersion { path, .. }
             | FileOp::Seal { path, .. }
             | FileOp::Temporary { path }
+            | FileOp::MakeSpecial { path, .. }
+            | FileOp::SetAttributes { path, .. }
+            | FileOp::Extend { path, .. }
             | FileOp::Watch { path }
             | FileOp::DeleteWatched { path, .. } => (Some(path), None),
         };
@@ -385,13 +483,20 @@ impl<C> FileOp<C> {
             FileOp::ExpectVersion { path, version } => FileOp::ExpectVersion { path, version },
             FileOp::Sign { path, signature, appends } => FileOp::Sign { path, signature, appends },
             FileOp::Temporary { path } => FileOp::Temporary { path },
+            FileOp::MakeSpecial { path, special } => FileOp::MakeSpecial { path, special },
+            FileOp::SetAttributes { path, attributes } => FileOp::SetAttributes { path, attributes },
+            FileOp::Extend { path, content } => FileOp::Extend { path, content: convert(content)? },
             FileOp::Watch { path } => FileOp::Watch { path },
             FileOp::DeleteWatched { path, watch } => FileOp::DeleteWatched { path, watch },
         })
     }
 
     pub fn content(&self) -> Option<&C> {
-        if let FileOp::Write { content, .. } = self { Some(content) } else { None }
+        if let FileOp::Write { content, .. } | FileOp::Extend { content, .. } = self {
+            Some(content)
+        } else {
+            None
+        }
     }
 
     /// Paths are checked as they are decoded. This checks the other fields that have a length.
@@ -401,6 +506,7 @@ impl<C> FileOp<C> {
             FileOp::Sign { appends: Some(appends), .. } => {
                 ensure(appends.signatures.len() <= limits::MAX_APPENDERS, FileMisuse::TooManySignatures)
             }
+            FileOp::MakeSpecial { special, .. } => special.check(),
             _ => Ok(()),
         }
     }
@@ -435,6 +541,10 @@ refusals! {
         TooLate,
         #[error("{0}: is declared temporary, but the task has not written it")]
         NotAnOutput(String),
+        #[error("{path}: is {what}, which only a mount can open")]
+        Special { path: String, what: String },
+        #[error("{0}: cannot be extended here, and must be written whole")]
+        NotExtensible(String),
     }
 }
 

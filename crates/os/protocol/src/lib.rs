@@ -6,7 +6,7 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - [`limits`], [`ids`], [`path`], [`planted`], [`resources`], [`seals`] and `workers` are the words that services share.
+//! - [`limits`], [`ids`], [`path`], [`planted`], [`resources`], [`seals`], [`unix`] and `workers` are the words that services share.
 //! - [`admin`], [`files`], [`jobs`], [`locks`], [`programs`], [`mail`] and [`tasks`] each have one subject.
 //! - [`command_line`], [`growing`], [`interpreter`] and [`workforce`] build on tasks.
 //! - [`exchange`] is how a worker and a partition talk, and [`sections`] cuts up what is too long for that.
@@ -35,6 +35,7 @@ pub mod resources;
 pub mod seals;
 pub mod sections;
 pub mod tasks;
+pub mod unix;
 mod workers;
 pub mod workforce;
 

@@ -103,6 +103,7 @@ pub const MAILBOX_MESSAGES: u64 = 1 << 20;
 
 tablestack_wire::limits! {
     NAME: "a name", MAX_ID_BYTES, "bytes", "choose a shorter one";
+    LINK_TARGET: "the target of a link", MAX_PATH_BYTES, "bytes", "choose a shorter one";
     PATH_PART: "a part of a path", MAX_PART_BYTES, "bytes", "choose a shorter name";
     MESSAGE: "a message", MAX_MESSAGE_BYTES, "bytes", "put a file, and send its path";
     STATE: "a receiver's state", MAX_STATE_BYTES, "bytes", "keep the rest in a file";

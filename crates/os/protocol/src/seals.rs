@@ -2,6 +2,7 @@
 //!
 //! The record is part of each output's node. So it outlives its job, and goes with the version that it describes.
 
+use crate::unix::Unix;
 use crate::{Inode, JobId, TaskRef};
 use serde::{Deserialize, Serialize};
 use tablestack_schema::masked;
@@ -52,6 +53,7 @@ pub struct Sealed {
     pub lead_micros: u64,
     /// See [`Mark::Watch`](crate::files::Mark::Watch).
     pub watch: Option<u64>,
+    pub unix: Option<Box<Unix>>,
 }
 
 /// How a program's task has come to be done.

@@ -87,10 +87,15 @@ async fn list(client: &Client, name: &str, path: &Path) -> Result<Tree, AttemptE
     let blame =
         |error: Error| error.named::<FileError>().map_or_else(|| error.into(), |it| flaw(it.to_string()));
     let top = client.files().stat(path).await.map_err(blame)?;
+    top.require_not_special(path.as_str()).map_err(|error| flaw(error.to_string()))?;
     if !top.is_directory() {
         return Err(flaw(format!("{path} is a file, so the name must not end in /")));
     }
     let mut tree = list_within(client, path, top.inode).await?;
+    for (suffix, node) in tree.iter().filter(|(_, node)| node.special().is_some()) {
+        let path = format!("{}/{suffix}", path.as_str().trim_end_matches('/'));
+        node.require_not_special(&path).map_err(|error| flaw(error.to_string()))?;
+    }
     tree.insert(String::new(), top);
     Ok(tree)
 }

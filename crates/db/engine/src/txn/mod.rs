@@ -1,6 +1,7 @@
 //! A transaction: all that a procedure can do besides changing its own service's tables.
 
 mod content;
+mod extension;
 mod fullness;
 mod holders;
 mod map;
@@ -76,6 +77,13 @@ pub enum SystemMessage {
     FreeRest(UploadId),
     /// A row of the map partition's table of holders has changed.
     Holder(HolderId, Holder),
+}
+
+/// A [planned](System::plan_extension) change that makes large content longer.
+pub struct Extension {
+    head: UploadId,
+    whole_blocks: u64,
+    tail: UploadId,
 }
 
 impl Message for SystemMessage {

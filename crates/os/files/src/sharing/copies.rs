@@ -29,7 +29,8 @@ impl Files {
 
     pub(crate) fn on_look_up(&mut self, txn: &mut Txn, reader: PartitionId, key: Key, asker: Asker) {
         let directory = key.directory;
-        let file = self.names.entries().get(&key).and_then(|node| Some((node.inode, node.content.clone()?)));
+        let file = self.names.entries().get(&key).filter(|node| node.special().is_none());
+        let file = file.and_then(|node| Some((node.inode, node.content.clone()?)));
         let file = file.filter(|_| self.read_lock(txn, directory, reader));
         if file.is_none() {
             // Without a copy the reader would ask for a loan next. Acting on that request now saves two hops.

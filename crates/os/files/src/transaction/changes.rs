@@ -4,7 +4,7 @@ use crate::sharing::destroy;
 use crate::tables::{Files, Key, ReadSet, Temporary, TxnTimestamp};
 use hashbrown::HashTable;
 use smallvec::SmallVec;
-use tablestack_engine::{OrBroken, Txn};
+use tablestack_engine::{Extension, OrBroken, Txn};
 use tablestack_protocol::Inode;
 use tablestack_protocol::files::Node;
 
@@ -15,6 +15,7 @@ pub(crate) struct Changes {
     /// The parked transaction whose intents hold some of those rows.
     pub(super) prepared_for: Option<TxnTimestamp>,
     pub(super) deleted: Vec<Node>,
+    pub(super) extensions: Vec<Extension>,
     pub(super) inodes_made: u64,
     pub(super) directories_made: SmallVec<[Inode; 2]>,
     pub(super) loans_used: SmallVec<[Key; 2]>,
@@ -110,6 +111,7 @@ impl Files {
         for key in &changes.loans_used {
             self.names.use_loan(key, txn.ticks());
         }
+        changes.extensions.into_iter().for_each(|extension| txn.extend(extension));
         changes.deleted.into_iter().for_each(|node| destroy(txn, node));
         Applied { answers: changes.answers, remote, read_set: changes.read_set }
     }

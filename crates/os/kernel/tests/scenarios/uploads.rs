@@ -3,7 +3,7 @@
 use crate::holders::{Farm, OWNER, beat, content, placed};
 use crate::scenario::Call;
 use tablestack_protocol::content::{BeginUpload, Content, NewContent};
-use tablestack_protocol::files::{FileOp, Transact};
+use tablestack_protocol::files::{FileError, FileOp, Transact};
 use tablestack_protocol::holders::{Heartbeat, Verdict};
 use tablestack_protocol::limits::{BLOCK_BYTES, MAX_LISTED_BLOCKS, UPLOAD_TICKS, VOLUME_BYTES};
 use tablestack_protocol::procedure::Answer;
@@ -176,4 +176,33 @@ fn an_upload_that_cannot_fit_is_refused_at_its_beginning() {
     farm.begin(20 << 20).unwrap();
     assert!(matches!(farm.begin(21 << 20), Err(Refusal::Full(_))));
     assert!(matches!(farm.begin(201 << 20), Err(Refusal::TooLarge(_))));
+}
+
+#[test]
+fn an_extension_keeps_the_whole_blocks_and_frees_the_short_one() {
+    let mut farm = Farm::of(3);
+    let volume = farm.open();
+    let block = |number, len| placed(volume, number * BLOCK, len);
+    farm.link("file", content([block(0, BLOCK), block(1, 5)])).unwrap();
+    let mut extend = |tails: &[&[Placed]]| {
+        let step =
+            |tail: &&[_]| FileOp::Extend { path: "/file".parse().unwrap(), content: content(tail.to_vec()) };
+        farm.scenario.call(OWNER, Transact { ops: tails.iter().map(step).collect() })
+    };
+    let refused = Err(FileError::NotExtensible("/file".into()).into());
+    assert_eq!(extend(&[&[block(2, 5)]]), refused, "an old reader could not tell this block from its own");
+    assert_eq!(extend(&[&[block(3, 6)], &[block(4, 7)]]), refused);
+    extend(&[&[block(5, BLOCK)]]).unwrap();
+    extend(&[&[block(6, BLOCK), block(7, 1)]]).unwrap();
+
+    let upload = UploadId::new(PartitionId(OWNER as u16), 1);
+    let kept = [block(0, BLOCK), block(5, BLOCK), block(6, BLOCK), block(7, 1)].map(|it| it.place);
+    assert_eq!(
+        farm.read(LocateBlocks { upload, from: 0, limit: 10 }).blocks,
+        Vec::from_iter((0..).zip(kept))
+    );
+    assert_eq!(farm.blocks(), 4);
+    farm.owner().check().unwrap();
+    farm.delete("file");
+    farm.scenario.assert_empty();
 }

@@ -51,6 +51,7 @@ pub fn weight_of_ops<C>(ops: &[FileOp<C>]) -> usize {
     let bytes = ops.iter().map(|op| match op {
         FileOp::Peek { name, .. } => name.len(),
         FileOp::Sign { path, appends: Some(it), .. } => path.as_str().len() + size_of_val(&it.signatures[..]),
+        FileOp::MakeSpecial { path, special } => path.as_str().len() + special.target().map_or(0, str::len),
         _ => op.paths().map(|path| path.as_str().len()).sum(),
     });
     bytes.sum::<usize>() * BYTE_WEIGHT + rows_of_ops(ops) * ROW_WEIGHT

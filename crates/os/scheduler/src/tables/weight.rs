@@ -49,7 +49,7 @@ fn disk_for(Effects { files, sends, yields, .. }: &Effects<Content>) -> u64 {
     let constants = yields.iter().flat_map(|yields| &yields.additions.constants).map(|(_, body)| body);
     let bodies = sends.iter().map(|send| &send.body).chain(constants).filter_map(|body| body.stored());
     let written = files.iter().filter_map(|op| match op {
-        FileOp::Write { content, .. } => Some(content),
+        FileOp::Write { content, .. } | FileOp::Extend { content, .. } => Some(content),
         _ => None,
     });
     // Large content is on the holders, which refuse its blocks when they are full.

@@ -25,7 +25,7 @@ impl PartMut<'_> {
         effects: Effects<Content>,
     ) -> bool {
         for op in &effects.files {
-            if let FileOp::Write { content, .. } = op {
+            if let FileOp::Write { content, .. } | FileOp::Extend { content, .. } = op {
                 self.progress.file_bytes = self.progress.file_bytes.saturating_add(content.size());
             }
         }

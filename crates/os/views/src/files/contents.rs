@@ -49,6 +49,10 @@ view! {
         job: Text = row.0.given.known.jobs.get(&row.1.node.writer()?.0)?,
         /// The id of that task.
         writer: Text = writer_id(row.0, row.1.node)?,
+        /// `file`, or for what a mount has made, `link`, `pipe`, `socket` or `device`. Those have the size 0.
+        kind: Text = row.1.node.kind(),
+        /// Where a link points.
+        target: Text = row.1.node.special()?.target()?,
     }
 }
 

@@ -1,5 +1,6 @@
 //! Planning a transaction: working out its changes, without making them.
 
+mod mounts;
 mod paths;
 mod seals;
 
@@ -10,6 +11,7 @@ use std::collections::BTreeSet;
 use tablestack_engine::System;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{Appends, FileError, FileOp, Mark, Node, Revision, VersionId};
+use tablestack_protocol::unix::Unix;
 use tablestack_protocol::{Inode, JobId, Path, TaskRef, Time};
 
 /// Why a transaction cannot take effect now.
@@ -23,6 +25,12 @@ pub(crate) enum Stop {
 struct Found {
     node: Node,
     fresh_until: u64,
+}
+
+/// What a file passes on to its next version.
+struct Heritage {
+    first: Inode,
+    unix: Option<Box<Unix>>,
 }
 
 /// Why one step stopped.
@@ -152,9 +160,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             };
             let found = found.ok_or_else(|| FileError::NotFound(path.into()))?;
             plan.changes.read_set.rely_on(&key, found.fresh_until);
-            let node = found.node;
-            let content = node.content.ok_or_else(|| FileError::IsADirectory(path.into()))?;
-            Ok((node.inode, content, Some(node.created_at)))
+            let Node { inode, created_at, .. } = found.node;
+            Ok((inode, found.node.into_bytes(path)?, Some(created_at)))
         })
     }
 
@@ -188,6 +195,9 @@ impl<'a, 'p> Plan<'a, 'p> {
             FileOp::Sign { path, signature, appends } => plan.sign(path, *signature, appends.clone()),
             FileOp::Seal { path, imprint } => plan.seal(path, **imprint),
             FileOp::Temporary { path } => plan.declare_temporary(path),
+            FileOp::MakeSpecial { path, special } => plan.make_special(path, special),
+            FileOp::SetAttributes { path, attributes } => plan.set_attributes(path, **attributes),
+            FileOp::Extend { path, content } => plan.extend(path, content),
             FileOp::Watch { path } => plan.watch(path),
             FileOp::DeleteWatched { path, watch } => plan.delete_watched(path, *watch),
             FileOp::Stat { path } => plan.stat(path),
@@ -217,10 +227,16 @@ impl<'a, 'p> Plan<'a, 'p> {
 
     fn write(&mut self, path: &'p Path, content: &Content, replace: bool) -> Result<(), Halt> {
         let (key, replaced) = self.vacate(path, true, replace)?;
-        let mut node = self.new_node(Some(content.clone()));
+        self.add_version(key, content.clone(), replaced);
+        Ok(())
+    }
+
+    #[inline]
+    fn add_version(&mut self, key: Key, content: Content, replaced: Option<Heritage>) {
+        let mut node = self.new_node(Some(content));
         let lead_micros = self.system.stamp().lead_micros;
         if replaced.is_some() || lead_micros > 0 {
-            let first = replaced.unwrap_or(node.inode);
+            let Heritage { first, unix } = replaced.unwrap_or(Heritage { first: node.inode, unix: None });
             let appends =
                 self.has_expected_version.then(|| Box::new(Appends::after(self.system.now(), true)));
             let revision = Revision {
@@ -230,11 +246,11 @@ impl<'a, 'p> Plan<'a, 'p> {
                 changed_at: None,
                 appends,
                 lead_micros,
+                unix,
             };
             node.mark = Mark::Revision(Box::new(revision));
         }
         self.changes.rows.insert(key, Some(node));
-        Ok(())
     }
 
     fn make_directory(&mut self, path: &'p Path, existing_ok: bool) -> Result<(), Halt> {
@@ -271,7 +287,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         if node.is_directory() {
             // Of two names that an unsafe recovery leaves, the later has the later time, whatever the clocks say.
             let before = node.moved_at().unwrap_or_default();
-            node.mark = Mark::Moved(self.system.now().max(Time(before.0 + 1)));
+            node = node.moved(self.system.now().max(Time(before.0 + 1)));
         }
         if self.writer.is_none() {
             // A task's move is not dated, since that would enlarge the row of every file that a task publishes.
@@ -346,6 +362,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             changed_at: None,
             appends,
             lead_micros: node.lead_micros(),
+            unix: node.unix().cloned().map(Box::new),
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Revision(Box::new(revision)), ..node }));
         Ok(())
@@ -384,8 +401,13 @@ impl<'a, 'p> Plan<'a, 'p> {
         Ok(())
     }
 
-    /// Frees `path` for a new node, and makes its parents. Also returns the first version of the file that was there.
-    fn vacate(&mut self, path: &'p Path, is_file: bool, replace: bool) -> Result<(Key, Option<Inode>), Halt> {
+    /// Frees `path` for a new node, and makes its parents. Also returns what is kept of the file that was there.
+    fn vacate(
+        &mut self,
+        path: &'p Path,
+        is_file: bool,
+        replace: bool,
+    ) -> Result<(Key, Option<Heritage>), Halt> {
         let key = self.locate(path.as_str(), Need::Create)?;
         let replace = is_file && (replace || self.has_stale(&key, false)?);
         match self.get_last(&key, if replace { Need::Write } else { Need::Create })?.map(|found| found.node) {
@@ -394,9 +416,9 @@ impl<'a, 'p> Plan<'a, 'p> {
             Some(_) if !replace => Err(FileError::Exists(path.to_string()).into()),
             Some(node) if node.is_directory() => Err(FileError::IsADirectory(path.to_string()).into()),
             Some(node) => {
-                let first = node.first_version();
+                let heritage = Heritage::of(&node);
                 self.changes.deleted.push(node);
-                Ok((key, Some(first)))
+                Ok((key, heritage))
             }
         }
     }

@@ -47,7 +47,8 @@ impl<'p> Plan<'_, 'p> {
         let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
         let job = node.sealed().map_or(job, |earlier| earlier.job.max(job));
         let (first, lead_micros) = (node.first_version(), node.lead_micros());
-        let sealed = Sealed { first, writer: node.writer(), job, imprint, lead_micros, watch: None };
+        let unix = node.unix().cloned().map(Box::new);
+        let sealed = Sealed { first, writer: node.writer(), job, imprint, lead_micros, watch: None, unix };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(Box::new(sealed)), ..node }));
         Ok(())
     }

@@ -1,0 +1,46 @@
+//! The steps that mounts need: making links and pipes, setting attributes, and appending to large files.
+
+use super::{Found, Halt, Heritage, Plan};
+use crate::tables::Need;
+use tablestack_protocol::Path;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::unix::{Attributes, Special, Unix};
+
+impl Heritage {
+    /// A file that replaces a link or a pipe is no version of that, and inherits nothing.
+    pub fn of(node: &Node) -> Option<Heritage> {
+        let attributes = Attributes { accessed_at: None, ..node.attributes() };
+        let unix = node.unix().map(|_| Box::new(Unix { attributes, special: None }));
+        node.special().is_none().then(|| Heritage { first: node.first_version(), unix })
+    }
+}
+
+impl<'p> Plan<'_, 'p> {
+    pub(super) fn make_special(&mut self, path: &'p Path, special: &Special) -> Result<(), Halt> {
+        let (key, _) = self.vacate(path, false, false)?;
+        let unix = Unix { special: Some(special.clone()), ..Unix::default() };
+        let node = self.new_node(Some(Content::Empty)).with_unix(unix, self.system.stamp());
+        self.changes.rows.insert(key, Some(node));
+        Ok(())
+    }
+
+    pub(super) fn set_attributes(&mut self, path: &'p Path, attributes: Attributes) -> Result<(), Halt> {
+        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        let unix = Unix { attributes: attributes.over(node.attributes()), special: node.special().cloned() };
+        self.changes.rows.insert(key, Some(node.with_unix(unix, self.system.stamp())));
+        Ok(())
+    }
+
+    /// The old version is not freed, since its reference passes to the new one.
+    pub(super) fn extend(&mut self, path: &'p Path, tail: &Content) -> Result<(), Halt> {
+        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        let extended = node.content.as_ref().and_then(|head| self.system.plan_extension(head, tail));
+        let (content, extension) = extended.ok_or_else(|| FileError::NotExtensible(path.to_string()))?;
+        // Like any write, this ends the watches on the way to the file.
+        self.locate(path.as_str(), Need::Create)?;
+        self.changes.extensions.push(extension);
+        self.add_version(key, content, Heritage::of(&node));
+        Ok(())
+    }
+}
