@@ -9,7 +9,8 @@ use tablestack_engine::streams::RawMessage;
 use tablestack_engine::{Translation, Txn, Upgrade};
 use tablestack_files::{FileMessage, RepairMessage};
 use tablestack_format11 as format11;
-use tablestack_protocol::{Format, codec};
+use tablestack_protocol::{Format, JobId, codec};
+use tablestack_scheduler::Until;
 
 impl Upgrade for Os {
     type From = format11::Partition;
@@ -17,6 +18,11 @@ impl Upgrade for Os {
     /// It has a step for each `#[dropped]` table or column whose contents still matter.
     fn convert(&mut self, old: &format11::Partition, txn: &mut Txn) {
         repair_if_recovered(old, txn);
+        // What a task waited for is dropped. It looks at its inputs again, and finds out anew.
+        for &((until, job, number), ()) in old.os.scheduler.deferred.iter() {
+            let tick = if let format11::scheduler::Until::Tick(tick) = until { tick } else { 0 };
+            self.scheduler.deferred.insert((Until::Tick(tick), JobId(job.0), number), ());
+        }
     }
 
     /// It has an arm for each message that the live services no longer read as it was sent. [`format11::decode`] reads those.

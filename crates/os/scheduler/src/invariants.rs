@@ -1,6 +1,6 @@
 //! What must hold between any two entries.
 
-use crate::tables::{Part, Pending, Scheduler, Task, WorkerRow};
+use crate::tables::{Part, Pending, Scheduler, Task, Until, WorkerRow};
 use std::collections::BTreeMap;
 use tablestack_engine::check;
 use tablestack_protocol::exchange::Worker;
@@ -17,6 +17,7 @@ impl Scheduler {
         let leased = self.check_sessions()?;
         self.check_staged()?;
         self.check_holds()?;
+        self.check_waits()?;
         let parts = self.parts.iter().filter_map(|(&job, part)| Some((job, part.open()?)));
         check!(self.queues.agrees_with(parts), "the queues disagree with the jobs' parts");
         for (id, WorkerRow { worker, .. }) in self.worker_rows.iter() {
@@ -32,15 +33,23 @@ impl Scheduler {
         Ok(())
     }
 
+    fn check_waits(&self) -> Result<(), String> {
+        for &((until, job, number), ()) in self.deferred.iter() {
+            let Until::Found(lack) = until else { continue };
+            let is_probed = self.waits.rows.contains(&lack) && self.waits.probes.contains(&lack.keeper);
+            let is_due = self.waits.rechecks.get(&lack).is_some_and(|&next| next <= (job, number));
+            check!(is_probed || is_due, "nothing will end the wait of task {number} for {lack:?}");
+        }
+        Ok(())
+    }
+
     pub(crate) fn count_rows(&self) -> Vec<(&'static str, usize)> {
         let sessions = || self.sessions.iter().map(|(_, session)| session);
         vec![
             ("parts of jobs", self.parts.len() + self.empty_parts.len()),
             ("rows of the queues", self.queues.rows()),
             ("deferred tasks", self.deferred.len()),
-            ("outages", self.outages.len()),
-            ("partitions with stranded inputs", self.stranded.len()),
-            ("rechecks of inputs", self.rechecks.len()),
+            ("waits for inputs", self.waits.rows.len() + self.waits.probes.len() + self.waits.rechecks.len()),
             ("rows about turns on files", self.file_turns.rows()),
             ("claims on slots", self.claims.queues.len() + self.claims.holds.len()),
             ("referred tasks", self.referrals.waiting()),

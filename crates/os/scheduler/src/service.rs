@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::messages::{ArrivedMail, SchedulerMessage, SweepMessage, TaskMail, TurnMessage};
-use crate::tables::{PartMut, Scheduler};
+use crate::tables::{Lack, Missing, PartMut, Scheduler};
 use crate::tasks::OutOfNumbers;
 use bytes::Bytes;
 use tablestack_engine::streams::RawMessage;
@@ -48,7 +48,7 @@ impl Service for Scheduler {
         Stored::call::<SaveLog>(),
         Stored::call::<CancelTask>(),
         Stored::Message { number: <TaskMail as engine::Message>::NUMBER, handle: on_task_mail },
-        Stored::message::<crate::attempts::reach::ReachMessage>(),
+        Stored::message::<crate::attempts::WaitMessage>(),
         Stored::message::<SchedulerMessage>(),
         Stored::message::<PartOrder>(),
         Stored::message::<TurnMessage>(),
@@ -78,10 +78,7 @@ impl Service for Scheduler {
                 self.free_slots_of_stuck_commits(cx.txn);
                 self.review_turns(cx.txn);
                 self.resume_sweeps(cx.txn);
-                self.review_stranded(cx.txn);
-                self.review_outages(cx.txn);
-                self.review_reach(cx.txn);
-                self.continue_rechecks();
+                self.review_waits(cx.txn);
                 self.tell_load(cx.txn);
             }
             Occasion::Resume => self.resume(cx),
@@ -192,7 +189,9 @@ impl Handle<Scheduler> for SchedulerMessage {
             }
             Self::ContinueRemoval(job) => scheduler.continue_removal(cx.txn, job),
             Self::Probe => {}
-            Self::SeemsDown(silent) => scheduler.note_outage(cx.txn, silent, true),
+            Self::SeemsDown(keeper) => {
+                _ = scheduler.waits.begin(cx.txn, Lack { keeper, missing: Missing::Bytes })
+            }
         }
     }
 }

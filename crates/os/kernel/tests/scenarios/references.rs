@@ -29,15 +29,15 @@ const WITHOUT_REFERENCES: &str = "\
     dedup_lookups deferred_tasks directory_times directory_visits empty_parts events file_locks \
     full_partitions guarded_paths held_slots held_turns held_up_askers held_up_names inbound_streams \
     incomplete_tasks job_names job_numbers jobs lent_names lock_leases locking lock_requests mail mailboxes \
-    namespace older_names outages outboxes part_growth part_reports part_worker_names part_workers parts \
+    namespace older_names outboxes part_growth part_reports part_worker_names part_workers parts \
     passed_on_names pinned_blocks read_locked_directories read_locks ready_tasks ready_sizes rechecks \
     owner_shares queue_sizes queue_totals queued_jobs queues watched_jobs referred_tasks \
     repair roll_calls saved_chunks scheduler search_turns searches shared_uploads skipped_streams \
-    spread_directories staged_totals staging_attempts storage stranded_inputs streams submitters system \
+    spread_directories staged_totals staging_attempts storage streams submitters system \
     task_attempts task_commands task_endings task_ids task_layout task_numbers task_seals task_sections \
     tasks_taken_over turn_queues turn_totals unlinked_uploads uploads walked_directories worker_chains \
     worker_health worker_names workers \
-    doubted_volumes moved_volumes reach \
+    moved_volumes probes waiting waits \
     heartbeats holder_rings holder_scans holder_totals holders holding_counts holdings lost_volumes \
     unsettled_volumes volume_announcements volume_blocks volume_changes volume_expiries volume_totals volumes \
     held_temporaries part_temporaries paused_sweeps pending_reads queued_temporaries";

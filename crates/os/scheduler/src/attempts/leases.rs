@@ -2,7 +2,7 @@
 
 use crate::context::Context;
 use crate::messages::notify;
-use crate::tables::{Lease, PartMut, Scheduler, Stopped, Until};
+use crate::tables::{Lease, PartMut, Scheduler, Stopped};
 use tablestack_engine::OrBroken;
 use tablestack_protocol::jobs::JobState;
 use tablestack_protocol::{JobId, LeaseId, SessionId};
@@ -96,11 +96,7 @@ impl Scheduler {
             part.parked_starts = 0;
         }
         cx.files.unpark_starts(cx.txn, job);
-        // An outage may outlast the job.
-        let outages = self.outages.iter().map(|row| Until::Back(row.0)).chain([Until::Holders]);
-        for until in outages.chain(self.stranded.iter().map(|row| Until::Mended(row.0))) {
-            self.deferred.drain_from(&(until, job, 0), |key| (key.0, key.1) == (until, job), |_, _| {});
-        }
+        self.drop_waiters(job);
         for id in self.sessions_where(|session| session.leases.iter().any(|lease| lease.job == job)) {
             self.cancel_leases(cx, id, |lease| lease.job == job);
         }

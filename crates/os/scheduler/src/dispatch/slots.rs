@@ -24,7 +24,7 @@ const SEARCHES_ASKED_FOR: usize = 4;
 impl Scheduler {
     /// Queues the tasks whose wait is over.
     pub(crate) fn release_waiting(&mut self, txn: &mut Txn) {
-        self.end_outages(txn);
+        self.requeue_waiters();
         self.release_deferred(txn);
     }
 
@@ -184,13 +184,7 @@ impl Scheduler {
                 Until::Room(to) if system.streams.is_congested(to) => {
                     from = Until::Room(PartitionId(to.0 + 1))
                 }
-                Until::Back(silent) if self.outages.contains(&silent) => {
-                    from = Until::Back(PartitionId(silent.0 + 1))
-                }
-                Until::Mended(keeper) if self.stranded.contains(&keeper) => {
-                    from = Until::Mended(PartitionId(keeper.0 + 1))
-                }
-                Until::Holders => break,
+                Until::Found(_) => break,
                 _ => {
                     self.deferred.remove(&key);
                     if let Some(mut part) = self.part_if_open(job) {

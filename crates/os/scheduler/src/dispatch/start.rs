@@ -1,6 +1,5 @@
 //! Starting one task: finding the files that it reads, and granting its lease.
 
-use crate::attempts::reach::doubtful_volumes;
 use crate::context::Context;
 use crate::messages::notify;
 use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
@@ -65,21 +64,10 @@ impl Scheduler {
             }
             Found::Refused => return None,
         };
-        if let Some(partition) = part.silent_keeper(number, &inputs) {
-            part.deferred.insert((Until::Back(partition), job, number), ());
+        if let Some(lack) = part.lack(cx.txn, number, &inputs) {
+            part.wait_for(number, lack);
+            self.waits.begin(cx.txn, lack);
             return None;
-        }
-        if let Some(keeper) = part.stranded_keeper(number, &inputs) {
-            part.deferred.insert((Until::Mended(keeper), job, number), ());
-            return None;
-        }
-        let doubtful = doubtful_volumes(cx.txn, &inputs);
-        if !doubtful.is_empty() {
-            if self.awaits_holders(cx.txn, doubtful) {
-                self.deferred.insert((Until::Holders, job, number), ());
-                return None;
-            }
-            part = self.edit_part(job)?;
         }
         let messages = part.begin_attempt(cx, number, id.worker, is_reserved)?;
         part.count_lease(place.slots, is_reserved);
@@ -88,6 +76,7 @@ impl Scheduler {
             inputs.files.iter().fold(part.read_bytes, |sum, it| sum.saturating_add(it.1.size()));
         self.leases_granted = serial;
         self.claims.end(job, place);
+        self.waits.note_start(cx.txn, (job, number), &inputs);
 
         let needs = self.needs_at(job, place);
         let session = self.open_session_mut(id)?;

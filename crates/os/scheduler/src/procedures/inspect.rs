@@ -1,6 +1,6 @@
 //! Reading tasks and their logs back.
 
-use crate::tables::{Need, Part, Presence, QueueKey, Scheduler, Task, Until, WorkerRow};
+use crate::tables::{Lack, Missing, Need, Part, Presence, QueueKey, Scheduler, Task, Until, WorkerRow};
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -110,14 +110,8 @@ impl Scheduler {
             let mut receivers = pending.spec.receivers.iter();
             receivers.any(|to| self.deferred.contains(&(Until::Room(to.partition), job, number)))
         };
-        let outage = || {
-            let mut silent = self.outages.iter().map(|row| row.0);
-            silent.find(|&it| self.deferred.contains(&(Until::Back(it), job, number)))
-        };
-        let stranded = || {
-            let mut keepers = self.stranded.iter().map(|row| row.0);
-            keepers.find(|&it| self.deferred.contains(&(Until::Mended(it), job, number)))
-        };
+        let lacked = task.history().and_then(|history| history.lacked);
+        let lack = lacked.filter(|&lack| self.deferred.contains(&(Until::Found(lack), job, number)));
         let is_referred = || Need::of(task).is_some_and(|need| self.referrals.has_task(&need, job, number));
         let was_postponed = task.history().is_some_and(|history| history.postponed > 0);
         let waits_for_tick = || {
@@ -132,11 +126,11 @@ impl Scheduler {
                 messages: pending.spec.messages.saturating_sub(pending.arrived),
             }),
             TaskState::Ready if self.file_turns.awaited.contains(&(job, number)) => Some(Obstacle::FileTurn),
-            TaskState::Ready if self.deferred.contains(&(Until::Holders, job, number)) => {
-                Some(Obstacle::Holders)
-            }
-            TaskState::Ready if outage().is_some() => outage().map(Obstacle::Outage),
-            TaskState::Ready if stranded().is_some() => stranded().map(Obstacle::Stranded),
+            TaskState::Ready if lack.is_some() => lack.map(|Lack { keeper, missing }| match missing {
+                Missing::Answers | Missing::Bytes => Obstacle::Outage(keeper),
+                Missing::Volume(_) => Obstacle::Holders,
+                Missing::Files(..) => Obstacle::Stranded(keeper),
+            }),
             TaskState::Ready if part.growth.held_back => Some(Obstacle::Congestion),
             TaskState::Ready if is_queued() && part.has_too_many_stuck() => Some(Obstacle::Names),
             TaskState::Ready

@@ -5,7 +5,7 @@
 //! - `bag` and `failures` lie in a `task`'s row, and `task_rows` holds those.
 //! - With `attempts`, `queue`, `levels`, `descent`, `sections`, `roster` and `growth`, they make a job's `part`. `ready`, `mailbags` and `lookups` read across a
 //!   part's tables, and an `empty_part` stands in for a part without rows.
-//! - `weight`, `session`, `staged`, `stranded`, `worker_rows` and `health` are about workers and their attempts.
+//! - `weight`, `session`, `staged`, `waits`, `worker_rows` and `health` are about workers and their attempts.
 //! - `queues` orders all jobs' ready tasks, `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
 //! - `scheduler` gathers them all.
 
@@ -27,7 +27,6 @@ mod mailbags;
 mod part;
 mod queue;
 mod queues;
-mod reach;
 mod ready;
 mod referrals;
 mod roster;
@@ -35,10 +34,10 @@ mod scheduler;
 mod sections;
 mod session;
 mod staged;
-mod stranded;
 mod task;
 mod task_rows;
 mod temporaries;
+mod waits;
 mod weight;
 mod worker_rows;
 
@@ -73,10 +72,11 @@ pub use sections::Sections;
 pub(crate) use session::Stopped;
 pub use session::{Finished, Lease, Session};
 pub use staged::Staged;
-pub(crate) use stranded::Stranded;
 pub use task::{Fate, History, Pending, Task};
 pub use task_rows::TaskRows;
 pub(crate) use temporaries::Read;
 pub use temporaries::{Temporaries, Ticket};
+pub use waits::{Lack, Missing};
+pub(crate) use waits::{Probe, Wait, Waits};
 pub use weight::Weight;
 pub use worker_rows::{Presence, WorkerRow};

@@ -8,13 +8,12 @@ use super::file_turns::FileTurns;
 use super::health::Health;
 use super::part::Part;
 use super::queues::Queues;
-use super::reach::Reach;
 use super::referrals::{Need, Referrals};
 use super::roster::{WorkerNames, named};
 use super::session::{Lease, Session};
 use super::staged::Staged;
-use super::stranded::Stranded;
 use super::task::{Pending, Task};
+use super::waits::{Lack, Waits};
 use super::worker_rows::{Presence, WorkerRow};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -48,18 +47,10 @@ pub struct Scheduler {
     /// An index of `workers` by name.
     #[table(name = "worker_names", key(name, worker))]
     pub(crate) worker_row_names: WorkerNames,
-    /// The ready tasks that are kept out of their queues until a tick, until an outbox has room, until a partition is back or has their bytes again, or until a holder is up.
+    /// The ready tasks that are kept out of their queues until a tick, until an outbox has room, or until an input is within reach.
     #[table(name = "deferred_tasks", key(until, job, number))]
+    #[since(12)]
     pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
-    /// The partitions from which a worker could not read an input, and that have confirmed nothing sent since.
-    #[table(key(silent), value(since, lacks_bytes))]
-    pub(crate) outages: Tree<PartitionId, (Time, bool)>,
-    /// The partitions whose stores told a worker that they lack bytes which another store may have.
-    #[table(name = "stranded_inputs", key(keeper))]
-    pub(crate) stranded: Tree<PartitionId, Stranded, 73>,
-    /// How far the deferred tasks that wait for a partition's bytes have been queued again, to see whether their inputs have been replaced.
-    #[table(key(until), value(job, number))]
-    pub(crate) rechecks: Tree<Until, (JobId, TaskNumber)>,
     #[tables]
     #[since(12)]
     pub queues: Queues,
@@ -73,7 +64,7 @@ pub struct Scheduler {
     pub health: Health,
     #[tables]
     #[since(12)]
-    pub(crate) reach: Reach,
+    pub(crate) waits: Waits,
     #[tables]
     pub activity: Activity,
     #[column(flatten)]
@@ -101,12 +92,8 @@ pub enum Until {
     Tick(u64),
     /// Until the outbox to this partition has room.
     Room(PartitionId),
-    /// Until this partition's outage is over.
-    Back(PartitionId),
-    /// Until this partition seems to have its stranded bytes again.
-    Mended(PartitionId),
-    /// Until a holder of each input is up.
-    Holders,
+    /// Until this is within reach, or the task is to look at its inputs again.
+    Found(Lack),
 }
 
 /// A job's part for changing, with the other tables that the fate of its tasks can touch. Passing this down saves each
@@ -118,8 +105,7 @@ pub(crate) struct PartMut<'a> {
     pub referrals: &'a mut Referrals,
     pub file_turns: &'a mut FileTurns,
     pub health: &'a mut Health,
-    pub outages: &'a Tree<PartitionId, (Time, bool)>,
-    pub stranded: &'a Tree<PartitionId, Stranded, 73>,
+    pub waits: &'a Waits,
     pub worker_rows: &'a Tree<WorkerId, WorkerRow>,
 }
 
@@ -141,9 +127,7 @@ impl Scheduler {
     /// A job's part for changing. Its tasks can get here before its announcement does. `None` means that the job has
     /// been removed, and its rows freed.
     pub(crate) fn edit_part(&mut self, job: JobId) -> Option<PartMut<'_>> {
-        let Scheduler {
-            parts, deferred, referrals, file_turns, health, outages, stranded, worker_rows, ..
-        } = self;
+        let Scheduler { parts, deferred, referrals, file_turns, health, waits, worker_rows, .. } = self;
         let part: &mut Part = match parts.entry(job) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
@@ -156,7 +140,7 @@ impl Scheduler {
             self.unreported.insert(job);
         }
         self.queues.note_change(job);
-        Some(PartMut { job, part, deferred, referrals, file_turns, health, outages, stranded, worker_rows })
+        Some(PartMut { job, part, deferred, referrals, file_turns, health, waits, worker_rows })
     }
 
     /// Brings the job's entries in the queues up to date.
@@ -289,9 +273,8 @@ impl Scheduler {
         self.unreported.is_empty()
             && self.queues.jobs().next().is_none()
             && self.deferred.is_empty()
-            && self.outages.is_empty()
-            && self.stranded.is_empty()
-            && self.rechecks.is_empty()
+            && self.waits.rows.is_empty()
+            && self.waits.rechecks.is_empty()
             && self.referrals.is_empty()
             && self.paused_sweeps.is_empty()
             && self.file_turns.is_idle()

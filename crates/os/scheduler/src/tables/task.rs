@@ -3,6 +3,7 @@
 use super::bag::Bag;
 use super::failures::Failures;
 use super::lapse::Lapse;
+use super::waits::Lack;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -121,6 +122,9 @@ pub struct History {
     /// Whether it was withdrawn by `task cancel`. It then counts as cancelled where it would count as skipped.
     #[serde(with = "Since::<12>")]
     pub cancelled: bool,
+    /// What it last had to wait for, of all that it reads.
+    #[serde(with = "Since::<12>")]
+    pub lacked: Option<Lack>,
 }
 
 impl Default for Task {

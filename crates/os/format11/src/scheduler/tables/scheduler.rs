@@ -45,15 +45,19 @@ pub struct Scheduler {
     pub(crate) worker_row_names: WorkerNames,
     /// The ready tasks that are kept out of their queues until a tick, until an outbox has room, or until a partition is back or has their bytes again.
     #[table]
+    #[dropped]
     pub deferred: Tree<(Until, JobId, TaskNumber), ()>,
     /// The partitions from which a worker could not read an input, and that have confirmed nothing sent since.
     #[table]
+    #[dropped]
     pub(crate) outages: Tree<PartitionId, (Time, bool)>,
     /// The partitions whose stores told a worker that they lack bytes which another store may have.
     #[table]
+    #[dropped]
     pub(crate) stranded: Tree<PartitionId, Stranded, 73>,
     /// How far the deferred tasks that wait for a partition's bytes have been queued again, to see whether their inputs have been replaced.
     #[table]
+    #[dropped]
     pub(crate) rechecks: Tree<Until, (JobId, TaskNumber)>,
     #[table]
     pub claims: Claims,
