@@ -60,6 +60,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | decision | outcome | rests on |
 | --- | --- | --- |
 | [Leases](leases.md) | Timed by ticks in the log, so a failover reruns nothing | reasoning |
+| [Waits for inputs](waits-for-inputs.md) | One table, keyed by what is missing, and one probe for each partition that keeps something of it | reasoning |
 | [Stuttering leaders](stuttering-leaders.md) | Short pauses count towards a lease, and a stall does not | measured |
 | [Broken workers](broken-workers.md) | A task that may have failed for its worker's fault gets a second opinion, which also judges the worker | reasoning |
 | [Slots](moving-workers.md) | A whole worker stays at one partition at a time | reasoning |

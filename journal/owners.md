@@ -12,7 +12,7 @@ So no call may walk all volumes, and the owner's work must fit well within 300 Â
 | Who is a store's holder? | The store's number, for life | the hash of a key in its folder | An upgrade must name a replica that is down. An empty disk is then only a very old one |
 | Where is a block's row? | Under the address that a blob has, with the volume's serial number as its segment | a new key | Format 11's table of blocks needs no conversion |
 | Is a volume's list paged? | No | pages within a volume | Alignment bounds a new volume at 16,384 blocks |
-| What does a reader with silent holders wait for? | [The holders in its hint](../crates/os/scheduler/src/attempts/reach.rs), which every partition can look up | one table of waits for all missing bytes | It needs no attempt in vain. The tables for partitions that are down and for stranded small files remain, so there are now three mechanisms, and not one |
+| What does a reader with silent holders wait for? | [The holders in its hint](../crates/os/scheduler/src/attempts/waits.rs), which every partition can look up | one table of waits for all missing bytes | It needs no attempt in vain. The tables for partitions that are down and for stranded small files remain, so there are now three mechanisms, and not one |
 
 These were reasoned. No rival was built.
 

@@ -4,7 +4,7 @@
 
 **Cause.** [The earlier fix](down-partition-takes-all-slots.md) was for tasks that wait for names. These had their names, and waited for bytes at their worker, for 15 s at a time. Then they went back to the head of their queue.
 
-**Fix.** The worker says which partition did not answer. The task [waits aside](../../crates/os/scheduler/src/attempts/outages.rs) until that partition confirms a probe, and if it was bytes that were asked for, so does every task that is meanwhile found to read a file there, on any partition.
+**Fix.** The worker says which partition did not answer. The task [waits aside](../../crates/os/scheduler/src/attempts/waits.rs) until that partition confirms a probe, and if it was bytes that were asked for, so does every task that is meanwhile found to read a file there, on any partition.
 An upload that fails is given back as before, since the next can go elsewhere.
 
 **Test.** `tasks_whose_inputs_are_on_a_partition_that_is_down_leave_the_slots_to_others` in the simulator. `a_task_whose_upload_meets_an_outage_goes_to_another_partition` and the kernel's `readers_of_a_partitions_files_wait_only_if_a_worker_could_get_no_bytes_from_it` guard the exceptions.

@@ -5,7 +5,7 @@ The bytes of the second came back, as when one of two dead stores returns. Four 
 
 **Cause.** Such tasks [are let out one at a time](readers-of-a-stranded-file-hold-slots.md), by job and number, and each turn in vain takes 75 s. The file is still the same, so looking it up again tells nothing.
 
-**Fix.** The partition [keeps one task](../../crates/os/scheduler/src/attempts/stranded.rs) for each job and set of inputs that has been tried in vain, up to 64. These get every other turn.
+**Fix.** The partition [keeps one task](../../crates/os/scheduler/src/attempts/probes.rs) for each job and set of inputs that has been tried in vain, up to 64. These get every other turn.
 
 **Test.** The kernel's `resting_readers::those_of_a_file_that_is_back_do_not_wait_for_a_turn_of_each_reader_of_another`.
 

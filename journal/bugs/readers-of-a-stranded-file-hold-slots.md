@@ -6,7 +6,7 @@ After 50 s, readers in their fourth attempt had all the slots. Three other jobs 
 **Cause.** The dead store [may have the bytes](lost-input-reruns-without-end.md), so a reader waits for 15 s, and is given back. It [waited aside](inputs-on-a-down-partition-take-all-slots.md) only until the partition confirmed a probe, and this one is up.
 So the reader was at the head of its queue again at once.
 
-**Fix.** The worker says if a store answered that it is mending the bytes, so a worker whose own links are bad holds up nobody. The task then [rests](../../crates/os/scheduler/src/attempts/stranded.rs), and so does every task of its partition that reads all the files which it read from there.
+**Fix.** The worker says if a store answered that it is mending the bytes, so a worker whose own links are bad holds up nobody. The task then [rests](../../crates/os/scheduler/src/attempts/probes.rs), and so does every task of its partition that reads all the files which it read from there.
 After 15 s, 30 s and then every minute, one of them is let out, each in its turn. If that one ends, or is not given back within 30 s, all go on. The 380 tasks are now done after 17 s.
 A rest for each task alone would not have done: twenty readers' first attempts take four slots for 75 s, and enough of them would come back faster than they leave.
 

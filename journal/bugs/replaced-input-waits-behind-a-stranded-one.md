@@ -6,7 +6,7 @@ Likewise, tasks that [waited for a partition that was down](inputs-on-a-down-par
 
 **Cause.** Nobody looked at the inputs of tasks that were kept aside. Those of a stranded file were let out one at a time, by job and number, and each turn in vain took 75 s.
 
-**Fix.** They are [queued again](../../crates/os/scheduler/src/attempts/rechecks.rs), 256 at a tick, whenever one has tried in vain, or every minute if the partition is down. A task whose input is still out of reach goes aside again without taking a slot.
+**Fix.** They are [queued again](../../crates/os/scheduler/src/attempts/probes.rs), 256 at a tick, whenever one has tried in vain, or every minute if the partition is down. A task whose input is still out of reach goes aside again without taking a slot.
 For tasks with mail and those of a growing job the partition cannot tell that from the files. So a task that is given back keeps a digest of the files that it read there, and starts only if that has changed.
 
 **Test.** The kernel's two `resting_readers::those_of_a_replaced_file_*`. The other tests of that file put such tasks through changes of leader, unsafe recoveries, cancellation and withdrawal,
