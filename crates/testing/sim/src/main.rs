@@ -52,6 +52,9 @@ struct Arguments {
     /// Makes half of the jobs races, whose tasks all read and replace one file
     #[arg(long)]
     races: bool,
+    /// Makes half of the jobs melees, whose tasks read all over a tree while they rearrange it
+    #[arg(long)]
+    melees: bool,
     /// Has leaders let calls gather, as they otherwise do only at a high load
     #[arg(long)]
     gathering: bool,
@@ -111,6 +114,7 @@ fn main() -> ExitCode {
         lone_stutter,
         duels,
         races,
+        melees,
         gathering,
         uneven,
         needs,
@@ -137,6 +141,7 @@ fn main() -> ExitCode {
     let draw = |seed| if lone_stutter { draw(seed).with_lone_stutter() } else { draw(seed) };
     let draw = |seed| if gathering { draw(seed).with_gathering() } else { draw(seed) };
     let draw = |seed| if duels { draw(seed).with_duels() } else { draw(seed) };
+    let draw = |seed| if melees { draw(seed).with_melees() } else { draw(seed) };
     let draw = |seed| if races { draw(seed).with_races() } else { draw(seed) };
     let draw = |seed| if uneven { draw(seed).with_uneven() } else { draw(seed) };
     let draw = |seed| if needs { draw(seed).with_needs() } else { draw(seed) };

@@ -58,6 +58,8 @@ pub struct Scenario {
     pub duels: bool,
     /// Whether half of the jobs have tasks that all replace one file.
     pub races: bool,
+    /// Whether half of the jobs are melees, whose tasks read all over a tree while they rearrange it.
+    pub melees: bool,
     /// Whether half of the jobs are backlogs of tasks of very uneven length, width and priority.
     pub uneven: bool,
     /// Whether workers have memory, GPUs and labels, which the tasks of half of the jobs need.
@@ -95,6 +97,7 @@ impl Scenario {
             stutter: false,
             duels: false,
             races: false,
+            melees: false,
             uneven: false,
             needs: false,
             giants: false,
@@ -199,6 +202,10 @@ impl Scenario {
         Scenario { races: true, submitters: self.submitters.max(1), ..self }
     }
 
+    pub fn with_melees(self) -> Scenario {
+        Scenario { melees: true, submitters: self.submitters.max(1), ..self }
+    }
+
     pub fn with_duels(self) -> Scenario {
         Scenario { duels: true, submitters: self.submitters.max(1), ..self }
     }
@@ -264,6 +271,7 @@ impl Scenario {
             (self.stutter, if self.stutters_alone() { " --lone-stutter" } else { " --stutter" }),
             (self.duels, " --duels"),
             (self.races, " --races"),
+            (self.melees, " --melees"),
             (self.config.crowd == 1, " --gathering"),
             (self.uneven, " --uneven"),
             (self.needs, " --needs"),

@@ -99,6 +99,11 @@ fn of_two_tasks_that_delete_each_others_inputs_one_is_done() {
 }
 
 #[test]
+fn tasks_that_rearrange_the_tree_which_they_read_are_serializable() {
+    sweep(8, Scenario::with_melees);
+}
+
+#[test]
 fn tasks_that_replace_one_file_need_few_attempts() {
     sweep(12, Scenario::with_races);
 }

@@ -47,6 +47,7 @@ pub async fn run(sim: &Arc<Sim>, number: usize) {
         match random.random_range(0..40) {
             kind if sim.scenario.duels && kind % 2 == 0 => user.duel(&name).await,
             kind if sim.scenario.races && kind % 2 == 0 => user.replace_one_file(&name).await,
+            kind if sim.scenario.melees && kind % 2 == 0 => user.melee(&name).await,
             kind if sim.scenario.needs && kind % 2 == 0 => {
                 let script = scripts::with_needs(root, &sim.scenario, random);
                 user.verify(&name, &script).await;

@@ -7,6 +7,7 @@ mod files;
 pub mod giants;
 mod jobs;
 mod mail;
+mod melees;
 mod order;
 mod scripts;
 mod tree;

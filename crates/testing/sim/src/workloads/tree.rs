@@ -33,6 +33,11 @@ pub enum Seen {
         path: String,
         item: Option<Item>,
     },
+    /// A task that is done, with the tag of the file that it found at each path.
+    Ran {
+        reads: Vec<(String, u32)>,
+        changes: Vec<Change>,
+    },
     Whole(Tree),
 }
 
@@ -53,6 +58,11 @@ impl Model for Tree {
                 (succeeded.is_none_or(|it| it == succeeds), if succeeds { changed } else { tree.clone() })
             }
             Seen::Found { path, item } => (tree.0.get(path) == item.as_ref(), tree.clone()),
+            Seen::Ran { reads, changes } => {
+                let has_read = reads.iter().all(|(path, tag)| tree.0.get(path) == Some(&Item::File(*tag)));
+                let mut changed = tree.clone();
+                (has_read && changes.iter().all(|change| changed.apply(change).is_some()), changed)
+            }
             Seen::Whole(whole) => (whole == tree, tree.clone()),
         }
     }
