@@ -28,6 +28,9 @@ pub struct Partitioning {
     /// Partitions for tasks, mail, names and small files [default: two for each store up to 64, at least 16, and at least one for each store]
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
     pub partitions: Option<u16>,
+    /// Only to restore the backup of a cluster that began in format 11. `tablestack restore` says how many
+    #[arg(long, value_name = "COUNT", value_parser = value_parser!(u16).range(1..=4096))]
+    pub inherited_partitions: Option<u16>,
     /// Has no effect. Scripts that were written for format 11 may pass it
     #[arg(long, hide = true)]
     pub bulk_partitions: Option<u16>,
@@ -163,7 +166,7 @@ impl NewCluster {
             places,
             replicas,
             partitions: partitioning.partitions.unwrap_or((2 * count).clamp(16, 64).max(count)),
-            bulk_partitions: None,
+            bulk_partitions: partitioning.inherited_partitions,
             access: authority.issue(Role::Store, stores)?,
             moved: BTreeMap::new(),
         };

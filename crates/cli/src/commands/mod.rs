@@ -19,6 +19,7 @@ macro_rules! commands {
     };
 }
 
+pub mod backup;
 pub mod bench;
 pub mod check;
 pub mod completions;
@@ -36,6 +37,7 @@ pub mod keeper;
 pub mod mail;
 pub mod mount;
 pub mod node;
+pub mod restore;
 pub mod run;
 pub mod slurm_commands;
 pub mod slurm_job;
@@ -58,6 +60,8 @@ commands! {
     Status => status,
     Dashboard => dashboard,
     Node => node,
+    Backup => backup,
+    Restore => restore,
     Run => run,
     Submit => submit,
     Exec => exec,

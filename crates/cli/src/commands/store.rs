@@ -3,11 +3,15 @@
 use crate::bootstrap::{self, StoreFile};
 use crate::global::seconds;
 use crate::{Exit, Global, OrExit, joining, queries, revoked};
+use anyhow::Context;
 use clap::value_parser;
 use serde::{Deserialize, Serialize};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
+use std::{env, io};
 use tablestack_kernel::OS;
 use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::Store;
@@ -119,8 +123,16 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             | StoreError::RemovedSince { .. }
             | StoreError::Credentials(_),
         )) => outcome.or_exit(Exit::Usage),
+        Err(Some(StoreError::Restored)) => Err(start_again()).context(StoreError::Restored),
         _ => outcome,
     }
+}
+
+/// The process keeps its id, so whatever supervises it notices nothing. This returns only if it fails.
+fn start_again() -> io::Error {
+    let mut arguments = env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    Command::new(env::current_exe().unwrap_or(name.clone().into())).arg0(name).args(arguments).exec()
 }
 
 fn bootstrap(config: &Path, settings: &Settings) -> anyhow::Result<()> {

@@ -31,6 +31,7 @@ impl Survey {
                 let repair = self.repair.as_ref().filter(|repair| repair.state != RepairState::Done);
                 match (count(Health::Unavailable), repair) {
                     (0, Some(repair)) => repair.to_string(),
+                    (0, None) => "the cluster serves nothing until its restore has finished".into(),
                     (leaderless, _) => {
                         format!("{leaderless} of {all} partitions have no leader{}", self.reasons())
                     }

@@ -181,7 +181,8 @@ impl Survey {
         let replicas = || stores().flat_map(|status| &status.replicas);
         let (set_aside, alerts) = sort_alerts(replicas().flat_map(|replica| &replica.alerts));
         let repair = RepairView::of(&map, replicas());
-        let is_closed = repair.as_ref().is_some_and(|repair| repair.state != RepairState::Done);
+        let is_closed = repair.as_ref().is_some_and(|repair| repair.state != RepairState::Done)
+            || alerts.iter().any(|alert| alert.kind == Alert::RESTORING);
         let volumes = VolumesView::of(&map, &Vec::from_iter(stores()), &alerts);
         Ok(Survey {
             health: if is_closed { Health::Unavailable } else { health.max(volumes.health()) },

@@ -1,6 +1,7 @@
 //! Tests on real processes. They share one binary, and [`harness`] gives each a cluster of its own.
 
 mod absences;
+mod backups;
 mod bad_disk;
 mod bootstrap;
 mod catching_up;

@@ -197,6 +197,16 @@ impl Wanted for Block<'_> {
 }
 
 impl Driver {
+    /// Asks some holders for a block, in turn, once each.
+    pub(crate) async fn ask_holders(
+        &self,
+        place: Place,
+        sites: Vec<Site>,
+    ) -> Result<Bytes, Misses<HolderId>> {
+        let block = Block { driver: self, place, sites, has_unknown_holder: false, is_lost: false };
+        self.ask_in_turn(&block, block.in_order()).await
+    }
+
     /// Asks one holder for a block, once. It is refused with [`NoBytes`](Refusal::NoBytes) if that holder denies it.
     pub async fn get_from(&self, site: &Site, place: Place) -> Result<Bytes> {
         let block = Block {

@@ -46,6 +46,7 @@ mod calls;
 
 mod hedge;
 
+mod backup;
 mod blocks;
 mod fetch;
 mod volumes;

@@ -135,7 +135,7 @@ impl<'a> Errand<'a> {
                                 return Err(refusal.into());
                             }
                         }
-                        Refusal::OutOfStep | Refusal::Repairing => {}
+                        Refusal::OutOfStep | Refusal::Repairing | Refusal::Restoring => {}
                         Refusal::Unconfirmed => self.confirm(node, &link).await,
                         // The store is the leader, so this skips `hurry`, and a heartbeat may still wait.
                         Refusal::Ahead { time } => {

@@ -9,7 +9,7 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `header`, [`invariant`], [`events`], `dedup`, [`streams`], [`content`], [`holders`], [`volumes`] and [`repair`] are the
+//! - `header`, [`invariant`], [`events`], `dedup`, [`streams`], [`content`], [`holders`], [`volumes`], `backups` and [`repair`] are the
 //!   database's own tables.
 //! - `system` gathers those, and `txn` is how a procedure changes them.
 //! - `service` says what a service is, and `builtin` is the service of the database's own procedures.
@@ -17,6 +17,7 @@
 //! - `application` lists services, and `database` runs log entries through them.
 
 mod application;
+mod backups;
 mod builtin;
 pub mod content;
 mod database;

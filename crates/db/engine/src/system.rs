@@ -1,5 +1,6 @@
 //! The database's own tables on one partition, and what any procedure may learn from them.
 
+use crate::backups::Backups;
 use crate::content::Storage;
 use crate::dedup::Dedup;
 use crate::events::Events;
@@ -57,6 +58,9 @@ pub struct System {
     #[tables]
     #[since(12)]
     pub volumes: Volumes,
+    #[tables]
+    #[since(12)]
+    pub backups: Backups,
 }
 
 impl System {
@@ -269,6 +273,10 @@ impl System {
             ("uploads", content.uploads.len()),
             ("blocks", content.blocks.len()),
             ("volumes", self.volumes.volumes.len()),
+            (
+                "frees that backups have put off",
+                self.backups.pinned_blobs.len() + self.backups.pinned_uploads.len(),
+            ),
             ("unlinked uploads", content.unlinked.len()),
             ("shared uploads", content.shared_uploads.len()),
             ("fragments of partition messages", streams.fragments.len()),

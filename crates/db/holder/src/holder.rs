@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tablestack_wire::content::has_checksum;
 use tablestack_wire::holders::Identity;
@@ -69,6 +69,8 @@ pub struct Holder {
     pub(crate) has_failed: watch::Sender<bool>,
     pub(crate) map_version: watch::Sender<u64>,
     pub(crate) tenure: watch::Sender<Tenure>,
+    /// Whether the last heartbeat found the cluster closed for a restore.
+    pub(crate) is_restoring: AtomicBool,
 }
 
 /// Calls a function when it is dropped.
@@ -101,6 +103,7 @@ impl Holder {
             has_failed: watch::Sender::new(false),
             map_version: watch::Sender::new(0),
             tenure: watch::Sender::new(Tenure::new(settings.incarnation)),
+            is_restoring: false.into(),
             disk,
             settings,
         }))

@@ -23,6 +23,7 @@ mod holder;
 mod mend;
 mod ranges;
 mod requests;
+mod restore;
 mod review;
 mod run;
 mod scrub;

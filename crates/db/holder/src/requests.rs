@@ -8,7 +8,7 @@ use tablestack_wire::frames::{Ask, BlockAt};
 use tablestack_wire::limits::BLOCK_BYTES;
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::roles::{Right, Role};
-use tablestack_wire::volumes::{Span, VolumeId, VolumeMisuse};
+use tablestack_wire::volumes::{Secret, Span, VolumeId, VolumeMisuse};
 use tablestack_wire::{Misuse, Refusal, ensure};
 
 impl Holder {
@@ -19,6 +19,9 @@ impl Holder {
             Ask::Put { holder, volume, secret, blocks } => {
                 role.require(Right::Write, "upload data")?;
                 ensure(holder == self.id && !self.tenure.borrow().is_kept_out(), Refusal::WrongHolder)?;
+                if secret == Secret::RESTORING {
+                    return self.take_restored(role, volume, blocks).await.map(|()| Bytes::new());
+                }
                 ensure(secret.opens(volume), VolumeMisuse::WrongSecret)?;
                 self.put(volume, blocks).await.map(|()| Bytes::new())
             }

@@ -92,6 +92,7 @@ impl Holder {
                     return HolderRefusal::Removed(self.settings.name.clone()).into();
                 }
                 Ok(standing) => {
+                    self.is_restoring.store(standing.is_restoring, std::sync::atomic::Ordering::Relaxed);
                     let version = standing.map_version;
                     self.map_version.send_if_modified(|known| std::mem::replace(known, version) != version);
                     let _ = timeout_at(began + BEAT, self.urgent.notified()).await;

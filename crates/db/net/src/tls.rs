@@ -54,17 +54,26 @@ pub enum Service {
     SqlLogin,
     /// A way to another store. After a frame that names it, and the answer, the socket leads there.
     Tunnel,
+    /// The pages of a backup or a restore.
+    Backup,
 }
 
 impl Service {
-    const ALL: [Service; 5] =
-        [Service::Requests, Service::Replication, Service::Queries, Service::SqlLogin, Service::Tunnel];
+    const ALL: [Service; 6] = [
+        Service::Requests,
+        Service::Replication,
+        Service::Queries,
+        Service::SqlLogin,
+        Service::Tunnel,
+        Service::Backup,
+    ];
 
     fn permit(self, role: Role) -> Result<(), Refusal> {
         match self {
             Service::Requests | Service::Tunnel => role.require(Right::Read, "send requests"),
             Service::Replication | Service::Queries => role.require(Right::Replicate, "act as a store"),
             Service::SqlLogin => role.require(Right::Watch, "look at tables"),
+            Service::Backup => role.require(Right::Administer, "take or restore a backup"),
         }
     }
 
@@ -75,6 +84,7 @@ impl Service {
             Service::Queries => "/queries",
             Service::SqlLogin => "/sql-login",
             Service::Tunnel => "/tunnel",
+            Service::Backup => "/backup",
         };
         format!("tablestack/{FORMAT_VERSION}{suffix}").into_bytes()
     }

@@ -86,6 +86,17 @@ impl LogState {
         LogState { incomplete: true, bootstrap: Some(folder), ..LogState::default() }
     }
 
+    /// The log of a replica that begins with a restored checkpoint of this entry.
+    pub fn after(index: u64, term: u64) -> LogState {
+        LogState {
+            term,
+            committed: index,
+            base: Position { term, index },
+            last: index,
+            ..LogState::default()
+        }
+    }
+
     /// The indexes of the entries that the log holds.
     pub fn range(&self) -> Range<u64> {
         self.base.index + 1..self.last + 1

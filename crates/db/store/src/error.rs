@@ -32,6 +32,8 @@ pub enum StoreError {
          or a map was imposed on only some stores. It is untouched; move it away, and start with an empty one"
     )]
     Superseded(PathBuf),
+    #[error("a backup has been restored into the cluster; start the store again")]
+    Restored,
     #[error(transparent)]
     Credentials(#[from] AccessError),
     #[error("{0}")]

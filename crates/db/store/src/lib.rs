@@ -4,7 +4,8 @@
 //! name. This crate carries the decisions out. Its modules, from the bottom up:
 //!
 //! - `error`, `settings`, `machine` and `tidy` are small tools, and `admission` bounds the requests in flight.
-//! - `disk` is the data folder, with its logs, checkpoints and blob logs. `revocations` is the one file beside it.
+//! - `disk` is the data folder, with its logs, checkpoints and blob logs. `revocations` is the one file beside it,
+//!   and `staging` has the replicas that a restore brings.
 //! - `node` is what all threads share, above all each replica thread's inbox.
 //! - `damage` looks for bytes that have changed on the disk, and mends them. `pressure` watches memory and disk,
 //!   `membership` keeps the map, and `unsafe_recovery` replaces it when an operator says so.
@@ -39,6 +40,7 @@ mod revocations;
 mod settings;
 mod snapshots;
 mod sockets;
+mod staging;
 mod starvation;
 mod tidy;
 mod unsafe_recovery;

@@ -5,7 +5,7 @@
 use crate::disk::{Folder, Layout, tolerate};
 use crate::error::{Result, StoreError};
 use crate::node::{Input, Maps, Node, Peers};
-use crate::{Settings, removal, revocations};
+use crate::{Settings, removal, revocations, staging};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -147,7 +147,11 @@ pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
         } else if map.revoked != node.maps.kept().revoked {
             revocations::keep(&node.settings, &map);
         }
+        let is_restored = staging::prepare_switch(&node.settings.data, &node.maps.kept(), &map)?;
         node.folder.write_map(&map, node.settings.node)?;
+        if is_restored {
+            return Err(StoreError::Restored);
+        }
         let map = Arc::new(admit(Arc::unwrap_or_clone(map), &node.settings)?);
         let is_landmark = is_landmark(&node.maps.kept(), &map, node.settings.node);
         node.maps.keep(map.clone());

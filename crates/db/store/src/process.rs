@@ -6,7 +6,7 @@ use crate::membership::{self, claim, patiently};
 use crate::node::Node;
 use crate::{
     Instruments, QUERY_THREADS, Queries, Settings, damage, holder, pressure, replica_thread, revocations,
-    sockets, starvation, tidy, unsafe_recovery,
+    sockets, staging, starvation, tidy, unsafe_recovery,
 };
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -60,6 +60,7 @@ pub fn serve(
     let folder = patiently(|| Folder::lock(&settings.data))?;
     let layout = claim(&folder, &settings)?;
     let map = membership::load(&folder, &settings)?;
+    staging::switch(&settings.data, &map)?;
     gate.revoke(&revocations::keep(&settings, &map).revoked);
     gate.revoke(&settings.revoked);
     let address = address(&settings, &map)?;

@@ -7,6 +7,11 @@ use tablestack_wire::Format;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct PageId(pub u64);
 
+impl PageId {
+    /// What a sink answers that only passes pages on. Each page then keeps the id that it has in the last checkpoint.
+    pub const COPY: PageId = PageId(u64::MAX);
+}
+
 /// Takes the pages of one checkpoint, in order. A sink that fails says so when it is closed.
 pub trait Sink {
     /// Appends a new page to the checkpoint.

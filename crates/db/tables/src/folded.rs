@@ -82,7 +82,9 @@ impl<T: Fold> Folded<T> {
         let before = *self.saved();
         if !before.is_some_and(|id| sink.keep(&[id])) {
             let id = sink.put(&self.page_in_force());
-            *self.saved() = Some(id);
+            if id != PageId::COPY {
+                *self.saved() = Some(id);
+            }
         }
     }
 

@@ -178,7 +178,11 @@ impl<T: Serialize + DeserializeOwned> Page<T> {
             Some(bytes) => Elsewhere::Saved(sink.put(&bytes)),
             None => Elsewhere::SavedLarge(save_large(self, sink)),
         };
-        *self.0.elsewhere() = saved;
+        match &saved {
+            Elsewhere::Saved(PageId::COPY) => {}
+            Elsewhere::SavedLarge(ids) if ids.contains(&PageId::COPY) => {}
+            _ => *self.0.elsewhere() = saved,
+        }
     }
 
     /// Loads a page, and shows its rows to `look`. They are then dropped, unless the page is large.

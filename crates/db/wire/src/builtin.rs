@@ -1,5 +1,9 @@
 //! The database's own procedures, which every application has.
 
+use crate::backup::{
+    CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, Pinned, Plan, PlanRestore,
+    UnpinBytes,
+};
 use crate::cluster::{AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
 use crate::content::{BeginUpload, IsLive, TouchUploads};
 use crate::cost::{Class, Tally};
@@ -50,6 +54,13 @@ procedures! {
     22: ListHolders -> Vec<(HolderId, Holder)>, needs Watch to "look at the holders";
     23: GetProtection -> Protection, needs Watch to "look at the holders";
     24: SetHolderState -> (), needs Administer to "change the holders";
+    40: PinBytes -> Pinned, needs Administer to "take a backup";
+    41: UnpinBytes -> (), needs Administer to "take a backup";
+    42: OpenBackupEpoch -> Epoch, needs Administer to "take a backup";
+    43: CloseForRestore -> u64, needs Administer to "restore a backup";
+    44: PlanRestore -> Plan, needs Administer to "restore a backup";
+    45: CommitRestore -> (), needs Administer to "restore a backup";
+    46: LocatePlace -> Located, needs Administer to "take a backup";
 }
 
 macro_rules! vital_and_idempotent {
@@ -64,6 +75,11 @@ macro_rules! vital_and_idempotent {
     )*};
 }
 vital_and_idempotent!(Deliver, Trim, TendMap, OpenEpoch, AnnounceUnsureSave, HoldUnsureSaves);
+vital_and_idempotent!(PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, CommitRestore);
+
+impl Call for PlanRestore {
+    const SIGNED: bool = true;
+}
 
 impl Call for BeginUpload {
     const IDEMPOTENT: bool = true;
@@ -169,3 +185,4 @@ impl Read for LocateBlocks {}
 impl Read for ListHolders {}
 impl Read for GetProtection {}
 impl Read for IsLive {}
+impl Read for LocatePlace {}

@@ -499,6 +499,8 @@ pub struct Alert {
 impl Alert {
     /// The kind for a partition that refuses everything as [`OutOfStep`](crate::Refusal::OutOfStep).
     pub const OUT_OF_STEP: &str = "out_of_step";
+    /// The kind for a partition that refuses everything as [`Restoring`](crate::Refusal::Restoring).
+    pub const RESTORING: &str = "restoring";
     /// The kinds for a separate holder whose copies cannot be counted on for now.
     pub const HOLDER_SILENT: &str = "holder_silent";
     pub const HOLDER_CHECKING: &str = "holder_checking";

@@ -59,6 +59,8 @@ pub struct Standing {
     pub life: Life,
     /// The tick of that process's last heartbeat.
     pub heard_at: u64,
+    /// The cluster is closed, and takes the blocks of a backup.
+    pub is_restoring: bool,
 }
 
 /// A row of the table of holders.

@@ -76,6 +76,9 @@ pub enum Refusal {
     /// It says nothing of the holder that was meant.
     #[error("another holder has this address now")]
     WrongHolder,
+    /// The request was not acted on.
+    #[error("a backup is being restored into the cluster; if `tablestack restore` has ended, run it again")]
+    Restoring,
 }
 
 /// An enum of reasons to refuse. [`refusals!`](crate::refusals) implements this.

@@ -43,6 +43,6 @@ pub use ids::{Inode, JobId, LeaseId, SessionId, TaskNumber, TaskRef, WorkerId};
 pub use path::Path;
 pub use tablestack_wire::{
     Clock, Epoch, FORMAT_VERSION, Format, HolderId, Limit, Misuse, Name, NodeId, PartitionId, Refusal, Since,
-    Stamp, Time, UploadId, builtin, cluster, codec, content, cost, ensure, excuses, frames, histogram,
-    holders, membership, placement, procedure, refusal, refusals, repair, roles, streams, volumes,
+    Stamp, Time, UploadId, backup, builtin, cluster, codec, content, cost, ensure, excuses, frames,
+    histogram, holders, membership, placement, procedure, refusal, refusals, repair, roles, streams, volumes,
 };

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 
-use crate::record::{Event, Micros, What};
+use crate::record::{Event, JobOutcome, Micros, What};
 
 pub struct Recorder {
     origin: Instant,
@@ -36,6 +36,15 @@ impl Recorder {
         if let Some(time) = time.ok().filter(|&time| time < self.now()) {
             self.events.lock().push(Event { began: time, ended: time, what });
         }
+    }
+
+    /// The oldest comes first.
+    pub fn acknowledged_jobs(&self) -> Vec<String> {
+        let acknowledged = |event: &Event| match &event.what {
+            What::Job { name, outcome: JobOutcome::Acknowledged } => Some(name.clone()),
+            _ => None,
+        };
+        self.events.lock().iter().filter_map(acknowledged).collect()
     }
 
     pub fn take(&self) -> Vec<Event> {

@@ -60,6 +60,9 @@ pub struct Settings {
     /// Also replace large files, faster than the stores' rate of catching up
     #[arg(long)]
     pub churn: bool,
+    /// Also take backups, and restore each into another cluster
+    #[arg(long)]
+    pub backups: bool,
     /// Also have an observer look up thousands of long names at a time, and fail if a store outgrows 1 GiB
     #[arg(long, conflicts_with = "ballast")]
     pub hostile_observer: bool,

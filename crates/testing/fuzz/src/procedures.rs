@@ -5,6 +5,9 @@ use serde::Deserialize;
 use tablestack_engine::Listed;
 use tablestack_kernel::OS;
 use tablestack_protocol::admin::{AddStore, Revoke, SetStoreState};
+use tablestack_protocol::backup::{
+    CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, PlanRestore, UnpinBytes,
+};
 use tablestack_protocol::builtin::AwaitAnswer;
 use tablestack_protocol::cluster::{AnnounceUnsureSave, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
 use tablestack_protocol::content::{BeginUpload, IsLive, TouchUploads};
@@ -63,12 +66,14 @@ any_of!(Call:
     BeginUpload, TouchUploads, NoteBlocks, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
     TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
     HoldUnsureSaves, TouchJob, SetLocks, DateDirectory, SaveLog, CancelTask, OpenVolume, TouchVolumes,
-    Heartbeat, ReportHoldings, SetHolderState
+    Heartbeat, ReportHoldings, SetHolderState,
+    PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,
     LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
-    ListDemanding, IsLive, FindConflict, GetDirectoryTimes, GetSites, Review, ListHolders, GetProtection
+    ListDemanding, IsLive, FindConflict, GetDirectoryTimes, GetSites, Review, ListHolders, GetProtection,
+    LocatePlace
 );
 
 impl Call {

@@ -82,7 +82,9 @@ fn every_role_is_allowed_exactly_the_documented_requests_and_services() {
             for (name, ask) in requests() {
                 expect(name, !matches!(line.ask(ask).await, Err(Refusal::Forbidden { .. })));
             }
-            for service in [Service::Replication, Service::Queries, Service::SqlLogin, Service::Tunnel] {
+            for service in
+                [Service::Replication, Service::Queries, Service::SqlLogin, Service::Tunnel, Service::Backup]
+            {
                 match Line::open(&access, service).await {
                     Err(ConnectError::Refused(Refusal::Forbidden { .. })) => {
                         expect(&format!("{service:?}"), false)

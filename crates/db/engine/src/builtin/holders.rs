@@ -60,6 +60,7 @@ impl Run<Builtin> for Heartbeat {
             map_version: txn.map().version,
             life: acting(txn),
             heard_at: txn.holders.heartbeats.get(&holder).map_or(0, |heard| heard.at),
+            is_restoring: txn.backups.is_closed,
         })
     }
 }

@@ -1,8 +1,10 @@
 //! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
 
+mod backup;
 mod holders;
 mod inherited;
 mod references;
+mod restore;
 mod review;
 mod step;
 mod uploads;
@@ -12,6 +14,9 @@ use crate::dedup::MARK_EVERY_TICKS;
 use crate::txn::SystemMessage;
 use crate::txn::repair::Reference;
 use crate::{Handle, Occasion, Query, Run, Sender, Service, Stored, System, Txn};
+use tablestack_wire::backup::{
+    CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, PlanRestore, UnpinBytes,
+};
 use tablestack_wire::builtin::{AwaitAnswer, BUILTIN};
 use tablestack_wire::cluster::{
     AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, PartitionKind,
@@ -50,6 +55,13 @@ impl Service for Builtin {
         Stored::call::<Heartbeat>(),
         Stored::call::<ReportHoldings>(),
         Stored::call::<SetHolderState>(),
+        Stored::call::<PinBytes>(),
+        Stored::call::<UnpinBytes>(),
+        Stored::call::<OpenBackupEpoch>(),
+        Stored::call::<CloseForRestore>(),
+        Stored::call::<PlanRestore>(),
+        Stored::call::<CommitRestore>(),
+        Stored::read::<LocatePlace>(),
         Stored::read::<LocateBlocks>(),
         Stored::read::<GetSites>(),
         Stored::read::<Review>(),
@@ -60,6 +72,7 @@ impl Service for Builtin {
         Stored::read::<GetEpoch>(),
         Stored::read::<IsLive>(),
         Stored::message::<SystemMessage>(),
+        Stored::message::<backup::Release>(),
         Stored::message::<Reference>(),
         Stored::message::<references::Scan>(),
         Stored::message::<inherited::Heirs>(),
@@ -71,6 +84,7 @@ impl Service for Builtin {
             Occasion::Tick => {
                 uploads::review(txn);
                 inherited::on_tick(txn);
+                backup::on_tick(txn);
                 review_answers(txn);
                 if txn.here() == PartitionId::MAP {
                     txn.watch_holders();
@@ -108,6 +122,9 @@ impl Handle<Builtin> for SystemMessage {
             | SystemMessage::UploadDoubted(..)
             | SystemMessage::UploadAbandoned(..)
                 if is_repairing => {}
+            SystemMessage::FreeExtent(address) if txn.system.backups.pins_blob(address) => {
+                *txn.system.backups.pinned_blobs.get_or_insert_with(&address, || 0) += 1;
+            }
             SystemMessage::FreeExtent(address) => content.free_extent(address),
             SystemMessage::UploadLinked(upload) => _ = content.unlinked.remove(&upload),
             SystemMessage::UploadFreed(upload) => txn.release_upload(upload),

@@ -37,9 +37,11 @@ impl Message for Scan {
 
 pub(super) fn on_phase(txn: &mut Txn, phase: Phase) {
     let here = txn.here();
-    let System { content, repair, volumes, holders, .. } = &mut txn.system;
+    let System { content, repair, volumes, holders, backups, .. } = &mut txn.system;
     match phase {
         Phase::End => {
+            // The references are counted anew, so the frees that backups have put off must not follow.
+            (backups.pins, backups.pinned_blobs, backups.pinned_uploads) = Default::default();
             content.uploads_begun = repair.leap(content.uploads_begun);
             // Holders have seen the numbers of the lost time, and must look at all their files again.
             (volumes.issued, volumes.revision) = (repair.leap(volumes.issued), repair.leap(volumes.revision));

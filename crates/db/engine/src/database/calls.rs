@@ -97,6 +97,7 @@ impl Database {
     fn run_call(&mut self, Head { id, caller, procedure, blob }: Head, arguments: Decoded) -> Answer {
         let service = self.application.service(procedure.service)?;
         ensure(!self.repair.is_under_way() || NEEDED_BY_REPAIR.contains(&procedure), Refusal::Repairing)?;
+        self.guard_restore(procedure, &arguments)?;
         let is_unsure = id.is_some_and(CallId::is_unsure);
         let id = id.map(CallId::first);
         if let Some(answer) = id.and_then(|id| self.earlier_answer(id)) {

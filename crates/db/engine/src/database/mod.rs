@@ -1,5 +1,6 @@
 //! All the tables of one partition: the database's own, and those of its application's services.
 
+mod backup;
 mod calls;
 mod entry;
 mod frozen;
@@ -83,6 +84,7 @@ impl Database {
     pub fn read(&self, PreparedRead(read): &PreparedRead) -> Answer {
         ensure(!self.awaits_upgrade(), Refusal::Busy)?;
         ensure(!self.repair.is_under_way(), Refusal::Repairing)?;
+        ensure(!self.backups.is_closed, Refusal::Restoring)?;
         ensure(!self.content.awaits_heirs(), Refusal::Busy)?;
         read(self.tables.as_ref(), self)
     }
@@ -122,12 +124,17 @@ impl Database {
             subject: format!("partition {}", self.here()).into(),
             detail: "it has met a bug; see its events and its stores' logs, and please report it".into(),
         });
+        let restoring = self.backups.is_closed.then(|| Alert {
+            kind: Alert::RESTORING.into(),
+            subject: "cluster".into(),
+            detail: Refusal::Restoring.to_string().into(),
+        });
         let out_of_step = self.streams.out_of_step.then(|| Alert::out_of_step(self.here()));
         let of_services =
             self.application.services.iter().flat_map(|service| service.alerts(self.tables.as_ref()));
         let of_holders =
             (self.here() == PartitionId::MAP).then(|| self.holders.alerts()).into_iter().flatten();
-        broken.into_iter().chain(out_of_step).chain(of_holders).chain(of_services).collect()
+        broken.into_iter().chain(out_of_step).chain(restoring).chain(of_holders).chain(of_services).collect()
     }
 
     /// Reads every row, and describes the first broken invariant.

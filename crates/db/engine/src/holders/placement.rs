@@ -21,6 +21,7 @@ const NEIGHBOURS: usize = 48;
 const SKIPS: u64 = 64;
 
 /// What a writer asks of a new volume's holders. See [`OpenVolume`](tablestack_wire::volumes::OpenVolume).
+#[derive(Default)]
 pub(crate) struct Wishes<'a> {
     pub machine: &'a str,
     pub shun: &'a [HolderId],

@@ -68,6 +68,10 @@ impl Txn {
 
     /// Frees all the blocks of an upload, in steps if they are many.
     pub(crate) fn free_blocks(&mut self, upload: UploadId) {
+        if self.backups.pins_upload(&self.content, upload) {
+            self.system.backups.pinned_uploads.insert(upload, ());
+            return;
+        }
         if self.free_some_blocks(upload).0 == ROWS_A_STEP {
             self.send(self.here(), &SystemMessage::FreeRest(upload));
         }

@@ -9,6 +9,7 @@
 //!   number that it names, so a late report cannot vouch for a copy that was deleted or damaged since.
 
 mod blocks;
+pub mod restore;
 pub(crate) mod tending;
 
 use crate::check;

@@ -218,7 +218,7 @@ impl Volumes {
         }
     }
 
-    fn new_holding(&mut self, holder: HolderId) -> Holding {
+    pub(super) fn new_holding(&mut self, holder: HolderId) -> Holding {
         self.revision += 1;
         Holding { holder, number: self.revision, is_whole: false, lost: Vec::new() }
     }

@@ -69,6 +69,9 @@ pub struct Folder {
 }
 
 impl Folder {
+    /// The folders that hold the replicas.
+    pub const REPLICA_PARTS: [&str; 3] = [LOGS, CHECKPOINTS, BLOB_LOGS];
+
     /// Makes the folder if it is missing, and durable as it is found. A store makes promises on the
     /// strength of what it reads here, which a killed store or an operator's copy may have left unsynced.
     pub fn lock(path: &Path) -> Result<Folder> {

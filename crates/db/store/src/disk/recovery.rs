@@ -71,6 +71,12 @@ impl ReplicaThreadDisk {
         Log::open(folder.log(replica_thread))?.append(&writes, |_| unreachable!("there are no blobs"))
     }
 
+    /// Gives a partition that has no log one without entries.
+    pub fn begin_log(&self, partition: PartitionId, state: LogState) -> Result<()> {
+        let write = Write { number: 0, partition, clear: false, entries: Vec::new(), state };
+        self.log.append(&[write], |_| unreachable!("there are no blobs"))
+    }
+
     /// Opens and checks the files, and returns what each replica starts from.
     pub fn recover(
         application: &'static Application,

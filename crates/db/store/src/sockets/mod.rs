@@ -3,6 +3,7 @@
 //! A connection names its service, and its certificate decides whether it may have it. For replication
 //! the first frame is a [`Hello`], and only then may Raft's messages or a checkpoint follow.
 
+mod backup;
 mod blocks;
 mod catch_up;
 mod clients;
@@ -85,6 +86,7 @@ async fn serve(
     match connection.service {
         Service::Requests => clients::serve(node, id, connection, budget).await,
         Service::Replication => serve_store(node, id, connection, budget).await,
+        Service::Backup => backup::serve(&node, connection),
         Service::Tunnel => tunnels::serve(&node, connection).await,
         Service::Queries | Service::SqlLogin => queries.serve(connection, Snapshots(node)).await,
     }

@@ -4,6 +4,7 @@ mod activity;
 mod answers;
 mod attempts;
 mod backpressure;
+mod backups;
 mod claims;
 mod copies;
 mod costs;

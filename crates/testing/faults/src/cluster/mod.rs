@@ -58,7 +58,7 @@ pub struct Cluster {
     pub holders: Vec<(Node, Disk)>,
     pub workers: Vec<Node>,
     pub network: Network,
-    programs: Programs,
+    pub programs: Programs,
     tuning: String,
     newcomers: Cell<u8>,
 }

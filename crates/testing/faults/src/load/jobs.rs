@@ -18,7 +18,7 @@ use crate::trial::Trial;
 
 const LANES: u64 = 2;
 const SECONDS_OF_A_JOB: u64 = 12;
-const SHAPES: [&str; 8] =
+pub const SHAPES: [&str; 8] =
     ["night", "night", "night", "crossing", "shuffled", "renames", "hot-collector", "hot-directory"];
 /// How long a command may go on once the faults are over.
 const PATIENCE: Duration = Duration::from_secs(120);

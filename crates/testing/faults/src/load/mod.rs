@@ -1,6 +1,7 @@
 //! The clients of a trial. Each kind of load runs until the faults are over, and then takes a last look at
 //! all that it has saved. None of them judges: they only record.
 
+mod backups;
 pub mod ballast;
 mod credentials;
 mod documents;
@@ -37,6 +38,7 @@ pub async fn run(trial: &Trial) -> Result<()> {
         jobs::run(trial),
         probes::run(trial),
         queries::run(trial),
+        backups::run(trial),
         ballast::churn(trial),
         observer::run(trial),
         expressions::run(trial),

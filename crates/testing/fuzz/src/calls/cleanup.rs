@@ -7,6 +7,7 @@ use tablestack_engine::Database;
 use tablestack_files::{Key, in_directory};
 
 use crate::procedures::Call;
+use tablestack_protocol::backup::CloseForRestore;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::jobs::{RemoveJob, StopJob};
 use tablestack_protocol::mail::RemoveMailbox;
@@ -23,6 +24,10 @@ const ENTRIES_TO_REST: usize = 20_000;
 pub fn delete_everything(cluster: &mut Cluster) {
     for _ in 0..ROUNDS {
         come_to_rest(cluster);
+        // A committed restore replaces all rows, which only stores can do.
+        if cluster.databases()[0].map().restore().is_some() {
+            return;
+        }
         if cluster.databases().into_iter().all(|database| remnants(database).is_empty()) {
             return cluster.check();
         }
@@ -57,7 +62,8 @@ fn come_to_rest(cluster: &mut Cluster) {
 }
 
 fn deletions(database: &Database) -> Vec<(PartitionId, Call)> {
-    let mut calls: Vec<Call> = Vec::new();
+    let mut calls =
+        Vec::<Call>::from_iter(database.backups.is_closed.then(|| CloseForRestore::Reopen.into()));
     for &(job, _) in database.os().jobs.rows.iter() {
         calls.extend([StopJob { job, flaw: None }.into(), RemoveJob { job }.into()]);
     }

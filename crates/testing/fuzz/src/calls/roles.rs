@@ -17,9 +17,10 @@ struct Guarded {
 
 const WRITERS: &[Role] = &[Submitter, Worker, Admin];
 
-const GUARDED: [Guarded; 12] = [
+const GUARDED: [Guarded; 13] = [
     Guarded { name: "what was received", writers: &[], rows: |it, _| encode(&it.streams.received) },
-    Guarded { name: "the epoch and the time", writers: &[], rows: |it, _| encode(&it.stamp()) },
+    Guarded { name: "the time", writers: &[], rows: |it, _| encode(&(it.now(), it.stamp().date())) },
+    Guarded { name: "the epoch", writers: &[Admin], rows: |it, _| encode(&it.stamp().epoch) },
     Guarded { name: "the map", writers: &[Admin], rows: |it, _| encode(it.map()) },
     Guarded { name: "jobs", writers: &[Submitter, Admin], rows: |it, _| encode(&it.os().jobs) },
     Guarded { name: "the state of a mailbox", writers: &[Submitter, Admin], rows: mailbox_states },

@@ -18,3 +18,4 @@ mod stream;
 
 pub use receive::receive_checkpoint;
 pub use send::send_checkpoint;
+pub use stream::{Failure, Stream};

@@ -1,0 +1,200 @@
+//! A backup's folder.
+//!
+//! ```text
+//! manifest                  the cluster's map, and each partition's index with its hash
+//! partitions/P/N.index      where each page, blob and block of the partition is
+//! partitions/P/N.pack       their bytes
+//! ```
+//!
+//! A backup adds packs and indexes, replaces the manifest, and only then deletes what that does not need. So the folder
+//! has the earlier backup, whole, until it has the later one.
+
+use crate::error::{At, Error, Result};
+use crate::packs::{self, Hash, PACK, Page, Value};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File, TryLockError};
+use std::path::{Path, PathBuf};
+use tablestack_net::private;
+use tablestack_wire::backup::Head;
+use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::{Format, PartitionId, Time, codec};
+
+const MANIFEST: &str = "manifest";
+const PARTITIONS: &str = "partitions";
+const INDEX: &str = "index";
+
+#[derive(Serialize, Deserialize)]
+pub struct Manifest {
+    pub map: ClusterMap,
+    pub parts: BTreeMap<PartitionId, Part>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Part {
+    pub head: Head,
+    pub index: u32,
+    pub hash: Hash,
+    pub contents: Contents,
+}
+
+/// What a backup has, or one partition's part of it.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Contents {
+    pub taken_at: Time,
+    pub page_bytes: u64,
+    pub blob_bytes: u64,
+    pub block_bytes: u64,
+    /// The blobs and blocks that the cluster itself had lost.
+    pub lost_values: u64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Index {
+    /// The bootstrap of the cluster's history. In another, the same extents name other bytes.
+    pub cluster: u64,
+    pub pages: Vec<Page>,
+    /// Both are in order of extent.
+    pub blobs: Vec<Value>,
+    pub blocks: Vec<Value>,
+    /// Each volume's lock, by its serial number.
+    pub locks: BTreeMap<u64, u64>,
+}
+
+impl Contents {
+    pub fn bytes(&self) -> u64 {
+        self.page_bytes + self.blob_bytes + self.block_bytes
+    }
+}
+
+impl Manifest {
+    pub fn contents(&self) -> Contents {
+        self.parts.values().fold(Contents::default(), |sum, Part { contents, .. }| Contents {
+            taken_at: sum.taken_at.max(contents.taken_at),
+            page_bytes: sum.page_bytes + contents.page_bytes,
+            blob_bytes: sum.blob_bytes + contents.blob_bytes,
+            block_bytes: sum.block_bytes + contents.block_bytes,
+            lost_values: sum.lost_values + contents.lost_values,
+        })
+    }
+}
+
+pub fn cluster_of(map: &ClusterMap) -> u64 {
+    map.history().map_or(0, |history| history.bootstrap)
+}
+
+impl Index {
+    /// How much it uses of each pack.
+    pub fn used_bytes(&self) -> BTreeMap<u32, u64> {
+        let pages = self.pages.iter().map(|page| (page.location.pack, page.len));
+        let values = self.blobs.iter().chain(&self.blocks).map(|it| (it.location.pack, it.extent.len));
+        let mut used = BTreeMap::new();
+        pages.chain(values).for_each(|(pack, len)| *used.entry(pack).or_default() += u64::from(len));
+        used
+    }
+}
+
+/// It is locked for as long as this lives.
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Folder {
+    pub fn for_reading(path: &Path) -> Result<Folder> {
+        Folder::lock(path, File::try_lock_shared)
+    }
+
+    /// Makes the folder if it is missing.
+    pub fn for_writing(path: &Path) -> Result<Folder> {
+        private::create_folder(path).at(path)?;
+        let is_used = fs::read_dir(path).at(path)?.flatten().any(|entry| entry.file_name() != "lost+found");
+        // Every backup begins by making this folder, so nobody else's files are ever taken for spare ones.
+        let first = path.join(PARTITIONS).join(PartitionId::MAP.to_string());
+        if is_used && !first.exists() {
+            return Err(Error::ForeignFolder(path.into()));
+        }
+        private::create_folder(&first).at(&first)?;
+        Folder::lock(path, File::try_lock)
+    }
+
+    fn lock(path: &Path, take: fn(&File) -> Result<(), TryLockError>) -> Result<Folder> {
+        let lock = File::open(path).at(path)?;
+        match take(&lock) {
+            Err(TryLockError::WouldBlock) => Err(Error::InUse(path.into())),
+            // Some network file systems cannot lock a folder.
+            Ok(()) | Err(TryLockError::Error(_)) => Ok(Folder { path: path.into(), _lock: lock }),
+        }
+    }
+
+    pub fn of(&self, partition: PartitionId) -> PathBuf {
+        self.path.join(PARTITIONS).join(partition.to_string())
+    }
+
+    pub fn manifest(&self) -> Result<Manifest> {
+        let path = self.path.join(MANIFEST);
+        if path.exists() { Ok(read(&path)?.0) } else { Err(Error::Unfinished(self.path.clone())) }
+    }
+
+    pub fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
+        private::sync_folder(&self.path.join(PARTITIONS)).at(&self.path)?;
+        write(&self.path.join(MANIFEST), manifest).map(drop)
+    }
+
+    pub fn index(&self, partition: PartitionId, part: &Part) -> Result<Index> {
+        let path = packs::file(&self.of(partition), part.index, INDEX);
+        let (index, hash) = read(&path)?;
+        if hash == part.hash { Ok(index) } else { Err(Error::damaged(&path, "belongs to another backup")) }
+    }
+
+    pub fn write_index(&self, partition: PartitionId, number: u32, index: &Index) -> Result<Hash> {
+        write(&packs::file(&self.of(partition), number, INDEX), index)
+    }
+
+    /// What a new backup need not copy again. It comes from the newest index, even if that one's backup never finished.
+    ///
+    /// Packs that are less than half used are left out. What is live in them is copied anew, which frees them.
+    pub fn reusable(&self, partition: PartitionId, cluster: u64) -> Result<Index> {
+        let folder = self.of(partition);
+        let files = packs::numbered(&folder)?.into_iter().rev().map(|(_, path)| path);
+        let indexes = files.filter(|path| path.extension().is_some_and(|kind| kind == INDEX));
+        let mut indexes = indexes.filter_map(|path| Some(read::<Index>(&path).ok()?.0));
+        let mut index = indexes.find(|index| index.cluster == cluster).unwrap_or_default();
+        let mut dense = index.used_bytes();
+        dense.retain(|&pack, used| {
+            packs::file(&folder, pack, PACK).metadata().is_ok_and(|file| *used >= file.len() / 2)
+        });
+        index.pages.retain(|page| dense.contains_key(&page.location.pack));
+        index.blobs.retain(|blob| dense.contains_key(&blob.location.pack));
+        index.blocks.retain(|block| dense.contains_key(&block.location.pack));
+        Ok(index)
+    }
+
+    /// Deletes a partition's packs and indexes, but for those with these numbers.
+    pub fn keep_only(&self, partition: PartitionId, kept: &BTreeSet<u32>) -> Result<()> {
+        let files = packs::numbered(&self.of(partition))?;
+        let mut spare = files.iter().filter(|(number, _)| !kept.contains(number));
+        spare.try_for_each(|(_, path)| fs::remove_file(path).at(path))
+    }
+}
+
+/// Such a file has a hash, the format, and the value.
+fn write(path: &Path, value: &impl Serialize) -> Result<Hash> {
+    let mut bytes = Hash::default().to_vec();
+    codec::encode_versioned_into(value, &mut bytes);
+    let (head, rest) = bytes.split_at_mut(size_of::<Hash>());
+    let hash = Hash::from(blake3::hash(rest));
+    head.copy_from_slice(&hash);
+    private::write(path, &bytes).at(path).map(|()| hash)
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> Result<(T, Hash)> {
+    let bytes = fs::read(path).map_err(|cause| Error::unreadable(path, cause))?;
+    let intact = bytes.split_first_chunk().filter(|&(hash, rest): &(&Hash, _)| blake3::hash(rest) == *hash);
+    let Some((&hash, rest @ &[format, ..])) = intact else {
+        return Err(Error::damaged(path, "does not match its checksum"));
+    };
+    Format(format).check().map_err(|found| Error::OtherFormat(path.into(), found))?;
+    Ok((codec::decode_versioned(rest).map_err(|_| Error::damaged(path, "cannot be decoded"))?, hash))
+}

@@ -1,0 +1,61 @@
+//! Reading blocks for a backup, and sending them to a holder for a restore.
+
+use crate::backoff::Backoff;
+use crate::directory::Route;
+use crate::driver::Driver;
+use crate::error::{Error, Result};
+use crate::hedge::Unanswered;
+use bytes::Bytes;
+use tablestack_wire::backup::LocatePlace;
+use tablestack_wire::frames::{Ask, BlockAt};
+use tablestack_wire::volumes::{Place, Secret, Site, VolumeId};
+use tablestack_wire::{Refusal, ensure};
+use tokio::time::{Instant, sleep};
+
+impl Driver {
+    /// Reads a block from one of `sites`, or from wherever its volume has moved. It is refused with
+    /// [`NoBytes`](Refusal::NoBytes) if the block has been freed or lost.
+    pub async fn read_place(&self, place: Place, mut sites: Vec<Site>) -> Result<Bytes> {
+        let (partition, started, mut backoff) = (place.volume.owner, Instant::now(), Backoff::default());
+        loop {
+            let misses = match self.ask_holders(place, sites).await {
+                Ok(bytes) => return Ok(bytes),
+                Err(misses) => misses,
+            };
+            let located = self.read(partition, LocatePlace(place)).await?;
+            let mut holders = located.holders_of(place.volume).iter();
+            ensure(
+                located.lost.is_empty() && holders.any(|it| !misses.deniers.contains(it)),
+                Refusal::NoBytes,
+            )?;
+            if started.elapsed() >= self.timeout() {
+                let cause = misses.trouble.unwrap_or_else(|| "one of them has not joined yet".into());
+                return Err(Error::OutOfReach { partition, cause });
+            }
+            sites = located.sites;
+            sleep(backoff.next(self.random())).await;
+        }
+    }
+
+    /// Returns once the holder has synced the blocks, which must be in order of offset. The restore's plan names this
+    /// holder, so no other will do.
+    pub async fn restore_blocks(&self, site: &Site, volume: VolumeId, blocks: &[BlockAt]) -> Result<()> {
+        let (route, len) = (Route::to_holder(site), blocks.iter().map(|block| block.bytes.len()).sum());
+        let (started, mut backoff) = (Instant::now(), Backoff::default());
+        loop {
+            let ask =
+                Ask::Put { holder: site.holder, volume, secret: Secret::RESTORING, blocks: blocks.into() };
+            let cause =
+                match self.ask_while_moving(&route, &self.link(&route), ask, len, self.timeout()).await {
+                    Ok(Ok(_)) => return Ok(()),
+                    Ok(Err(refusal @ Refusal::Busy)) => format!("{}: {refusal}", site.address),
+                    Ok(Err(refusal)) => return Err(refusal.into()),
+                    Err(Unanswered::Broken(cause) | Unanswered::Silent(cause)) => cause,
+                };
+            if started.elapsed() >= self.timeout() {
+                return Err(Error::OutOfReach { partition: volume.owner, cause });
+            }
+            sleep(backoff.next(self.random())).await;
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The pins of backups, and the calls of a restore.
+
+use crate::holders::{Farm, OWNER};
+use crate::scenario::{Call, MAP, Scenario, write};
+use tablestack_protocol::backup::{
+    BackupRefusal, CloseForRestore, CommitRestore, PIN_TICKS, PinBytes, Plan, PlanRestore, UnpinBytes,
+};
+use tablestack_protocol::cluster::FolderId;
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::files::Transact;
+use tablestack_protocol::{NodeId, Refusal, codec};
+
+impl Farm {
+    /// Makes a small file and a large one, and returns their names.
+    fn two_files(&mut self) -> [String; 2] {
+        let large = self.closed_volume().to_string();
+        let small = format!("small-{large}");
+        self.scenario.blob_bytes = 1;
+        self.link(&small, NewContent::InBlob { offset: 0, len: 1, checksum: 0 }).unwrap();
+        self.scenario.blob_bytes = 0;
+        [small, large]
+    }
+
+    fn on_owner(&mut self, call: impl Into<Call>) {
+        self.scenario.call(OWNER, call).unwrap();
+    }
+
+    fn blobs_and_blocks(&mut self) -> (usize, usize) {
+        self.wait(10);
+        (self.owner().content.blobs.len(), self.owner().content.blocks.len())
+    }
+}
+
+#[test]
+fn a_pin_keeps_what_its_snapshot_names_until_the_last_backup_has_ended_or_died() {
+    let mut farm = Farm::of(3);
+    let earlier = farm.two_files();
+    let bounds = Some(farm.owner().head_of_backup().bounds);
+    (1..=2).for_each(|backup| farm.on_owner(PinBytes { backup, bounds }));
+    let later = farm.two_files();
+    earlier.iter().chain(&later).for_each(|name| farm.delete(name));
+    assert_eq!(farm.blobs_and_blocks(), (1, 1));
+
+    farm.on_owner(UnpinBytes { backup: 1 });
+    farm.wait(PIN_TICKS / 2);
+    farm.on_owner(PinBytes { backup: 2, bounds });
+    farm.wait(PIN_TICKS - 20);
+    assert_eq!(farm.blobs_and_blocks(), (1, 1));
+    farm.wait(20);
+    assert_eq!(farm.blobs_and_blocks(), (0, 0));
+    assert_eq!(Vec::from_iter(farm.owner().census().into_iter().filter(|row| row.1 > 0)), []);
+}
+
+#[test]
+fn only_an_empty_partition_closes_and_it_stays_empty() {
+    let (mut scenario, save) = (Scenario::new(1), Transact { ops: vec![write("/file", true)] });
+    scenario.call(OWNER, CloseForRestore::Close).unwrap();
+    assert_eq!(scenario.call(OWNER, save.clone()), Err(Refusal::Restoring));
+    scenario.call(OWNER, CloseForRestore::Reopen).unwrap();
+    scenario.call(OWNER, save.clone()).unwrap();
+    let refusal = scenario.call(OWNER, CloseForRestore::Close).unwrap_err();
+    assert!(matches!(refusal.named(), Some(BackupRefusal::NotEmpty(..))));
+    scenario.call(OWNER, save).unwrap();
+}
+
+#[test]
+fn only_the_latest_plan_of_a_cluster_that_has_stayed_closed_is_committed() {
+    let scenario = &mut Farm::of(3).scenario;
+    let mut origin = scenario.databases[MAP].map().clone();
+    origin.bootstrap_folders.insert(NodeId(1), FolderId(1));
+    let plan = |scenario: &mut Scenario| {
+        scenario.call(MAP, CloseForRestore::Close).unwrap();
+        let call = PlanRestore { origin: origin.clone(), term: 0, block_bytes: 0, is_trial: false };
+        CommitRestore { plan: codec::decode::<Plan>(&scenario.call(MAP, call).unwrap()).unwrap().id }
+    };
+    let (first, second) = (plan(scenario), plan(scenario));
+    assert_eq!(scenario.call(MAP, first), Err(BackupRefusal::Superseded.into()));
+    scenario.call(MAP, CloseForRestore::Reopen).unwrap();
+    assert_eq!(scenario.call(MAP, second), Err(BackupRefusal::Superseded.into()));
+    let third = plan(scenario);
+    (0..2).for_each(|_| _ = scenario.call(MAP, third.clone()).unwrap());
+    assert_eq!(scenario.call(MAP, CloseForRestore::Reopen), Err(Refusal::Restoring));
+}
