@@ -44,4 +44,4 @@ and after an unsafe recovery. Each was then killed twice during its upgrade. Eve
 
 ## Not covered
 
-The model has one block, and no recovery. The simulator has no zones, no tunnels, no restored backup and none of the real disk's code. A large file that was deleted in the time that an unsafe recovery loses comes back without its bytes.
+The model has one block, and no recovery. The simulator has no zones, no tunnels, no restored backup and none of the real disk's code. A large file that was deleted in the time that an unsafe recovery loses comes back without its bytes, and is reported as lost. If its owner had kept the deletion, it once had no row in `blocks` and no warning; the repair now lists it in `lost_uploads`.

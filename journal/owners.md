@@ -42,6 +42,5 @@ The files' names and checksums are regular, so real rows pack less well. Raft, s
 
 ## Not built
 
-- Room is checked when an upload begins, and not reserved. Several uploads that each fit can still fill the holders together.
 - Volumes do not move to even out the holders' disks. A new holder gets only new volumes and replacements.
 - A hint covers a file's first block. A reader that misses a later block is found out only by trying.

@@ -19,3 +19,7 @@ A task whose file can never fit now fails sooner, after 73 s in one run. `test_a
 Nor may ten tasks that fill a disk between them, and leave nobody a file to delete. So some limit must stay. A worker could give a program's blocks back and send them again without running it again, but a function's bytes are gone once they are sent.
 
 **With holders**, one full disk is passed over, and the script's program ran once. With all three disks full it still ran twice, so the script now fills all three. Room is checked before a file of over 64 MiB, but not reserved.
+
+**Reservations** ended it. A task reserves room for all its files before the first byte, and then waits without end: the reservations together never exceed the capacity, so deleting files always lets all of them finish.
+Partition 0 keeps them. Reserving on each owner would have missed the tasks that start together on different partitions, and allocating on the holders would have fixed a file's volumes in advance. Neither was built.
+An upload goes ahead unreserved after 2 s of silence from partition 0. A function cannot say how much it will write, so the old limit stays for it. The story `tasks_that_fit_only_one_at_a_time_take_turns_and_run_once` tests this.

@@ -22,6 +22,7 @@ mod sightings;
 mod sites;
 
 mod directory;
+mod room;
 mod shelf;
 
 // Connections.

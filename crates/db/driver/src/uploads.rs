@@ -9,6 +9,7 @@ use crate::driver::Driver;
 use crate::error::{Error, Result};
 use crate::lock::lock;
 use crate::put::Saved;
+use crate::room::Reservation;
 use crate::shelf::{TOUCH_EVERY, Volume};
 use crate::task::Owned;
 use bytes::Bytes;
@@ -39,7 +40,10 @@ pub struct Uploads {
     is_prompt: bool,
     listed: Mutex<Listed>,
     begun: Arc<Mutex<Vec<UploadId>>>,
-    saved_bytes: AtomicU64,
+    saved_bytes: Arc<AtomicU64>,
+    reservation: Mutex<Option<Reservation>>,
+    /// What [`expecting`](Self::expecting) has said, until room is reserved for that.
+    expected_bytes: AtomicU64,
     /// If they wait for full holders: until how many bytes are saved they do so without end.
     patient_bytes: Option<u64>,
     toucher: OnceLock<Owned>,
@@ -52,9 +56,20 @@ pub struct Listed(BTreeMap<VolumeId, Arc<Volume>>);
 impl Uploads {
     /// For content that is linked as soon as it is saved.
     pub fn new(driver: &Driver, partition: PartitionId) -> Uploads {
-        let (listed, begun, saved_bytes, toucher) = Default::default();
+        let (listed, begun, saved_bytes, reservation, expected_bytes, toucher) = Default::default();
         let (driver, patient_bytes) = (driver.clone(), None);
-        Uploads { driver, partition, is_prompt: true, listed, begun, saved_bytes, patient_bytes, toucher }
+        Uploads {
+            driver,
+            partition,
+            is_prompt: true,
+            listed,
+            begun,
+            saved_bytes,
+            reservation,
+            expected_bytes,
+            patient_bytes,
+            toucher,
+        }
     }
 
     /// Lets any time pass before the link. Each content then costs two more calls.
@@ -62,14 +77,19 @@ impl Uploads {
         Uploads { is_prompt: false, ..self }
     }
 
-    /// Has the first `bytes` wait for room, however long that takes. Uploads that hold more may themselves be what fills
-    /// the holders, and must in the end give up for there to be room. The less of the room they hold, the later that is.
+    /// Reserves room for all the content at once, so that the uploads never wait for more while they hold some.
+    pub fn expecting(self, bytes: u64) -> Uploads {
+        Uploads { expected_bytes: bytes.into(), ..self }
+    }
+
+    /// Has the first `bytes`, and all that are reserved, wait for room however long that takes. Uploads that hold more and
+    /// ask for yet more may have no end, and must in the end give up for there to be room. The less of the room they hold, the later that is.
     pub fn waiting_for_room(self, bytes: u64) -> Uploads {
         Uploads { patient_bytes: Some(bytes), ..self }
     }
 
     /// Saves `blocks`, all but the last of which have [`BLOCK_BYTES`], with up to `window` in flight.
-    /// If `expected_size` is large, the owner is asked first whether that much fits.
+    /// If `expected_size` is large, room is reserved first.
     pub async fn write(
         &self,
         blocks: impl Stream<Item = Result<Bytes>>,
@@ -77,8 +97,14 @@ impl Uploads {
         window: usize,
     ) -> Result<NewContent> {
         let (expected_size, mut upload) = (expected_size.unwrap_or(0), None);
+        if self.reserved_bytes() < expected_size {
+            let bytes = self.expected_bytes.swap(0, Relaxed).max(expected_size);
+            if let Some(reservation) = self.reserve(bytes).await? {
+                *lock(&self.reservation) = Some(reservation);
+            }
+        }
         if expected_size > (MAX_LISTED_BLOCKS * BLOCK_BYTES) as u64 {
-            upload = Some(self.begin(expected_size).await?);
+            upload = Some(self.begin(expected_size.saturating_sub(self.reserved_bytes())).await?);
         }
         let save = |(number, bytes): (usize, Result<Bytes>)| async move {
             Ok::<_, Error>((number as u64, self.save(bytes?).await?))
@@ -121,6 +147,22 @@ impl Uploads {
     /// Hands over the care of the content that has been written so far, for a caller that links it in several calls.
     pub fn take_listed(&self) -> Listed {
         std::mem::take(&mut lock(&self.listed))
+    }
+
+    /// Even a writer that does not wait for room allows for the deletions that are under way.
+    async fn reserve(&self, bytes: u64) -> Result<Option<Reservation>> {
+        let began = Instant::now();
+        loop {
+            match self.with_room(|| self.driver.reserve(bytes, &self.saved_bytes)).await {
+                Err(Error::Refused(Refusal::Full(_))) if began.elapsed() < self.driver.timeout() / 2 => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// What is left of the reservation.
+    fn reserved_bytes(&self) -> u64 {
+        lock(&self.reservation).as_ref().map_or(0, |it| it.end.saturating_sub(self.saved_bytes.load(Relaxed)))
     }
 
     async fn save(&self, bytes: Bytes) -> Result<Saved> {
@@ -170,7 +212,9 @@ impl Uploads {
         };
         // Five minutes for a tenth of the room, and eight hours for a hundredth.
         let times = (MUCH * self.driver.directory().sites.capacity_bytes as f64 / saved as f64).max(1.0);
-        saved < patient_bytes || since.elapsed().div_duration_f64(ROOM_PATIENCE) < times * times
+        saved < patient_bytes
+            || self.reserved_bytes() > 0
+            || since.elapsed().div_duration_f64(ROOM_PATIENCE) < times * times
     }
 }
 

@@ -36,6 +36,10 @@ pub struct Storage {
     #[since(12)]
     #[table(key(upload), value(references))]
     pub(crate) shared_uploads: Tree<UploadId, u32>,
+    /// The uploads that were freed in the time that an unsafe recovery lost, and to which rows refer again.
+    #[since(12)]
+    #[table(key(upload), value(references))]
+    pub lost_uploads: Tree<UploadId, u32>,
     /// On a bulk partition whose volumes have no holders yet: the tick at which it asks partition 0 for them.
     #[since(12)]
     pub(crate) asks_for_heirs_at: Option<u64>,

@@ -235,12 +235,17 @@ impl System {
 
     /// It reads no more than a few rows.
     pub fn protection(&self, holder: Option<HolderId>) -> Protection {
-        let volumes = &self.volumes;
+        // A file whose blocks have no rows any more counts like a volume that has lost them.
+        let (volumes, gone) = (&self.volumes, self.content.lost_uploads.len() as u64);
         Protection {
             volumes: volumes.volumes.len() as u64,
             live_bytes: volumes.live_bytes,
-            unsettled: (volumes.unsettled_volumes.len() as u64).max(volumes.is_scanning().into()),
-            with_lost_blocks: if self.content.awaits_heirs() { 0 } else { volumes.lost_volumes.len() as u64 },
+            unsettled: (volumes.unsettled_volumes.len() as u64).max(volumes.is_scanning().into()) + gone,
+            with_lost_blocks: if self.content.awaits_heirs() {
+                0
+            } else {
+                volumes.lost_volumes.len() as u64 + gone
+            },
             held: holder.and_then(|holder| volumes.holding_counts.get(&holder)).map_or(0, |&count| count),
             lacks_holders: self.holders.staying().take(self.copies()).count() < self.copies()
                 && self.holders.holders.len() >= self.map.members().count(),
@@ -279,6 +284,7 @@ impl System {
             ),
             ("unlinked uploads", content.unlinked.len()),
             ("shared uploads", content.shared_uploads.len()),
+            ("lost uploads", content.lost_uploads.len()),
             ("fragments of partition messages", streams.fragments.len()),
             ("bytes in outboxes", streams.outboxes.values().map(|outbox| outbox.bytes() as usize).sum()),
         ]

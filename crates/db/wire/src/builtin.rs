@@ -5,7 +5,7 @@ use crate::backup::{
     UnpinBytes,
 };
 use crate::cluster::{AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
-use crate::content::{BeginUpload, IsLive, TouchUploads};
+use crate::content::{BeginUpload, IsLive, ReserveRoom, TouchUploads};
 use crate::cost::{Class, Tally};
 use crate::holders::{
     GetProtection, Heartbeat, Holder, ListHolders, Protection, ReportHoldings, Review, Reviewed,
@@ -54,6 +54,7 @@ procedures! {
     22: ListHolders -> Vec<(HolderId, Holder)>, needs Watch to "look at the holders";
     23: GetProtection -> Protection, needs Watch to "look at the holders";
     24: SetHolderState -> (), needs Administer to "change the holders";
+    30: ReserveRoom -> u64, needs Write to "upload data";
     40: PinBytes -> Pinned, needs Administer to "take a backup";
     41: UnpinBytes -> (), needs Administer to "take a backup";
     42: OpenBackupEpoch -> Epoch, needs Administer to "take a backup";
@@ -74,7 +75,7 @@ macro_rules! vital_and_idempotent {
         }
     )*};
 }
-vital_and_idempotent!(Deliver, Trim, TendMap, OpenEpoch, AnnounceUnsureSave, HoldUnsureSaves);
+vital_and_idempotent!(Deliver, Trim, TendMap, OpenEpoch, AnnounceUnsureSave, HoldUnsureSaves, ReserveRoom);
 vital_and_idempotent!(PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, CommitRestore);
 
 impl Call for PlanRestore {

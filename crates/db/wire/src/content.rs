@@ -156,6 +156,17 @@ pub struct BeginUpload {
     pub size: u64,
 }
 
+/// Reserves room on the holders, renews that, or gives it back. It goes to the map partition, which answers with the
+/// holders' capacity. A reservation lapses as an upload does, and a new one is refused as full if it does not fit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReserveRoom {
+    /// A random number.
+    pub id: u64,
+    pub bytes: u64,
+    /// How many of the bytes have yet to be saved.
+    pub left: u64,
+}
+
 /// Keeps uploads from being abandoned.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TouchUploads {

@@ -106,13 +106,17 @@ impl Draft {
 impl Attempt {
     /// Waits for the memory to write files and messages of these sizes. Call it once, after all inputs are read.
     pub async fn make_room(&mut self, sizes: impl Iterator<Item = u64>) {
-        let (mut blob_bytes, mut uploaded) = (0, 0u64);
+        let (mut blob_bytes, mut uploaded, mut all) = (0, 0u64, 0u64);
         for size in sizes {
+            all = all.saturating_add(size);
             if size <= MAX_BLOB_CONTENT_BYTES as u64 {
                 blob_bytes = (blob_bytes + size as usize).min(2 * CALL_BYTES);
             } else {
                 uploaded = WINDOW_BYTES.min(size.saturating_add(uploaded));
             }
+        }
+        if all > WINDOW_BYTES {
+            self.begin_outputs(all);
         }
         self.draft.room = self.workshop.host.budget.reserve(blob_bytes + uploaded as usize).await;
     }

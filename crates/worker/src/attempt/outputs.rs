@@ -152,14 +152,21 @@ impl Attempt {
     }
 
     fn outputs(&mut self) -> &mut Outputs {
+        self.begin_outputs(0)
+    }
+
+    /// The first upload will reserve room for so many bytes.
+    pub(super) fn begin_outputs(&mut self, bytes: u64) -> &mut Outputs {
         self.draft.outputs.get_or_insert_with(|| {
-            let uploads = Uploads::new(&self.workshop.client, self.partition).waiting_for_room(WINDOW_BYTES);
+            let uploads = Uploads::new(&self.workshop.client, self.partition)
+                .waiting_for_room(WINDOW_BYTES)
+                .expecting(bytes);
             let uploads = Arc::new(if self.writes_while_working { uploads.linked_later() } else { uploads });
             Box::new(Outputs { uploads, saving: VecDeque::new(), listed_at: None, bytes: 0 })
         })
     }
 
-    /// An attempt that finds the holders full from the start waits without end. One that has uploaded more than a window,
+    /// An attempt that has reserved its room, or holds none, waits without end. One that has uploaded more than a window,
     /// and has then waited in vain, may itself have used up the room, and would do so again on every retry.
     fn blame_for(&self, error: Error) -> AttemptError {
         let bytes = self.draft.outputs.as_ref().map_or(0, |outputs| outputs.bytes);

@@ -6,6 +6,7 @@ mod inherited;
 mod references;
 mod restore;
 mod review;
+mod room;
 mod step;
 mod uploads;
 mod volumes;
@@ -21,7 +22,7 @@ use tablestack_wire::builtin::{AwaitAnswer, BUILTIN};
 use tablestack_wire::cluster::{
     AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, PartitionKind,
 };
-use tablestack_wire::content::{BeginUpload, IsLive, TouchUploads};
+use tablestack_wire::content::{BeginUpload, IsLive, ReserveRoom, TouchUploads};
 use tablestack_wire::holders::{
     GetProtection, Heartbeat, ListHolders, ReportHoldings, Review, SetHolderState,
 };
@@ -49,6 +50,7 @@ impl Service for Builtin {
         Stored::call::<HoldUnsureSaves>(),
         Stored::call::<BeginUpload>(),
         Stored::call::<TouchUploads>(),
+        Stored::call::<ReserveRoom>(),
         Stored::call::<OpenVolume>(),
         Stored::call::<TouchVolumes>(),
         Stored::call::<NoteBlocks>(),
@@ -88,6 +90,7 @@ impl Service for Builtin {
                 review_answers(txn);
                 if txn.here() == PartitionId::MAP {
                     txn.watch_holders();
+                    room::on_tick(txn);
                 }
                 let (volumes, policy) = txn.system.volumes_mut();
                 volumes.on_tick(&policy);

@@ -52,7 +52,7 @@ pub(super) fn on_phase(txn: &mut Txn, phase: Phase) {
             }
         }
         RESET => {
-            (content.unlinked, content.shared_uploads) = Default::default();
+            (content.unlinked, content.shared_uploads, content.lost_uploads) = Default::default();
             if here != PartitionId::MAP {
                 *holders = Default::default();
             }
@@ -84,6 +84,9 @@ impl Handle<Builtin> for Reference {
             }
             Reference::Large { upload, blocks } => {
                 let found = content.blocks_of(upload, 0).count() as u64;
+                if found < blocks {
+                    *content.lost_uploads.get_or_insert_with(&upload, || 0) += 1;
+                }
                 (
                     (found > 0).then(|| content.shared_uploads.get_or_insert_with(&upload, || 0)),
                     found >= blocks,

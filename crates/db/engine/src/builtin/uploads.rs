@@ -8,22 +8,14 @@ use crate::txn::SystemMessage;
 use crate::{Run, Txn};
 use tablestack_wire::cluster::PartitionKind;
 use tablestack_wire::content::{BeginUpload, TouchUploads};
-use tablestack_wire::limits::{CONTENT, UPLOAD_TICKS};
+use tablestack_wire::limits::UPLOAD_TICKS;
 use tablestack_wire::{Refusal, UploadId};
 
 impl Run<Builtin> for BeginUpload {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<UploadId, Refusal> {
         txn.require_kind(PartitionKind::Work)?;
-        // Before the holders are up, their room is unknown. `OpenVolume` then has the writer wait.
-        let room = txn.holders.room_for(txn.copies());
-        if self.size > room && txn.holders.serving > txn.copies() as u64 / 2 {
-            let capacity = txn.holders.capacity_for(txn.copies()).max(room);
-            CONTENT.with_max(capacity as usize).check(self.size as usize)?;
-            let [size, room] = [self.size, room].map(|bytes| bytes.div_ceil(1 << 20));
-            let advice = "delete files, or add a holder";
-            return Err(Refusal::Full(format!(
-                "the holders' disks are too full for {size} MiB, with room for {room} MiB; {advice}"
-            )));
+        if self.size > txn.holders.room_for(txn.copies()) && txn.knows_room() {
+            txn.check_room(self.size, self.size)?;
         }
 
         let serial = txn.content.uploads_begun + 1;

@@ -29,6 +29,9 @@ pub struct Holders {
     /// On partition 0: what it has last heard from each holder.
     #[table(key(holder))]
     pub(crate) heartbeats: Tree<HolderId, Heard>,
+    /// On partition 0: the room that large uploads have reserved.
+    #[table(key(reservation))]
+    pub reservations: Tree<u64, Reservation>,
     /// How many separate holders are not removed.
     pub(crate) separate: u64,
     /// How many stores' holders are removed.
@@ -57,6 +60,16 @@ pub(crate) struct Heard {
     pub told_room_bytes: u64,
     /// Stands for its folder and its machine's boot.
     pub seat: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
+pub struct Reservation {
+    /// Its size, without the copies.
+    pub bytes: u64,
+    /// How much of that had yet to be saved when it was last renewed.
+    pub left: u64,
+    /// The tick at which it lapses.
+    pub until: u64,
 }
 
 impl Holders {

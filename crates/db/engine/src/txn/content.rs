@@ -60,6 +60,11 @@ impl Txn {
 
     /// Drops one reference to an upload whose blocks this partition owns.
     pub(crate) fn release_upload(&mut self, upload: UploadId) {
+        if let Some(references @ 2..) = self.content.lost_uploads.get(&upload).copied() {
+            self.system.content.lost_uploads.insert(upload, references - 1);
+        } else if !self.content.lost_uploads.is_empty() {
+            self.system.content.lost_uploads.remove(&upload);
+        }
         match self.system.content.shared_uploads.remove(&upload) {
             Some(references @ 2..) => _ = self.system.content.shared_uploads.insert(upload, references - 1),
             _ => self.free_blocks(upload),

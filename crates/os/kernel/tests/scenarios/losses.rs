@@ -192,6 +192,12 @@ fn bytes_without_a_name_are_freed_and_names_without_bytes_are_reported() {
     scenario.recover(HOME, earlier, 1);
     let findings = scenario.findings();
     assert_eq!((scenario.tick_all(), findings.bytes_freed, findings.broken_references), (0, 2, 2));
+    let lost = |scenario: &Scenario| {
+        scenario.databases.iter().map(|it| it.protection(None).with_lost_blocks).sum::<u64>()
+    };
+    assert_eq!(lost(&scenario), 1);
+    scenario.transact(HOME, [delete("/large")], &ALL);
+    assert_eq!((scenario.tick_all(), lost(&scenario)), (0, 0));
 }
 
 #[test]

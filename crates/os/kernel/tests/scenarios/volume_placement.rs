@@ -3,7 +3,9 @@
 use crate::holders::{Farm, OWNER, beat};
 use crate::scenario::MAP;
 use std::collections::{BTreeMap, BTreeSet};
+use tablestack_protocol::content::ReserveRoom;
 use tablestack_protocol::holders::{Heartbeat, Identity};
+use tablestack_protocol::limits::UPLOAD_TICKS;
 use tablestack_protocol::membership::TendMap;
 use tablestack_protocol::procedure::Invocation;
 use tablestack_protocol::roles::{Credential, Role};
@@ -117,4 +119,24 @@ fn heartbeats_reach_the_owners_only_with_news() {
         farm.scenario.call(MAP, Heartbeat { room_bytes, ..beat(0, 0) }).unwrap();
         assert_eq!(farm.scenario.deliver_one(MAP, OWNER), is_news);
     }
+}
+
+#[test]
+fn reservations_share_the_room_and_lapse() {
+    let mut farm =
+        Farm::new((0..3).map(|it| Heartbeat { disk_bytes: 12 << 30, room_bytes: 10 << 30, ..beat(it, it) }));
+    let reserve = |farm: &mut Farm, id, bytes: u64, left: u64| {
+        farm.scenario.call(MAP, ReserveRoom { id, bytes: bytes << 30, left: left << 30 })
+    };
+    assert!(matches!(reserve(&mut farm, 1, 13, 13), Err(Refusal::TooLarge(_))));
+    reserve(&mut farm, 1, 6, 6).unwrap();
+    assert!(matches!(reserve(&mut farm, 2, 5, 5), Err(Refusal::Full(_))));
+    reserve(&mut farm, 1, 6, 1).unwrap();
+    assert!(reserve(&mut farm, 2, 7, 7).is_err(), "the two could never be on the disks together");
+    reserve(&mut farm, 2, 5, 5).unwrap();
+    reserve(&mut farm, 1, 6, 0).unwrap();
+    farm.wait(30);
+    assert!(reserve(&mut farm, 3, 6, 6).is_err() && reserve(&mut farm, 3, 5, 5).is_ok());
+    farm.wait(UPLOAD_TICKS);
+    reserve(&mut farm, 4, 10, 10).unwrap();
 }

@@ -64,12 +64,12 @@ view! {
         inode: Integer = row.inode.0,
         /// Its file's path.
         path: Text = row.path()?,
-        /// Its position in the file, from 0.
-        block: Integer = row.number,
+        /// Its position in the file, from 0. One row with null stands for all the blocks that an unsafe recovery left unknown.
+        block: Integer = row.known?.0,
         /// In bytes.
-        size: Integer = row.extent.len,
+        size: Integer = row.known?.1.len,
         /// The CRC-32 of its bytes, inverted if it would mistake them for zeros.
-        checksum: Integer = row.extent.checksum,
+        checksum: Integer = row.known?.1.checksum,
         /// The partition that owns its bytes. Those of a small file are on that partition's replicas.
         partition_id: Integer = row.partition.0,
         /// For a large file: the volume that it is in.
@@ -77,7 +77,7 @@ view! {
         /// For a large file: that volume's holders, with commas between.
         holders: Text = row.owner?.names_of_holders(row.place()?.1),
         /// For a large file: whether no holder has it.
-        lost: Boolean = row.place()?.1.has_lost(row.extent.address.offset) && !row.owner?.content.awaits_heirs(),
+        lost: Boolean = row.known.is_none() || row.place()?.1.has_lost(row.known?.1.address.offset) && !row.owner?.content.awaits_heirs(),
     }
 }
 
@@ -166,8 +166,8 @@ impl Question for ForeignWriters {
 struct Block<'a> {
     inode: Inode,
     file: File<'a>,
-    number: u64,
-    extent: Extent,
+    /// Its number and its extent.
+    known: Option<(u64, Extent)>,
     partition: PartitionId,
     /// The rows of the partition that owns a large file's block.
     owner: Option<&'a Database>,
@@ -180,7 +180,7 @@ enum File<'a> {
 
 impl Block<'_> {
     fn place(&self) -> Option<(Place, &Volume)> {
-        self.owner?.place_of(self.extent)
+        self.owner?.place_of(self.known?.1)
     }
 
     fn path(&self) -> Option<Cow<'_, str>> {
@@ -210,8 +210,7 @@ fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
             Some(Content::Small { partition, extent }) => Some(Block {
                 inode: named.node.inode,
                 file: File::Small(named),
-                number: 0,
-                extent,
+                known: Some((0, extent)),
                 partition,
                 owner: None,
             }),
@@ -221,18 +220,16 @@ fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
     let uploads = &source.given.uploads;
     let large =
         uploads[source.portion.of(uploads.len())].iter().flat_map(move |&(upload, inode, ref path)| {
-            source.snapshot.content.blocks.iter_from(&(upload, 0)).map_while(
-                move |&((owner, number), extent)| {
-                    (owner == upload).then(|| Block {
-                        inode,
-                        file: File::Large(path),
-                        number,
-                        extent,
-                        partition: source.here(),
-                        owner: Some(&source.snapshot),
-                    })
-                },
-            )
+            let (content, partition) = (&source.snapshot.content, source.here());
+            let unknown = content.lost_uploads.contains(&upload).then_some(None);
+            let block = move |known| Block {
+                inode,
+                file: File::Large(path),
+                known,
+                partition,
+                owner: Some(&source.snapshot),
+            };
+            content.blocks_of(upload, 0).map(Some).chain(unknown).map(block)
         });
     small.chain(large)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tablestack_client::files::{Unreadable, WriteOptions};
 use tablestack_client::{Client, Result};
 use tablestack_protocol::cluster::StoreState;
-use tablestack_protocol::holders::SetHolderState;
+use tablestack_protocol::holders::{GetProtection, SetHolderState};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_sim_core::checks::await_protection;
 use tablestack_sim_core::world::Endpoint;
@@ -139,5 +139,32 @@ fn a_volume_that_moved_in_the_time_that_an_unsafe_recovery_loses_is_found_on_its
         sleep(REVIEWS).await;
         read(&client, "/file").await.unwrap();
         await_protection(sim).await;
+    });
+}
+
+#[test]
+fn a_file_that_was_deleted_in_the_time_that_an_unsafe_recovery_loses_is_lost_until_it_is_deleted_again() {
+    tell_with(with_holders(3, 4), async |sim, client| {
+        let client = client.with_timeout(Duration::from_secs(60));
+        write(&client, "/file").await;
+        await_protection(sim).await;
+        let (lost, cut) = (vec![NodeId(1), NodeId(2)], sim.around(Endpoint::Store(NodeId(3)), true));
+        sim.world().network.cut(&cut);
+        client.files().delete(&path("/file"), false).await.unwrap();
+        while !in_use(sim).is_empty() {
+            sleep(Duration::from_millis(100)).await;
+        }
+        lost.iter().for_each(|&node| sim.world().crash(node, true));
+        sim.world().network.mend(&cut);
+        sleep(DELIBERATION).await;
+        recover(sim, lost, &[]).await;
+        let error = read(&client, "/file").await.unwrap_err();
+        assert!(error.named::<Unreadable>().is_some() && error.to_string().contains("/file"), "{error}");
+        sleep(REVIEWS).await;
+        let lost = async || client.read(WORK, GetProtection::default()).await.unwrap().with_lost_blocks;
+        assert_eq!(lost().await, 1);
+        client.files().delete(&path("/file"), false).await.unwrap();
+        sleep(REVIEWS).await;
+        assert_eq!(lost().await, 0);
     });
 }

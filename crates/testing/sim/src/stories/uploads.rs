@@ -53,17 +53,40 @@ fn a_task_that_holds_little_of_a_full_disk_waits_long_and_runs_once() {
     });
 }
 
-/// Ten such tasks could fill a disk between them, with no file for anybody to delete.
 #[test]
-fn a_task_that_holds_a_tenth_of_a_full_disk_gives_it_back_after_some_minutes() {
+fn a_task_that_holds_much_of_a_disk_that_others_have_filled_runs_once() {
     tell(async |sim, client| {
-        shrink_disks(sim, 250 << 20).await;
+        shrink_disks(sim, 110 << 20).await;
         let _workers = Workers::start(sim);
-        let job = fill_a_disk_under(sim, &client, 100_000_000).await;
-        sleep(Duration::from_secs(100)).await;
+        let job = fill_a_disk_under(sim, &client, 60_000_000).await;
+        sleep(Duration::from_secs(200)).await;
+        set_room(sim, true);
+        client.jobs().wait(&job, |_| {}).await.unwrap();
         assert_eq!(attempts(&client, &job).await, 1);
-        sleep(Duration::from_secs(400)).await;
-        assert_eq!(attempts(&client, &job).await, 2);
+    });
+}
+
+/// Without reservations they would fill the disks between them, and leave nobody a file to delete.
+#[test]
+fn tasks_that_fit_only_one_at_a_time_take_turns_and_run_once() {
+    tell(async |sim, client| {
+        shrink_disks(sim, 100 << 20).await;
+        let _workers = Workers::start(sim);
+        let file = |id, part| format!(r#"{{"path":"/{id}-{part}","bytes":20000000}}"#);
+        let files = |id| [0, 1, 2].map(|part| file(id, part)).join(",");
+        let lines = ["t", "u", "v"]
+            .map(|id| format!(r#"{{"id":"{id}","group":"{id}","sim":{{"writes":[{}]}}}}"#, files(id)));
+        let job = submit(&client, "job", lines.join("\n").as_bytes(), Pace::default()).await.unwrap();
+        for done in 1..=3 {
+            sleep(Duration::from_secs(80)).await;
+            assert_eq!(client.jobs().get("job").await.unwrap().progress.done, done);
+            for (id, part) in ["t", "u", "v"].into_iter().flat_map(|id| [0, 1, 2].map(|part| (id, part))) {
+                let _ = client.files().delete(&format!("/{id}-{part}").parse().unwrap(), false).await;
+            }
+        }
+        for id in ["t", "u", "v"] {
+            assert_eq!(client.jobs().explain(&job, id).await.unwrap().explanation.task.attempts, 1);
+        }
     });
 }
 
