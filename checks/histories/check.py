@@ -156,7 +156,7 @@ def trial(options, folder, name, stores):
         night.result()
     cluster.stop_clients(cluster.clients())
     cluster.play("finish")
-    for node in cluster.stores + cluster.workers + cluster.mounts:
+    for node in cluster.stores + cluster.holders + cluster.workers + cluster.mounts:
         node.kill()  # It notes those that had ended.
     recorder.note("finished")
 

@@ -159,6 +159,7 @@ class Cluster:
         self.folder, self.binary, self.recorder, self.flags = folder, binary, recorder, flags.split()
         self.network, self.stores, self.last_host, self.seed = Network(), [], 0, seed
         self.random, self.ghosts, self.hub, self.mounts = random.Random(seed), [], [], []
+        self.holders = []
         self.network.add(LAPTOP)
         [os.mkdir(f"{folder}/data/{kind}") for kind in ("stores", "workers", "mounts")]
         self.volume = Volume(f"{folder}/data/stores") if on_volume else None

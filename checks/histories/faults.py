@@ -727,7 +727,7 @@ def round_of(cluster, names):
     yield
     healed, recovered = time.monotonic(), False
     while not recovered and time.monotonic() < healed + RECOVERY_S:
-        for node in cluster.stores + cluster.workers:
+        for node in cluster.stores + cluster.holders + cluster.workers:
             if node.lock.acquire(blocking=False):
                 node.revive()
                 node.lock.release()

@@ -11,6 +11,7 @@ from typing import NamedTuple
 
 import faults
 import rules
+from holders import holders
 from members import change_members, haunt, join, remove
 from undoing import forced, restored
 from wiretap import wiretap
@@ -171,6 +172,7 @@ SCENARIOS = {
         in_turn(*["two_down"] * 3, "map_down", "root_down"), [5], "night others-go-on", "--dead-after 3000"
     ),
     "full": Scenario(in_turn(*["full_disk"] * 3, "one_short"), [3], "room deleting", on_volume=True),
+    "holders": Scenario(holders, [3], "night", on_volume=True),
     "retired": Scenario(retired, [3], "members"),
     "twins": Scenario(
         in_turn(*["frozen_twin", "unplugged_twin"] * 2), [3], "night minority", "--dead-after 3000"
