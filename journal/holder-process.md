@@ -58,6 +58,4 @@ But the three stores then take 1.8 cores. The likely cause is the reviews: each 
 ## Open
 
 - The stores' cost at rest grows with holders times owners. Owners could push their changes instead.
-- A writer can invent a volume's name. The holders keep such a file, since they delete nothing that an owner has never heard of.
-- A worker that is cut from a separate holder gets no tunnel to it.
 - Rot in an open volume is mended only once that has closed.

@@ -79,6 +79,5 @@ A task wrote 3 GB and another read it in a worker of 390 MiB, of which 256 are i
 
 ## Not built
 
-- Tunnels lead to stores' holders only. A client that is cut from all of a volume's separate holders cannot read it.
 - The workers of one process share the fetch of a block. Two processes on a machine fetch it twice, except for programs' large inputs. Small files that miss the cache together are fetched once for each task.
 - A reader asks the owner for every block but the first, so it waits while the owner is down.

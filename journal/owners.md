@@ -42,5 +42,4 @@ The files' names and checksums are regular, so real rows pack less well. Raft, s
 
 ## Not built
 
-- Volumes do not move to even out the holders' disks. A new holder gets only new volumes and replacements.
 - A hint covers a file's first block. A reader that misses a later block is found out only by trying.

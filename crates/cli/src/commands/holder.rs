@@ -9,7 +9,7 @@ use tablestack_store::{Config, HolderSettings, StoreError};
 
 /// Run one holder in the foreground: it keeps the bytes of large files, and no replica
 ///
-/// Its access file, which --cluster names, comes from `tablestack credentials issue holder NAME`.
+/// It needs an access file of its own, which --cluster names, from `tablestack credentials issue holder NAME`.
 #[derive(clap::Args)]
 pub struct Args {
     /// Its data folder. With one that is empty or missing, it joins the cluster as a new holder

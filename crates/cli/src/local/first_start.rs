@@ -4,7 +4,6 @@
 //! data, so an interrupted bootstrap is done again; after that it is never done again. But anything may have been put
 //! beside a note since, so the note names its cluster, and stands for no other's files.
 
-use super::holders::HOLDER_FILE;
 use super::{NODES_FILE, SHAPE_FILE, Shape, ports, processes, text};
 use crate::Exit;
 use crate::bootstrap::{self, NewCluster, STORE_FILE, StoreFile, WORKER_FILE};
@@ -66,8 +65,9 @@ pub fn prepare(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
 /// A node is known by its folder, so one that has outlived a cluster there would pass for one of the next.
 fn refuse_orphans(folder: &Path) -> anyhow::Result<()> {
     let folder = folder.canonicalize()?;
-    let orphans =
-        processes::started_with(&[STORE_FILE, HOLDER_FILE, WORKER_FILE].map(|file| text(&folder, file)))?;
+    let [stores, workers, holders] = [STORE_FILE, WORKER_FILE, "holder-"].map(|file| text(&folder, file));
+    let is_holders = |file: &str| file.strip_prefix(&holders).is_some_and(|rest| !rest.contains('/'));
+    let orphans = processes::started_with(|file| file == stores || file == workers || is_holders(file))?;
     if orphans.is_empty() {
         return Ok(());
     }

@@ -15,7 +15,6 @@ use tablestack_protocol::PartitionId;
 use tablestack_protocol::cluster::Health;
 use tablestack_protocol::holders::Holder;
 
-pub(super) const HOLDER_FILE: &str = "holder.toml";
 const ADDRESSES_FILE: &str = "holders.json";
 
 /// Their addresses, in the order of their numbers.
@@ -26,15 +25,23 @@ fn addresses(folder: &Path) -> anyhow::Result<Vec<String>> {
     }
 }
 
-/// Gives the cluster at least so many holders, each with an address, and their credential.
+fn credential_file(number: u32) -> String {
+    format!("holder-{number}.toml")
+}
+
+pub(super) fn credential_files(folder: &Path) -> anyhow::Result<Vec<String>> {
+    Ok((1..=addresses(folder)?.len() as u32).map(credential_file).collect())
+}
+
+/// Gives the cluster at least so many holders, each with an address and a credential.
 pub(super) fn prepare(folder: &Path, count: u32) -> anyhow::Result<()> {
     let mut addresses = addresses(folder)?;
     let Some(missing @ 1..) = (count as usize).checked_sub(addresses.len()) else { return Ok(()) };
-    if !folder.join(HOLDER_FILE).exists() {
-        let (mut issuer, stores) = (Issuer::load(folder)?, Access::load(&folder.join(ACCESS_FILE))?.stores);
-        let access = issuer.authority.issue(tablestack_net::Role::Holder, stores)?;
-        issuer.record(HOLDER_FILE, &access)?;
-        issuer::save(folder, HOLDER_FILE, |path| Ok(access.save(path)?))?;
+    let (mut issuer, stores) = (Issuer::load(folder)?, Access::load(&folder.join(ACCESS_FILE))?.stores);
+    for file in (addresses.len() as u32 + 1..=count).map(credential_file) {
+        let access = issuer.authority.issue(tablestack_net::Role::Holder, stores.clone())?;
+        issuer.record(&file, &access)?;
+        issuer::save(folder, &file, |path| Ok(access.save(path)?))?;
     }
     addresses.extend(ports::choose(missing, folder)?);
     Ok(private::write(&folder.join(ADDRESSES_FILE), &serde_json::to_vec_pretty(&addresses)?)?)
@@ -43,7 +50,8 @@ pub(super) fn prepare(folder: &Path, count: u32) -> anyhow::Result<()> {
 pub(super) fn nodes(folder: &Path, shape: &Shape) -> anyhow::Result<Vec<Node>> {
     let node = |(number, address): (u32, String)| {
         let name = format!("holder-{number}");
-        let naming = ["holder", "--cluster", &text(folder, HOLDER_FILE), "--name", &name].map(String::from);
+        let naming = ["holder", "--cluster", &text(folder, &credential_file(number)), "--name", &name]
+            .map(String::from);
         let mut arguments = vec![format!("--data={}", text(folder, &name)), format!("--address={address}")];
         arguments.extend(shape.tuning.for_holder().flags());
         Node {

@@ -1,6 +1,6 @@
 //! The stores that were added to a local cluster after its bootstrap.
 
-use super::holders::HOLDER_FILE;
+use super::holders::credential_files;
 use super::{LocalCluster, lock, ports};
 use crate::bootstrap::{OBSERVER_FILE, WORKER_FILE};
 use crate::global::{ACCESS_FILE, connect};
@@ -36,8 +36,11 @@ impl LocalCluster {
                 let store = AddStore(Store::new(NodeId::default(), &address, ""));
                 joined.insert(client.call(PartitionId::MAP, store).await?.0, address.clone());
                 private::write(&self.folder.join(JOINED_FILE), &serde_json::to_vec_pretty(&joined)?)?;
-                let holders = self.folder.join(HOLDER_FILE).exists().then_some(HOLDER_FILE);
-                for file in [ACCESS_FILE, WORKER_FILE, OBSERVER_FILE].into_iter().chain(holders) {
+                let holders = credential_files(&self.folder)?;
+                for file in [ACCESS_FILE, WORKER_FILE, OBSERVER_FILE]
+                    .into_iter()
+                    .chain(holders.iter().map(String::as_str))
+                {
                     let mut access = Access::load(&self.folder.join(file))?;
                     access.stores.push(address.clone());
                     // A file that is simply replaced would be uncovered for the programs that are running.

@@ -6,7 +6,7 @@
 //! store.toml, worker.toml, authority.toml    the nodes' credentials, and what issues more
 //! shape.json                                 its nodes, as they were first configured
 //! joined.json                                the stores that were added later
-//! holder.toml, holders.json                  the separate holders' credential and addresses, if there are any
+//! holder-N.toml, holders.json                the separate holders' credentials and addresses, if there are any
 //! ports.json                                 where its stores serve SQL and HTTP
 //! nodes.json                                 its processes, for scripts
 //! store-1/, holder-1/, worker-1/, ...        each process's data

@@ -114,9 +114,9 @@ fn running() -> anyhow::Result<HashMap<Vec<String>, Vec<u32>>> {
     Ok(running)
 }
 
-/// The nodes that were started with one of these files, whatever has become of it since.
-pub fn started_with(files: &[String]) -> anyhow::Result<Vec<u32>> {
-    let is_node = |naming: &[String]| matches!(naming, [verb, _, file, ..] if ["store", "holder", "worker"].contains(&verb.as_str()) && files.contains(file));
+/// The nodes that were started with a wanted access file, whatever has become of it since.
+pub fn started_with(is_wanted: impl Fn(&str) -> bool) -> anyhow::Result<Vec<u32>> {
+    let is_node = |naming: &[String]| matches!(naming, [verb, _, file, ..] if ["store", "holder", "worker"].contains(&verb.as_str()) && is_wanted(file));
     let pids = running()?.into_iter().filter(|(naming, _)| is_node(naming)).flat_map(|(_, pids)| pids);
     Ok(pids.filter(|&pid| !is_being_killed(pid)).collect())
 }

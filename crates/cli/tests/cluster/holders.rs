@@ -171,7 +171,7 @@ fn by_hand(cluster: &Cluster, credential: &str, holder: &str, data: &str) -> Com
 }
 
 fn start_by_hand(cluster: &Cluster, holder: &str) -> Background {
-    Background::start(by_hand(cluster, "holder.toml", holder, holder).stderr(Stdio::null()))
+    Background::start(by_hand(cluster, &format!("{holder}.toml"), holder, holder).stderr(Stdio::null()))
 }
 
 #[test]
@@ -181,8 +181,9 @@ fn a_holder_refuses_other_credentials_a_stores_folder_and_another_clusters_files
     cluster.kill(&["holder-1", "store-3"]);
     let run = |credential: &str, data| Outcome::of(&mut by_hand(&cluster, credential, "holder-1", data), &[]);
     run("worker.toml", "holder-1").fails(2, "credentials issue holder");
-    run("holder.toml", "store-3").fails(1, "belongs to a store");
-    run(&other.path("holder.toml"), "holder-1").fails(1, "belongs to another cluster");
+    run("holder-2.toml", "holder-1").fails(2, "holder-2 already runs with this credential");
+    run("holder-1.toml", "store-3").fails(1, "belongs to a store");
+    run(&other.path("holder-1.toml"), "holder-1").fails(1, "belongs to another cluster");
     assert!(cluster.copies_of(&bytes).contains(&"holder-1".into()));
 }
 
@@ -199,7 +200,7 @@ fn a_holder_cannot_pass_for_a_store_and_turns_away_a_revoked_credential() {
     eventually("it is turned away", || !lets_in());
 
     let holder = cluster.node("holder-1").process();
-    cluster.run(&["credentials", "revoke", "holder"]).ok();
+    cluster.run(&["credentials", "revoke", "holder-1"]).ok();
     eventually("the holder has ended", || !holder.is_running());
     assert!(cluster.log("holder-1").contains("has been revoked"));
 }
@@ -212,7 +213,7 @@ fn a_clone_of_a_holders_folder_is_refused_while_the_first_runs_and_replaces_one_
     let spare = (1..=4).map(|number| format!("holder-{number}")).find(|name| !had.contains(name)).unwrap();
     cluster.kill(&[&spare]);
     fs::copy(cluster.node(&had[0]).data.join("holder"), cluster.node(&spare).data.join("holder")).unwrap();
-    Outcome::of(&mut by_hand(&cluster, "holder.toml", &spare, &spare), &[])
+    Outcome::of(&mut by_hand(&cluster, &format!("{spare}.toml"), &spare, &spare), &[])
         .fails(2, "on a copy of this folder");
 
     let first = cluster.node(&had[0]).process();

@@ -3,6 +3,7 @@
 //! The first block's place comes with the content, as a hint, so most files need no lookup. A block keeps its place for
 //! life and is checked against its checksum, so a stale hint costs only time. The owner's rows have the last word: a
 //! block is freed if they do not list it, and lost if every holder that they name has denied it.
+//! A reader that reaches none of the holders asks a store to fetch the block for it.
 
 use crate::backoff::Backoff;
 use crate::directory::Route;
@@ -17,14 +18,17 @@ use tablestack_wire::cluster::Health;
 use tablestack_wire::content::{Striped, has_checksum};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::limits::BLOCK_BYTES;
-use tablestack_wire::volumes::{LocateBlocks, Located, Place, Site, Span};
+use tablestack_wire::volumes::{GetSites, LocateBlocks, Located, Place, Site, Span};
 use tablestack_wire::{HolderId, PartitionId, Refusal, ensure};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 /// How many blocks are located in one read.
 const LOCATE_BLOCKS: u32 = 1024;
 /// Even a [hasty](Driver::hasty) reader gives holders that have ended this much longer to come back.
 const RESTART: Duration = Duration::from_secs(2);
+
+/// A store gets so long to fetch a block. The holders may be silent for all, and the reader must find that out soon.
+const RELAY_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Reads the blocks of large content, in any order and several at a time.
 pub struct Blocks {
@@ -65,6 +69,12 @@ impl Blocks {
             None => self.locate(stripe, number, None).await?,
         };
         loop {
+            let is_cut = |site: &Site| self.driver.directory().sites.is_cut(site.holder);
+            if block.sites.iter().all(is_cut)
+                && let Some(bytes) = block.through_a_store(&[]).await
+            {
+                return Ok(bytes);
+            }
             let misses = match self.driver.ask_in_turn(&block, block.in_order()).await {
                 Ok(bytes) => return Ok(bytes),
                 Err(misses) => misses,
@@ -86,6 +96,10 @@ impl Blocks {
             if is_hopeless || timed_from.elapsed() >= self.driver.timeout() {
                 let cause = trouble.unwrap_or_else(|| "one of them has not joined yet".into());
                 return Err(Error::OutOfReach { partition: self.striped.stripes[stripe], cause });
+            }
+            if let Some(bytes) = block.through_a_store(&deniers).await {
+                undecided().for_each(|site| self.driver.directory().sites.note_cut(site.holder));
+                return Ok(bytes);
             }
             sleep(backoff.next(self.driver.random())).await;
         }
@@ -152,6 +166,17 @@ impl Block<'_> {
         self.sites.iter().map(|site| (site.holder, &*site.address)).collect()
     }
 
+    /// Has the owner's leader fetch it, from the separate holders that the cluster hears and that have not denied it.
+    async fn through_a_store(&self, deniers: &[HolderId]) -> Option<Bytes> {
+        let is_heard =
+            |&holder: &HolderId| self.sites.iter().any(|it| it.holder == holder && it.health == Health::Up);
+        let mut holders = self.in_order();
+        holders.retain(|holder| holder.store().is_none() && is_heard(holder) && !deniers.contains(holder));
+        let (_, route) = self.driver.directory().route_to_leader(self.place.volume.owner)?;
+        let relayed = Relayed(self, Route { bulk: true, ..route });
+        timeout(RELAY_PATIENCE, self.driver.ask_in_turn(&relayed, holders)).await.ok()?.ok()
+    }
+
     /// Holders in doubt come last, and one on this machine first. Chance spreads the rest of the load.
     fn in_order(&self) -> Vec<HolderId> {
         let (machine, chance) = (self.driver.machine(), self.driver.random() as usize);
@@ -196,6 +221,30 @@ impl Wanted for Block<'_> {
     }
 }
 
+/// A block, and the store that is to fetch it.
+struct Relayed<'a>(&'a Block<'a>, Route);
+
+impl Wanted for Relayed<'_> {
+    type Source = HolderId;
+    type Found = Bytes;
+
+    fn size(&self) -> usize {
+        self.0.size()
+    }
+
+    fn request(&self, holder: HolderId) -> Result<(Route, Ask), String> {
+        Ok((self.1.clone(), self.0.request(holder)?.1))
+    }
+
+    fn verified(&self, answer: Bytes) -> Option<Bytes> {
+        self.0.verified(answer)
+    }
+
+    fn note_trouble(&self, holder: HolderId) {
+        self.0.note_trouble(holder);
+    }
+}
+
 impl Driver {
     /// Asks some holders for a block, in turn, once each.
     pub(crate) async fn ask_holders(
@@ -205,6 +254,14 @@ impl Driver {
     ) -> Result<Bytes, Misses<HolderId>> {
         let block = Block { driver: self, place, sites, has_unknown_holder: false, is_lost: false };
         self.ask_in_turn(&block, block.in_order()).await
+    }
+
+    /// Like [`get_from`](Self::get_from), for a store that has only the holder's id.
+    pub async fn get_for_reader(&self, holder: HolderId, place: Place) -> Result<Bytes> {
+        let owner = place.volume.owner;
+        ensure(self.map().partitions.contains_key(&owner), Refusal::WrongHolder)?;
+        let sites = self.read(owner, GetSites { holders: vec![holder] }).await?;
+        self.get_from(sites.first().ok_or(Refusal::WrongHolder)?, place).await
     }
 
     /// Asks one holder for a block, once. It is refused with [`NoBytes`](Refusal::NoBytes) if that holder denies it.

@@ -16,6 +16,8 @@ const FIRST_SHUN: Duration = Duration::from_secs(5);
 const LONGEST_SHUN: Duration = Duration::from_secs(40);
 /// Readers ask a holder last for this long after it has been slow, or has been called silent.
 const DOUBT: Duration = Duration::from_secs(10);
+/// Readers go through a store for this long before they try the direct way again.
+const CUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Sites {
@@ -26,6 +28,8 @@ pub(crate) struct Sites {
     known: BTreeMap<HolderId, Site>,
     shunned: BTreeMap<HolderId, Shun>,
     doubted_at: BTreeMap<HolderId, Instant>,
+    /// When each was out of reach, though a store could fetch one of its volumes.
+    cut_at: BTreeMap<HolderId, Instant>,
     /// The addresses at which a connection was refused a moment ago.
     refused_at: BTreeMap<Name, Instant>,
 }
@@ -55,6 +59,14 @@ impl Sites {
 
     pub fn is_doubted(&self, holder: HolderId) -> bool {
         self.doubted_at.get(&holder).is_some_and(|at| at.elapsed() < DOUBT)
+    }
+
+    pub fn note_cut(&mut self, holder: HolderId) {
+        self.cut_at.insert(holder, Instant::now());
+    }
+
+    pub fn is_cut(&self, holder: HolderId) -> bool {
+        self.cut_at.get(&holder).is_some_and(|at| at.elapsed() < CUT)
     }
 
     pub fn note_refusal(&mut self, address: &str) {

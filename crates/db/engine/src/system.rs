@@ -240,7 +240,9 @@ impl System {
         Protection {
             volumes: volumes.volumes.len() as u64,
             live_bytes: volumes.live_bytes,
-            unsettled: (volumes.unsettled_volumes.len() as u64).max(volumes.is_scanning().into()) + gone,
+            unsettled: ((volumes.unsettled_volumes.len() - volumes.balancing_volumes.len()) as u64)
+                .max(volumes.is_scanning().into())
+                + gone,
             with_lost_blocks: if self.content.awaits_heirs() {
                 0
             } else {

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::mem;
 use tablestack_wire::Refusal;
 use tablestack_wire::volumes::Span;
+use tokio::time::Instant;
 
 pub struct Held {
     /// Taken for every change to the file.
@@ -21,7 +22,10 @@ pub struct State {
     pub writes: Result<Writes, Refusal>,
     /// The holder has forgotten this entry. Another may stand for the same volume by now.
     pub is_deleted: bool,
-    pub was_called_unknown: bool,
+    /// A writer has made the file during this run, and no owner has yet known its name.
+    pub is_unvouched: bool,
+    /// Since when the owner has not known its name.
+    pub unknown_since: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -44,7 +48,13 @@ impl Held {
     fn new(writes: Result<Writes, Refusal>) -> Held {
         Held {
             turn: Default::default(),
-            state: Mutex::new(State { revision: 0, writes, is_deleted: false, was_called_unknown: false }),
+            state: Mutex::new(State {
+                revision: 0,
+                is_unvouched: writes.is_ok(),
+                writes,
+                is_deleted: false,
+                unknown_since: None,
+            }),
         }
     }
 

@@ -12,6 +12,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
+use tablestack_driver::Driver;
 use tablestack_wire::content::has_checksum;
 use tablestack_wire::holders::Identity;
 use tablestack_wire::limits::BLOCK_ALIGNMENT;
@@ -53,6 +54,8 @@ pub struct Holder {
     /// Each is held from a question to that owner until its answer has been carried out.
     owners: Mutex<BTreeMap<PartitionId, Arc<tokio::sync::Mutex<()>>>>,
     pub(crate) chores: Chores,
+    /// It is there while the holder [runs](Holder::run).
+    pub(crate) driver: Mutex<Option<Driver>>,
     /// The files that were there at the start, with their sizes, until the scrub takes the list.
     pub(crate) inherited: Mutex<Vec<(VolumeId, u64)>>,
     /// See [`unchecked_bytes`](Holder::unchecked_bytes).
@@ -74,7 +77,7 @@ pub struct Holder {
 }
 
 /// Calls a function when it is dropped.
-struct Finally<F: FnMut()>(F);
+pub(crate) struct Finally<F: FnMut()>(pub F);
 
 impl<F: FnMut()> Drop for Finally<F> {
     fn drop(&mut self) {
@@ -91,6 +94,7 @@ impl Holder {
             volumes: Mutex::new(files.iter().map(|&(volume, _)| (volume, Held::sealed().into())).collect()),
             owners: Mutex::default(),
             chores: Chores::default(),
+            driver: Mutex::default(),
             // The extra byte stands for the first reviews, which may name volumes of which there is no file.
             unchecked: (1 + files.iter().map(|(_, bytes)| bytes).sum::<u64>()).into(),
             inherited: files.into(),

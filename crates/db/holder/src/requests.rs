@@ -3,13 +3,14 @@
 use crate::held::Held;
 use crate::holder::Holder;
 use bytes::Bytes;
+use tablestack_driver::Error;
 use tablestack_wire::content::checksum;
 use tablestack_wire::frames::{Ask, BlockAt};
 use tablestack_wire::limits::BLOCK_BYTES;
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::roles::{Right, Role};
-use tablestack_wire::volumes::{Secret, Span, VolumeId, VolumeMisuse};
-use tablestack_wire::{Misuse, Refusal, ensure};
+use tablestack_wire::volumes::{Place, Secret, Span, VolumeId, VolumeMisuse};
+use tablestack_wire::{HolderId, Misuse, PartitionId, Refusal, ensure};
 
 impl Holder {
     /// Answers a `Put` or a `Get`. Unless the holder is ending, the future must be run to its end: it may be syncing
@@ -23,12 +24,19 @@ impl Holder {
                     return self.take_restored(role, volume, blocks).await.map(|()| Bytes::new());
                 }
                 ensure(secret.opens(volume), VolumeMisuse::WrongSecret)?;
+                ensure(self.may_own(volume.owner), VolumeMisuse::NotItsOwner)?;
                 self.put(volume, blocks).await.map(|()| Bytes::new())
             }
             Ask::Get { holder, volume, offset, len, checksum } => {
                 role.require(Right::Read, "read data")?;
-                ensure(holder == self.id, Refusal::WrongHolder)?;
-                self.get(volume, Span { offset, len, checksum }).await
+                let span = Span { offset, len, checksum };
+                let is_block = (1..=BLOCK_BYTES).contains(&(len as usize)) && span.end() <= u32::MAX.into();
+                ensure(is_block, VolumeMisuse::BadSpan)?;
+                if holder == self.id {
+                    self.get(volume, span).await
+                } else {
+                    self.relay(holder, Place { volume, span }).await
+                }
             }
             _ => Err(Refusal::NotLeader { leader: None }),
         }
@@ -61,9 +69,24 @@ impl Holder {
         ensure(are_synced?, Refusal::UploadExpired)
     }
 
+    /// A cluster's partitions never change.
+    fn may_own(&self, owner: PartitionId) -> bool {
+        owner != PartitionId::MAP
+            && self.driver.lock().as_ref().is_none_or(|it| it.map().partitions.contains_key(&owner))
+    }
+
+    /// A store fetches a block for a reader that the network cuts from a separate holder. A tunnel would let that reader
+    /// send any bytes to whatever address a holder has claimed.
+    async fn relay(&self, holder: HolderId, place: Place) -> Answer {
+        ensure(self.id.store().is_some() && holder.store().is_none(), Refusal::WrongHolder)?;
+        let driver = self.driver.lock().clone().ok_or(Refusal::Mending)?;
+        match driver.get_for_reader(holder, place).await {
+            Err(Error::Refused(Refusal::NoBytes)) => Err(Refusal::NoBytes),
+            fetched => fetched.or(Err(Refusal::Mending)),
+        }
+    }
+
     async fn get(&self, volume: VolumeId, span: Span) -> Answer {
-        let is_block = (1..=BLOCK_BYTES).contains(&(span.len as usize)) && span.end() <= u32::MAX.into();
-        ensure(is_block, VolumeMisuse::BadSpan)?;
         ensure(self.held(volume).is_some(), Refusal::NoBytes)?;
         self.read_block(volume, span).await?.ok_or_else(|| {
             // Only the owner knows whether these bytes should be here.

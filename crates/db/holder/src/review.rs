@@ -17,7 +17,7 @@ use tablestack_wire::limits::{PAGE_ROWS, REVIEW_FILES};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::volumes::{Site, Span, VolumeId};
 use tablestack_wire::{PartitionId, Refusal};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 /// The files that one review lists, unless the holder is in a hurry.
 const PAGE_FILES: usize = 128;
@@ -26,6 +26,9 @@ const PAGE_FILES: usize = 128;
 const SHORTEST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST_IN_STORE: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(4);
+
+/// How long a file outlasts a restore that has taken back its volume.
+const UNKNOWN_KEPT: Duration = Duration::from_secs(24 * 3600);
 
 /// How far the holder has come with one owner.
 #[derive(Default)]
@@ -54,6 +57,7 @@ impl Holder {
     /// Reviews all the owners, for ever.
     pub(crate) async fn keep_reviewing(&self, driver: &Driver) {
         let owners = owners(driver);
+        self.delete_ownerless(&owners).await;
         let first_pass = async |owner| {
             let mut progress = Progress { hurried_passes: 1, ..Progress::default() };
             self.review_until(driver, owner, &mut progress, |progress| progress.has_seen_all).await;
@@ -206,7 +210,12 @@ impl Holder {
         verdict: &Verdict,
         is_first: bool,
     ) -> Result<Option<Finding>, Refusal> {
-        match (verdict, self.held(volume)) {
+        let held = self.held(volume);
+        if let Some(held) = held.as_ref().filter(|_| *verdict != Verdict::Unknown) {
+            let mut state = held.state.lock();
+            (state.is_unvouched, state.unknown_since) = (false, None);
+        }
+        match (verdict, held) {
             (Verdict::Closed(listing), _) => self.sweep(volume, listing).await,
             (Verdict::Open { revision, number, freed }, held) => {
                 if let Some(held) = &held {
@@ -224,16 +233,35 @@ impl Holder {
             (Verdict::Offer, Some(_)) => {
                 Ok((!self.occupied(volume).await?.is_empty()).then_some(Finding::Offer))
             }
-            (Verdict::Unknown, Some(held)) => {
-                if !std::mem::replace(&mut held.state.lock().was_called_unknown, true) {
-                    tracing::warn!(
-                        "partition {} has never issued volume {volume}; keeping its file",
-                        volume.owner
-                    );
-                }
-                Ok(None)
-            }
+            (Verdict::Unknown, Some(held)) => self.on_unknown(volume, &held).await.map(|()| None),
             (Verdict::Delete | Verdict::Offer | Verdict::Unknown, None) => Ok(None),
+        }
+    }
+
+    /// A writer learns a volume's name only once the owner has issued it. So a new file with an unknown name is invented.
+    /// Any other is from a time that a restore has taken back, and the operator may yet think better of that.
+    async fn on_unknown(&self, volume: VolumeId, held: &Held) -> Result<(), Refusal> {
+        let is_due = {
+            let mut state = held.state.lock();
+            let warn = || {
+                tracing::warn!(
+                    "partition {} has never issued volume {volume}; keeping its file for a day",
+                    volume.owner
+                );
+                Instant::now()
+            };
+            state.is_unvouched || state.unknown_since.get_or_insert_with(warn).elapsed() >= UNKNOWN_KEPT
+        };
+        if is_due && !self.is_restoring.load(Ordering::Relaxed) { self.delete(volume, held).await } else { Ok(()) }
+    }
+
+    /// Deletes what writers have put under the names of partitions that own nothing, before the holder knew the map.
+    async fn delete_ownerless(&self, owners: &[PartitionId]) {
+        let all = self.volumes.lock().clone();
+        for (&volume, held) in all.iter().filter(|(volume, _)| !owners.contains(&volume.owner)) {
+            if !owners.is_empty() && held.state.lock().is_unvouched {
+                let _ = self.delete(volume, held).await;
+            }
         }
     }
 

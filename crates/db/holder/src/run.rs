@@ -1,6 +1,6 @@
 //! A holder's own work: heartbeats, and the loops that free, mend and scrub.
 
-use crate::holder::Holder;
+use crate::holder::{Finally, Holder};
 use crate::tenure::Claim;
 use std::io;
 use std::time::Duration;
@@ -32,6 +32,8 @@ pub enum Stop {
 impl Holder {
     /// Does all but answer requests. Dropping the future is like killing the process.
     pub async fn run(&self, driver: Driver) -> Stop {
+        *self.driver.lock() = Some(driver.clone());
+        let _ended = Finally(|| *self.driver.lock() = None);
         let mut has_failed = self.has_failed.subscribe();
         let loops = async {
             let _ = self.tenure.subscribe().wait_for(|tenure| tenure.has_begun).await;

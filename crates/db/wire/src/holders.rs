@@ -148,7 +148,7 @@ pub enum Verdict {
     Closed(Listing),
     /// Other holders should have the volume, but not all do yet. Keep the file, and [offer](Finding::Offer) it.
     Offer,
-    /// The owner has never issued this name. Keep the file, and warn.
+    /// The owner has never issued this name. A writer has invented it, or a restore has taken it back.
     Unknown,
 }
 
@@ -206,6 +206,10 @@ refusals! {
         NotAStore,
         #[error("the cluster has had too many holders")]
         TooMany,
+        #[error("{0} already runs with this credential; give each holder its own, from `tablestack credentials issue holder NAME`")]
+        CredentialInUse(Name),
+        #[error("too many holders have joined with this credential; make another with `tablestack credentials issue holder NAME`")]
+        CredentialWornOut,
         #[error("another process acts as holder {0}, on a copy of this folder")]
         Taken(HolderId),
     }

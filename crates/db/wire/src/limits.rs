@@ -51,6 +51,8 @@ pub const BEAT: Duration = Duration::from_secs(2);
 pub const SILENT_TICKS: u64 = 70;
 /// All the holders that a cluster has ever had.
 pub const MAX_HOLDERS: usize = 1 << 16;
+/// The holders that may join, one after another, with one credential.
+pub const MAX_HOLDERS_A_CREDENTIAL: usize = 64;
 /// The files that a holder lists in one review.
 pub const REVIEW_FILES: usize = 1024;
 

@@ -35,8 +35,19 @@ impl Run<Builtin> for Heartbeat {
         let acting = |txn: &Txn| txn.holders.holders.get(&holder).map_or(0, |row| row.life);
         let is_vacant = last.is_none_or(|last| last.seat == seat || txn.ticks() - last.at > SILENT_TICKS);
         if state != StoreState::Removed && (life == acting(txn) || life > acting(txn) && is_vacant) {
+            // A store's credential could do anything anyway.
+            let credential = txn.caller().filter(|caller| caller.role == Role::Holder).map(|it| it.number);
+            credential
+                .map(|credential| super::admission::admit(txn, credential, holder, &self.address))
+                .transpose()?;
             let told_room_bytes = last.map_or(0, |heard| heard.told_room_bytes);
-            let heard = Heard { at: txn.ticks(), dead_after: self.dead_after_ticks, told_room_bytes, seat };
+            let heard = Heard {
+                at: txn.ticks(),
+                dead_after: self.dead_after_ticks,
+                told_room_bytes,
+                seat,
+                credential: credential.unwrap_or(0),
+            };
             txn.system.holders.heartbeats.insert(holder, heard);
             let Heartbeat { name, address, zone, machine, disk_bytes, room_bytes, unchecked_bytes, .. } =
                 self;

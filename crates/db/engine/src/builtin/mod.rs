@@ -1,6 +1,7 @@
 //! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
 
 mod backup;
+mod admission;
 mod holders;
 mod inherited;
 mod references;
@@ -14,6 +15,7 @@ mod volumes;
 use crate::dedup::MARK_EVERY_TICKS;
 use crate::txn::SystemMessage;
 use crate::txn::repair::Reference;
+use crate::volumes::balancing::BALANCE_TICKS;
 use crate::{Handle, Occasion, Query, Run, Sender, Service, Stored, System, Txn};
 use tablestack_wire::backup::{
     CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, PlanRestore, UnpinBytes,
@@ -92,8 +94,12 @@ impl Service for Builtin {
                     txn.watch_holders();
                     room::on_tick(txn);
                 }
+                let (balances, owners) = (txn.is_time_for(BALANCE_TICKS), txn.map().partitions.len() - 1);
                 let (volumes, policy) = txn.system.volumes_mut();
                 volumes.on_tick(&policy);
+                if balances {
+                    volumes.balance(&policy, owners);
+                }
             }
             // Before the first election there is no history that could have been undone.
             Occasion::Elected { last_term: 1.. } => step::on_election(txn),

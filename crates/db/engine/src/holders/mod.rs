@@ -29,6 +29,9 @@ pub struct Holders {
     /// On partition 0: what it has last heard from each holder.
     #[table(key(holder))]
     pub(crate) heartbeats: Tree<HolderId, Heard>,
+    /// On partition 0: the holders that have acted under each credential.
+    #[table(key(credential, holder))]
+    pub(crate) holder_credentials: Tree<(u64, HolderId), ()>,
     /// On partition 0: the room that large uploads have reserved.
     #[table(key(reservation))]
     pub reservations: Tree<u64, Reservation>,
@@ -60,6 +63,8 @@ pub(crate) struct Heard {
     pub told_room_bytes: u64,
     /// Stands for its folder and its machine's boot.
     pub seat: u64,
+    /// The number of its credential, or 0 for a store's.
+    pub credential: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]

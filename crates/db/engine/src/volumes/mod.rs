@@ -8,6 +8,7 @@
 //! - A holding that may have stopped being whole gets a number that was never used. A report counts only for the
 //!   number that it names, so a late report cannot vouch for a copy that was deleted or damaged since.
 
+pub(crate) mod balancing;
 mod blocks;
 pub mod restore;
 pub(crate) mod tending;
@@ -39,6 +40,9 @@ pub struct Volumes {
     /// The volumes that are short of a whole copy, or are moving.
     #[table(key(serial))]
     pub unsettled_volumes: Tree<u64, ()>,
+    /// Those of them that are fully protected, and move only to even out the holders' disks.
+    #[table(key(serial))]
+    pub(crate) balancing_volumes: Tree<u64, ()>,
     /// The volumes with a block that no holder has.
     #[table(key(serial))]
     pub lost_volumes: Tree<u64, ()>,
@@ -64,6 +68,8 @@ pub struct Volumes {
     pub live_bytes: u64,
     /// The unsettled volume that is looked at next.
     next_unsettled: u64,
+    /// The volume that is next considered for a move to an emptier holder.
+    next_to_balance: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Row)]
@@ -92,6 +98,8 @@ pub struct Holding {
     pub holder: HolderId,
     pub number: u64,
     pub is_whole: bool,
+    /// An emptier holder is taking its place.
+    pub gives_way: bool,
     /// The offsets of some blocks that the holder could get from no peer.
     pub lost: Vec<u32>,
 }

@@ -42,7 +42,8 @@ impl Policy<'_> {
 
     fn sound(&self, volume: &Volume) -> impl Iterator<Item = HolderId> {
         let is_whole = |holding: &&Holding| holding.is_whole || Bug::DropBeforeFilled.is_planted();
-        let whole = volume.holdings.iter().filter(is_whole).map(|holding| holding.holder);
+        let whole =
+            volume.holdings.iter().filter(|it| !it.gives_way).filter(is_whole).map(|holding| holding.holder);
         whole.filter(|&holder| self.holders.serves(holder))
     }
 
@@ -51,11 +52,19 @@ impl Policy<'_> {
         let stays = |holding: &&Holding| {
             self.holders.stays(holding.holder) && (holding.is_whole || !self.holders.is_full(holding.holder))
         };
-        volume.holdings.iter().filter(stays).map(|holding| holding.holder)
+        volume.holdings.iter().filter(|it| !it.gives_way).filter(stays).map(|holding| holding.holder)
     }
 
     fn is_faultless(&self, volume: &Volume) -> bool {
         volume.holdings.iter().all(|holding| holding.is_whole && self.holders.stays(holding.holder))
+    }
+
+    /// The last holding is the successor's.
+    fn may_go_on_balancing(&self, volume: &Volume) -> bool {
+        volume.holdings.len() == self.copies + 1
+            && volume.holdings[..self.copies].iter().all(|it| it.is_whole && self.holders.stays(it.holder))
+            && self.staying(volume).count() == self.copies
+            && self.holders.crowding(self.staying(volume), self.copies) == 0
     }
 
     fn replacement(&self, volume: &Volume) -> Option<HolderId> {
@@ -220,7 +229,7 @@ impl Volumes {
 
     pub(super) fn new_holding(&mut self, holder: HolderId) -> Holding {
         self.revision += 1;
-        Holding { holder, number: self.revision, is_whole: false, lost: Vec::new() }
+        Holding { holder, number: self.revision, is_whole: false, gives_way: false, lost: Vec::new() }
     }
 
     /// The only way in which a volume's state or holdings change. It applies `change`, then the rule of this module, and
@@ -248,6 +257,7 @@ impl Volumes {
         }
         let is_settled = is_gone || policy.is_settled(&volume);
         mark(&mut self.unsettled_volumes, serial, !is_settled);
+        mark(&mut self.balancing_volumes, serial, volume.holdings.iter().any(|it| it.gives_way));
         let has_lost = volume.holdings.is_empty() || volume.holdings.iter().any(|it| !it.lost.is_empty());
         mark(&mut self.lost_volumes, serial, has_lost && !is_gone);
         if volume == before && !is_gone {
@@ -293,6 +303,9 @@ impl Volumes {
         }
         if volume.is_open() {
             return;
+        }
+        if volume.holdings.iter().any(|it| it.gives_way) && !policy.may_go_on_balancing(volume) {
+            volume.holdings.iter_mut().for_each(|holding| holding.gives_way = false);
         }
         while let Some(holder) = policy.replacement(volume) {
             volume.holdings.push(self.new_holding(holder));

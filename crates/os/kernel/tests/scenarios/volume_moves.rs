@@ -327,3 +327,33 @@ fn only_one_process_at_a_time_is_heard_as_a_holder() {
     farm.add([Heartbeat { life: 2, ..clone }]);
     assert_eq!(heard(&mut farm), [2]);
 }
+
+#[test]
+fn volumes_move_to_a_much_emptier_holder_a_few_at_a_time_and_stay_protected() {
+    let with_room =
+        |number, percent: u64| Heartbeat { room_bytes: (percent << 40) / 100, ..beat(number, number) };
+    let mut farm = Farm::new((0..3).map(|number| with_room(number, 40)));
+    let volumes = Vec::from_iter((0..6).map(|_| farm.closed_volume()));
+    let newcomer = Identity::Key(3).holder();
+    let moving =
+        |farm: &Farm| Vec::from_iter(volumes.iter().copied().filter(|&it| farm.holders(it).len() == 4));
+    farm.add([with_room(3, 55)]);
+    farm.wait(50);
+    assert_eq!(moving(&farm), []);
+
+    farm.beating[3] = with_room(3, 100);
+    farm.wait(50);
+    let first = moving(&farm);
+    assert_eq!((first.len(), farm.unsettled()), (2, 0));
+    first.iter().for_each(|&volume| farm.fill(newcomer, volume));
+    assert_eq!((moving(&farm).len(), farm.owner().protection(Some(newcomer)).held), (0, 2));
+
+    // A move is called off when an old copy fails, so that the one that was to go counts again.
+    farm.wait(50);
+    let volume = moving(&farm)[0];
+    let old = farm.holders(volume);
+    farm.report(old[1], volume, Finding::Lacking { number: farm.listing(old[1], volume).number });
+    assert_eq!(farm.unsettled(), 1);
+    farm.fill(newcomer, volume);
+    assert_eq!((farm.holders(volume), farm.unsettled()), (vec![old[0], old[2], newcomer], 0));
+}

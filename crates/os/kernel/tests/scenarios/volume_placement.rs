@@ -4,8 +4,8 @@ use crate::holders::{Farm, OWNER, beat};
 use crate::scenario::MAP;
 use std::collections::{BTreeMap, BTreeSet};
 use tablestack_protocol::content::ReserveRoom;
-use tablestack_protocol::holders::{Heartbeat, Identity};
-use tablestack_protocol::limits::UPLOAD_TICKS;
+use tablestack_protocol::holders::{Heartbeat, HolderRefusal, Identity};
+use tablestack_protocol::limits::{MAX_HOLDERS_A_CREDENTIAL, SILENT_TICKS, UPLOAD_TICKS};
 use tablestack_protocol::membership::TendMap;
 use tablestack_protocol::procedure::Invocation;
 use tablestack_protocol::roles::{Credential, Role};
@@ -17,15 +17,24 @@ impl Farm {
         self.scenario.open_volume(OWNER, wishes).unwrap().holders.iter().map(|site| site.holder).collect()
     }
 
-    fn hear_stores(&mut self) {
+    fn hear_from(&mut self, role: Role, number: u64, beat: Heartbeat) -> Result<(), Refusal> {
         let map = &mut self.scenario.databases[MAP];
         map.begin(tablestack_engine::Header { ticks: 0, ..*map.header() });
-        for node in 1..=3 {
-            let call =
-                Invocation::new(None, &Heartbeat { identity: Identity::Store(NodeId(node)), ..beat(0, 0) });
-            map.call(&call.signed(Credential { role: Role::Store, number: 0 }).unwrap().0, None).unwrap();
-        }
+        let answer =
+            map.call(&Invocation::new(None, &beat).signed(Credential { role, number }).unwrap().0, None);
         map.finish();
+        answer.map(drop)
+    }
+
+    fn hear_stores(&mut self) {
+        for node in 1..=3 {
+            self.hear_from(
+                Role::Store,
+                0,
+                Heartbeat { identity: Identity::Store(NodeId(node)), ..beat(0, 0) },
+            )
+            .unwrap();
+        }
         self.wait(0);
     }
 }
@@ -139,4 +148,30 @@ fn reservations_share_the_room_and_lapse() {
     assert!(reserve(&mut farm, 3, 6, 6).is_err() && reserve(&mut farm, 3, 5, 5).is_ok());
     farm.wait(UPLOAD_TICKS);
     reserve(&mut farm, 4, 10, 10).unwrap();
+}
+
+#[test]
+fn a_credential_is_one_holder_at_a_time_and_not_many_in_all() {
+    let mut farm = Farm::of(0);
+    let serving = |farm: &Farm| {
+        let holders = &farm.scenario.databases[MAP].holders;
+        holders.holders.iter().filter(|(holder, _)| holders.stays(*holder)).count()
+    };
+    farm.hear_from(Role::Holder, 7, beat(0, 0)).unwrap();
+    assert!(
+        farm.hear_from(Role::Holder, 7, beat(1, 1))
+            .unwrap_err()
+            .is(HolderRefusal::CredentialInUse("holder-0".into()))
+    );
+    farm.wait(SILENT_TICKS + 20);
+    let emptied = |key| Heartbeat { identity: Identity::Key(key), ..beat(1, 1) };
+    for key in 1..MAX_HOLDERS_A_CREDENTIAL as u128 {
+        farm.hear_from(Role::Holder, 7, emptied(key)).unwrap();
+        assert_eq!(serving(&farm), 1);
+    }
+    assert!(farm.hear_from(Role::Holder, 7, emptied(999)).unwrap_err().is(HolderRefusal::CredentialWornOut));
+    // A holder that has changed its credential is beyond the old one's reach.
+    farm.hear_from(Role::Holder, 8, emptied(1)).unwrap();
+    farm.hear_from(Role::Holder, 7, emptied(2)).unwrap();
+    assert_eq!(serving(&farm), 2);
 }

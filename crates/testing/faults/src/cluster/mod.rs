@@ -98,14 +98,12 @@ impl Cluster {
             let arguments = format!("{store} --listen {host}:{LISTENING_PORT}");
             cluster.stores.push(Node::new(programs, folder, &name, host, &arguments)?);
         }
-        if holders > 0 {
-            cluster.expect("credentials issue holder holder").await?;
-        }
         for number in 1..=holders {
             let (name, host) = (format!("holder-{number}"), host(50 + number));
+            cluster.expect(&format!("credentials issue holder {name}")).await?;
             cluster.network.proxy(host, ADVERTISED_PORT, LISTENING_PORT).await?;
             let arguments = format!(
-                "holder --cluster holder.toml --name {name} --data {name}/data {HOLDER_TUNING} --scrub-rest {}
+                "holder --cluster {name}.toml --name {name} --data {name}/data {HOLDER_TUNING} --scrub-rest {}
                  --address {host}:{ADVERTISED_PORT} --listen {host}:{LISTENING_PORT}",
                 SCRUB_REST.as_secs()
             );

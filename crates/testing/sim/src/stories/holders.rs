@@ -1,6 +1,6 @@
 //! Large files while their volumes move, are harmed, or outlive a part of their owner's history.
 
-use super::{tell_with, with_tcp};
+use super::{links, processes, tell_with, with_tcp};
 use crate::sim::Sim;
 use crate::unsafe_recovery::{DELIBERATION, recover};
 use crate::workloads::path;
@@ -10,6 +10,9 @@ use tablestack_client::files::{Unreadable, WriteOptions};
 use tablestack_client::{Client, Result};
 use tablestack_protocol::cluster::StoreState;
 use tablestack_protocol::holders::{GetProtection, SetHolderState};
+use tablestack_protocol::content::checksum;
+use tablestack_protocol::frames::{Ask, BlockAt};
+use tablestack_protocol::volumes::{Secret, VolumeId};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_sim_core::checks::await_protection;
 use tablestack_sim_core::world::Endpoint;
@@ -166,5 +169,23 @@ fn a_file_that_was_deleted_in_the_time_that_an_unsafe_recovery_loses_is_lost_unt
         client.files().delete(&path("/file"), false).await.unwrap();
         sleep(REVIEWS).await;
         assert_eq!(lost().await, 0);
+    });
+}
+
+#[test]
+fn a_client_that_is_cut_from_all_separate_holders_reads_and_writes_through_the_stores() {
+    tell_with(with_holders(3, 3), async |sim, client| {
+        let client = client.with_timeout(Duration::from_secs(30));
+        write(&client, "/file").await;
+        let holders = in_use(sim);
+        assert!(holders.iter().all(|place| !matches!(place, Endpoint::Store(_))));
+        let cut = links(&processes(sim), &holders);
+        sim.world().network.cut(&cut);
+        read(&client, "/file").await.unwrap();
+        let began = sim.now();
+        read(&client, "/file").await.unwrap();
+        assert!(sim.now() - began < Duration::from_millis(300), "it has tried the direct way again");
+        write(&client, "/other").await;
+        read(&client, "/other").await.unwrap();
     });
 }
