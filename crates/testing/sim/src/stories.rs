@@ -178,20 +178,22 @@ fn a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once() {
 
 #[test]
 fn a_large_upload_waits_for_a_disk_that_fills_on_the_way_but_not_for_ever() {
-    for (wait, attempts) in [(40, 1), (100, 2)] {
+    for (wait, succeeds) in [(40, true), (100, false)] {
         tell(async |sim, client| {
-            // The task will hold over a quarter of this.
+            // The upload will hold over a quarter of this. Its size is unknown, so it has reserved nothing.
             shrink_disks(sim, 64 << 20).await;
-            let _workers = Workers::start(sim);
-            let line = br#"{"id":"t","sim":{"writes":[{"path":"/out","bytes":50000000}]}}"#;
-            let job = submit(&client, "job", &line[..], Pace::default()).await.unwrap();
-            await_blocks(sim, 20).await;
-            set_room(sim, false);
-            sleep(Duration::from_secs(wait)).await;
-            assert!(client.files().stat(&"/out".parse().unwrap()).await.is_err());
-            set_room(sim, true);
-            client.jobs().wait(&job, |_| {}).await.unwrap();
-            assert_eq!(client.jobs().explain(&job, "t").await.unwrap().explanation.task.attempts, attempts);
+            let client = client.with_timeout(Duration::from_secs(15));
+            let uploads =
+                tablestack_client::content::Uploads::new(&client, first_of(&client, PartitionKind::Work));
+            let uploads = uploads.waiting_for_room(16 << 20);
+            let blocks = futures::stream::iter((0..48).map(|_| Ok(vec![7; BLOCK_BYTES].into())));
+            let (written, ()) = tokio::join!(biased; uploads.write(blocks, None, 16), async {
+                await_blocks(sim, 20).await;
+                set_room(sim, false);
+                sleep(Duration::from_secs(wait)).await;
+                set_room(sim, true);
+            });
+            assert_eq!(written.is_ok(), succeeds, "{written:?}");
         });
     }
 }

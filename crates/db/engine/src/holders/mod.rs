@@ -169,14 +169,15 @@ impl Holders {
     /// Counts the zones and hosts anew, and returns whether volumes must now lie further apart, or need not.
     pub(crate) fn count_domains(&mut self, map: &ClusterMap, copies: usize) -> bool {
         let before = self.wanted_spread(copies);
-        let stores = map.stores.values().map(|it| (it.state, &it.zone, &it.address));
-        let separate = self.holders.iter().filter(|(holder, _)| holder.store().is_none());
-        let all = stores.chain(separate.map(|(_, it)| (it.state, &it.zone, &it.address)));
+        let unheard =
+            map.stores.iter().filter(|&(&node, _)| !self.holders.contains(&HolderId::of_store(node)));
+        let heard = self.holders.iter().map(|(_, it)| (it.state, &it.zone, Store::host_of(&it.address)));
+        let all = heard.chain(unheard.map(|(_, it)| (it.state, &it.zone, &*it.host)));
         let active = all.filter(|&(state, ..)| state == StoreState::Active);
         let (mut zones, mut hosts) = (BTreeSet::new(), BTreeSet::new());
-        for (_, zone, address) in active {
+        for (_, zone, host) in active {
             zones.extend(Some(zone).filter(|_| zones.len() < DOMAINS_COUNTED));
-            hosts.extend(Some(Store::host_of(address)).filter(|_| hosts.len() < DOMAINS_COUNTED));
+            hosts.extend(Some(host).filter(|_| hosts.len() < DOMAINS_COUNTED));
         }
         (self.zones, self.hosts) = (zones.len() as u64, hosts.len() as u64);
         self.wanted_spread(copies) != before
@@ -214,6 +215,6 @@ impl Holders {
     }
 }
 
-fn serves(row: &Holder) -> bool {
+pub(crate) fn serves(row: &Holder) -> bool {
     (row.state, row.health) == (StoreState::Active, Health::Up)
 }

@@ -5,13 +5,14 @@ use crate::sim::Sim;
 use crate::unsafe_recovery::{DELIBERATION, recover};
 use crate::workloads::path;
 use crate::{Climate, Scenario};
+use futures::{SinkExt, StreamExt};
 use std::time::Duration;
 use tablestack_client::files::{Unreadable, WriteOptions};
 use tablestack_client::{Client, Result};
 use tablestack_protocol::cluster::StoreState;
-use tablestack_protocol::holders::{GetProtection, SetHolderState};
 use tablestack_protocol::content::checksum;
-use tablestack_protocol::frames::{Ask, BlockAt};
+use tablestack_protocol::frames::{Ask, BlockAt, Request};
+use tablestack_protocol::holders::{GetProtection, SetHolderState};
 use tablestack_protocol::volumes::{Secret, VolumeId};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_sim_core::checks::await_protection;
@@ -187,5 +188,27 @@ fn a_client_that_is_cut_from_all_separate_holders_reads_and_writes_through_the_s
         assert!(sim.now() - began < Duration::from_millis(300), "it has tried the direct way again");
         write(&client, "/other").await;
         read(&client, "/other").await.unwrap();
+    });
+}
+
+#[test]
+fn a_holder_keeps_no_volume_whose_name_a_writer_has_invented() {
+    tell_with(with_holders(3, 3), async |sim, client| {
+        write(&client, "/file").await;
+        let (place, secret) = (in_use(sim)[0], Secret(1));
+        let size = || sim.world().volumes(place).bytes();
+        let (before, holder) = (size(), sim.world().holder(place).id());
+        let mut connection = sim.plug(processes(sim)[0]).connect(&place.address()).await.unwrap();
+        // A serial number that is in use, one that is far off, and partitions that own nothing.
+        for (owner, serial) in [(1, 1), (1, 1 << 50), (0, 1), (999, 1)] {
+            let volume = VolumeId { owner: PartitionId(owner), serial, lock: secret.lock() };
+            let blocks = vec![BlockAt { offset: 0, checksum: checksum(b"junk"), bytes: "junk".into() }];
+            let ask = Ask::Put { holder, volume, secret, blocks };
+            connection.requests.send(Request { id: 0, stamp: Default::default(), ask }).await.unwrap();
+            connection.responses.next().await.unwrap().unwrap();
+        }
+        assert!(size() > before);
+        sleep(REVIEWS).await;
+        assert_eq!(size(), before);
     });
 }
