@@ -15,12 +15,16 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-TABLESTACK = Path(os.environ.get("TABLESTACK", Path(__file__).parent / "../target/release/tablestack")).resolve()
+TABLESTACK = Path(
+    os.environ.get("TABLESTACK", Path(__file__).parent / "../target/release/tablestack")
+).resolve()
 AT_A_TIME = 32
 
 
 def run(*command: object, stdin: bytes = b"") -> bytes:
-    return subprocess.run([str(word) for word in command], input=stdin, capture_output=True, check=True).stdout
+    return subprocess.run(
+        [str(word) for word in command], input=stdin, capture_output=True, check=True
+    ).stdout
 
 
 def patiently(step: Callable[[], object]) -> None:
@@ -60,7 +64,9 @@ class System:
     def spawn(self, *command: object, **environment: str) -> None:
         with (self.folder / "log").open("ab") as log:
             words, environment = [str(word) for word in command], os.environ | environment
-            self.processes.append(subprocess.Popen(words, stdout=log, stderr=log, env=environment, cwd=self.folder))
+            self.processes.append(
+                subprocess.Popen(words, stdout=log, stderr=log, env=environment, cwd=self.folder)
+            )
 
     def kill(self) -> None:
         for process in self.processes:
@@ -75,19 +81,28 @@ class System:
     def run_job(self, job: Path) -> None:
         """Saves the job's files, and reads each that is read just once, as if cached. It renames and deletes nothing."""
         tasks = [json.loads(line).get("sim", {}) for line in job.read_text().splitlines()]
-        sizes = {write["path"]: write["bytes"] for task in tasks for write in task.get("writes", []) if write["bytes"]}
+        sizes = {
+            write["path"]: write["bytes"]
+            for task in tasks
+            for write in task.get("writes", [])
+            if write["bytes"]
+        }
         reads = {path for task in tasks for path in task.get("reads", []) if path in sizes}
 
         def content(path: str) -> bytes:
             noise = random.Random(path)
-            return b"".join(noise.randbytes(min(sizes[path] - at, 1 << 20)) for at in range(0, sizes[path], 1 << 20))
+            return b"".join(
+                noise.randbytes(min(sizes[path] - at, 1 << 20)) for at in range(0, sizes[path], 1 << 20)
+            )
 
         with ThreadPoolExecutor(AT_A_TIME) as pool:
             list(pool.map(lambda path: self.put(path[1:], content(path)), sizes))
             assert all(pool.map(lambda path: self.get(path[1:]) == content(path), reads))
 
     def request(self, address: str, method: str, path: str, body: bytes, headers: dict[str, str]) -> bytes:
-        link: http.client.HTTPConnection = vars(self.links).setdefault(address, http.client.HTTPConnection(address, timeout=120))
+        link: http.client.HTTPConnection = vars(self.links).setdefault(
+            address, http.client.HTTPConnection(address, timeout=120)
+        )
         try:
             link.request(method, path, body or None, headers)
             answer = link.getresponse()
@@ -182,7 +197,9 @@ class S3(System):
         mac = f"AWS4{self.secret}".encode()
         for part in [*scope.split("/"), f"AWS4-HMAC-SHA256\n{now}\n{scope}\n{digest}"]:
             mac = hmac.digest(mac, part.encode(), "sha256")
-        proof = f"AWS4-HMAC-SHA256 Credential={self.key}/{scope}, SignedHeaders={names}, Signature={mac.hex()}"
+        proof = (
+            f"AWS4-HMAC-SHA256 Credential={self.key}/{scope}, SignedHeaders={names}, Signature={mac.hex()}"
+        )
         return self.request(self.address, method, path, body, headers | {"authorization": proof})
 
     def put(self, name: str, content: bytes) -> None:
@@ -201,10 +218,16 @@ class MinIO(S3):
 
     def start(self, is_new: bool) -> None:
         run("ip", "address", "replace", f"{self.HOST}/32", "dev", "lo")
-        drives = [f"http://{self.HOST}:{9000 + n}{disk}/data/{half}" for n, disk in enumerate(self.disks) for half in "ab"]
+        drives = [
+            f"http://{self.HOST}:{9000 + n}{disk}/data/{half}"
+            for n, disk in enumerate(self.disks)
+            for half in "ab"
+        ]
         settings = {"ROOT_USER": self.key, "ROOT_PASSWORD": self.secret, "STORAGE_CLASS_STANDARD": "EC:2"}
         settings |= {"UPDATE": "off", "BROWSER": "off", "CI_CD": "1"}
-        environment = {f"MINIO_{name}": value for name, value in settings.items()} | {"HOME": str(self.folder)}
+        environment = {f"MINIO_{name}": value for name, value in settings.items()} | {
+            "HOME": str(self.folder)
+        }
         for number in range(3):
             self.spawn("minio", "server", f"--address={self.HOST}:{9000 + number}", *drives, **environment)
         if is_new:
@@ -254,7 +277,14 @@ class Garage(S3):
         name = self.command("node", "id", "-q", node=node)
         self.command("node", "connect", name)
         if is_new:
-            patiently(lambda: self.command("layout", "assign", "-z", node, "-c", "8G", name.partition("@")[0]))
+            patiently(
+                lambda: self.command("layout", "assign", "-z", node, "-c", "8G", name.partition("@")[0])
+            )
 
 
-SYSTEMS: dict[str, type[System]] = {"tablestack": Tablestack, "seaweedfs": SeaweedFS, "minio": MinIO, "garage": Garage}
+SYSTEMS: dict[str, type[System]] = {
+    "tablestack": Tablestack,
+    "seaweedfs": SeaweedFS,
+    "minio": MinIO,
+    "garage": Garage,
+}

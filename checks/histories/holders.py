@@ -72,7 +72,9 @@ def holders(cluster: Cluster, options: argparse.Namespace, draw: random.Random) 
         ]
         if name != "power_cut_of_all":
             other = draw.choice([*faults.STORE, "kill_worker"])
-            harms.append(faults.Fault(cluster, other, draw.choice(cluster.stores), draw.random(), options.stretch))
+            harms.append(
+                faults.Fault(cluster, other, draw.choice(cluster.stores), draw.random(), options.stretch)
+            )
         with faults.round_of(cluster, [it.name for it in harms]), ThreadPoolExecutor() as pool:
             list(pool.map(faults.Fault.run, harms))
     [[count]] = cluster.rows("select count(*) from holders where holder like 'holder-%' and volumes > 0")
