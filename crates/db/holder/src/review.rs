@@ -252,7 +252,11 @@ impl Holder {
             };
             state.is_unvouched || state.unknown_since.get_or_insert_with(warn).elapsed() >= UNKNOWN_KEPT
         };
-        if is_due && !self.is_restoring.load(Ordering::Relaxed) { self.delete(volume, held).await } else { Ok(()) }
+        if is_due && !self.is_restoring.load(Ordering::Relaxed) {
+            self.delete(volume, held).await
+        } else {
+            Ok(())
+        }
     }
 
     /// Deletes what writers have put under the names of partitions that own nothing, before the holder knew the map.

@@ -1,7 +1,7 @@
 //! The database's own procedures. They are a service like any other, except that their tables are the [`System`]'s.
 
-mod backup;
 mod admission;
+mod backup;
 mod holders;
 mod inherited;
 mod references;
