@@ -78,7 +78,8 @@ impl Database {
             system.all_ticks = system.all_ticks.max(SILENT_TICKS + 1);
             for (holder, row) in &plan.holders {
                 let (at, told_room_bytes) = (system.all_ticks - SILENT_TICKS - 1, row.room_bytes);
-                let heard = Heard { at, dead_after: DEAD_AFTER_TICKS, told_room_bytes, seat: 0 };
+                let heard =
+                    Heard { at, dead_after: DEAD_AFTER_TICKS, told_room_bytes, seat: 0, credential: 0 };
                 system.holders.heartbeats.insert(*holder, heard);
             }
             let age = plan.stamp.date().since(taken_at).as_secs();
