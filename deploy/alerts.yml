@@ -117,11 +117,25 @@ groups:
           summary: "The disk of {{ $labels.instance }} takes over 250 ms for one sync in a hundred."
 
       - alert: TablestackMemoryLow
-        expr: tablestack_memory_bytes > 0.85 * tablestack_memory_limit_bytes
+        expr: tablestack_memory_headroom_bytes < 0.15 * tablestack_memory_limit_bytes
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} will soon refuse new work. Remove finished jobs, or add stores."
+          summary: "{{ $labels.instance }} will soon refuse new work, and has no rows left to evict. Submit less at once, or add memory or stores."
+
+      - alert: TablestackPagesLost
+        expr: tablestack_lost_pages > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has damaged rows that no other replica has sent. Bring back the stores that are down."
+
+      - alert: TablestackDiskFilling
+        expr: predict_linear(tablestack_disk_free_bytes[3d], 7 * 86400) < tablestack_disk_reserve_bytes
+        for: 1d
+        labels: {severity: ticket}
+        annotations:
+          summary: "At the pace of the last three days, {{ $labels.instance }} fills its disk within a week. Remove old jobs and files, or add stores."
 
       - alert: TablestackDiskLow
         expr: tablestack_disk_free_bytes < 2 * tablestack_disk_reserve_bytes

@@ -34,6 +34,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [How often to patch](store-cost.md) | Every two seconds, for more memory. That left 53 to 59 µs, against a target of 50 | rivals |
 | [Ticks at rest](idle-ticks.md) | Two share an entry with the heartbeats, which halves an idle store's CPU | rivals |
 | [Packed pages](packed-pages.md) | Unpacked rows are only a cache, so a full store starts in less memory than it ran in, and holds three times the tasks | measured |
+| [Rows beyond memory](rows-beyond-memory.md) | Saved rows are evicted by the branch, so history costs disk, and next to no memory or time | measured |
 | [Memory after a night](memory-after-nights.md) | What stays is fragmentation, not a leak. Two cures failed | rivals |
 
 ## Across partitions

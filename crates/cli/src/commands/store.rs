@@ -67,6 +67,9 @@ pub struct Tuning {
     /// Refuse new work while using more memory than this, such as 8G [default: 70% of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub memory_limit: Option<u64>,
+    /// Evict unused rows to the disk while using more memory than this [default: half of --memory-limit]
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    pub evict_above: Option<u64>,
     /// Refuse new work while the disk has less room than this [default: 1G]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub disk_reserve: Option<u64>,
@@ -197,6 +200,7 @@ impl Tuning {
             revoked: Default::default(),
             replica_threads: tuning.replica_threads.map_or(1, usize::from),
             memory_limit: tuning.memory_limit.unwrap_or(u64::MAX),
+            evict_above: tuning.evict_above.unwrap_or(tuning.memory_limit.unwrap_or(u64::MAX) / 2),
             disk_reserve: tuning.disk_reserve.unwrap_or(DEFAULT_DISK_RESERVE),
             scrub_rest: tuning.scrub_rest.unwrap_or(DEFAULT_SCRUB_REST),
             replica: Config {
@@ -224,6 +228,7 @@ impl Tuning {
         let Tuning {
             replica_threads,
             memory_limit,
+            evict_above,
             disk_reserve,
             cache: _,
             checkpoint_after,
@@ -238,6 +243,7 @@ impl Tuning {
         let flags = [
             replica_threads.map(|count| format!("--replica-threads={count}")),
             memory_limit.map(|bytes| format!("--memory-limit={bytes}")),
+            evict_above.map(|bytes| format!("--evict-above={bytes}")),
             disk_reserve.map(|bytes| format!("--disk-reserve={bytes}")),
             checkpoint_after.map(|bytes| format!("--checkpoint-after={bytes}")),
             kept_log.map(|bytes| format!("--kept-log={bytes}")),

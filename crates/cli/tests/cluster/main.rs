@@ -8,6 +8,7 @@ mod catching_up;
 mod clocks;
 mod damage;
 mod driving;
+mod evicting;
 mod extremes;
 mod files;
 mod format11;

@@ -74,7 +74,14 @@ impl Storage {
 
     /// The blobs that are still referred to, in order of address.
     pub fn extents(&self) -> impl Iterator<Item = Extent> {
-        self.extents_from(Address::default())
+        self.cold_extents_from(Address::default())
+    }
+
+    /// Like [`extents_from`](Self::extents_from), for a long walk. It leaves evicted pages evicted.
+    pub fn cold_extents_from(&self, from: Address) -> impl Iterator<Item = Extent> {
+        let rows = self.blobs.copies_from_floor(from);
+        let extents = rows.map(|(address, row)| Extent { address, len: row.len, checksum: row.checksum });
+        extents.skip_while(move |extent| extent.address < from && extent.end() <= from)
     }
 
     /// The blobs that are still referred to and end after `from`, in order of address.

@@ -109,6 +109,9 @@ pub struct Config {
     /// How much log is kept, beyond a checkpoint's needs, for a follower that is catching up.
     pub kept_log_bytes: u64,
 
+    /// The shortest pause between two sweeps that evict rows.
+    pub eviction_rest: Duration,
+
     /// How long a frozen snapshot lasts after it was last asked for.
     pub snapshot_lifetime: Duration,
 }
@@ -162,6 +165,7 @@ impl Default for Config {
             checkpoint_idle: Duration::from_secs(5),
             keep_log: Duration::from_secs(30),
             kept_log_bytes: 1 << 30,
+            eviction_rest: Duration::from_millis(500),
             snapshot_lifetime: Duration::from_secs(3),
         }
     }

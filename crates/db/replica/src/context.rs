@@ -48,6 +48,8 @@ pub(crate) struct Context {
     /// How many more bytes of entries this poll may apply.
     pub may_apply: usize,
     pub shortage: Option<Shortage>,
+    /// How long rows may go unused before they are evicted.
+    pub evict_after: Duration,
     /// How much the store has [room](crate::room) to stage, if its memory has a limit.
     pub room: Option<Room>,
     /// The numbers of the last write that was asked for, and of the last that is durable.
@@ -101,6 +103,7 @@ impl Context {
             ticks: 0,
             may_apply: 0,
             shortage: None,
+            evict_after: Duration::MAX,
             room: None,
             last_write: 0,
             written: 0,

@@ -6,6 +6,7 @@
 use crate::node::{Input, Node, Port};
 use crate::{Snapshots, machine};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tablestack_engine::Database;
 use tablestack_replica::ReplicaThread;
@@ -27,6 +28,14 @@ pub struct Readings<T> {
     pub map: Arc<ClusterMap>,
     pub memory: Option<u64>,
     pub memory_limit: u64,
+    /// About how much of that memory is in rows that could be evicted.
+    pub evictable_bytes: u64,
+    /// The size of the latest checkpoints, which have all rows.
+    pub checkpoint_bytes: u64,
+    /// How many evicted pages have been read back.
+    pub page_reads: u64,
+    /// How many evicted pages are damaged here, and were found on no other replica.
+    pub lost_pages: u64,
     pub free_disk: Option<u64>,
     pub disk_reserve: u64,
     pub log_bytes: u64,
@@ -60,7 +69,7 @@ pub struct LeaderReadings<T> {
 
 /// Runs on a replica thread, so it must be quick.
 type Look<T> = fn(&Database) -> T;
-type ReplicaThreadReadings<T> = (Histogram, u64, Vec<ReplicaReadings<T>>);
+type ReplicaThreadReadings<T> = (Histogram, u64, u64, Vec<ReplicaReadings<T>>);
 
 impl Instruments {
     pub async fn read<T: Default + Send + 'static>(&self, look: Look<T>) -> Readings<T> {
@@ -79,7 +88,8 @@ impl Instruments {
             readings.syncs.add(&port.syncs.lock());
             readings.log_bytes += port.disk.get().map_or(0, |disk| disk.log.size() as u64);
             match timeout_at(deadline.max(Instant::now() + ANSWERS_WITHIN / 30), ask(port, look)).await {
-                Ok(Some((commits, divergences, replicas))) => {
+                Ok(Some((commits, divergences, evictable_bytes, replicas))) => {
+                    readings.evictable_bytes += evictable_bytes;
                     readings.divergences += divergences;
                     readings.commits.add(&commits);
                     readings.replicas.extend(replicas);
@@ -87,8 +97,13 @@ impl Instruments {
                 _ => readings.silent_replica_threads += 1,
             }
         }
-        let files = readings.replicas.iter().filter_map(|replica| node.files(replica.status.partition));
-        readings.lost_values = files.map(|files| files.unverified.describe().lost).sum();
+        for files in readings.replicas.iter().filter_map(|replica| node.files(replica.status.partition)) {
+            let saved = files.saved.lock().clone();
+            readings.checkpoint_bytes += saved.bytes;
+            readings.lost_pages += saved.lost_pages;
+            readings.page_reads += files.packs.reads.load(Ordering::Relaxed);
+            readings.lost_values += files.unverified.describe().lost;
+        }
         let (time, wall) = (Snapshots(node.clone()).now(), machine::wall_clock());
         let is_in_touch = readings.replicas.iter().any(|replica| replica.status.leader.is_some());
         readings.clock_skew = is_in_touch.then(|| time.since(wall).max(wall.since(time)));
@@ -117,6 +132,7 @@ fn read_replica_thread<T>(replica_thread: &ReplicaThread, look: Look<T>) -> Repl
     (
         replica_thread.commit_times().clone(),
         replica_thread.divergences(),
+        replica_thread.evictable_bytes(),
         replica_thread.status().into_iter().filter_map(read).collect(),
     )
 }

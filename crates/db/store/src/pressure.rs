@@ -1,12 +1,11 @@
-//! Watches memory and disk, so that a store refuses new work before it runs out of either.
+//! Watches memory and disk, so that a store evicts rows, and in the end refuses new work, before it runs out of either.
 
 use crate::Settings;
-use crate::disk::ReplicaThreadDisk;
+use crate::disk::{ReplicaThreadDisk, Saved};
 use crate::machine::{disk_size, free_disk, resident_memory};
 use crate::node::{Input, Node};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 use tablestack_engine::Room;
 use tablestack_replica::Shortage;
@@ -36,12 +35,14 @@ const PURGE_KIB: i64 = 64;
 const PURGE_DELAY_MS: i64 = 4_000;
 /// How often the allocator is made to give back all free memory, in a shortage.
 const PURGE_INTERVAL: Duration = Duration::from_millis(500);
+/// Rows are first evicted after 1,024 s without use, and so many halvings bring that to zero.
+const EVICTION_STEPS: u64 = 11;
 
 pub async fn watch(node: Arc<Node>) {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, PURGE_KIB);
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     let (mut before, mut room_before, mut purged_at) = (None, None, Instant::now());
-    let mut declined_before = BTreeSet::new();
+    let (mut declined_before, mut unused_for_before) = (BTreeSet::new(), Duration::MAX);
     loop {
         let disk_bytes = disk_size(&node.settings.data);
         *node.disk_bytes.lock() = disk_bytes.map(|size| size.saturating_sub(node.settings.disk_reserve));
@@ -56,6 +57,10 @@ pub async fn watch(node: Arc<Node>) {
             node.inboxes().for_each(|inbox| inbox.push(Input::Shortage(now)));
             *node.short_of.lock() = now.map(|shortage| shortage.of);
             before = now;
+        }
+        let unused_for = evict_after(resident_memory().unwrap_or(0), node.settings.evict_above);
+        if std::mem::replace(&mut unused_for_before, unused_for) != unused_for {
+            node.inboxes().for_each(|inbox| inbox.push(Input::EvictAfter(unused_for)));
         }
         if now.is_some() && purged_at.elapsed() >= PURGE_INTERVAL {
             // Packing frees much, and new work is refused until the system has it back.
@@ -73,6 +78,14 @@ pub async fn watch(node: Arc<Node>) {
         }
         tokio::time::sleep(INTERVAL).await;
     }
+}
+
+/// How long rows may go unused before they are evicted. The time halves in steps as the memory `used` passes
+/// `evict_above`, and is zero at half as much again. So the memory settles where as much is evicted as is added.
+fn evict_after(used: u64, evict_above: u64) -> Duration {
+    let Some(excess) = used.checked_sub(evict_above) else { return Duration::MAX };
+    let halvings = (2 * EVICTION_STEPS * excess / evict_above.max(1)).min(EVICTION_STEPS);
+    Duration::from_secs((1 << (EVICTION_STEPS - 1)) >> halvings)
 }
 
 /// A large transaction may stage half of the memory that is left before a shortage is severe, since its commit needs as
@@ -94,10 +107,10 @@ fn room(settings: &Settings, shortage: Option<Shortage>) -> Room {
     }
 }
 
-/// The memory to keep free for receiving a checkpoint, which a replica holds beside its old tables. There is room above
-/// the limit for a small checkpoint, so this is zero unless a store has few partitions.
+/// The memory to keep free for receiving a checkpoint, whose unbundled pages a replica holds beside its old tables.
+/// There is room above the limit for a few of those, so this is zero unless a store has huge rows and few partitions.
 pub fn reserve(node: &Node) -> u64 {
-    let largest = largest_checkpoints(node).max().unwrap_or(0);
+    let largest = largest_of_each_thread(node, |saved| saved.unbundled_bytes).max().unwrap_or(0);
     largest.saturating_sub((node.settings.memory_limit as f64 * SMALL_CHECKPOINT) as u64)
 }
 
@@ -121,9 +134,12 @@ pub fn untouchable_disk(settings: &Settings) -> u64 {
 
 /// The size of each replica thread's largest checkpoint.
 fn largest_checkpoints(node: &Node) -> impl Iterator<Item = u64> {
-    let largest = |disk: &ReplicaThreadDisk| {
-        disk.partitions.values().map(|files| files.checkpoint_bytes.load(Ordering::Relaxed)).max()
-    };
+    largest_of_each_thread(node, |saved| saved.bytes)
+}
+
+fn largest_of_each_thread(node: &Node, size: fn(&Saved) -> u64) -> impl Iterator<Item = u64> {
+    let largest =
+        move |disk: &ReplicaThreadDisk| disk.partitions.values().map(|files| size(&files.saved.lock())).max();
     node.replica_threads.iter().filter_map(|port| port.disk.get()).filter_map(largest)
 }
 

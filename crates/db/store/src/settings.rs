@@ -29,6 +29,8 @@ pub struct Settings {
     pub replica_threads: usize,
     /// New work is refused while the process holds more memory than this.
     pub memory_limit: u64,
+    /// Rows that have not been used lately are evicted while the process holds more memory than this.
+    pub evict_above: u64,
     /// New work is refused while the disk has less room than this.
     pub disk_reserve: u64,
     /// The pause between two passes of the scrub.

@@ -3,13 +3,10 @@
 //! The two share no types. So the rows go through a checkpoint in memory, in a [format](Format::HANDOVER) that has only the
 //! fields which both know.
 
-use crate::checkpoint::{LoadError, PageId, Sink, Source};
+use crate::checkpoint::{Bundle, LoadError, Place, Sink, Source};
 use crate::pieces::format_of;
 use std::collections::VecDeque;
 use tablestack_wire::Format;
-
-/// Saving notes a page's id in the page, which a snapshot on its way to the disk may share. No real sink keeps this id.
-const NOWHERE: PageId = PageId(u64::MAX);
 
 /// Each page is freed as soon as it has been read.
 #[derive(Default)]
@@ -19,20 +16,16 @@ struct InTransit {
 }
 
 impl Sink for InTransit {
-    fn put(&mut self, bytes: &[u8]) -> PageId {
+    fn put(&mut self, bytes: &[u8]) -> Option<Place> {
         self.unread.push_back(bytes.into());
-        NOWHERE
-    }
-
-    fn keep(&mut self, _: &[PageId]) -> bool {
-        false
+        None
     }
 }
 
 impl Source for InTransit {
-    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
+    fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
         self.read = self.unread.pop_front().ok_or_else(|| LoadError::Damaged("it ends early".into()))?;
-        Ok((NOWHERE, &self.read))
+        Ok((None, &self.read))
     }
 }
 
@@ -50,15 +43,15 @@ pub fn hand_over(
 /// A checkpoint whose format is known before any of it is loaded.
 pub struct Peeked<'a> {
     first: Vec<u8>,
-    /// The id of the first page, until that is read.
-    unread: Option<PageId>,
+    /// The place of the first page, until that is read.
+    unread: Option<Option<Place>>,
     rest: &'a mut dyn Source,
 }
 
 impl<'a> Peeked<'a> {
     pub fn new(source: &'a mut dyn Source) -> Result<Self, LoadError> {
-        let (id, first) = source.next_page()?;
-        Ok(Peeked { first: first.into(), unread: Some(id), rest: source })
+        let (place, first) = source.next_page()?;
+        Ok(Peeked { first: first.into(), unread: Some(place), rest: source })
     }
 
     pub fn format(&self) -> Format {
@@ -67,10 +60,14 @@ impl<'a> Peeked<'a> {
 }
 
 impl Source for Peeked<'_> {
-    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
+    fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
         match self.unread.take() {
-            Some(id) => Ok((id, &self.first)),
+            Some(place) => Ok((place, &self.first)),
             None => self.rest.next_page(),
         }
+    }
+
+    fn next_bundle(&mut self) -> Result<Option<Bundle>, LoadError> {
+        if self.unread.is_some() { Ok(None) } else { self.rest.next_bundle() }
     }
 }

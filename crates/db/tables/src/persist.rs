@@ -1,12 +1,9 @@
 //! What every table can do: be saved and loaded, compared with a snapshot, packed and sampled.
 
-use crate::{
-    Delta, DeltaWriter, LoadError, PageId, Sample, Sampler, Sink, Source, Sweep, load_value, save_value,
-};
+use crate::{Delta, DeltaWriter, LoadError, Sample, Sampler, Sink, Source, Sweep, load_value, save_value};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 pub trait Persist: Sized {
     fn save(&self, sink: &mut dyn Sink);
@@ -33,12 +30,12 @@ pub fn load_new<T: Persist + Default>(source: &mut dyn Source) -> Result<T, Load
 }
 
 impl Sweep {
-    /// Packs the next pages, until that has freed about `bytes`. Returns whether the pass has ended.
+    /// Evicts or packs the next pages, until that has freed about `bytes`. Returns whether the pass has ended.
     pub fn step(&mut self, tables: &mut impl Persist, bytes: usize) -> bool {
         self.step_with(bytes, |sweep| tables.pack(sweep))
     }
 
-    /// A clone that shares no page which is still packed, and about how much memory those would take unpacked.
+    /// A clone that shares no page which is packed or evicted, and about how much memory those would take unpacked.
     pub(crate) fn unshare<T: Persist + Clone>(tables: &T) -> (T, usize) {
         let mut clone = tables.clone();
         let bytes = Sweep::unshare_with(|sweep| clone.pack(sweep));
@@ -89,56 +86,5 @@ impl<K: Ord + Serialize + DeserializeOwned, V: Persist + Default> Persist for BT
             sampler.take_value(key);
             value.sample(sampler);
         }
-    }
-}
-
-/// Checkpoints in memory, for simulated disks and tests.
-#[derive(Clone, Debug, Default)]
-pub struct MemoryPages {
-    pages: Vec<(PageId, Arc<[u8]>)>,
-    earlier: BTreeMap<PageId, Arc<[u8]>>,
-    next_id: u64,
-}
-
-impl MemoryPages {
-    /// Replaces the checkpoint with one of `value`, and returns how many pages that wrote.
-    pub fn save(&mut self, value: &impl Persist) -> u64 {
-        let first_id = self.next_id;
-        self.earlier = self.pages.drain(..).collect();
-        value.save(self);
-        self.earlier.clear();
-        self.next_id - first_id
-    }
-
-    pub fn load<T: Persist + Default>(&self) -> Result<T, LoadError> {
-        load_new(&mut self.pages.iter())
-    }
-
-    pub fn load_into(&self, blank: &mut impl Persist) -> Result<(), LoadError> {
-        blank.load(&mut self.pages.iter())
-    }
-}
-
-impl Sink for MemoryPages {
-    fn put(&mut self, bytes: &[u8]) -> PageId {
-        let id = PageId(self.next_id);
-        self.next_id += 1;
-        self.pages.push((id, bytes.into()));
-        id
-    }
-
-    fn keep(&mut self, ids: &[PageId]) -> bool {
-        let has_all = ids.iter().all(|id| self.earlier.contains_key(id));
-        if has_all {
-            self.pages.extend(ids.iter().map(|id| (*id, self.earlier[id].clone())));
-        }
-        has_all
-    }
-}
-
-impl Source for std::slice::Iter<'_, (PageId, Arc<[u8]>)> {
-    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
-        let (id, bytes) = self.next().ok_or_else(|| LoadError::Damaged("it ends early".into()))?;
-        Ok((*id, bytes))
     }
 }

@@ -1,16 +1,20 @@
 //! Reading tables that may not fit in memory unpacked.
 //!
 //! A page that has been unpacked stays so, for all that share it. So a long read goes in *portions*, each
-//! through a [view](View) whose packed pages are its own. What a portion unpacks is freed with its view.
+//! through a [view](View) whose packed and evicted pages are its own. What a portion unpacks is freed with its view,
+//! so a scan of all history evicts nothing that is live.
 
+use crate::unpacking::unpacked_by_all;
 use crate::{Persist, Sweep};
 use std::ops::Range;
 use std::sync::Arc;
 
 /// A read has one portion for about this many bytes of packed pages, by their weight once unpacked.
 const PORTION_BYTES: usize = 4 << 20;
-/// A view costs a little for each page of all the tables, so there cannot be many.
-const MAX_PORTIONS: usize = 64;
+/// Each portion costs a little even if its reader wants none of its rows. So beyond this many, portions grow instead, up to
+/// the largest size.
+const MANY_PORTIONS: usize = 64;
+const LARGEST_PORTION_BYTES: usize = 64 << 20;
 
 /// One of several parts, which together have each row of a table once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,15 +53,20 @@ impl<T: Persist + Clone> View<T> {
 
     /// A view for each portion. Tables with few packed pages are one portion, and share them.
     pub fn portions(tables: &T) -> impl Iterator<Item = View<T>> {
-        let (_, packed_bytes) = Sweep::unshare(tables);
-        let count = (packed_bytes / PORTION_BYTES).clamp(1, MAX_PORTIONS);
-        (0..count).map(move |number| match count {
-            1 => View::whole(Arc::new(tables.clone())),
-            _ => View {
-                tables: Arc::new(Sweep::unshare(tables).0),
-                portion: Portion { number, count },
-                bytes: packed_bytes / count,
-            },
+        let (own, packed_bytes) = Sweep::unshare(tables);
+        let count =
+            (packed_bytes / PORTION_BYTES).clamp(1, MANY_PORTIONS).max(packed_bytes / LARGEST_PORTION_BYTES);
+        let (mut own, mut unpacked_before) = (Arc::new(own), unpacked_by_all());
+        (0..count).map(move |number| {
+            if count == 1 {
+                return View::whole(Arc::new(tables.clone()));
+            }
+            // Unsharing visits all the tables, so portions that unpack little share one view. A reader may move between
+            // threads, so only the count of all threads bounds what it has unpacked.
+            if unpacked_by_all().wrapping_sub(unpacked_before) > PORTION_BYTES / 2 {
+                (own, unpacked_before) = (Arc::new(Sweep::unshare(tables).0), unpacked_by_all());
+            }
+            View { tables: own.clone(), portion: Portion { number, count }, bytes: packed_bytes / count }
         })
     }
 }

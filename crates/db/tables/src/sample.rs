@@ -50,19 +50,9 @@ impl Sampler {
         }
     }
 
-    /// Takes as many as it should of a run of pages, each of which may be absent.
-    pub(crate) fn take_pages<'a, T: Serialize + 'a>(
-        &mut self,
-        pages: impl ExactSizeIterator<Item = Option<&'a Page<T>>>,
-    ) {
-        let skipped = self.skip(pages.len());
-        if skipped == pages.len() {
-            return;
-        }
-        for page in pages.skip(skipped) {
-            if !self.has_room() {
-                return;
-            }
+    /// Takes the next page, which may be absent.
+    pub(crate) fn take_page<T: Serialize>(&mut self, page: Option<&Page<T>>) {
+        if self.has_room() {
             self.take(&page.map(Page::first_piece).unwrap_or_default());
         }
     }
@@ -72,7 +62,7 @@ impl Sampler {
     }
 
     /// How many of the next `count` pages come before the sample.
-    fn skip(&mut self, count: usize) -> usize {
+    pub(crate) fn skip(&mut self, count: usize) -> usize {
         let skipped = count.min(self.to_skip);
         self.to_skip -= skipped;
         skipped

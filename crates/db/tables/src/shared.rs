@@ -14,7 +14,11 @@ use triomphe::Arc;
 ///
 /// A small group that is at rest can be [folded](Shared::fold). It can still be read and written.
 #[derive(Clone)]
-pub struct Shared<T: Fold>(Form<T>);
+pub struct Shared<T: Fold> {
+    form: Form<T>,
+    /// Snapshots with the same version have the same rows. A sweep changes the form, and not the version.
+    version: Arc<()>,
+}
 
 #[derive(Clone)]
 enum Form<T: Fold> {
@@ -32,16 +36,20 @@ enum Change {
 }
 
 impl<T: Fold> Shared<T> {
+    fn new(form: Form<T>) -> Self {
+        Shared { form, version: Arc::new(()) }
+    }
+
     /// Folds the group into one page until it is next written to, unless it is too large for that.
     pub fn fold(&mut self) {
         if let Some(folded) = self.open().and_then(Folded::new) {
-            self.0 = Form::Folded(Arc::new(folded));
+            *self = Shared::new(Form::Folded(Arc::new(folded)));
         }
     }
 
     /// Its tables, unless they are folded.
     pub fn open(&self) -> Option<&T> {
-        match &self.0 {
+        match &self.form {
             Form::Open(tables) => Some(tables),
             Form::Folded(_) => None,
         }
@@ -49,7 +57,7 @@ impl<T: Fold> Shared<T> {
 
     /// This does not unfold it.
     pub fn summary(&self) -> &T::Summary {
-        match &self.0 {
+        match &self.form {
             Form::Open(tables) => tables.summary(),
             Form::Folded(folded) => &folded.summary,
         }
@@ -64,7 +72,7 @@ impl<T: Fold> Default for Shared<T> {
 
 impl<T: Fold> From<T> for Shared<T> {
     fn from(tables: T) -> Self {
-        Shared(Form::Open(Arc::new(tables)))
+        Shared::new(Form::Open(Arc::new(tables)))
     }
 }
 
@@ -72,7 +80,7 @@ impl<T: Fold> Deref for Shared<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        match &self.0 {
+        match &self.form {
             Form::Open(tables) => tables,
             Form::Folded(folded) => folded.tables(),
         }
@@ -81,17 +89,20 @@ impl<T: Fold> Deref for Shared<T> {
 
 impl<T: Fold> DerefMut for Shared<T> {
     fn deref_mut(&mut self) -> &mut T {
-        if let Form::Folded(folded) = &self.0 {
+        if let Form::Folded(folded) = &self.form {
             *self = Shared::from(folded.unfold());
         }
-        let Form::Open(tables) = &mut self.0 else { unreachable!("it has just been unfolded") };
+        if !self.version.is_unique() {
+            self.version = Arc::new(());
+        }
+        let Form::Open(tables) = &mut self.form else { unreachable!("it has just been unfolded") };
         Arc::make_mut(tables)
     }
 }
 
 impl<T: Fold> Serialize for Shared<T> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match &self.0 {
+        match &self.form {
             Form::Open(tables) => T::serialize(tables, serializer),
             Form::Folded(folded) => folded.unfold().serialize(serializer),
         }
@@ -100,7 +111,7 @@ impl<T: Fold> Serialize for Shared<T> {
 
 impl<T: Fold> Persist for Shared<T> {
     fn save(&self, sink: &mut dyn Sink) {
-        match &self.0 {
+        match &self.form {
             Form::Open(tables) => {
                 Folded::<T>::save_none(sink);
                 T::save(tables, sink);
@@ -110,20 +121,17 @@ impl<T: Fold> Persist for Shared<T> {
     }
 
     fn load(&mut self, source: &mut dyn Source) -> Result<(), LoadError> {
-        self.0 = match Folded::load(source)? {
+        *self = Shared::new(match Folded::load(source)? {
             Some(folded) => Form::Folded(Arc::new(folded)),
             None => Form::Open(Arc::new(load_new(source)?)),
-        };
+        });
         Ok(())
     }
 
     fn diff(&self, earlier: &Self, delta: &mut DeltaWriter) {
-        match (&self.0, &earlier.0) {
-            (Form::Open(now), Form::Open(then)) if Arc::ptr_eq(now, then) => delta.put_value(&Change::Kept),
-            (Form::Folded(now), Form::Folded(then)) if Arc::ptr_eq(now, then) => {
-                delta.put_value(&Change::Kept)
-            }
-            (Form::Folded(now), _) => delta.put_value(&Change::Folded(now.page.clone())),
+        match (&self.form, &earlier.form) {
+            _ if Arc::ptr_eq(&self.version, &earlier.version) => delta.put_value(&Change::Kept),
+            (Form::Folded(now), _) => delta.put_value(&Change::Folded(now.page())),
             (Form::Open(now), then) => {
                 delta.put_value(&Change::Open);
                 match then {
@@ -140,24 +148,24 @@ impl<T: Fold> Persist for Shared<T> {
             Change::Open => T::with_delta(self, delta).map(Shared::from),
             Change::Folded(page) => {
                 let folded = Folded::from_page(&page, None)?.ok_or(LoadError::Misfit)?;
-                Ok(Shared(Form::Folded(Arc::new(folded))))
+                Ok(Shared::new(Form::Folded(Arc::new(folded))))
             }
         }
     }
 
     fn pack(&mut self, sweep: &mut Sweep) {
-        match &mut self.0 {
+        match &mut self.form {
             Form::Open(tables) => Arc::make_mut(tables).pack(sweep),
             Form::Folded(folded) => {
-                if sweep.visit_folded(folded.weight(), folded.is_unfolded()) {
-                    *folded = Arc::new(Folded::clone(folded));
+                if let Some(swept) = folded.swept(sweep) {
+                    *folded = Arc::new(swept);
                 }
             }
         }
     }
 
     fn sample(&self, sampler: &mut Sampler) {
-        match &self.0 {
+        match &self.form {
             Form::Open(tables) => T::sample(tables, sampler),
             Form::Folded(_) => sampler.take_value(self),
         }

@@ -1,10 +1,18 @@
 //! How much memory a thread has taken by unpacking pages.
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 thread_local!(pub(crate) static UNPACKED_BYTES: Cell<usize> = const { Cell::new(0) });
+static UNPACKED_BY_ALL: AtomicUsize = AtomicUsize::new(0);
+
+/// The sum over all threads, which wraps around.
+pub(crate) fn unpacked_by_all() -> usize {
+    UNPACKED_BY_ALL.load(Relaxed)
+}
 
 pub(crate) fn note_unpacked(bytes: usize) {
+    UNPACKED_BY_ALL.fetch_add(bytes, Relaxed);
     UNPACKED_BYTES.set(UNPACKED_BYTES.get().wrapping_add(bytes));
 }
 

@@ -6,6 +6,8 @@
 //! then run those procedures as always. This is *group prefetching* (Chen et al., "Improving Hash Join Performance
 //! through Prefetching", 2004), with ordinary loads.
 //!
+//! An evicted page is warmed likewise: a peek at it starts the disk's read, so the reads of a group overlap.
+//!
 //! Warming changes nothing, and unpacks no page. Code that warms the wrong rows, or none, is only slower.
 
 use smallvec::SmallVec;

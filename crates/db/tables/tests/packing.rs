@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use tablestack_tables::{
-    Array, DeltaWriter, MemoryPages, PageId, Persist, Sample, Sink, Sweep, Swelling, Tree, View,
+    Array, DeltaWriter, MemoryPages, Persist, Place, Sample, Sink, Sweep, Swelling, Tree, View,
 };
 use tablestack_wire::limits::MAX_PAGE_BYTES;
 
@@ -88,12 +88,24 @@ fn peeking_unpacks_nothing() {
 }
 
 #[test]
-fn a_sweep_packs_every_page_in_short_steps_and_leaves_nothing_more_to_save() {
+fn a_sweep_packs_every_page_in_short_steps() {
+    let mut tables = filled();
+    let (mut sweep, mut alive) = (Sweep::default(), ALIVE.get());
+    while !sweep.step(&mut tables, 10_000) {
+        assert!(alive - ALIVE.get() < 5_000);
+        alive = ALIVE.get();
+    }
+    assert_eq!(ALIVE.get(), 0);
+    assert!(is_filled(&tables));
+}
+
+#[test]
+fn a_sweep_evicts_saved_pages_a_branch_at_a_time_and_leaves_nothing_more_to_save() {
     let (mut tables, mut disk) = (filled(), MemoryPages::default());
     disk.save(&tables);
     let (mut sweep, mut alive) = (Sweep::default(), ALIVE.get());
     while !sweep.step(&mut tables, 10_000) {
-        assert!(alive - ALIVE.get() < 5_000);
+        assert!(alive - ALIVE.get() <= 64 * 512);
         alive = ALIVE.get();
     }
     assert_eq!(ALIVE.get(), 0);
@@ -146,13 +158,9 @@ fn noise(len: usize) -> Bytes {
 struct Largest(usize);
 
 impl Sink for Largest {
-    fn put(&mut self, bytes: &[u8]) -> PageId {
+    fn put(&mut self, bytes: &[u8]) -> Option<Place> {
         self.0 = self.0.max(bytes.len());
-        PageId(0)
-    }
-
-    fn keep(&mut self, _: &[PageId]) -> bool {
-        false
+        None
     }
 }
 
@@ -172,7 +180,7 @@ fn rows_of_any_size_leave_in_small_pieces_and_are_written_once() {
         let mut loaded: Tree<u8, Bytes> = disk.load().unwrap();
         assert!(Sweep::default().step(&mut loaded, usize::MAX));
         assert!(loaded.iter().eq(tree.iter()));
-        assert_eq!(disk.save(&loaded), 1, "only the number of leaves is written again");
+        assert!(disk.save(&loaded) <= 2, "only the root and the outline are written again");
     }
 }
 

@@ -35,9 +35,13 @@ const BOUNDS_MICROS: [u64; 16] = [
 type Metric<T, V = f64> = (&'static str, &'static str, fn(&T) -> V);
 
 #[rustfmt::skip]
-const OF_STORE: [Metric<Readings<Work>, Option<u64>>; 16] = [
+const OF_STORE: [Metric<Readings<Work>, Option<u64>>; 20] = [
     ("memory_bytes", "The store's resident memory.", |it| it.memory),
     ("memory_limit_bytes", "Above this, it refuses new work.", |it| Some(it.memory_limit)),
+    ("memory_headroom_bytes", "What would be left of that limit if it evicted all saved rows. The estimate errs low.", |it| Some(it.memory_limit.saturating_sub(it.memory?.saturating_sub(it.evictable_bytes)))),
+    ("checkpoint_bytes", "The size of all its rows on the disk.", |it| Some(it.checkpoint_bytes)),
+    ("page_reads_total", "Evicted pages of rows that it has read back.", |it| Some(it.page_reads)),
+    ("lost_pages", "Evicted pages that are damaged on its disk, and that no other replica has sent.", |it| Some(it.lost_pages)),
     ("disk_free_bytes", "The room on the disk of its data folder.", |it| it.free_disk),
     ("disk_reserve_bytes", "With less room than this, it refuses new work.", |it| Some(it.disk_reserve)),
     ("log_bytes", "The size of its logs.", |it| Some(it.log_bytes)),

@@ -114,5 +114,8 @@ pub fn draw_config(random: &mut SmallRng) -> Config {
         kept_log_bytes: pick(random, &[32 << 10, usual.kept_log_bytes, usual.kept_log_bytes]),
         ..usual
     };
-    Config { entry_work_bytes: config.entry_bytes.min(config.entry_work_bytes), ..config }
+    // Only saved rows can be evicted, so the stores that save most often also evict all that they can, at every beat.
+    let eviction_rest =
+        if config.checkpoint_bytes <= 8 << 10 { Duration::ZERO } else { config.eviction_rest };
+    Config { entry_work_bytes: config.entry_bytes.min(config.entry_work_bytes), eviction_rest, ..config }
 }

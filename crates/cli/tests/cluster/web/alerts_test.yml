@@ -23,7 +23,8 @@ tests:
       - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="0.25"}', values: '0+1000x15'}
       - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="1"}', values: '0+1000x15'}
       - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="+Inf"}', values: '0+1000x15'}
-      - {series: 'tablestack_memory_bytes{job="tablestack"}', values: '50x15'}
+      - {series: 'tablestack_memory_headroom_bytes{job="tablestack"}', values: '50x15'}
+      - {series: 'tablestack_lost_pages{job="tablestack"}', values: '0x15'}
       - {series: 'tablestack_memory_limit_bytes{job="tablestack"}', values: '100x15'}
       - {series: 'tablestack_disk_free_bytes{job="tablestack"}', values: '90x15'}
       - {series: 'tablestack_disk_reserve_bytes{job="tablestack"}', values: '10x15'}
@@ -56,7 +57,8 @@ tests:
       - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="0.25"}', values: '0+500x15'}
       - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="1"}', values: '0+1000x15'}
       - {series: 'tablestack_fsync_seconds_bucket{job="tablestack",le="+Inf"}', values: '0+1000x15'}
-      - {series: 'tablestack_memory_bytes{job="tablestack"}', values: '90x15'}
+      - {series: 'tablestack_memory_headroom_bytes{job="tablestack"}', values: '10x15'}
+      - {series: 'tablestack_lost_pages{job="tablestack"}', values: '1x15'}
       - {series: 'tablestack_memory_limit_bytes{job="tablestack"}', values: '100x15'}
       - {series: 'tablestack_disk_free_bytes{job="tablestack"}', values: '15x15'}
       - {series: 'tablestack_disk_reserve_bytes{job="tablestack"}', values: '10x15'}
@@ -80,8 +82,22 @@ tests:
           - {labels: '{alertname="TablestackOutboxStuck"}', value: 1}
           - {labels: '{alertname="TablestackSlowDisk"}', value: 1}
           - {labels: '{alertname="TablestackMemoryLow"}', value: 1}
+          - {labels: '{alertname="TablestackPagesLost"}', value: 1}
           - {labels: '{alertname="TablestackDiskLow"}', value: 1}
           - {labels: '{alertname="TablestackNothingStarts"}', value: 1}
+
+  - name: history fills one disk within a week, and another within a year
+    interval: 5m
+    input_series:
+      - {series: 'tablestack_disk_free_bytes{job="tablestack",instance="small"}', values: '2000-1x600'}
+      - {series: 'tablestack_disk_free_bytes{job="tablestack",instance="large"}', values: '100000-1x600'}
+      - {series: 'tablestack_disk_reserve_bytes{job="tablestack",instance="small"}', values: '10x600'}
+      - {series: 'tablestack_disk_reserve_bytes{job="tablestack",instance="large"}', values: '10x600'}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing",instance!=""})
+        eval_time: 26h
+        exp_samples:
+          - {labels: '{alertname="TablestackDiskFilling",instance="small"}', value: 1}
 
   - name: a volume has a lost block, and so is never whole
     interval: 1m

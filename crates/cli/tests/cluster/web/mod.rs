@@ -45,11 +45,11 @@ impl Reply {
 
 impl Cluster {
     /// The `host:port` of a store's HTTP port.
-    fn http(&self, store: &str) -> String {
+    pub fn http(&self, store: &str) -> String {
         self.node(store).http.unwrap().strip_prefix("http://").unwrap().into()
     }
 
-    fn observers_password(&self) -> String {
+    pub fn observers_password(&self) -> String {
         self.run(&["dashboard", "--password"]).ok().text().trim().into()
     }
 }

@@ -1,8 +1,8 @@
-//! A store that is short of room packs its tables again.
+//! Keeping the tables within the store's memory.
 //!
-//! What a store holds fits in its memory only because most pages are packed: those that came in a delta or
-//! from a checkpoint. Running the log after a start unpacks them, and so does leading. So while there is
-//! a shortage, each replica [sweeps](Sweep) over its tables, between other work.
+//! Each replica [sweeps](Sweep) over its tables now and then, between other work. A sweep evicts the saved rows that have
+//! gone unused for a time, which the store shortens as its memory fills. In a shortage a sweep evicts all saved rows,
+//! and packs the others.
 
 use super::Replica;
 use crate::context::Context;
@@ -11,7 +11,9 @@ use tablestack_tables::Sweep;
 
 /// The bytes that one poll packs, beyond what it has unpacked. That takes a few milliseconds.
 const STEP_BYTES: usize = 1 << 20;
-/// The pause between two sweeps, unless the log makes or unpacks many rows. Reads unpack pages too.
+/// The longest pause between two sweeps. Even one that evicts nothing notes which rows are in use.
+const LONGEST_REST: Duration = Duration::from_secs(10);
+/// The pause between two sweeps in a shortage, unless the log makes or unpacks many rows. Reads unpack pages too.
 const REST: Duration = Duration::from_secs(1);
 /// About how much memory a byte of the log takes, once it has become rows.
 const ROW_BYTES_PER_LOGGED: u64 = 8;
@@ -24,11 +26,17 @@ pub(super) struct Packing {
     logged: u64,
     /// The bytes that entries have unpacked since the last sweep.
     unpacked: u64,
+    /// What the last sweep has left that it could have evicted.
+    evictable_bytes: usize,
 }
 
 impl Replica {
     pub fn is_packing(&self) -> bool {
         self.packing.sweep.is_some()
+    }
+
+    pub fn evictable_bytes(&self) -> usize {
+        self.packing.evictable_bytes
     }
 
     /// Whether to pack before applying more. A long log is run faster than its rows are packed, so in a severe shortage
@@ -41,17 +49,21 @@ impl Replica {
     /// hide one of memory.
     pub(super) fn pack_tables(&mut self, cx: &Context, unpacked: usize) {
         let (packing, logged) = (&mut self.packing, self.checkpoints.logged());
-        if cx.shortage.is_none() {
-            packing.sweep = None;
-            return;
-        }
         packing.unpacked += unpacked as u64;
         let grown = packing.unpacked + (logged - packing.logged) * ROW_BYTES_PER_LOGGED;
-        if cx.since(packing.ended_at) > REST || grown >= STEP_BYTES as u64 {
-            packing.sweep.get_or_insert_default();
+        let rested = cx.since(packing.ended_at);
+        if cx.shortage.is_some() {
+            if rested > REST || grown >= STEP_BYTES as u64 {
+                packing.sweep.get_or_insert_default();
+            }
+        } else if cx.beat && rested >= (cx.evict_after / 2).min(LONGEST_REST).max(cx.config.eviction_rest) {
+            packing.sweep.get_or_insert_with(|| Sweep::evicting(cx.evict_after, rested));
         }
-        if packing.sweep.as_mut().is_some_and(|sweep| sweep.step(&mut self.database, STEP_BYTES + unpacked)) {
-            *packing = Packing { sweep: None, ended_at: cx.now, logged, unpacked: 0 };
+        if let Some(ended) =
+            packing.sweep.take_if(|sweep| sweep.step(&mut self.database, STEP_BYTES + unpacked))
+        {
+            let evictable_bytes = ended.evictable_bytes();
+            *packing = Packing { sweep: None, ended_at: cx.now, logged, unpacked: 0, evictable_bytes };
         }
     }
 }

@@ -263,6 +263,16 @@ impl ReplicaThread {
         self.cx.shortage = shortage;
     }
 
+    /// Has rows evicted once they have gone unused for so long, and a checkpoint has them.
+    pub fn set_evict_after(&mut self, unused_for: Duration) {
+        self.cx.evict_after = unused_for;
+    }
+
+    /// About how much memory is in rows that could be evicted.
+    pub fn evictable_bytes(&self) -> u64 {
+        self.replicas.values().map(|replica| replica.evictable_bytes() as u64).sum()
+    }
+
     /// No replica of these partitions will be moved here, and such a move that is under way is given up. Only the replica
     /// thread of the map partition need be told.
     pub fn set_declined(&mut self, partitions: BTreeSet<PartitionId>) {

@@ -103,7 +103,7 @@ pub fn live_extents(
         let step: Vec<_> = node.inspect(partition, move |_, database| {
             database
                 .content
-                .extents_from(from)
+                .cold_extents_from(from)
                 .take_while(|extent| extent.address < end)
                 .take(STEP_EXTENTS)
                 .collect()

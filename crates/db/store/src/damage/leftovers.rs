@@ -23,7 +23,9 @@ pub fn delete_leftovers(node: &Arc<Node>) -> Result<()> {
         thread::sleep(INTERVAL);
         let (map, mut statuses, uptime) = (node.maps.kept(), BTreeMap::new(), began.elapsed());
         for disk in node.replica_threads.iter().filter_map(|port| port.disk.get()) {
-            for &partition in disk.partitions.keys() {
+            for (&partition, files) in &disk.partitions {
+                // A snapshot may have kept a pack beyond the last checkpoint that used it.
+                files.packs.delete_unused()?;
                 if !has_leftovers(node, disk, &map, partition)? {
                     continue;
                 }

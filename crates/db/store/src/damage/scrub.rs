@@ -109,15 +109,11 @@ impl Scrub<'_> {
     }
 
     fn check_checkpoint(&mut self, partition: PartitionId, files: &Partition) -> Result<()> {
-        let pages = files.checkpoints.lock().reopen();
-        let checked = pages.and_then(|mut pages| {
-            while let Some((_, page)) = pages.next()? {
-                self.pace(page.len());
-            }
-            Ok(())
-        });
-        if self.found_damage(checked)? {
-            files.checkpoints.lock().distrust();
+        let (manifest, contents) =
+            (files.checkpoints.lock().check_manifest(), files.saved.lock().contents.clone());
+        files.packs.close_files();
+        let pages = contents.check(|bytes| self.pace(bytes));
+        if self.found_damage(manifest.and(pages))? {
             self.node.inbox_of(partition).push(Input::CheckpointWanted(partition));
         }
         Ok(())

@@ -26,7 +26,7 @@ use tablestack_wire::content::{Address, Extent, Segment};
 /// The most segments of one blob log that are kept open for reading.
 const OPEN_SEGMENTS: usize = 64;
 const GENTLE_BYTES: u64 = 4 << 20;
-const DISK_BLOCK_BYTES: u64 = 4 << 10;
+pub(super) const DISK_BLOCK_BYTES: u64 = 4 << 10;
 
 /// A range of one segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

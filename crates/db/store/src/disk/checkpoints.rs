@@ -2,20 +2,26 @@
 //!
 //! A new checkpoint writes the pages that have changed, replaces the manifest, and only then deletes
 //! the packs that it no longer needs. A crash at any point leaves one whole checkpoint.
+//!
+//! The manifest lists most pages by the bundle, and a start reads no bundle. So neither takes long, however much is stored.
 
 use super::atomic_file;
-use super::listing::list;
-use super::packs::{self, PackReader, PackWriter, PageAddress};
+use super::packs::{BundleAddress, Contents, Pack, PackReader, PackWriter, Packs, PageAddress};
 use crate::error::{At, Result, StoreError};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, HashMap};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::{fs, mem};
 use tablestack_net::private;
 use tablestack_replica::Mark;
-use tablestack_tables::{PageId, Persist};
+use tablestack_tables::Persist;
+use tablestack_wire::Since;
 
 pub const MANIFEST: &str = "manifest";
+/// While this file exists, a start checks every page.
+const SUSPECT: &str = "suspect";
+/// A start also checks every page of a checkpoint that is no larger than this, since that takes only a moment.
+const CHECKED_BYTES: u64 = 16 << 20;
 /// A pack with fewer live bytes is merged into the next, so that packs stay few.
 const SMALLEST_PACK_BYTES: u64 = 256 << 10;
 
@@ -23,14 +29,38 @@ const SMALLEST_PACK_BYTES: u64 = 256 << 10;
 struct Manifest {
     mark: Mark,
     pages: Vec<PageAddress>,
+    /// Each with the number of `pages` that precede it.
+    #[serde(with = "Since::<12>")]
+    bundles: Vec<(usize, BundleAddress)>,
 }
 
 pub struct Checkpoints {
-    folder: PathBuf,
-    latest: Option<Manifest>,
-    next_pack: u32,
-    /// Whether the latest checkpoint was found damaged, so that the next must reuse none of its pages.
-    distrusted: bool,
+    packs: Arc<Packs>,
+    mark: Option<Mark>,
+    saved: Saved,
+    /// Packs that must stay although `saved` lacks them, since the manifest on the disk is unknown.
+    in_doubt: Vec<Arc<Pack>>,
+    /// Whether damage has been found, and not yet mended.
+    is_damaged: bool,
+}
+
+/// The latest checkpoint.
+#[derive(Clone, Default)]
+pub struct Saved {
+    pub contents: Arc<Contents>,
+    /// The size of its pages.
+    pub bytes: u64,
+    /// The size of the pages that loading it must read.
+    pub unbundled_bytes: u64,
+    /// How many of its pages are damaged here, and were found on no other replica.
+    pub lost_pages: u64,
+}
+
+impl Saved {
+    fn new(contents: Contents, lost_pages: u64) -> Saved {
+        let (bytes, unbundled_bytes) = (contents.bytes(), contents.unbundled_bytes());
+        Saved { contents: contents.into(), bytes, unbundled_bytes, lost_pages }
+    }
 }
 
 impl Checkpoints {
@@ -39,21 +69,31 @@ impl Checkpoints {
         private::create_folder(&folder).at(&folder)?;
         // A killed store may have replaced the manifest without syncing its name.
         private::sync_folder(&folder).at(&folder)?;
-        let latest = atomic_file::read::<Manifest>(&folder.join(MANIFEST))?;
-        let load = |manifest: &Manifest| {
-            let mut pages = PackReader::open(&folder, manifest.pages.clone())?;
-            blank.load(&mut pages).map_err(|error| StoreError::damaged(&folder, error))?;
-            Ok::<_, StoreError>((manifest.mark.clone(), blank))
-        };
-        let loaded = latest.as_ref().map(load).transpose()?;
-        let mut checkpoints = Checkpoints { folder, latest, next_pack: 0, distrusted: false };
-        // Without a manifest nothing says which packs are unused, and it may yet be put back.
-        if loaded.is_some() {
-            checkpoints.delete_unused_packs()?;
+        let checkpoints = Checkpoints::look_into(&folder)?;
+        let Some(mark) = checkpoints.mark.clone() else { return Ok((checkpoints, None)) };
+        let (Saved { contents, bytes, .. }, suspect) = (&checkpoints.saved, folder.join(SUSPECT));
+        if suspect.exists() || *bytes <= CHECKED_BYTES {
+            contents.check(drop)?;
+            let _ = fs::remove_file(suspect);
         }
-        let packs = list(&checkpoints.folder, packs::parse_name)?;
-        checkpoints.next_pack = packs.iter().map(|(pack, _)| pack + 1).max().unwrap_or(0);
-        Ok((checkpoints, loaded))
+        let loaded = blank.load(&mut PackReader::new(contents.clone()));
+        loaded.map_err(|error| StoreError::damaged(&folder, error))?;
+        checkpoints.packs.close_files();
+        checkpoints.packs.delete_unused()?;
+        Ok((checkpoints, Some((mark, blank))))
+    }
+
+    /// This changes nothing.
+    fn look_into(folder: &Path) -> Result<Checkpoints> {
+        let manifest = atomic_file::read(&folder.join(MANIFEST))?;
+        let (packs, found) = Packs::open(folder)?;
+        let Some(Manifest { mark, pages, bundles }) = manifest else {
+            // Without a manifest nothing says which packs are unused, and it may yet be put back.
+            let (saved, in_doubt) = (Saved::default(), found.into_values().collect());
+            return Ok(Checkpoints { packs, mark: None, saved, in_doubt, is_damaged: false });
+        };
+        let saved = Saved::new(Contents::from_addresses((pages, bundles), &packs, &found)?, 0);
+        Ok(Checkpoints { packs, mark: Some(mark), saved, in_doubt: Vec::new(), is_damaged: false })
     }
 
     /// The last entry that the folder's checkpoint covers, or 0. This changes nothing.
@@ -63,107 +103,104 @@ impl Checkpoints {
 
     /// The pages of the folder's checkpoint. This changes nothing.
     pub fn pages_in(folder: &Path) -> Result<PackReader> {
-        let manifest = atomic_file::read::<Manifest>(&folder.join(MANIFEST))?;
-        PackReader::open(folder, manifest.map(|manifest| manifest.pages).unwrap_or_default())
+        Ok(PackReader::new(Checkpoints::look_into(folder)?.saved.contents))
+    }
+
+    /// Has the next start check every page of the folder's checkpoint.
+    pub fn check_at_next_start(folder: &Path) -> Result<()> {
+        private::write(&folder.join(SUSPECT), b"").at(folder)
     }
 
     pub fn write(&mut self, mark: &Mark, tables: &impl Persist) -> Result<()> {
         self.write_within(mark, tables, u64::MAX)
     }
 
-    /// Writes no more than `room` bytes of pages that have not changed.
+    /// Writes no more than `room` bytes of pages that have not changed, apart from those of damaged packs.
     pub fn write_within(&mut self, mark: &Mark, tables: &impl Persist, room: u64) -> Result<()> {
-        let keepable = if self.distrusted { HashMap::new() } else { self.keepable(room)? };
-        let mut writer = PackWriter::new(&self.folder, self.next_pack, keepable);
+        self.retire_sparse_packs(room);
+        let (folder, mut writer) = (self.packs.folder(), PackWriter::new(self.packs.clone()));
         tables.save(&mut writer);
-        let (pages, next_pack) = writer.close()?;
-        private::sync_folder(&self.folder).at(&self.folder)?;
-        let manifest = Manifest { mark: mark.clone(), pages };
-        atomic_file::write(&self.folder.join(MANIFEST), &manifest)?;
-        (self.latest, self.next_pack) = (Some(manifest), next_pack);
-        if mem::take(&mut self.distrusted) {
-            tracing::warn!("mended the checkpoint in {}", self.folder.display());
+        let lost_pages = writer.lost_pages();
+        let contents = writer.close()?;
+        private::sync_folder(folder).at(folder)?;
+        // A write that fails may still have replaced the manifest.
+        self.in_doubt.extend(contents.live_bytes().map(|(pack, _)| pack.clone()));
+        let (pages, bundles) = contents.addresses();
+        atomic_file::write(&folder.join(MANIFEST), &Manifest { mark: mark.clone(), pages, bundles })?;
+        (self.mark, self.saved, self.in_doubt) =
+            (Some(mark.clone()), Saved::new(contents, lost_pages), Vec::new());
+        if lost_pages > 0 {
+            tracing::error!(
+                "{lost_pages} pages in {} are damaged, and no other replica has sent them",
+                folder.display()
+            );
+        } else if mem::take(&mut self.is_damaged) {
+            tracing::warn!("mended the checkpoint in {}", folder.display());
         }
-        self.delete_unused_packs()
+        self.packs.delete_unused()
     }
 
-    /// Has the next checkpoint keep none of the pages of this one.
-    pub fn distrust(&mut self) {
-        self.distrusted = true;
+    /// A disk for the pages of another store's checkpoint. They count for nothing until their tables are [written](Self::write),
+    /// which then leaves them where they are.
+    pub fn receiver(&mut self) -> PackWriter {
+        if self.mark.is_none() {
+            // These may be left from a transfer that a crash has ended.
+            self.in_doubt.clear();
+        }
+        PackWriter::new(self.packs.clone())
     }
 
-    /// The pages of the latest checkpoint, found from the disk as a start would find them.
-    pub fn reopen(&self) -> Result<PackReader> {
-        let path = self.folder.join(MANIFEST);
-        match (atomic_file::read::<Manifest>(&path)?, &self.latest) {
-            (None, Some(_)) => Err(StoreError::damaged(&path, "it is missing")),
-            (found, _) => PackReader::open(&self.folder, found.map(|found| found.pages).unwrap_or_default()),
-        }
+    /// Checks that a start would find the manifest.
+    pub fn check_manifest(&mut self) -> Result<()> {
+        let path = self.packs.folder().join(MANIFEST);
+        let checked = match atomic_file::read::<Manifest>(&path) {
+            Ok(None) if self.mark.is_some() => Err(StoreError::damaged(&path, "it is missing")),
+            found => found.map(drop),
+        };
+        checked.inspect_err(|_| self.is_damaged = true)
     }
 
     /// Deletes the checkpoint, durably.
     pub fn clear(&mut self) -> Result<()> {
-        if self.latest.take().is_some() {
-            fs::remove_file(self.folder.join(MANIFEST)).at(&self.folder)?;
-            private::sync_folder(&self.folder).at(&self.folder)?;
+        let folder = self.packs.folder();
+        if self.mark.take().is_some() {
+            fs::remove_file(folder.join(MANIFEST)).at(folder)?;
+            private::sync_folder(folder).at(folder)?;
         }
-        self.delete_unused_packs()
+        (self.saved, self.in_doubt) = Default::default();
+        self.packs.delete_unused()
     }
 
     /// The pages of a checkpoint, if it is the latest.
-    pub fn pages(&self, mark: &Mark) -> Result<Option<PackReader>> {
-        let latest = self.latest.as_ref().filter(|latest| latest.mark == *mark);
-        latest.map(|latest| PackReader::open(&self.folder, latest.pages.clone())).transpose()
+    pub fn pages(&self, mark: &Mark) -> Option<PackReader> {
+        (self.mark() == Some(mark)).then(|| PackReader::new(self.saved.contents.clone()))
     }
 
     pub fn mark(&self) -> Option<&Mark> {
-        self.latest.as_ref().map(|latest| &latest.mark)
+        self.mark.as_ref()
     }
 
-    /// The size of the packs, with the pages that the latest checkpoint does not use.
-    pub fn disk_bytes(&self) -> Result<u64> {
-        let packs = list(&self.folder, packs::parse_name)?;
-        packs.iter().map(|(_, path)| Ok(path.metadata().at(path)?.len())).sum()
+    pub fn saved(&self) -> &Saved {
+        &self.saved
     }
 
-    /// The size of the latest checkpoint's pages.
-    pub fn bytes(&self) -> u64 {
-        self.latest_pages().map(|page| u64::from(page.len)).sum()
+    pub fn packs(&self) -> &Arc<Packs> {
+        &self.packs
     }
 
-    fn latest_pages(&self) -> impl Iterator<Item = &PageAddress> {
-        self.latest.iter().flat_map(|latest| &latest.pages)
+    /// The size of the latest checkpoint's packs, with the pages that it does not use.
+    pub fn disk_bytes(&self) -> u64 {
+        self.saved.contents.live_bytes().map(|(pack, _)| pack.size()).sum()
     }
 
-    /// How much of each pack the latest checkpoint uses.
-    fn live_bytes(&self) -> BTreeMap<u32, u64> {
-        let mut live = BTreeMap::new();
-        self.latest_pages().for_each(|page| *live.entry(page.pack).or_default() += u64::from(page.len));
-        live
-    }
-
-    /// The pages of packs that are at least half live. The rest are written again, which frees their packs, as far as
-    /// there is `room`.
-    fn keepable(&self, mut room: u64) -> Result<HashMap<PageId, PageAddress>> {
-        let live = self.live_bytes();
-        let mut dense = Vec::new();
-        for (pack, path) in list(&self.folder, packs::parse_name)? {
-            let size = path.metadata().at(&path)?.len();
-            match live.get(&pack) {
-                Some(&live) if live >= SMALLEST_PACK_BYTES.max(size / 2) || live > room => dense.push(pack),
-                Some(live) => room -= live,
-                None => {}
+    /// Has the pages of packs that are less than half live written again, which frees those packs, as far as there is `room`.
+    fn retire_sparse_packs(&mut self, mut room: u64) {
+        for (pack, live) in self.saved.contents.live_bytes() {
+            self.is_damaged |= pack.is_damaged();
+            if live < SMALLEST_PACK_BYTES.max(pack.size() / 2) && live <= room {
+                room -= live;
+                pack.retire();
             }
         }
-        dense.sort_unstable();
-        let pages = self.latest_pages().filter(|page| dense.binary_search(&page.pack).is_ok());
-        Ok(pages.map(|&page| (page.id(), page)).collect())
-    }
-
-    fn delete_unused_packs(&self) -> Result<()> {
-        let live = self.live_bytes();
-        let mut packs = list(&self.folder, packs::parse_name)?;
-        packs.retain(|(pack, _)| !live.contains_key(pack));
-        packs.iter().try_for_each(|(_, path)| fs::remove_file(path).at(path))
     }
 }

@@ -14,7 +14,8 @@
 //! The modules, from the bottom up:
 //!
 //! - `listing`, `atomic_file` and `bad_pages` are ways to read and write files.
-//! - `blob_log` has the blobs. `runs` reads and checks them, and `unverified` says which are unchecked or missing.
+//! - `blob_log` has the blobs. `runs` reads and checks them, `unverified` says which are unchecked or missing, and
+//!   `live_spans` which must stay.
 //! - `volumes` has the blocks of large files.
 //! - `packs` and `checkpoints` have the tables.
 //! - `engine_flaws`, `serial`, `copied`, `spares`, `engine_files` and `read_only` adapt raft-engine, and `log` uses it.
@@ -32,6 +33,7 @@ mod folder;
 mod formats;
 mod inheritance;
 mod listing;
+mod live_spans;
 mod log;
 mod packs;
 mod read_only;
@@ -45,11 +47,13 @@ mod unverified;
 mod volumes;
 
 pub use blob_log::{BlobLog, Span};
-pub use checkpoints::Checkpoints;
+pub use checkpoints::{Checkpoints, Saved};
 pub use engine_flaws::{explain_panic, is_survivable};
 pub use folder::{Folder, Layout};
 pub use inheritance::hand_over_bulk_segments;
+pub use live_spans::LiveSpans;
 pub use log::Log;
+pub use packs::{Mender, Packs, PageHash};
 pub use recovery::{Partition, ReplicaThreadDisk, Verified, tolerate};
 pub use runs::runs;
 pub use unverified::{Gap, Unverified};

@@ -1,9 +1,9 @@
 //! One replica thread's files, and what its replicas start from.
 //!
-//! Every byte that a replica will start from is checked first. What is damaged is set aside, and the
+//! A replica's log is checked first, and so is as much of its checkpoint as it loads. What is damaged is set aside, and the
 //! replica starts as if from an old or empty disk, which it must assume at every start anyway.
 
-use super::{BlobLog, Checkpoints, Folder, Log, Unverified};
+use super::{BlobLog, Checkpoints, Folder, LiveSpans, Log, Packs, Saved, Unverified};
 use crate::error::{Result, StoreError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
@@ -29,8 +29,10 @@ pub struct Partition {
     pub logged_bytes: AtomicU64,
     /// The replica is reported as behind until this is empty.
     pub unverified: Unverified,
-    /// The size of the latest checkpoint's pages.
-    pub checkpoint_bytes: AtomicU64,
+    /// These two are also in `checkpoints`, which is locked for as long as a checkpoint is being written.
+    pub packs: Arc<Packs>,
+    pub saved: Mutex<Saved>,
+    pub live_spans: Mutex<LiveSpans>,
     /// The blobs of a bulk partition's entries [belong to the holder](super::inheritance).
     is_bulk: bool,
 }
@@ -133,9 +135,8 @@ impl ReplicaThreadDisk {
         if self.log.state(id)?.is_some() {
             self.log.forget(&[id])?;
         }
-        files.checkpoints.lock().clear()?;
-        files.checkpoint_bytes.store(0, Ordering::Relaxed);
-        Ok(())
+        *files.saved.lock() = Saved::default();
+        files.checkpoints.lock().clear()
     }
 
     /// Answers [`Effect::ReadLog`](tablestack_replica::Effect::ReadLog). An entry whose blobs
@@ -181,7 +182,9 @@ impl ReplicaThreadDisk {
             Unverified::below(loaded.as_ref().map(|(mark, _)| mark.blob_log).unwrap_or_default());
         let files = Partition {
             blob_log,
-            checkpoint_bytes: checkpoints.bytes().into(),
+            packs: checkpoints.packs().clone(),
+            saved: checkpoints.saved().clone().into(),
+            live_spans: Mutex::default(),
             checkpoints: checkpoints.into(),
             receiving: Mutex::default(),
             logged_bytes: AtomicU64::default(),

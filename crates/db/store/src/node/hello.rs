@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tablestack_replica::Mark;
-use tablestack_wire::{Name, NodeId};
+use tablestack_wire::{Name, NodeId, PartitionId};
 
 #[derive(Serialize, Deserialize)]
 pub struct Hello {
@@ -19,6 +19,8 @@ pub enum Purpose {
     Link,
     CatchUp(Offer),
     Fetch,
+    /// Questions for pages of this partition's checkpoint.
+    Pages(PartitionId),
 }
 
 /// A checkpoint for a replica that is far behind.

@@ -44,6 +44,8 @@ pub enum Input {
     DeltaSent(PartitionId, bool),
     LogDamaged(PartitionId),
     Shortage(Option<Shortage>),
+    /// Rows that have gone unused for so long are to be evicted.
+    EvictAfter(std::time::Duration),
     Room(Room),
     Declined(BTreeSet<PartitionId>),
     Cpu(Cpu),

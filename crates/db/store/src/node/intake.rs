@@ -1,7 +1,7 @@
 //! The memory for checkpoints that are being received.
 //!
-//! A replica holds its old tables until it has installed the new ones. A full store that did so for all its
-//! partitions at once would need twice its memory, so they take turns.
+//! Most of their pages go straight to the disk. But a replica holds the rest beside its old tables, until it has
+//! installed the new ones. So the partitions of a store take turns.
 
 use parking_lot::Mutex;
 

@@ -12,7 +12,7 @@
 //!
 //! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
 
-use crate::disk::Span;
+use crate::disk::Checkpoints;
 use crate::error::{Result, StoreError};
 use crate::machine::free_disk;
 use crate::node::{Input, Node, Port};
@@ -158,18 +158,23 @@ fn save(node: &Node, port: &Port, work: Save) -> Result<()> {
             files.blob_log.sync()?;
             let mut checkpoints = files.checkpoints.lock();
             let room = || free_disk(&node.settings.data).map_or(u64::MAX, |free| free / MERGING_DIVISOR);
-            checkpoints.write_within(&mark, &*database, room())?;
-            // Packs that this checkpoint has left sparse are merged by the next, which may be minutes away.
-            if is_short_of_disk(node) && checkpoints.disk_bytes()? > 2 * checkpoints.bytes() {
+            let write = |checkpoints: &mut Checkpoints| {
                 checkpoints.write_within(&mark, &*database, room())?;
+                *files.saved.lock() = checkpoints.saved().clone();
+                files.packs.delete_unused()
+            };
+            write(&mut checkpoints)?;
+            // Packs that this checkpoint has left sparse are merged by the next, which may be minutes away.
+            if is_short_of_disk(node) && checkpoints.disk_bytes() > 2 * checkpoints.saved().bytes {
+                write(&mut checkpoints)?;
             }
-            files.checkpoint_bytes.store(checkpoints.bytes(), Ordering::Relaxed);
             tracing::debug!(partition = %mark.partition, mark.index, "wrote a checkpoint");
             inbox.push(Input::CheckpointWritten(mark.partition));
             Ok(())
         }
         Save::ReleaseBlobLog { partition, below, keep } => {
-            disk.partitions[&partition].blob_log.release(below, keep.content.extents().map(Span::from))
+            let files = &disk.partitions[&partition];
+            files.blob_log.release(below, files.live_spans.lock().of(&keep).into_iter())
         }
         Save::SetAside(partition) => disk.set_aside(&node.folder, partition),
         Save::Discard(partition) => disk.discard(partition).map(|()| inbox.push(Input::Discarded(partition))),

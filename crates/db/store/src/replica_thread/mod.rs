@@ -46,6 +46,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     let map = node.maps.kept();
     let (disk, starts) =
         ReplicaThreadDisk::recover(settings.application, &node.folder, number, partitions, &map)?;
+    crate::damage::mend_pages_from_peers(node, &disk);
     port.disk.get_or_init(|| disk);
 
     let mut replica_thread = ReplicaThread::new(
@@ -125,6 +126,7 @@ impl Host<'_> {
             Input::DeltaSent(partition, made) => replica_thread.delta_sent(partition, made),
             Input::LogDamaged(partition) => replica_thread.log_damaged(partition),
             Input::Shortage(shortage) => replica_thread.set_shortage(shortage),
+            Input::EvictAfter(unused_for) => replica_thread.set_evict_after(unused_for),
             Input::Room(room) => replica_thread.set_room(room),
             Input::Declined(partitions) => replica_thread.set_declined(partitions),
             Input::Cpu(cpu) => replica_thread.set_cpu(cpu),

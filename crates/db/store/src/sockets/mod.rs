@@ -15,6 +15,7 @@ mod tunnels;
 pub use catch_up::send_checkpoint;
 pub use links::Links;
 
+use crate::damage::serve_pages;
 use crate::node::{Hello, Holding, Node, Purpose};
 use crate::queries::Queries;
 use crate::snapshots::Snapshots;
@@ -108,6 +109,9 @@ async fn serve_store(node: Arc<Node>, id: ConnectionId, mut connection: Connecti
             catch_up::receive_checkpoint(&node, from, offer, connection);
         }
         Ok(Hello { purpose: Purpose::Fetch, .. }) => clients::serve(node, id, connection, budget).await,
+        Ok(Hello { purpose: Purpose::Pages(partition), .. }) => {
+            _ = serve_pages(&node, partition, connection).await
+        }
         Err(error) => tracing::debug!(%error, "a store's certificate was used without a greeting"),
     }
 }

@@ -3,35 +3,30 @@
 //! Leaves and branches are both shared with frozen snapshots, so freezing copies one pointer for some
 //! thousands of rows. Each is listed under its first key, and none is empty.
 
+mod copies;
 mod finger;
 mod persist;
 mod search;
 mod window;
 
+use crate::branch::{BRANCH_PAGES as BRANCH_LEAVES, Branch};
 use crate::page::Page;
 use finger::{Finger, LeafPosition};
 use search::search;
 use serde::ser::SerializeSeq;
 use serde::{Serialize, Serializer};
 use std::cmp::Ordering;
-use triomphe::Arc;
-
-const BRANCH_LEAVES: usize = 64;
 
 /// The number of rows in a full leaf is part of the format, since replicas must cut their leaves alike. It follows from
 /// the size of a row, unless it is `PINNED`. So a tree whose rows get a new column is pinned to the number that it had.
 #[derive(Clone, Debug)]
 pub struct Tree<K, V, const PINNED: usize = 0> {
-    branches: Vec<(K, Arc<Branch<K, V>>)>,
+    branches: Vec<(K, Leaves<K, V>)>,
     len: usize,
     finger: Finger,
 }
 
-#[derive(Clone, Debug)]
-struct Branch<K, V> {
-    leaves: Vec<(K, Leaf<K, V>)>,
-}
-
+type Leaves<K, V> = Branch<(K, Leaf<K, V>)>;
 type Leaf<K, V> = Page<(K, V)>;
 
 /// The rows of some neighbouring leaves. Nothing is unpacked to find that a key lies outside them.
@@ -74,11 +69,16 @@ impl<K, V, const PINNED: usize> Tree<K, V, PINNED> {
     }
 
     fn leaves(&self) -> impl DoubleEndedIterator<Item = &Leaf<K, V>> {
-        self.branches.iter().flat_map(|(_, branch)| &branch.leaves).map(|(_, leaf)| leaf)
+        self.branches.iter().flat_map(|(_, branch)| branch.iter()).map(|(_, leaf)| leaf)
     }
 
     fn leaf(&self, place: LeafPosition) -> Option<&(K, Leaf<K, V>)> {
-        self.branches.get(place.branch)?.1.leaves.get(place.leaf)
+        self.branches.get(place.branch)?.1.get(place.leaf)
+    }
+
+    /// Whether there is such a leaf. This opens no branch.
+    fn has_leaf(&self, place: LeafPosition) -> bool {
+        self.branches.get(place.branch).is_some_and(|(_, branch)| place.leaf < branch.count())
     }
 
     /// The rows of a leaf. Beyond the last leaf there are none.
@@ -88,7 +88,7 @@ impl<K, V, const PINNED: usize> Tree<K, V, PINNED> {
 
     fn after(&self, place: LeafPosition) -> LeafPosition {
         let next = LeafPosition { leaf: place.leaf + 1, ..place };
-        if self.leaf(next).is_some() { next } else { LeafPosition { branch: place.branch + 1, leaf: 0 } }
+        if self.has_leaf(next) { next } else { LeafPosition { branch: place.branch + 1, leaf: 0 } }
     }
 }
 
@@ -100,16 +100,14 @@ fn child_for<K: Ord, C>(children: &[(K, C)], key: &K) -> usize {
 impl<K: Ord + Clone, V, const PINNED: usize> Tree<K, V, PINNED> {
     fn place_for(&self, key: &K) -> LeafPosition {
         let branch = child_for(&self.branches, key);
-        LeafPosition {
-            branch,
-            leaf: self.branches.get(branch).map_or(0, |(_, it)| child_for(&it.leaves, key)),
-        }
+        LeafPosition { branch, leaf: self.branches.get(branch).map_or(0, |(_, it)| child_for(it, key)) }
     }
 
     /// The leaf for `key`, and the position that it has or would have there.
     fn find(&self, key: &K) -> (LeafPosition, Result<usize, usize>) {
         let (last_place, last_position) = self.finger.get();
-        let near = self.leaf(last_place).map_or(&[][..], |(_, leaf)| leaf.if_unpacked());
+        let branch = self.branches.get(last_place.branch).map_or(&[][..], |(_, branch)| branch.if_open());
+        let near = branch.get(last_place.leaf).map_or(&[][..], |(_, leaf)| leaf.if_unpacked());
         let is_near = match near.get(last_position).map(|(other, _)| key.cmp(other)) {
             Some(Ordering::Equal) => return (last_place, Ok(last_position)),
             Some(Ordering::Less) => near[0].0 <= *key,
@@ -132,9 +130,10 @@ impl<K: Ord + Clone, V, const PINNED: usize> Tree<K, V, PINNED> {
         Some(&self.rows(place)[position.ok()?].1)
     }
 
-    /// The row, unless its page is packed. It is for [warming](crate::warm).
+    /// The row, unless its page is packed or evicted. It is for [warming](crate::warm).
     pub fn peek(&self, key: &K) -> Option<&V> {
-        let rows = self.leaf(self.place_for(key))?.1.if_unpacked();
+        let leaves = self.branches.get(child_for(&self.branches, key))?.1.peek();
+        let rows = leaves.get(child_for(leaves, key))?.1.peek();
         Some(&rows[search(rows, key).ok()?].1)
     }
 
@@ -218,7 +217,7 @@ impl<K: Ord + Clone, V: Clone, const PINNED: usize> Tree<K, V, PINNED> {
     }
 
     fn edit_branch(&mut self, branch: usize) -> &mut Vec<(K, Leaf<K, V>)> {
-        &mut Arc::make_mut(&mut self.branches[branch].1).leaves
+        self.branches[branch].1.edit()
     }
 
     fn edit(&mut self, place: LeafPosition) -> &mut Vec<(K, V)> {
@@ -235,9 +234,7 @@ impl<K: Ord + Clone, V: Clone, const PINNED: usize> Tree<K, V, PINNED> {
         let full = self.rows(place).len() >= Self::LEAF_ROWS;
         self.len += 1;
         // A key beyond a full last leaf starts a new leaf, so keys that arrive in order leave full leaves behind them.
-        if self.len == 1
-            || full && position == self.rows(place).len() && self.leaf(self.after(place)).is_none()
-        {
+        if self.len == 1 || full && position == self.rows(place).len() && !self.has_leaf(self.after(place)) {
             return (self.push_leaf(row.0.clone(), Page::new(vec![row])), 0);
         }
         if full {
@@ -259,9 +256,9 @@ impl<K: Ord + Clone, V: Clone, const PINNED: usize> Tree<K, V, PINNED> {
 
     /// Cuts a leaf in two, and its branch too if that is full. Returns where the halves are.
     fn split(&mut self, mut place: LeafPosition, cut: usize) -> (LeafPosition, LeafPosition) {
-        if self.branches[place.branch].1.leaves.len() >= BRANCH_LEAVES {
+        if self.branches[place.branch].1.count() >= BRANCH_LEAVES {
             let leaves = self.edit_branch(place.branch).split_off(BRANCH_LEAVES / 2);
-            self.branches.insert(place.branch + 1, (leaves[0].0.clone(), Arc::new(Branch { leaves })));
+            self.branches.insert(place.branch + 1, (leaves[0].0.clone(), Branch::new(leaves)));
             if let Some(leaf) = place.leaf.checked_sub(BRANCH_LEAVES / 2) {
                 place = LeafPosition { branch: place.branch + 1, leaf };
             }
@@ -275,8 +272,8 @@ impl<K: Ord + Clone, V: Clone, const PINNED: usize> Tree<K, V, PINNED> {
 
     /// Adds a leaf at the end. The caller counts its rows.
     fn push_leaf(&mut self, first: K, leaf: Leaf<K, V>) -> LeafPosition {
-        if self.branches.last().is_none_or(|(_, last)| last.leaves.len() >= BRANCH_LEAVES) {
-            self.branches.push((first.clone(), Arc::new(Branch { leaves: Vec::new() })));
+        if self.branches.last().is_none_or(|(_, last)| last.count() >= BRANCH_LEAVES) {
+            self.branches.push((first.clone(), Branch::new(Vec::new())));
         }
         let branch = self.branches.len() - 1;
         let leaves = self.edit_branch(branch);
@@ -324,10 +321,14 @@ impl<K: Ord + Clone, V: Clone, const PINNED: usize> Tree<K, V, PINNED> {
 }
 
 /// Rows only: two trees with the same rows may have cut them into leaves differently.
-impl<K: Serialize, V: Serialize, const PINNED: usize> Serialize for Tree<K, V, PINNED> {
+impl<K: Clone + Serialize, V: Serialize, const PINNED: usize> Serialize for Tree<K, V, PINNED> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let mut rows = serializer.serialize_seq(Some(self.len))?;
-        self.iter().try_for_each(|row| rows.serialize_element(row))?;
+        for (_, branch) in &self.branches {
+            for (_, leaf) in branch.look().iter() {
+                leaf.look(|leaf| leaf.iter().try_for_each(|row| rows.serialize_element(row)))?;
+            }
+        }
         rows.end()
     }
 }

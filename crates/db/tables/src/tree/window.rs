@@ -11,9 +11,17 @@ impl<K: Ord + Clone, V, const PINNED: usize> Tree<K, V, PINNED> {
     }
 
     pub fn window(&self, portion: Portion) -> Window<'_, K, V, PINNED> {
-        let leaves = portion.of(self.branches.iter().map(|(_, branch)| branch.leaves.len()).sum());
-        let first_key =
-            |leaf| Some(&self.branches.iter().flat_map(|(_, branch)| &branch.leaves).nth(leaf)?.0);
+        let leaves = portion.of(self.branches.iter().map(|(_, branch)| branch.count()).sum());
+        let first_key = |mut leaf| {
+            for (first, branch) in &self.branches {
+                match leaf {
+                    0 => return Some(first),
+                    _ if leaf < branch.count() => return Some(&branch[leaf].0),
+                    _ => leaf -= branch.count(),
+                }
+            }
+            None
+        };
         let start = first_key(leaves.start).filter(|_| !leaves.is_empty());
         Window { tree: self, start, end: first_key(leaves.end) }
     }

@@ -34,7 +34,8 @@ const ADVERTISED_PORT: u16 = 7100;
 const LISTENING_PORT: u16 = 7200;
 /// Checkpoints come every few seconds, so that crashes meet them and catching up needs them.
 /// The longer faults outlast `--dead-after`, so that replicas are rebuilt where a store is to spare.
-const TUNING: &str = "--replica-threads 2 --checkpoint-after 256K --disk-reserve 64M --dead-after 7";
+const TUNING: &str =
+    "--replica-threads 2 --checkpoint-after 256K --evict-above 1M --disk-reserve 64M --dead-after 7";
 const HOLDER_TUNING: &str = "--disk-reserve 64M --dead-after 7";
 pub const SCRUB_REST: Duration = Duration::from_secs(10);
 pub const UNAVAILABLE: Option<i32> = Some(3);

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tablestack_engine::Database;
 use tablestack_replica::{Checkpoint, Entry, LogRead, LogState, Start, Write};
-use tablestack_tables::{LoadError, MemoryPages, PageId, Persist, Sink, Source};
+use tablestack_tables::{LoadError, MemoryPages, Persist, Place, Sink, Source, Spool};
 use tablestack_wire::cluster::{ClusterMap, FolderId};
 use tablestack_wire::content::Extent;
 use tablestack_wire::{NodeId, PartitionId};
@@ -131,7 +131,9 @@ impl Folder {
         let mut stream = Stream::default();
         database.save(&mut stream);
         let mut database = Database::blank(database.application());
-        database.load(&mut stream).expect("these pages are intact");
+        database
+            .load(&mut Spool::new(&mut stream, &mut MemoryPages::default()))
+            .expect("these pages are intact");
         let bytes = database
             .content
             .extents()
@@ -148,29 +150,23 @@ impl Folder {
     }
 }
 
-/// Pages on their way to another disk, where their numbers must mean nothing.
+/// Pages on their way to another disk.
 #[derive(Default)]
 struct Stream {
     pages: Vec<Vec<u8>>,
     read: usize,
 }
 
-const FOREIGN: PageId = PageId(u64::MAX - 1);
-
 impl Sink for Stream {
-    fn put(&mut self, bytes: &[u8]) -> PageId {
+    fn put(&mut self, bytes: &[u8]) -> Option<Place> {
         self.pages.push(bytes.to_vec());
-        FOREIGN
-    }
-
-    fn keep(&mut self, _: &[PageId]) -> bool {
-        false
+        None
     }
 }
 
 impl Source for Stream {
-    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
+    fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
         self.read += 1;
-        Ok((FOREIGN, &self.pages[self.read - 1]))
+        Ok((None, &self.pages[self.read - 1]))
     }
 }

@@ -136,6 +136,10 @@ impl Store {
             self.map.clone(),
         );
         self.room.into_iter().for_each(|room| replica_thread.set_room(room));
+        if self.config.eviction_rest.is_zero() {
+            count("store: evicts all saved rows");
+            replica_thread.set_evict_after(Duration::ZERO);
+        }
         let wall = ((DAWN + network.now).as_micros() as u64)
             .saturating_add_signed(self.wear.wall_error_s * 1_000_000);
         self.disk.map.iter().for_each(|map| replica_thread.adopt(Duration::ZERO, map.clone()));

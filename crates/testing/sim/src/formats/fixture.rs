@@ -6,7 +6,7 @@ use std::slice;
 use tablestack_engine::Database;
 use tablestack_kernel::OS;
 use tablestack_replica::Entry;
-use tablestack_tables::{LoadError, PageId, Persist, Sink, Source};
+use tablestack_tables::{LoadError, Persist, Place, Sink, Source};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Fixture {
@@ -59,17 +59,13 @@ struct Writer<'a> {
 }
 
 impl Sink for Writer<'_> {
-    fn put(&mut self, bytes: &[u8]) -> PageId {
+    fn put(&mut self, bytes: &[u8]) -> Option<Place> {
         let position = self.pages.iter().position(|page| page == bytes).unwrap_or(self.pages.len());
         if position == self.pages.len() {
             self.pages.push(Bytes::copy_from_slice(bytes));
         }
         self.checkpoint.push(position);
-        PageId(position as u64)
-    }
-
-    fn keep(&mut self, _: &[PageId]) -> bool {
-        false
+        None
     }
 }
 
@@ -79,8 +75,8 @@ struct Reader<'a> {
 }
 
 impl Source for Reader<'_> {
-    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
+    fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
         let &position = self.unread.next().ok_or_else(|| LoadError::Damaged("it ends early".into()))?;
-        Ok((PageId(position as u64), &self.pages[position]))
+        Ok((None, &self.pages[position]))
     }
 }

@@ -1,11 +1,15 @@
 use super::{files, flip_byte};
 use crate::disk::Checkpoints;
-use crate::error::Result;
+use crate::disk::packs::{Contents, Mender, PageHash};
+use crate::error::{Result, StoreError};
+use bytes::Bytes;
 use std::fs;
 use std::hash::{BuildHasher, RandomState};
+use std::panic::{self, AssertUnwindSafe};
 use std::path::Path;
+use std::sync::Arc;
 use tablestack_replica::Mark;
-use tablestack_tables::Tree;
+use tablestack_tables::{Spool, Sweep, Tree, load_new};
 use tablestack_wire::PartitionId;
 
 type Table = Tree<u32, String>;
@@ -97,7 +101,7 @@ fn any_damage_is_noticed_and_can_be_repaired_from_memory() {
         let (mut checkpoints, table) = first_checkpoint(folder.path());
         harm(folder.path());
         assert!(open(folder.path()).is_err_and(|error| error.is_damage()));
-        checkpoints.distrust();
+        assert!(checkpoints.check_manifest().and(checkpoints.saved().contents.check(drop)).is_err());
         checkpoints.write(&mark(0), &table).unwrap();
         assert_holds(folder.path(), 0, &table);
     }
@@ -129,4 +133,83 @@ fn packs_without_a_manifest_are_kept_until_the_next_checkpoint() {
     checkpoints.write(&mark(1), &table).unwrap();
     assert_eq!(pack_bytes(folder.path()), whole);
     assert_holds(folder.path(), 1, &table);
+}
+
+/// Another replica's latest checkpoint.
+struct Peer(Arc<Contents>);
+
+impl Mender for Peer {
+    fn fetch(&self, page: PageHash) -> Option<Bytes> {
+        self.0.find(page, &mut 0)
+    }
+
+    fn wait_or_give_up(&self, _: u32, error: StoreError) {
+        panic!("{error}");
+    }
+}
+
+/// Also returns the table's rows.
+fn first_checkpoint_evicted(folder: &Path) -> (Checkpoints, Table, Vec<(u32, String)>) {
+    let (checkpoints, mut table) = first_checkpoint(folder);
+    let rows = table.iter().cloned().collect();
+    Sweep::default().step(&mut table, usize::MAX);
+    (checkpoints, table, rows)
+}
+
+/// Sends the latest checkpoint to a replica in `folder`.
+fn send(from: &Checkpoints, folder: &Path) -> Checkpoints {
+    let mut checkpoints = open(folder).unwrap().0;
+    let (mut pages, mut disk) = (from.pages(&mark(0)).unwrap(), checkpoints.receiver());
+    let table: Table = load_new(&mut Spool::new(&mut pages, &mut disk)).unwrap();
+    assert!(table.get(&(ROWS - 1)).is_some(), "a page can be read before its pack is flushed");
+    disk.close().unwrap();
+    let received = pack_bytes(folder);
+    checkpoints.write(&mark(0), &table).unwrap();
+    assert!(pack_bytes(folder) < received + 1_000, "received pages stay where they are");
+    checkpoints
+}
+
+#[test]
+fn a_pack_stays_for_as_long_as_a_snapshot_has_pages_in_it() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut checkpoints, snapshot, rows) = first_checkpoint_evicted(folder.path());
+    checkpoints.write(&mark(1), &Table::default()).unwrap();
+    checkpoints.clear().unwrap();
+    assert!(snapshot.iter().eq(&rows));
+    drop(snapshot);
+    checkpoints.packs().delete_unused().unwrap();
+    assert_eq!(pack_bytes(folder.path()), 0);
+}
+
+#[test]
+fn evicted_pages_are_mended_from_a_replica_that_is_damaged_elsewhere() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (mut checkpoints, table, rows) = first_checkpoint_evicted(folders[0].path());
+    let peer = send(&checkpoints, folders[1].path());
+    flip_byte(&folders[0].path().join("0.pack"), 1_000_000);
+    flip_byte(&folders[0].path().join("1.pack"), 10);
+    flip_byte(&folders[1].path().join("0.pack"), 500_000);
+
+    assert!(checkpoints.saved().contents.check(drop).is_err());
+    checkpoints.write(&mark(1), &table).unwrap();
+    assert_eq!(checkpoints.saved().lost_pages, 1, "the peer does not answer yet");
+    checkpoints.packs().mender.get_or_init(|| Box::new(Peer(peer.saved().contents.clone())));
+    assert!(table.copies_from_floor(0).eq(rows));
+    checkpoints.write(&mark(2), &table).unwrap();
+    assert_eq!(checkpoints.saved().lost_pages, 0);
+    assert_holds(folders[0].path(), 2, &table);
+}
+
+#[test]
+fn a_start_reads_no_page_of_a_large_checkpoint_unless_damage_has_stopped_the_store() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut checkpoints, mut table) = (open(folder.path()).unwrap().0, Table::default());
+    change(&mut table, 0..10 * ROWS, 0);
+    checkpoints.write(&mark(0), &table).unwrap();
+    flip_byte(&folder.path().join("0.pack"), 1_000_000);
+    let (_, loaded) = open(folder.path()).unwrap().1.unwrap();
+    assert_eq!(loaded.get(&0), table.get(&0));
+    assert!(panic::catch_unwind(AssertUnwindSafe(|| loaded.iter().count())).is_err());
+    Checkpoints::check_at_next_start(folder.path()).unwrap();
+    assert!(open(folder.path()).is_err_and(|error| error.is_damage()));
 }

@@ -1,4 +1,4 @@
-//! The follower's end: it builds the database as the pages come, and then completes its blob log.
+//! The follower's end: it writes the pages to packs as they come, and then completes its blob log.
 //!
 //! Its disk may be old, torn or damaged, so the rows alone say what it has. It reads each extent from the
 //! disk, and asks for all that do not match their checksums.
@@ -15,7 +15,7 @@ use std::{iter, thread};
 use tablestack_engine::Database;
 use tablestack_net::Connection;
 use tablestack_replica::{Checkpoint, Mark};
-use tablestack_tables::{LoadError, PageId, Persist, Source};
+use tablestack_tables::{LoadError, Persist, Place, Source, Spool};
 use tablestack_wire::NodeId;
 use tablestack_wire::content::{Address, Extent};
 
@@ -26,8 +26,6 @@ const BATCH_EXTENTS: usize = 16 << 10;
 const NAP: Duration = Duration::from_millis(100);
 /// How long a receiver without room keeps the stream open, since the sender would begin again at once.
 const NO_ROOM_PAUSE: Duration = Duration::from_secs(3);
-/// No pack here has a received page, so the first checkpoint writes them all.
-const FOREIGN_PAGE: PageId = PageId(u64::MAX - 1);
 
 struct Receiver<'a> {
     stream: Stream<'a>,
@@ -71,8 +69,9 @@ impl Receiver<'_> {
             thread::sleep(NAP);
         };
         let Some(mut verified) = self.files.receiving.try_lock() else { return Ok(()) };
-        let database = Arc::new(self.receive_pages()?);
-        let mut room = Room::make(node, self.files, &self.mark, &database, page_bytes)?;
+        let mut room = Room::new(node, &self.mark, page_bytes);
+        let database = Arc::new(self.receive_pages(&mut room)?);
+        room.make_for_blobs(self.files, &self.mark, &database)?;
         self.complete_blob_log(&database, &mut verified, &mut room)?;
         let in_use = Arc::downgrade(&database);
         node.inbox_of(partition)
@@ -97,10 +96,19 @@ impl Receiver<'_> {
         self.stream.send(request)
     }
 
-    fn receive_pages(&mut self) -> Result<Database, Failure> {
+    fn receive_pages(&mut self, room: &mut Room) -> Result<Database, Failure> {
+        let is_for_disk = room.make_for_pages()?;
         self.ask(&Request::Pages)?;
         let mut database = Database::blank(self.stream.node.settings.application);
-        database.load(self)?;
+        if is_for_disk {
+            let mut disk = self.files.checkpoints.lock().receiver();
+            let loaded = database.load(&mut Spool::new(self, &mut disk));
+            disk.close()?;
+            loaded?;
+            room.pages_are_written();
+        } else {
+            database.load(self)?;
+        }
         match self.stream.receive()? {
             Piece::End => Ok(database),
             _ => Err(Failure::Stream("it has too many pages".into())),
@@ -125,7 +133,7 @@ impl Receiver<'_> {
             && !self.stream.node.is_diverged(partition);
         let from = if holds { verified.below } else { Address::default() };
         self.files.unverified.go_back_to(index);
-        for batch in batches(database.content.extents_from(from)) {
+        for batch in batches(database.content.cold_extents_from(from)) {
             let mut missing = self.files.blob_log.missing(&batch)?;
             if !room.take(missing.iter().map(|extent| u64::from(extent.len)).sum())? {
                 missing.drain(..).for_each(|extent| _ = self.files.unverified.want(Gap { extent, index }));
@@ -163,12 +171,12 @@ impl Receiver<'_> {
 }
 
 impl Source for Receiver<'_> {
-    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
+    fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
         match self.stream.receive().map_err(|failure| LoadError::Damaged(failure.to_string()))? {
             Piece::Page(page) => self.page = page,
             _ => return Err(LoadError::Damaged("it ends early".into())),
         }
-        Ok((FOREIGN_PAGE, &self.page))
+        Ok((None, &self.page))
     }
 }
 

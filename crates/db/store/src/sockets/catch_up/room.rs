@@ -20,6 +20,8 @@ use tablestack_wire::cluster::{ReplicaRole, ReplicaStatus};
 /// The other voters are given this long to show that they are a majority.
 const GRACE: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Pages of up to the memory limit divided by this may wait in memory for room on the disk.
+const IN_MEMORY_DIVISOR: u64 = 8;
 
 /// The disk that one transfer has been promised, until this is dropped.
 pub struct Room<'a> {
@@ -28,6 +30,7 @@ pub struct Room<'a> {
     /// The checkpoint's last entry.
     index: u64,
     page_bytes: u64,
+    unwritten_page_bytes: u64,
     /// About how much of the blob log is yet to come.
     blob_log_bytes: u64,
     /// Only the pages fit, and the partition cannot do without this replica.
@@ -35,22 +38,47 @@ pub struct Room<'a> {
 }
 
 impl<'a> Room<'a> {
-    pub fn make(
-        node: &'a Node,
+    pub fn new(node: &'a Node, &Mark { partition, index, .. }: &Mark, page_bytes: u64) -> Room<'a> {
+        let (unwritten_page_bytes, blob_log_bytes) = (page_bytes, 0);
+        Room {
+            node,
+            partition,
+            index,
+            page_bytes,
+            unwritten_page_bytes,
+            blob_log_bytes,
+            is_for_pages_only: false,
+        }
+    }
+
+    /// Returns whether the pages can go to the disk as they come. If not, they are few enough to wait in memory, and
+    /// their rows may then show what can be released.
+    pub fn make_for_pages(&mut self) -> Result<bool, Failure> {
+        if !self.fits() && self.page_bytes <= self.node.settings.memory_limit / IN_MEMORY_DIVISOR {
+            return Ok(false);
+        }
+        self.take(0)?;
+        self.is_for_pages_only = false;
+        Ok(true)
+    }
+
+    pub fn pages_are_written(&mut self) {
+        self.unwritten_page_bytes = 0;
+    }
+
+    pub fn make_for_blobs(
+        &mut self,
         files: &Partition,
         mark: &Mark,
         database: &Database,
-        page_bytes: u64,
-    ) -> Result<Room<'a>, Failure> {
+    ) -> Result<(), Failure> {
         let live: u64 = database.content.extents().map(|extent| u64::from(extent.len)).sum();
-        let Mark { partition, index, .. } = *mark;
-        let mut room =
-            Room { node, partition, index, page_bytes, blob_log_bytes: live, is_for_pages_only: false };
-        if !room.fits() {
-            room.release_dead(files, mark, database)?;
+        self.blob_log_bytes = live;
+        if !self.fits() {
+            self.release_dead(files, mark, database)?;
         }
-        room.blob_log_bytes = live.saturating_sub(files.blob_log.disk_bytes()?);
-        room.take(0).map(|_| room)
+        self.blob_log_bytes = live.saturating_sub(files.blob_log.disk_bytes()?);
+        self.take(0).map(drop)
     }
 
     /// Comes before so many bytes are written to the blob log. Others may have used the room up meanwhile. Returns false if
@@ -64,7 +92,7 @@ impl<'a> Room<'a> {
             self.blob_log_bytes -= bytes;
             return Ok(true);
         }
-        let no_room = Failure::NoRoom(self.page_bytes + mem::take(&mut self.blob_log_bytes));
+        let no_room = Failure::NoRoom(self.unwritten_page_bytes + mem::take(&mut self.blob_log_bytes));
         if self.is_learner() {
             self.node.space.decline(self.partition);
             return Err(no_room);
@@ -120,7 +148,7 @@ impl<'a> Room<'a> {
             false => (free_disk(&self.node.settings.data), untouchable_disk(&self.node.settings)),
         };
         let free = free.map_or(u64::MAX, |free| free.saturating_sub(left));
-        self.node.space.promise(self.partition, self.page_bytes + self.blob_log_bytes, free)
+        self.node.space.promise(self.partition, self.unwritten_page_bytes + self.blob_log_bytes, free)
     }
 
     fn is_learner(&self) -> bool {

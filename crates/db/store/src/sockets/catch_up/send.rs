@@ -26,10 +26,6 @@ pub fn send_checkpoint(node: &Arc<Node>, to: NodeId, mark: Mark) {
             && let Err(failure) = send(node, files, to, &mark)
         {
             tracing::warn!(%partition, "cannot send a checkpoint to store {to}: {failure}");
-            // The follower still needs one, so another will be written.
-            if matches!(failure, Failure::Disk(error) if error.is_damage()) {
-                files.checkpoints.lock().distrust();
-            }
         }
         node.inbox_of(partition).push(Input::CheckpointSent(partition, to));
         Ok(())
@@ -37,9 +33,9 @@ pub fn send_checkpoint(node: &Arc<Node>, to: NodeId, mark: Mark) {
 }
 
 fn send(node: &Node, files: &Partition, to: NodeId, mark: &Mark) -> Result<(), Failure> {
-    let pages = files.checkpoints.lock().pages(mark)?;
+    let pages = files.checkpoints.lock().pages(mark);
     let mut pages = pages.ok_or_else(|| Failure::Stream("it has been replaced".into()))?;
-    let page_bytes = pages.unread_bytes();
+    let page_bytes = pages.bytes();
     let dialing = node.peers.dial(to, Purpose::CatchUp(Offer { mark: mark.clone(), page_bytes }));
     let stream = Stream { node, connection: node.runtime.block_on(dialing).map_err(Failure::Stream)? };
     let pace = Pace::new(&node.settings.replica, &files.logged_bytes, page_bytes);

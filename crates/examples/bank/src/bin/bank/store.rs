@@ -55,6 +55,7 @@ fn settings(folder: &Path, node: NodeId) -> anyhow::Result<Settings> {
         listen: None,
         replica_threads: 1,
         memory_limit: 1 << 30,
+        evict_above: 512 << 20,
         disk_reserve: 64 << 20,
         scrub_rest: Duration::from_secs(3600),
         replica: Config::default(),
