@@ -12,6 +12,7 @@ mod join_order;
 mod memory;
 mod once;
 mod operators;
+mod passes;
 mod pg_catalog;
 mod recursion;
 mod remote;

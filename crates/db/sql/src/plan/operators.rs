@@ -6,6 +6,7 @@
 //! [fragments](super::remote) each reads one stream, and every sort is done where it was written.
 
 use super::ignorance::RowsExec;
+use super::passes::PassesExec;
 use super::remote::{self, RemoteExec};
 use super::scan::ScanExec;
 use super::{recursion, tame};
@@ -100,5 +101,5 @@ fn connect(operator: Plan) -> Result<Plan> {
         }
         Ok(Transformed::yes(rows))
     };
-    operator.map_children(prepare).data()
+    operator.map_children(prepare).data().map(PassesExec::above)
 }
