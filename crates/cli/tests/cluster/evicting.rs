@@ -47,7 +47,7 @@ fn evicted_jobs_and_files_can_be_read_copied_moved_retried_and_removed() {
     let cluster = with_old_job(&[]);
     let results = cluster.run(&["sql", ALL_RESULTS]).ok().text();
     cluster.put("/old/input", b"kept");
-    let reader = json!({"id": "reader", "reads": ["/new/input"], "sim": {}});
+    let reader = json!({"id": "reader", "sim": {"reads": ["/new/input"]}});
     assert_eq!(cluster.with_job("run", "failed", [reader]).code, Some(1));
     eventually("a query reads from the disk", || {
         let before = page_reads(&cluster, "store-1");

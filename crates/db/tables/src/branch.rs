@@ -8,7 +8,7 @@
 //! A branch with a large page is saved as no bundle, so only its other pages can be evicted.
 
 use crate::checkpoint::{Bundle, LoadError, PageId, Sink, Source};
-use crate::page::{Page, UNPACKED_FACTOR};
+use crate::page::{Page, weight};
 use crate::pieces::{load_value, pack, save_value, unpack};
 use crate::sweep::Disuse;
 use crate::unpacking::note_unpacked;
@@ -22,6 +22,8 @@ use tablestack_wire::Format;
 use triomphe::Arc;
 
 pub(crate) const BRANCH_PAGES: usize = 64;
+/// A closed branch does not know how many rows it has.
+const USUAL_PAGE_ROWS: usize = 64;
 /// About how much memory an evicted page takes in an open branch.
 const LISTED_BYTES: usize = 200;
 
@@ -252,7 +254,7 @@ impl<C: Child> Branch<C> {
         if self.0.children.get().is_none()
             && let Some(bundle) = self.bundle()
         {
-            let weight = UNPACKED_FACTOR * bundle.bytes();
+            let weight = weight::<C::Row>(self.count() * USUAL_PAGE_ROWS, bundle.encoded_len());
             *self = Branch::closed(bundle, self.count());
             return weight;
         }

@@ -19,8 +19,8 @@ pub struct PageId(pub u64);
 pub trait OnDisk<Contents>: Any + Debug + Send + Sync {
     fn id(&self) -> PageId;
 
-    /// Its size on the disk, with all the pages of a bundle.
-    fn bytes(&self) -> usize;
+    /// The [`encoded_len`](crate::encoded_len) of the page, or of all the pages of the bundle.
+    fn encoded_len(&self) -> usize;
 
     /// Waits for the disk. A procedure cannot fail halfway, so this returns the right contents or does not return.
     fn read(&self) -> Contents;

@@ -60,7 +60,7 @@ pub use folded::Fold;
 pub use handover::{Peeked, hand_over};
 pub use memory_pages::MemoryPages;
 pub use persist::{Persist, load_new};
-pub use pieces::{load_value, save_value};
+pub use pieces::{encoded_len, load_value, save_value};
 pub use portion::{Portion, View};
 pub use sample::{Sample, Sampler};
 pub use scan::{Rows, Scan};

@@ -2,6 +2,7 @@
 
 use crate::checkpoint::{Bundle, LoadError, OnDisk, PageId, Place, Sink, Source};
 use crate::persist::{Persist, load_new};
+use crate::pieces::encoded_len;
 use bytes::Bytes;
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt::Debug;
@@ -32,7 +33,7 @@ enum Item {
 #[derive(Debug)]
 struct Held<Contents> {
     id: PageId,
-    bytes: usize,
+    encoded_len: usize,
     contents: Contents,
     reads: Arc<AtomicU64>,
 }
@@ -70,10 +71,10 @@ impl MemoryPages {
         Reader { unread: self.latest.clone().into(), page: Bytes::new() }
     }
 
-    fn hold<Contents>(&mut self, contents: Contents, bytes: usize) -> Arc<Held<Contents>> {
+    fn hold<Contents>(&mut self, contents: Contents, encoded_len: usize) -> Arc<Held<Contents>> {
         let id = PageId(NEXT_ID.fetch_add(1, Relaxed));
         self.keepable.insert(id);
-        Arc::new(Held { id, bytes, contents, reads: self.reads.clone() })
+        Arc::new(Held { id, encoded_len, contents, reads: self.reads.clone() })
     }
 
     fn append(&mut self, place: Place) {
@@ -100,8 +101,8 @@ impl<Contents: Clone + Debug + Send + Sync + 'static> OnDisk<Contents> for Held<
         self.id
     }
 
-    fn bytes(&self) -> usize {
-        self.bytes
+    fn encoded_len(&self) -> usize {
+        self.encoded_len
     }
 
     fn read(&self) -> Contents {
@@ -112,7 +113,7 @@ impl<Contents: Clone + Debug + Send + Sync + 'static> OnDisk<Contents> for Held<
 
 impl Sink for MemoryPages {
     fn put(&mut self, bytes: &[u8]) -> Option<Place> {
-        let place: Place = self.hold(Bytes::copy_from_slice(bytes), bytes.len());
+        let place: Place = self.hold(Bytes::copy_from_slice(bytes), encoded_len(bytes));
         self.written += 1;
         self.append(place.clone());
         Some(place)
@@ -132,7 +133,7 @@ impl Sink for MemoryPages {
 
     fn end_bundle(&mut self) -> Option<Bundle> {
         let (outline, places) = self.bundling.take()?;
-        let bytes = outline.len() + places.iter().map(|place| place.bytes()).sum::<usize>();
+        let bytes = places.iter().map(|place| place.encoded_len()).sum::<usize>();
         let bundle: Bundle = self.hold((outline, places), bytes);
         self.latest.push(Item::Bundle(bundle.clone()));
         Some(bundle)

@@ -27,8 +27,6 @@ use triomphe::Arc;
 
 /// No page is empty, so in a checkpoint an empty one announces a large one.
 const LARGE: &[()] = &[];
-/// About how many times more memory rows take than their packed bytes.
-pub(crate) const UNPACKED_FACTOR: usize = 4;
 
 #[derive(Debug)]
 pub(crate) struct Page<T>(Arc<Shared<T>>);
@@ -177,7 +175,7 @@ impl<T: Serialize + DeserializeOwned> Page<T> {
         let Some(packed) = packed else { return (None, MAX_PAGE_BYTES) };
         // The bytes are copied, so that they keep no spare capacity.
         let page = Page::from_packed(Bytes::copy_from_slice(&packed), rows.len());
-        (Some(page), weight::<T>(rows.len(), &packed))
+        (Some(page), weight::<T>(rows.len(), encoded_len(&packed)))
     }
 
     /// If the page is still packed or evicted, returns another such page, and its weight. Unpacking that leaves this one
@@ -185,10 +183,10 @@ impl<T: Serialize + DeserializeOwned> Page<T> {
     pub fn unshared(&self) -> Option<(Self, usize)> {
         let Packed { bytes, len, .. } = self.0.packed.as_ref().filter(|_| self.0.rows.get().is_none())?;
         if let Some(bytes) = bytes {
-            return Some((Page::from_packed(bytes.clone(), *len), weight::<T>(*len, bytes)));
+            return Some((Page::from_packed(bytes.clone(), *len), weight::<T>(*len, encoded_len(bytes))));
         }
         let place = self.0.place()?;
-        let weight = UNPACKED_FACTOR * place.bytes();
+        let weight = weight::<T>(*len, place.encoded_len());
         Some((Page::evicted(place, *len), weight))
     }
 
@@ -281,8 +279,8 @@ fn unpack_rows<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>, LoadError> {
 }
 
 /// About how much memory packed rows take unpacked. What they keep on the heap is about twice as large as its encoding.
-fn weight<T>(rows: usize, packed: &[u8]) -> usize {
-    rows * size_of::<T>() + 2 * encoded_len(packed)
+pub(crate) fn weight<T>(rows: usize, encoded_len: usize) -> usize {
+    rows * size_of::<T>() + 2 * encoded_len
 }
 
 /// A sink or a source that notes the places of all that passes through it.
@@ -360,7 +358,7 @@ impl<T> Shared<T> {
     fn unpack(&self) -> Vec<T> {
         let bytes = self.packed_bytes();
         let rows = self.decode(&bytes);
-        note_unpacked(weight::<T>(rows.len(), &bytes));
+        note_unpacked(weight::<T>(rows.len(), encoded_len(&bytes)));
         rows
     }
 }

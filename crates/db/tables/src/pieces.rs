@@ -109,7 +109,8 @@ pub fn load_with_format<T: DeserializeOwned>(source: &mut dyn Source) -> Result<
     Ok((decode(&encoded, format)?, format))
 }
 
-pub(crate) fn encoded_len(piece: &[u8]) -> usize {
+/// The size of a piece before compression.
+pub fn encoded_len(piece: &[u8]) -> usize {
     head(piece).0
 }
 

@@ -48,7 +48,11 @@ impl Contents {
                 let share = |(number, bytes): (u32, u32)| Ok((pack(number, bytes.into())?, bytes));
                 let shares = bundle.shares.into_iter().map(share).collect::<Result<_>>()?;
                 let records = [page(bundle.records[0])?, page(bundle.records[1])?];
-                items.push(Item::Bundle(Arc::new(StoredBundle { records, shares })));
+                items.push(Item::Bundle(Arc::new(StoredBundle {
+                    records,
+                    shares,
+                    encoded_len: bundle.encoded_len,
+                })));
             }
             items.extend(pages.get(position).copied().map(page).transpose()?.map(Item::Page));
         }

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::{fmt, io, mem};
 use tablestack_tables::PageId;
-use tablestack_wire::codec;
+use tablestack_wire::{Since, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The most packs of one partition that are kept open for reading.
@@ -27,6 +27,9 @@ pub struct PageAddress {
     pub pack: u32,
     pub offset: u32,
     pub hash: PageHash,
+    /// The page's size before compression.
+    #[serde(with = "Since::<12>")]
+    pub encoded_len: u32,
 }
 
 /// What a page holds. Equal rows are packed to equal bytes, so this names the page on every replica.

@@ -23,6 +23,8 @@ pub struct StoredBundle {
     pub records: [StoredPage; 2],
     /// How many bytes of each pack its pages take.
     pub shares: Box<[(Arc<Pack>, u32)]>,
+    /// The size of its pages before compression.
+    pub encoded_len: u32,
 }
 
 /// A [`StoredBundle`] in a manifest.
@@ -30,6 +32,7 @@ pub struct StoredBundle {
 pub struct BundleAddress {
     pub(super) records: [PageAddress; 2],
     pub(super) shares: Vec<(u32, u32)>,
+    pub(super) encoded_len: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,7 +75,7 @@ impl StoredBundle {
             let (pack, _) = self.shares.iter().find(|(pack, _)| pack.number == address.pack)?;
             Some(StoredPage { pack: pack.clone(), address })
         };
-        let opened = codec::decode(&record).ok().and_then(|Record { outline, pages }| {
+        let opened = codec::decode_versioned(&record).ok().and_then(|Record { outline, pages }| {
             Some((outline, pages.into_iter().map(page).collect::<Option<_>>()?))
         });
         opened.ok_or_else(|| StoreError::damaged(&first.pack.path(), "it does not fit the manifest"))
@@ -86,7 +89,11 @@ impl StoredBundle {
 
     pub fn address(&self) -> BundleAddress {
         let shares = self.shares.iter().map(|(pack, bytes)| (pack.number, *bytes)).collect();
-        BundleAddress { records: self.records.each_ref().map(|record| record.address), shares }
+        BundleAddress {
+            records: self.records.each_ref().map(|record| record.address),
+            shares,
+            encoded_len: self.encoded_len,
+        }
     }
 }
 
@@ -95,8 +102,8 @@ impl OnDisk<Bytes> for StoredPage {
         self.address.id()
     }
 
-    fn bytes(&self) -> usize {
-        self.address.hash.len as usize
+    fn encoded_len(&self) -> usize {
+        self.address.encoded_len as usize
     }
 
     fn read(&self) -> Bytes {
@@ -113,8 +120,8 @@ impl OnDisk<(Bytes, Vec<Place>)> for StoredBundle {
         self.records[0].id()
     }
 
-    fn bytes(&self) -> usize {
-        self.packs().map(|(_, bytes)| bytes as usize).sum()
+    fn encoded_len(&self) -> usize {
+        self.encoded_len as usize
     }
 
     fn read(&self) -> (Bytes, Vec<Place>) {

@@ -10,7 +10,7 @@ use std::fs::{File, OpenOptions};
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::Arc;
-use tablestack_tables::{Bundle, Place, Sink};
+use tablestack_tables::{Bundle, Place, Sink, encoded_len};
 use tablestack_wire::codec;
 
 /// A pack takes no more pages once it is this large.
@@ -59,7 +59,12 @@ impl PackWriter {
         let slot = &mut self.outputs[output];
         let output = slot.get_or_insert_with(|| Output { pack: self.packs.begin_pack(), file: None });
         let (pack, offset) = (output.pack.clone(), output.pack.size() as u32);
-        let address = PageAddress { pack: pack.number, offset, hash: PageHash::of(bytes) };
+        let address = PageAddress {
+            pack: pack.number,
+            offset,
+            hash: PageHash::of(bytes),
+            encoded_len: encoded_len(bytes) as u32,
+        };
         pack.tail.write().bytes.extend_from_slice(bytes);
         if pack.size() >= PACK_BYTES {
             self.outcome = slot.take()?.close();
@@ -141,8 +146,9 @@ impl Sink for PackWriter {
 
     fn end_bundle(&mut self) -> Option<Bundle> {
         let (outline, pages) = self.bundling.take()?;
-        let record =
-            codec::encode(&Record { outline, pages: pages.iter().map(|page| page.address).collect() });
+        let (addresses, mut record) = (Vec::from_iter(pages.iter().map(|page| page.address)), Vec::new());
+        let encoded_len = addresses.iter().map(|address| address.encoded_len).sum();
+        codec::encode_versioned_into(&Record { outline, pages: addresses }, &mut record);
         let mut shares: Vec<(Arc<Pack>, u32)> = Vec::new();
         for StoredPage { pack, address } in pages {
             match shares.iter_mut().find(|(other, _)| other.number == pack.number) {
@@ -151,7 +157,7 @@ impl Sink for PackWriter {
             }
         }
         let records = [self.write(0, &record)?, self.write(1, &record)?];
-        let bundle = Arc::new(StoredBundle { records, shares: shares.into() });
+        let bundle = Arc::new(StoredBundle { records, shares: shares.into(), encoded_len });
         self.items.push(Item::Bundle(bundle.clone()));
         Some(bundle)
     }

@@ -80,7 +80,7 @@ fn sparse_packs_are_rewritten_so_the_disk_stays_bounded() {
 fn a_crash_before_the_manifest_is_replaced_leaves_the_last_checkpoint() {
     let folder = tempfile::tempdir().unwrap();
     let (_, mut table) = first_checkpoint(folder.path());
-    fs::write(folder.path().join("1.pack"), "half a pack").unwrap();
+    fs::write(folder.path().join("2.pack"), "half a pack").unwrap();
     fs::write(folder.path().join("manifest.draft"), "half a manifest").unwrap();
     assert_holds(folder.path(), 0, &table);
     change(&mut table, 0..10, 1);
@@ -115,7 +115,7 @@ fn a_sparse_pack_is_merged_only_when_there_is_room() {
     (ROWS / 3..ROWS).for_each(|key| drop(table.remove(&key)));
     for index in 1..=2 {
         checkpoints.write_within(&mark(index), &table, whole / 4).unwrap();
-        assert!((whole..whole + whole / 10).contains(&pack_bytes(folder.path())));
+        assert!(folder.path().join("0.pack").exists() && pack_bytes(folder.path()) < whole + whole / 10);
     }
     checkpoints.write_within(&mark(2), &table, whole / 2).unwrap();
     assert!(pack_bytes(folder.path()) < whole / 2);
