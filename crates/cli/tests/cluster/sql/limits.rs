@@ -337,3 +337,25 @@ fn a_partition_without_a_majority_is_named_and_fails_only_the_queries_that_need_
     cluster.session().await_rows("select count(*) from tasks", "2000");
     cluster.session().await_rows("select distinct stale from replicas", "f");
 }
+
+#[test]
+fn joins_of_tables_that_do_not_fit_in_memory_are_answered() {
+    let cluster = Cluster::start(&["--workers=0", "--sql-memory=8M"]);
+    for (job, ids) in [("a", 0..120_000), ("b", 100_000..200_000)] {
+        cluster.with_job("submit", job, ids.map(|id| json!({"id": format!("{id:060}"), "sim": {}}))).ok();
+    }
+    let [a, b] = ["a", "b"].map(|job| {
+        format!("(select nullif(id, '{:060}') as id from tasks where job = '{job}') {job}", 100_000)
+    });
+    let mut session = cluster.session();
+    for (join, expected) in
+        [("join", "19999|19999"), ("left join", "120000|19999"), ("full join", "200001|99999")]
+    {
+        assert_eq!(
+            session.query(&format!("select count(*), count(b.id) from {a} {join} {b} on a.id = b.id")),
+            expected
+        );
+    }
+    let unmatched = format!("select count(*) from {a} where not exists (select from {b} where a.id = b.id)");
+    assert_eq!(session.query(&unmatched), "100001");
+}
