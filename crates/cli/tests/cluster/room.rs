@@ -40,8 +40,10 @@ const SEEDS: [&str; 3] = ["1", "2", "3"];
 const MEMORY_LIMIT: u64 = 300 << 20;
 /// The limit is 70% of a machine's memory, unless it is given.
 const MACHINE_MEMORY: u64 = MEMORY_LIMIT * 10 / 7;
+/// A store that evicts its rows may never be full. Without eviction it would be before it had this many.
+const TASKS_BEYOND_MEMORY: u64 = 700_000;
 
-/// A cluster that has been given tasks until it refused them.
+/// A cluster that has been given tasks until it refused them, or had more than fit in its memory.
 fn full_cluster(flags: &[&str]) -> Cluster {
     let limit = format!("--memory-limit={MEMORY_LIMIT}");
     let cluster = Cluster::start(&[&["--partitions=6", "--workers=0", &limit], flags].concat());
@@ -57,7 +59,10 @@ fn fill(cluster: &Cluster, seed: &str) {
     let mut generate = Background::start(generate.stdout(Stdio::piped()).stderr(Stdio::null()));
     let mut submit = cluster.command(&["submit", "-", "--name", seed, "--rate=100000"]);
     let _submit = Background::start(submit.stdin(generate.0.stdout.take().unwrap()).stderr(Stdio::null()));
-    eventually("a store is full", || refusals() != before);
+    let saved = || cluster.report(seed).and_then(|report| report["tasks"].as_u64());
+    eventually("a store is full, or has more than fits", || {
+        refusals() != before || saved() > Some(TASKS_BEYOND_MEMORY)
+    });
 }
 
 #[track_caller]
@@ -110,7 +115,7 @@ fn query_everything(cluster: &Cluster, queries: &[&str]) -> Vec<String> {
     queries.iter().map(|query| cluster.run(&["sql", "--format=csv", query]).ok().text()).collect()
 }
 
-/// After a start all pages are packed, which makes room for more.
+/// After a start all pages are evicted, which makes room for more.
 fn cluster_full_of_packed_pages() -> Cluster {
     let cluster = full_cluster(&["--checkpoint-after=1M", "--kept-log=1K"]);
     for seed in &SEEDS[1..] {
