@@ -12,7 +12,7 @@ use std::{iter, thread};
 use tablestack_engine::Database;
 use tablestack_net::Connection;
 use tablestack_replica::{LogState, Mark};
-use tablestack_tables::{LoadError, PageId, Persist, Sink, Source};
+use tablestack_tables::{LoadError, Persist, Place, Sink, Source, Spool};
 use tablestack_wire::backup::{Plan, Saved, Staged, Transfer};
 use tablestack_wire::content::{Address, Segment};
 use tablestack_wire::limits::BLOCK_BYTES;
@@ -96,13 +96,9 @@ impl Sender<'_, '_> {
 }
 
 impl Sink for Sender<'_, '_> {
-    fn put(&mut self, bytes: &[u8]) -> PageId {
+    fn put(&mut self, bytes: &[u8]) -> Option<Place> {
         self.push(Saved::Page(Bytes::copy_from_slice(bytes)));
-        PageId::COPY
-    }
-
-    fn keep(&mut self, _: &[PageId]) -> bool {
-        false
+        None
     }
 }
 
@@ -147,7 +143,10 @@ fn await_closing(node: &Node, partition: PartitionId) -> Result<(), Failure> {
 
 fn stage_replica(stream: &mut Stream, plan: &Plan, mark: &Mark, files: &Partition) -> Result<(), Failure> {
     let mut database = Database::blank(stream.node.settings.application);
-    database.load(&mut Pages { stream, page: Bytes::new() })?;
+    let mut disk = files.checkpoints.lock().receiver();
+    let loaded = database.load(&mut Spool::new(&mut Pages { stream, page: Bytes::new() }, &mut disk));
+    disk.close()?;
+    loaded?;
     database.transplant(plan);
     files.checkpoints.lock().write(mark, &database)?;
     drop(database);
@@ -166,11 +165,11 @@ struct Pages<'a, 'node> {
 }
 
 impl Source for Pages<'_, '_> {
-    fn next_page(&mut self) -> Result<(PageId, &[u8]), LoadError> {
+    fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
         match self.stream.receive().map_err(|failure| LoadError::Damaged(failure.to_string()))? {
             Staged::Page(page) => self.page = page,
             _ => return Err(LoadError::Damaged("it ends early".into())),
         }
-        Ok((PageId::COPY, &self.page))
+        Ok((None, &self.page))
     }
 }
