@@ -25,6 +25,9 @@ pub struct Args {
     /// Let every user of this machine do in it all that your credentials allow
     #[arg(long)]
     allow_other: bool,
+    /// Make each new file its maker's, and let each user do only what the modes allow
+    #[arg(long, requires = "allow_other")]
+    owners: bool,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
@@ -80,6 +83,7 @@ impl Args {
             cache_bytes: (self.cache as usize) << 20,
             read_only,
             allow_other,
+            keeps_owners: self.owners,
             may_write: true,
         })
     }

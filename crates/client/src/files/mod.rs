@@ -10,7 +10,7 @@ mod transact;
 mod write;
 
 pub use list::Entry;
-pub use read::{File, Unreadable};
+pub use read::{File, Tail, Unreadable};
 pub use together::Transaction;
 pub use transact::Staged;
 pub use write::WriteOptions;

@@ -10,9 +10,9 @@ use std::ops::Range;
 use std::time::Duration;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileError;
-use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::limits::{BLOCK_BYTES, MAX_TAIL_BLOCKS};
 use tablestack_protocol::path::any_length;
-use tablestack_protocol::{Path, Refusal, refusals};
+use tablestack_protocol::{PartitionId, Path, Refusal, refusals};
 use tokio::time::Instant;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -35,6 +35,15 @@ pub struct File {
     path: Option<Path>,
     content: Content,
     blocks: Option<Blocks>,
+}
+
+/// What must be sent to [extend](tablestack_protocol::files::FileOp::Extend) a file.
+#[derive(Clone, Copy)]
+pub struct Tail {
+    /// Where the file's whole blocks end.
+    pub start: u64,
+    pub(super) size: u64,
+    pub(super) owner: PartitionId,
 }
 
 impl Files<'_> {
@@ -66,6 +75,15 @@ impl Files<'_> {
 impl File {
     pub fn size(&self) -> u64 {
         self.content.size()
+    }
+
+    /// `None` if a version of `size` bytes must be written whole. So must one that follows content of format 11, which has no hint.
+    pub fn tail(&self, size: u64) -> Option<Tail> {
+        let Content::Large(head) = &self.content else { return None };
+        let (&[owner], Some(_)) = (&head.stripes[..], &head.hint) else { return None };
+        let start = head.size / BLOCK * BLOCK;
+        let fits = start > 0 && size > head.size && size - start <= MAX_TAIL_BLOCKS * BLOCK;
+        fits.then(|| Tail { start, size: size - start, owner })
     }
 
     /// The part of `range` that lies within the file, in memory.

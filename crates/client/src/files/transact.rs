@@ -1,5 +1,6 @@
 //! Transactions of several steps, for callers such as the mount that build a file system's semantics on these files.
 
+use super::read::Tail;
 use super::{Files, WINDOW};
 use crate::content::{Blob, Uploads};
 use crate::{Client, Error, Result};
@@ -13,6 +14,8 @@ use tablestack_protocol::{PartitionId, Path};
 
 /// The bytes of a file that has no name yet.
 pub struct Staged {
+    /// Whether they are only its [`Tail`].
+    pub is_tail: bool,
     client: Client,
     partition: PartitionId,
     content: NewContent,
@@ -50,7 +53,14 @@ impl Files<'_> {
             None => blob.add(&pin!(blocks).try_next().await?.unwrap_or_default()),
         };
         let (client, blob) = (self.0.clone(), blob.into_bytes());
-        Ok(Staged { client, partition, content, blob, _uploads: uploads })
+        Ok(Staged { is_tail: false, client, partition, content, blob, _uploads: uploads })
+    }
+
+    /// Like [`stage`](Files::stage), for the blocks that are to extend a file.
+    pub async fn stage_tail(self, tail: Tail, blocks: impl Stream<Item = Result<Bytes>>) -> Result<Staged> {
+        let (client, partition, uploads) = (self.0.clone(), tail.owner, Uploads::new(self.0, tail.owner));
+        let content = uploads.write(blocks, Some(tail.size), WINDOW).await?;
+        Ok(Staged { is_tail: true, client, partition, content, blob: Bytes::new(), _uploads: Some(uploads) })
     }
 
     /// Deletes a directory only if it is empty, atomically.

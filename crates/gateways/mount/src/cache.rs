@@ -28,7 +28,7 @@ pub struct Version {
     pub stamped_at: Time,
     pub appends: Appends,
     pub was_saved_under_lock: bool,
-    file: File,
+    pub file: File,
 }
 
 impl Version {

@@ -55,8 +55,16 @@ impl Directory {
         *times = Some(DirectoryTimes { modified_at: now, changed_at: now, ..times.unwrap_or_default() });
     }
 
+    /// Moves the time of change, and sets that of modification if one is given.
+    pub async fn note_change(&self, volume: &Volume, modified_at: Option<Time>) -> Result<()> {
+        if modified_at.is_none() {
+            self.record(volume, None).await?;
+        }
+        self.record(volume, Some(modified_at.unwrap_or(self.times().0))).await
+    }
+
     /// Lists the directory and records its times, with `set_to` as that of modification.
-    pub async fn record(&self, volume: &Volume, set_to: Option<Time>) -> Result<()> {
+    async fn record(&self, volume: &Volume, set_to: Option<Time>) -> Result<()> {
         let (client, directory) = (&volume.client, self.inode);
         let recorded = async { Ok(client.read(directory.maker(), GetDirectoryTimes { directory }).await?) };
         let (recorded, found) = tokio::try_join!(recorded, self.survey(volume))?;

@@ -20,6 +20,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::{fs, io};
 use tablestack_client::Result;
+use tablestack_client::files::Tail;
 use tempfile::TempPath;
 
 pub struct Draft {
@@ -29,12 +30,36 @@ pub struct Draft {
     /// gone after another machine's, which this draft never shows.
     pub saved: u64,
     shared: u64,
+    /// The draft has the bytes of `base` up to here, even where they are local.
+    unchanged: u64,
     local: Option<fs::File>,
 }
 
 impl Draft {
     pub fn new(base: Arc<Version>) -> Draft {
-        Draft { size: base.size(), saved: base.size(), shared: base.size(), base, local: None }
+        Draft {
+            size: base.size(),
+            saved: base.size(),
+            shared: base.size(),
+            unchanged: base.size(),
+            base,
+            local: None,
+        }
+    }
+
+    /// Takes another version as the base, which has the same bytes as far as the draft has none of its own.
+    pub fn rest_on(&mut self, base: Arc<Version>) {
+        (self.base, self.unchanged) = (base, self.shared);
+    }
+
+    /// The base has just been made of this draft.
+    pub fn note_same_as_base(&mut self) {
+        self.unchanged = self.base.size();
+    }
+
+    /// From where on the bytes up to `end` must be sent, if they can extend the base.
+    pub fn tail(&self, end: u64) -> Option<Tail> {
+        self.base.file.tail(end).filter(|tail| tail.start <= self.unchanged)
     }
 
     pub async fn read(&self, volume: &Volume, offset: u64, len: u64) -> Result<Vec<u8>> {
@@ -49,21 +74,26 @@ impl Draft {
         Ok(bytes)
     }
 
-    /// The bytes up to `end`.
-    pub fn blocks<'a>(&'a self, volume: &'a Volume, end: u64) -> impl Stream<Item = Result<Bytes>> + 'a {
+    pub fn blocks<'a>(
+        &'a self,
+        volume: &'a Volume,
+        Range { start, end }: Range<u64>,
+    ) -> impl Stream<Item = Result<Bytes>> + 'a {
         let read =
             move |start| async move { Ok(self.read(volume, start, BLOCK.min(end - start)).await?.into()) };
-        stream::iter((0..end).step_by(BLOCK as usize)).then(read)
+        stream::iter((start..end).step_by(BLOCK as usize)).then(read)
     }
 
     pub async fn write(&mut self, volume: &Volume, offset: u64, bytes: &[u8]) -> Result<()> {
         self.fetch_from(volume, offset).await?;
+        self.unchanged = self.unchanged.min(offset);
         self.local(volume)?.write_all_at(bytes, offset)?;
         self.size = self.size.max(offset + bytes.len() as u64);
         Ok(())
     }
 
     pub fn resize(&mut self, volume: &Volume, size: u64) -> Result<()> {
+        self.unchanged = self.unchanged.min(size);
         let (kept, local) = (self.size.min(size), self.local(volume)?);
         // What a failed write has left beyond the end must not come to light.
         local.set_len(kept).and_then(|()| local.set_len(size))?;

@@ -14,8 +14,9 @@ use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use std::collections::HashMap;
 use std::sync::Arc;
-use tablestack_protocol::files::FileOp;
+use tablestack_protocol::files::{FileOp, Node};
 use tablestack_protocol::limits::CALL_BYTES;
+use tablestack_protocol::unix::{Attributes, Special};
 use tablestack_protocol::{Inode, Name, Path, Time};
 
 pub struct Entry {
@@ -25,6 +26,10 @@ pub struct Entry {
     /// `None` for the root, and once it has been removed from here.
     place: Mutex<Option<ChildName>>,
     pub kind: Kind,
+    /// A link or a pipe is otherwise an empty file, which Linux never asks the mount to open.
+    pub special: Option<Special>,
+    /// As the cluster last gave them.
+    pub saved_attributes: Mutex<Attributes>,
 }
 
 pub enum Kind {
@@ -37,6 +42,23 @@ pub enum Kind {
 pub struct ChildName {
     pub parent: Arc<Entry>,
     pub name: Name,
+}
+
+/// A change to an entry's attributes and time.
+#[derive(Clone, Copy, Default)]
+pub struct Setting {
+    pub attributes: Attributes,
+    /// The time of modification. `Some(None)` is the present.
+    pub time: Option<Option<Time>>,
+}
+
+impl Setting {
+    pub fn steps(self, path: &Path) -> impl Iterator<Item = FileOp> + use<> {
+        let attributes = (self.attributes != Attributes::default()).then(|| self.attributes.into());
+        let time = self.time.map(|at| FileOp::SetTime { path: path.clone(), at });
+        time.into_iter()
+            .chain(attributes.map(|attributes| FileOp::SetAttributes { path: path.clone(), attributes }))
+    }
 }
 
 impl Entry {
@@ -97,7 +119,7 @@ impl ChildName {
         self.path()?.as_str().parse().map_err(|_| Errno::ENAMETOOLONG.into())
     }
 
-    fn key(&self) -> (INodeNo, Name) {
+    pub fn key(&self) -> (INodeNo, Name) {
         (self.parent.number, self.name.clone())
     }
 }
@@ -113,8 +135,14 @@ pub struct Entries {
 impl Entries {
     pub fn new() -> Entries {
         let kind = Kind::Directory(Directory::new(Inode::ROOT, Time::default()));
-        let root =
-            Arc::new(Entry { number: INodeNo::ROOT, identity: Inode::ROOT, place: Mutex::new(None), kind });
+        let root = Arc::new(Entry {
+            number: INodeNo::ROOT,
+            identity: Inode::ROOT,
+            place: Mutex::new(None),
+            kind,
+            special: None,
+            saved_attributes: Mutex::default(),
+        });
         let by_number = HashMap::from([(INodeNo::ROOT, (root, 1))]);
         Entries { by_number, by_place: HashMap::new(), last_number: INodeNo::ROOT.0 }
     }
@@ -138,10 +166,17 @@ impl Entries {
 
     /// Makes an entry that Linux is about to be told of. One that was at its place can still be used by
     /// whoever has it open.
-    pub fn add(&mut self, place: &ChildName, identity: Inode, kind: Kind) -> Arc<Entry> {
+    pub fn add(&mut self, place: &ChildName, node: &Node, kind: Kind) -> Arc<Entry> {
         self.last_number += 1;
         let number = INodeNo(self.last_number);
-        let entry = Arc::new(Entry { number, identity, place: Mutex::new(Some(place.clone())), kind });
+        let entry = Arc::new(Entry {
+            number,
+            identity: node.first_version(),
+            place: Mutex::new(Some(place.clone())),
+            kind,
+            special: node.special().cloned(),
+            saved_attributes: Mutex::new(node.attributes()),
+        });
         self.by_place.entry(place.key()).or_default().push(entry.clone());
         self.tell(entry)
     }

@@ -6,12 +6,12 @@
 //! as in NFS.
 //!
 //! - `requests` takes what Linux asks, and answers.
-//! - `names` looks up, makes, moves and removes names, and `entries` holds those that Linux knows.
+//! - `names` looks up, makes, moves and removes names, and `entries` holds those that Linux knows. `walks` saves round trips.
 //! - `file` is one file: opening, writing and closing it, and `file::saving` makes its next version. Its bytes are in
 //!   its `draft`, or in the `cache`.
 //! - `locks` are those of `flock` and `fcntl`, which the mount holds in the cluster under a `lease`.
 //! - `process` reads what `/proc` says of a caller, and `accounts` tells workers whether their tasks' writes are saved.
-//! - `attributes` and `directory_times` are what `stat` says, and `errors` chooses each errno.
+//! - `attributes` and `directory_times` are what `stat` says, `permissions` what modes allow, and `errors` chooses each errno.
 
 mod accounts;
 mod attributes;
@@ -24,8 +24,10 @@ mod file;
 mod lease;
 mod locks;
 mod names;
+mod permissions;
 mod process;
 mod requests;
+mod walks;
 
 use accounts::Accounts;
 use cache::Cache;
@@ -44,6 +46,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use tablestack_client::Client;
 use tablestack_protocol::{Inode, Time};
 use tokio::sync::RwLock;
+use walks::Walks;
 
 pub struct Settings {
     /// Where drafts are kept.
@@ -53,6 +56,8 @@ pub struct Settings {
     pub read_only: bool,
     /// Lets every user of the machine use it, with the rights of whoever mounted it.
     pub allow_other: bool,
+    /// Makes each new name its maker's, and tells owners from other users.
+    pub keeps_owners: bool,
     /// Whether the credentials may write files.
     pub may_write: bool,
 }
@@ -64,6 +69,8 @@ struct Volume {
     /// A random number, which tells this mount's saves from others'.
     id: u64,
     may_write: bool,
+    keeps_owners: bool,
+    walks: Walks,
     scratch: PathBuf,
     cache: Cache,
     entries: Mutex<Entries>,
@@ -108,7 +115,7 @@ pub struct Unsaved(Arc<Volume>);
 impl Mount {
     /// Requests will be answered on the present runtime.
     pub fn new(client: Client, folder: &Path, settings: Settings) -> io::Result<Mount> {
-        let Settings { scratch, cache_bytes, read_only, allow_other, may_write } = settings;
+        let Settings { scratch, cache_bytes, read_only, allow_other, keeps_owners, may_write } = settings;
         let (cache, entries) = (Cache::new(cache_bytes), Mutex::new(Entries::new()));
         let (paths, answering, locks, editors, notifier, saves, files_opened, losses) = Default::default();
         let volume = Arc::new_cyclic(|itself| Volume {
@@ -117,6 +124,8 @@ impl Mount {
             id: client.random(),
             client,
             may_write,
+            keeps_owners,
+            walks: Walks::default(),
             editors,
             backlog: Backlog::default(),
             refusals: Mutex::default(),

@@ -4,9 +4,10 @@
 //! missing parents, which a file system must not. So each transaction first looks whether the directory is there.
 
 use crate::Volume;
+use crate::attributes::{USUAL_MODE, type_of_file};
 use crate::cache::Version;
 use crate::directory_times::Directory;
-use crate::entries::{ChildName, Entry, Kind};
+use crate::entries::{ChildName, Entry, Kind, Setting};
 use crate::errors::{Failure, Result, unless_stale};
 use crate::file::{File, Locked, STALL};
 use crate::process::Thread;
@@ -17,7 +18,8 @@ use std::time::Instant;
 use tablestack_client::Error;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Node};
-use tablestack_protocol::{Inode, Name, Path, Time};
+use tablestack_protocol::unix::{Attributes, Special};
+use tablestack_protocol::{Inode, Name, Path};
 
 impl Volume {
     pub async fn look_up(&self, place: &ChildName) -> Result<Arc<Entry>> {
@@ -36,8 +38,8 @@ impl Volume {
                 let behind: Vec<_> = behind.cloned().collect();
                 if behind.is_empty() || has_saved_appends {
                     return Ok(match known.into_iter().rfind(|entry| entry.shows(&node)) {
-                        Some(entry) => entries.tell(entry.with_time_of(&node)),
-                        None => entries.add(place, node.first_version(), self.kind_of(&path, &node, None)),
+                        Some(entry) => entries.tell(entry.refreshed(&node)),
+                        None => entries.add(place, &node, self.kind_of(&path, &node, None)),
                     });
                 }
                 behind
@@ -102,8 +104,9 @@ impl Volume {
     pub async fn list(&self, directory: &Entry) -> Result<Vec<(Name, FileType, Inode)>> {
         // Programs take `ENOENT` for the end of a listing.
         let path = directory.path().map_err(|_| Errno::ESTALE)?;
-        let kind =
-            |node: &Node| if node.is_directory() { FileType::Directory } else { FileType::RegularFile };
+        let kind = |node: &Node| {
+            if node.is_directory() { FileType::Directory } else { type_of_file(node.special()) }
+        };
         let entries = self.client.files().list_found(&path, directory.identity);
         let parent = directory.place().map_or(Inode::ROOT, |place| place.parent.identity);
         let dots = [(".", directory.identity), ("..", parent)]
@@ -113,20 +116,46 @@ impl Volume {
         listed.map_err(|error| Failure::from(error).or_stale())
     }
 
-    pub async fn make_directory(&self, thread: Thread, place: &ChildName) -> Result<Arc<Entry>> {
-        self.make(thread, place, |path| FileOp::MakeDirectory { path, existing_ok: false }).await
+    pub async fn make_directory(
+        &self,
+        thread: Thread,
+        place: &ChildName,
+        attributes: Attributes,
+    ) -> Result<Arc<Entry>> {
+        self.make(thread, place, attributes, |path| FileOp::MakeDirectory { path, existing_ok: false }).await
     }
 
-    /// Unless it is `exclusive`, a file that another machine has just made will do.
-    pub async fn make_file(&self, thread: Thread, place: &ChildName, exclusive: bool) -> Result<Arc<Entry>> {
+    pub async fn make_special(
+        &self,
+        thread: Thread,
+        place: &ChildName,
+        attributes: Attributes,
+        special: Special,
+    ) -> Result<Arc<Entry>> {
+        self.make(thread, place, attributes, |path| FileOp::MakeSpecial { path, special: special.into() })
+            .await
+    }
+
+    /// Unless it is `exclusive`, a file that another machine has just made will do. Also returns whether the file is new.
+    pub async fn make_file(
+        &self,
+        thread: Thread,
+        place: &ChildName,
+        attributes: Attributes,
+        exclusive: bool,
+    ) -> Result<(Arc<Entry>, bool)> {
         match self
-            .make(thread, place, |path| FileOp::Write { path, content: NewContent::Empty, replace: false })
+            .make(thread, place, attributes, |path| FileOp::Write {
+                path,
+                content: NewContent::Empty,
+                replace: false,
+            })
             .await
         {
             Err(failure) if !exclusive && matches!(failure.refusal(), Some(FileError::Exists(_))) => {
-                self.look_up(place).await
+                Ok((self.look_up(place).await?, false))
             }
-            made => made,
+            made => Ok((made?, true)),
         }
     }
 
@@ -190,19 +219,19 @@ impl Volume {
         Ok(())
     }
 
-    /// Sets an entry's time to `at`, or to the present if that is `None`. Returns the changed node.
-    pub async fn set_time(&self, thread: Thread, entry: &Entry, at: Option<Time>) -> Result<Node> {
+    /// Returns the changed node.
+    pub async fn set(&self, thread: Thread, entry: &Entry, setting: Setting) -> Result<Node> {
         let _paths = self.paths.read().await;
         let (path, mut inode) = (entry.path()?, entry.version());
         loop {
-            let ops = vec![
-                FileOp::Expect { path: path.clone(), inode },
-                FileOp::SetTime { path: path.clone(), at },
-                FileOp::Stat { path: path.clone() },
-            ];
+            let ops = set_and_stat(FileOp::Expect { path: path.clone(), inode }, setting, &path);
             match self.fenced(thread, ops, |ops| self.client.files().transact(&path, ops)).await {
                 Err(failure) if failure.was_replaced() => inode = self.newest(entry).await?.1.inode,
-                found => return Ok(found.map_err(Failure::or_stale)?.ok_or(Errno::EIO)?),
+                found => {
+                    let node = found.map_err(Failure::or_stale)?.ok_or(Errno::EIO)?;
+                    *entry.saved_attributes.lock() = node.attributes();
+                    return Ok(node);
+                }
             }
         }
     }
@@ -211,14 +240,18 @@ impl Volume {
         &self,
         thread: Thread,
         place: &ChildName,
+        attributes: Attributes,
         op: impl FnOnce(Path) -> FileOp,
     ) -> Result<Arc<Entry>> {
         self.await_backlog(thread, None).await?;
         let _paths = self.paths.read().await;
         let path = place.new_path()?;
-        let ops = vec![op(path.clone()), FileOp::Stat { path: path.clone() }];
+        // The usual mode takes no room in the row.
+        let attributes =
+            Attributes { mode: attributes.mode.filter(|&mode| mode != USUAL_MODE), ..attributes };
+        let ops = set_and_stat(op(path.clone()), Setting { attributes, time: None }, &path);
         let node = self.transact(thread, &[place], ops).await?.pop().flatten().ok_or(Errno::EIO)?;
-        Ok(self.entries.lock().add(place, node.inode, self.kind_of(&path, &node, Some(Instant::now()))))
+        Ok(self.entries.lock().add(place, &node, self.kind_of(&path, &node, Some(Instant::now()))))
     }
 
     async fn remove(&self, thread: Thread, place: &ChildName, removal: Vec<FileOp>) -> Result<()> {
@@ -291,4 +324,8 @@ impl Volume {
             false => Kind::File(File::new(Version::new(&self.client, path, node), saved_at).into()),
         }
     }
+}
+
+fn set_and_stat(first: FileOp, setting: Setting, path: &Path) -> Vec<FileOp> {
+    [first].into_iter().chain(setting.steps(path)).chain([FileOp::Stat { path: path.clone() }]).collect()
 }

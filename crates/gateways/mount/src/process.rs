@@ -45,6 +45,12 @@ impl Thread {
         field(&self.read(&format!("task/{}/io", self.0))?, "syscw:")
     }
 
+    /// Whether this is one of the thread's supplementary groups.
+    pub fn is_in_group(self, group: u32) -> bool {
+        let status = self.read("status").unwrap_or_default();
+        text_field(&status, "Groups:").is_some_and(|all| all.split(' ').any(|it| it.parse() == Ok(group)))
+    }
+
     pub fn has_ended(self) -> bool {
         self != Thread::UNKNOWN && self.ids().is_none()
     }

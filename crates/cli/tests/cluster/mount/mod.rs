@@ -8,6 +8,7 @@ mod locking;
 mod saving;
 mod sharing;
 mod tasks;
+mod tools;
 
 use crate::driving::Background;
 use crate::harness::{Cluster, Outcome, STORES, eventually, noise, report_untested};

@@ -213,12 +213,8 @@ def buried():
 def unsupported():
     file, other = HERE / "file", HERE / "other"
     file.write_text("text")
-    fails(errno.EPERM, os.symlink, "file", other)
+    fails(errno.EILSEQ, os.symlink, b"\xff", other)
     fails(errno.EPERM, os.link, file, other)
-    fails(errno.EPERM, os.mkfifo, other)
-    fails(errno.EPERM, os.chown, file, os.geteuid() + 1, -1)
-    fails(errno.EPERM, os.chmod, file, 0o444)
-    fails(errno.EPERM, os.utime, HERE)
     fails(errno.EINVAL, os.utime, file, (-1, -1))
     fails(errno.ENOTSUP, os.setxattr, file, "user.colour", b"red")
     fails(errno.ENOTSUP, os.getxattr, file, "user.colour")

@@ -144,7 +144,7 @@ impl Locked<'_> {
     pub(super) fn rest_on(&mut self, version: Arc<Version>) {
         let mut status = self.status.lock();
         (status.version, status.saved_at) = (version.id, Some(Instant::now()));
-        self.state.draft.base = version;
+        self.state.draft.rest_on(version);
     }
 
     /// Whether a read or write of these bytes failed because its version was replaced, and may now be tried again. The

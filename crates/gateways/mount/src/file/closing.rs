@@ -222,8 +222,14 @@ impl Locked<'_> {
         }
         if !self.state.is_open() {
             let base = self.state.draft.base.clone();
-            *status =
-                Status { signature: None, size: base.size(), change: None, has_failed: false, ..*status };
+            *status = Status {
+                signature: None,
+                size: base.size(),
+                change: None,
+                has_failed: false,
+                unsaved_attributes: Default::default(),
+                ..*status
+            };
             self.drop_fence();
             *self.state = State::new(base);
         }

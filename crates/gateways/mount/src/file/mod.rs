@@ -18,7 +18,7 @@ pub use due::STALL;
 use crate::Volume;
 use crate::cache::Version;
 use crate::draft::Draft;
-use crate::entries::Entry;
+use crate::entries::{Entry, Setting};
 use crate::errors::{Failure, Result};
 use crate::lease::Fence;
 use crate::process::Thread;
@@ -34,6 +34,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 use tablestack_protocol::Time;
+use tablestack_protocol::unix::Attributes;
 use tempfile::TempPath;
 use tokio::sync::{RwLock, RwLockWriteGuard};
 
@@ -119,6 +120,7 @@ impl File {
             has_stale_pages: false,
             looked_at: Instant::now(),
             change: None,
+            unsaved_attributes: Attributes::default(),
             has_failed: false,
             saved_at,
         };
@@ -286,17 +288,27 @@ impl Locked<'_> {
         Ok(())
     }
 
-    /// Sets the file's time to `at`, or to the present if that is `None`.
-    pub async fn set_time(&mut self, thread: Thread, at: Option<Time>) -> Result<()> {
-        let times = if self.state.has_save_to_come() || self.entry.is_removed() {
-            self.state.time = at;
-            (at.unwrap_or(self.volume.date()), self.volume.date())
-        } else {
-            let node = self.volume.set_time(thread, self.entry, at).await?;
-            (node.created_at, node.changed_at())
-        };
+    /// What is set in the middle of writing a file, as `tar` and `cp -a` do, is saved with its bytes.
+    pub async fn set(&mut self, thread: Thread, mut setting: Setting) -> Result<()> {
+        let (is_removed, now) = (self.entry.is_removed(), self.volume.date());
+        if !self.state.has_save_to_come() && !is_removed {
+            let node = self.volume.set(thread, self.entry, setting).await?;
+            let mut status = self.status.lock();
+            (status.time, status.changed_at) = (node.created_at, node.changed_at());
+            return Ok(());
+        }
+        let time = setting.time.take();
+        // Anybody but a writer has no `close` to come, which would tell of a failure.
+        let is_put_off = is_removed || self.state.writers.values().any(|writer| writer.opener == thread);
+        if !is_put_off && (Attributes { accessed_at: None, ..setting.attributes }) != Attributes::default() {
+            self.volume.set(thread, self.entry, setting).await?;
+        }
         let mut status = self.status.lock();
-        (status.time, status.changed_at) = times;
+        (status.unsaved_attributes, status.changed_at) =
+            (setting.attributes.over(status.unsaved_attributes), now);
+        if let Some(at) = time {
+            (self.state.time, status.time) = (at, at.unwrap_or(now));
+        }
         Ok(())
     }
 

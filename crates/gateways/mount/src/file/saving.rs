@@ -11,6 +11,7 @@ use super::status::{Change, Status};
 use super::{Changes, Locked, appends};
 use crate::cache::{BLOCK, Version};
 use crate::draft::Draft;
+use crate::entries::Setting;
 use crate::errors::{Failure, Result};
 use crate::process::Thread;
 use fuser::Errno;
@@ -22,6 +23,7 @@ use tablestack_client::Error;
 use tablestack_client::files::Staged;
 use tablestack_protocol::Time;
 use tablestack_protocol::files::{Appends, FileError, FileOp};
+use tablestack_protocol::unix::Attributes;
 
 /// A save that has lost a race waits up to this long, times the races lost, so that one of them wins.
 const BACK_OFF: Duration = Duration::from_millis(4);
@@ -95,7 +97,7 @@ impl Locked<'_> {
     }
 
     async fn race_to_save(&mut self, change: Change, end: u64, due: &mut Due) -> Result<()> {
-        let mut races = 0;
+        let (mut races, mut may_extend) = (0, true);
         loop {
             let state = &self.state;
             let looks =
@@ -103,9 +105,12 @@ impl Locked<'_> {
             let newest = if looks { self.newest().await? } else { state.draft.base.clone() };
             due.note_progress(self.volume.now());
             if !self.has_work(change, end, &newest, *due)? {
-                return Ok(());
+                return self.save_attributes().await;
             }
-            match self.try_to_save(change, end, newest, due, looks).await {
+            match self.try_to_save(change, end, newest, due, looks, may_extend).await {
+                Err(failure) if matches!(failure.refusal(), Some(FileError::NotExtensible(_))) => {
+                    may_extend = false
+                }
                 Err(failure) if failure.is(FileError::TooLate) => self.state.fence.renew().await?,
                 // Another version has come, or a directory has moved. The next look tells which.
                 Err(failure @ Failure::Cluster(_)) if failure.is_stale() => {
@@ -116,6 +121,16 @@ impl Locked<'_> {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Saves what was to be saved with the bytes, when those need no save.
+    async fn save_attributes(&mut self) -> Result<()> {
+        let attributes = self.status.lock().unsaved_attributes;
+        if attributes != Attributes::default() {
+            self.volume.set(Thread::UNKNOWN, self.entry, Setting { attributes, time: None }).await?;
+            self.status.lock().unsaved_attributes = Attributes::default();
+        }
+        Ok(())
     }
 
     /// Whether anything is left to save. Fails with `ESTALE` if the draft must not follow `newest`.
@@ -164,6 +179,7 @@ impl Locked<'_> {
         newest: Arc<Version>,
         due: &mut Due,
         has_looked: bool,
+        may_extend: bool,
     ) -> Result<()> {
         let (volume, draft, path) = (self.volume, &self.state.draft, self.entry.last_path());
         self.state.fence.step()?;
@@ -175,13 +191,19 @@ impl Locked<'_> {
             Change::Rewritten => None,
         };
         let (sent, size) = rebased.as_ref().map_or((draft, end), |rebased| (rebased, rebased.size));
-        let blocks = sent.blocks(volume, size).inspect(|_| due.note_progress(volume.now()));
-        let staged = volume.client.files().stage(&path, size, blocks).await?;
+        let tail = sent.tail(size).filter(|_| may_extend && sent.base.id == newest.id);
+        let blocks = sent.blocks(volume, tail.map_or(0, |tail| tail.start)..size);
+        let blocks = blocks.inspect(|_| due.note_progress(volume.now()));
+        let staged = match tail {
+            Some(tail) => volume.client.files().stage_tail(tail, blocks).await?,
+            None => volume.client.files().stage(&path, size, blocks).await?,
+        };
         due.note_progress(volume.now());
 
         // To name one version would have a rewrite lose to a busy writer for ever, and send all its bytes each time.
         let over_any = !due.is_overtaken_by(&newest, volume.now())
             && change == Change::Rewritten
+            && tail.is_none()
             && (has_looked || size > BLOCK)
             && !due.is_late(volume.now());
         let count = volume.saves.fetch_add(2, Ordering::Relaxed) % (1 << appends::COUNTER_BITS);
@@ -223,10 +245,15 @@ impl Locked<'_> {
                 change == Change::Edited,
             ),
         }));
+        let setting = Setting { attributes: self.status.lock().unsaved_attributes, time: time.map(Some) };
+        let is_tail = staged.is_tail;
         let ops = |content| {
-            ops.push(FileOp::Write { path: path.clone(), content, replace: true });
+            ops.push(match is_tail {
+                true => FileOp::Extend { path: path.clone(), content },
+                false => FileOp::Write { path: path.clone(), content, replace: true },
+            });
             ops.push(FileOp::Sign { path: path.clone(), signature, appends });
-            ops.extend(time.map(|at| FileOp::SetTime { path: path.clone(), at: Some(at) }));
+            ops.extend(setting.steps(&path));
             ops.push(FileOp::Stat { path: path.clone() });
             ops
         };
@@ -238,10 +265,14 @@ impl Locked<'_> {
         let node = linked?.ok_or(Errno::EIO)?;
         let version = Version::new(&self.volume.client, &path, &node);
         self.took_effect(&attempt, version.clone());
-        if attempt.is_rebased && attempt.change == Change::Edited {
+        if !attempt.is_rebased {
+            self.state.draft.note_same_as_base();
+        } else if attempt.change == Change::Edited {
             self.show(version);
         }
+        *self.entry.saved_attributes.lock() = node.attributes();
         let mut status = self.status.lock();
+        status.unsaved_attributes = Attributes::default();
         (status.time, status.changed_at) = (node.created_at, node.changed_at());
         Ok(())
     }

@@ -4,6 +4,7 @@ use crate::entries::Entry;
 use std::sync::Arc;
 use std::time::Instant;
 use tablestack_protocol::files::{Node, VersionId};
+use tablestack_protocol::unix::Attributes;
 use tablestack_protocol::{Inode, Time};
 
 #[derive(Clone, Copy)]
@@ -15,6 +16,8 @@ pub struct Status {
     pub size: u64,
     pub time: Time,
     pub changed_at: Time,
+    /// What a writer has set, and its next save will record.
+    pub unsaved_attributes: Attributes,
     /// `None` if all is saved.
     pub change: Option<Change>,
     /// Whether the cluster has refused the changes for good. The draft is then only for those who have it open.
@@ -53,7 +56,8 @@ impl Entry {
         !status.has_failed && (status.version == VersionId::of(node) || is_own)
     }
 
-    pub fn with_time_of(self: Arc<Entry>, node: &Node) -> Arc<Entry> {
+    pub fn refreshed(self: Arc<Entry>, node: &Node) -> Arc<Entry> {
+        *self.saved_attributes.lock() = node.attributes();
         if let Ok(file) = self.file() {
             let mut status = file.status.lock();
             (status.is_nameless, status.looked_at) = (false, Instant::now());

@@ -18,14 +18,17 @@ impl Filesystem for Requests {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let place = self.place(parent, name);
+        let place = self.entry_for(request, parent, SEARCH).and_then(|_| self.place(parent, name));
+        if let Some(entry) = place.as_ref().ok().and_then(|it| self.volume.go_on(Thread(request.pid()), it)) {
+            return introduce(&entry, reply);
+        }
         answer!(
             self,
             request,
             reply,
             |volume, thread| {
                 volume.await_directory_locks(thread).await?;
-                volume.look_up(&place?).await
+                volume.walk_to(thread, &place?).await
             },
             |entry| introduce(&entry, reply)
         )
@@ -62,18 +65,20 @@ impl Filesystem for Requests {
     #[rustfmt::skip]
     fn setattr(
         &self, request: &Request, number: INodeNo, mode: Option<u32>, user: Option<u32>, group: Option<u32>,
-        size: Option<u64>, _: Option<TimeOrNow>, time: Option<TimeOrNow>, _: Option<SystemTime>,
+        size: Option<u64>, accessed: Option<TimeOrNow>, time: Option<TimeOrNow>, _: Option<SystemTime>,
         handle: Option<FileHandle>, _: Option<SystemTime>, _: Option<SystemTime>, _: Option<SystemTime>,
         _: Option<BsdFileFlags>, _: bool, reply: ReplyAttr,
     ) {
-        let changes = Changes { mode, user, group, size, time, handle };
-        let entry = self.entry(number);
+        let mode = mode.map(|mode| mode as u16 & 0o7777);
+        let mut changes = Changes { mode, user, group, size, accessed, time, handle };
+        let (entry, user) = (self.entry(number), self.user(request));
         answer!(
             self,
             request,
             reply,
             |volume, thread| {
                 let entry = entry?;
+                user.vet(&entry, &mut changes)?;
                 volume.change(thread, &entry, changes).await.map(|()| entry.attributes())
             },
             |attributes| reply.attr(&Duration::ZERO, &attributes)
@@ -82,43 +87,64 @@ impl Filesystem for Requests {
 
     #[rustfmt::skip]
     fn mknod(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: u32, _: u32, _: u32, _: Owner, reply: ReplyEntry,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: u32, _: u32, device: u32, _: Owner, reply: ReplyEntry,
     ) {
-        if !rustix::fs::FileType::from_raw_mode(mode).is_file() {
-            return reply.error(Errno::EPERM);
-        }
-        let place = self.place(parent, name);
-        answer!(self, request, reply, |volume, thread| volume.make_file(thread, &place?, true).await, |entry| introduce(&entry, reply))
+        use rustix::fs::FileType as Type;
+        let special = match Type::from_raw_mode(mode) {
+            Type::RegularFile => None,
+            Type::Fifo => Some(Special::Pipe),
+            Type::Socket => Some(Special::Socket),
+            Type::CharacterDevice => Some(Special::CharacterDevice(device)),
+            Type::BlockDevice => Some(Special::BlockDevice(device)),
+            _ => return reply.error(Errno::EINVAL),
+        };
+        self.make(request, self.place(parent, name), mode, special, reply)
     }
 
-    fn mkdir(
+    fn symlink(
         &self,
         request: &Request,
         parent: INodeNo,
         name: &OsStr,
-        _: u32,
-        _: u32,
+        target: &std::path::Path,
         _: Owner,
         reply: ReplyEntry,
     ) {
-        let place = self.place(parent, name);
+        let Some(target) = target.to_str() else { return reply.error(Errno::EILSEQ) };
+        self.make(request, self.place(parent, name), 0o777, Some(Special::Link(target.into())), reply)
+    }
+
+    fn readlink(&self, _: &Request, number: INodeNo, reply: ReplyData) {
+        match self.entry(number).map(|entry| entry.special.clone()) {
+            Ok(Some(Special::Link(target))) => reply.data(target.as_bytes()),
+            Ok(_) => reply.error(Errno::EINVAL),
+            Err(failure) => reply.error(failure.report()),
+        }
+    }
+
+    #[rustfmt::skip]
+    fn mkdir(&self, request: &Request, parent: INodeNo, name: &OsStr, mode: u32, _: u32, _: Owner, reply: ReplyEntry) {
+        let (place, user) = (self.place(parent, name), self.user(request));
         answer!(
             self,
             request,
             reply,
-            |volume, thread| volume.make_directory(thread, &place?).await,
+            |volume, thread| {
+                let place = place?;
+                volume.make_directory(thread, &place, user.attributes_in(&place.parent, mode, true)?).await
+            },
             |entry| introduce(&entry, reply)
         )
     }
 
     fn unlink(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let place = self.place(parent, name);
+        let place = self.place_to_clear(request, parent, name);
         answer!(self, request, reply, |volume, thread| volume.remove_file(thread, &place?).await, |()| reply
             .ok())
     }
 
     fn rmdir(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let place = self.place(parent, name);
+        let place = self.place_to_clear(request, parent, name);
         answer!(self, request, reply, |volume, thread| volume.remove_directory(thread, &place?).await, |()| {
             reply.ok()
         })
@@ -132,16 +158,21 @@ impl Filesystem for Requests {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.error(Errno::EINVAL);
         }
-        let (from, to) = (self.place(parent, name), self.place(new_parent, new_name));
+        let to = self.place_to_clear(request, new_parent, new_name);
+        let from = self.place_to_clear(request, parent, name).and_then(|from| {
+            // A directory that gets another parent has its `..` changed.
+            let moved = self.volume.entries.lock().at(&from).pop().filter(|it| it.file().is_err() && parent != new_parent);
+            moved.map_or(Ok(()), |moved| self.user(request).require(&moved, WRITE)).map(|()| from)
+        });
         answer!(self, request, reply, |volume, thread| volume.rename(thread, &from?, &to?, flags.is_empty()).await, |()| reply.ok())
     }
 
     #[rustfmt::skip]
     fn create(
-        &self, request: &Request, parent: INodeNo, name: &OsStr, _: u32, _: u32, flags: i32, _: bool, _: Owner,
+        &self, request: &Request, parent: INodeNo, name: &OsStr, mode: u32, _: u32, flags: i32, _: bool, _: Owner,
         reply: ReplyCreate,
     ) {
-        let place = self.place(parent, name);
+        let (place, user) = (self.place(parent, name), self.user(request));
         answer!(
             self,
             request,
@@ -149,8 +180,13 @@ impl Filesystem for Requests {
             |volume, thread| {
                 // The open would be refused too, but would leave an empty file.
                 crate::accounts::require_visible(thread)?;
-                let entry = volume.make_file(thread, &place?, has(flags, OFlags::EXCL)).await?;
-                let opened = open(&volume, thread, &entry, flags).await;
+                let place = place?;
+                let attributes = user.attributes_in(&place.parent, mode, false)?;
+                let (entry, is_new) = volume.make_file(thread, &place, attributes, has(flags, OFlags::EXCL)).await?;
+                let opened = match user.require(&entry, if is_new { 0 } else { rights_to_open(flags) }) {
+                    Ok(()) => open(&volume, thread, &entry, flags).await,
+                    Err(failure) => Err(failure),
+                };
                 Ok((opened.inspect_err(|_| volume.entries.lock().forget(entry.number, 1))?, entry.introduction()))
             },
             |(handle, attributes)| reply.created(&Duration::ZERO, &attributes, Generation(0), handle, FopenFlags::empty())
@@ -165,7 +201,7 @@ impl Filesystem for Requests {
         _: bool,
         reply: ReplyOpen,
     ) {
-        let entry = self.entry(number);
+        let entry = self.entry_for(request, number, rights_to_open(flags));
         answer!(
             self,
             request,
@@ -282,7 +318,7 @@ impl Filesystem for Requests {
     }
 
     fn opendir(&self, request: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let entry = self.entry(number);
+        let entry = self.entry_for(request, number, READ);
         let handle = FileHandle(self.directories_opened.fetch_add(1, Ordering::Relaxed));
         answer!(
             self,
@@ -343,6 +379,14 @@ impl Filesystem for Requests {
     /// Every change to a directory was saved when it was made.
     fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
         reply.ok();
+    }
+
+    fn access(&self, request: &Request, number: INodeNo, rights: AccessFlags, reply: ReplyEmpty) {
+        self.volume.walks.end(Thread(request.pid()));
+        match self.entry_for(request, number, rights.bits() as u16) {
+            Ok(_) => reply.ok(),
+            Err(failure) => reply.error(failure.report()),
+        }
     }
 
     /// The room for drafts, which is the most that one file can take.

@@ -6,6 +6,7 @@ use crate::entries::{ChildName, Entry, Kind};
 use crate::errors::Result;
 use crate::file::{Caller, Where, only_reads};
 use crate::locks::Lock;
+use crate::permissions::{READ, SEARCH, User, WRITE};
 use crate::process::Thread;
 use fuser::*;
 use parking_lot::Mutex;
@@ -18,9 +19,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 use tablestack_protocol::limits::MAX_PART_BYTES;
 use tablestack_protocol::locks::{FileLock, LockKind};
+use tablestack_protocol::unix::Special;
 use tablestack_protocol::{Inode, Name, Time};
 use tokio::runtime::Handle;
 
+/// Among the flags of an open, this says that Linux is about to run the file.
+const FMODE_EXEC: i32 = 0x20;
 const F_RDLCK: i32 = 0;
 const F_WRLCK: i32 = 1;
 const F_UNLCK: i32 = 2;
@@ -38,6 +42,7 @@ pub struct Requests {
 /// Runs `$work` as a task with `$volume` and the calling `$thread`, and then gives `$reply` the answer or the errno.
 macro_rules! answer {
     ($self:ident, $request:ident, $reply:ident, |$volume:ident, $thread:pat_param| $work:expr, |$value:pat_param| $answer:expr) => {{
+        $self.volume.walks.end(Thread($request.pid()));
         let ($volume, $thread) = ($self.volume.clone(), Thread($request.pid()));
         $self.spawn(async move {
             let outcome: Result<_> = async { $work }.await;
@@ -99,6 +104,50 @@ impl Requests {
         self.volume.entries.lock().get(number)
     }
 
+    fn user(&self, request: &Request) -> User {
+        let [id, group] = [request.uid(), request.gid()].map(|id| id.unwrap_or(u32::MAX));
+        User { id, group, thread: Thread(request.pid()), owns_everything: !self.volume.keeps_owners }
+    }
+
+    /// The entry, if its mode gives the caller these rights.
+    fn entry_for(&self, request: &Request, number: INodeNo, rights: u16) -> Result<Arc<Entry>> {
+        let entry = self.entry(number)?;
+        self.user(request).require(&entry, rights).map(|()| entry)
+    }
+
+    /// The place, if the caller may take away what is there.
+    fn place_to_clear(&self, request: &Request, parent: INodeNo, name: &OsStr) -> Result<ChildName> {
+        let place = self.place(parent, name)?;
+        let there = self.volume.entries.lock().at(&place);
+        self.user(request).require_removal(&place, &there).map(|()| place)
+    }
+
+    /// Makes something `special`, or else an empty file.
+    fn make(
+        &self,
+        request: &Request,
+        place: Result<ChildName>,
+        mode: u32,
+        special: Option<Special>,
+        reply: ReplyEntry,
+    ) {
+        let user = self.user(request);
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, thread| {
+                let place = place?;
+                let attributes = user.attributes_in(&place.parent, mode, false)?;
+                match special {
+                    Some(special) => volume.make_special(thread, &place, attributes, special).await,
+                    None => Ok(volume.make_file(thread, &place, attributes, true).await?.0),
+                }
+            },
+            |entry| introduce(&entry, reply)
+        )
+    }
+
     fn place(&self, parent: INodeNo, name: &OsStr) -> Result<ChildName> {
         Ok(ChildName { parent: self.entry(parent)?, name: name.to_str().ok_or(Errno::EILSEQ)?.into() })
     }
@@ -113,8 +162,14 @@ fn has(flags: i32, flag: OFlags) -> bool {
     flags as u32 & flag.bits() != 0
 }
 
+fn rights_to_open(flags: i32) -> u16 {
+    let reads = if has(flags, OFlags::WRONLY) && !has(flags, OFlags::RDWR) { 0 } else { READ };
+    let writes = if has(flags, OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC) { WRITE } else { 0 };
+    if flags & FMODE_EXEC == 0 { reads | writes } else { SEARCH }
+}
+
 async fn open(volume: &Volume, thread: Thread, entry: &Entry, flags: i32) -> Result<FileHandle> {
-    let writes = has(flags, OFlags::WRONLY | OFlags::RDWR | OFlags::TRUNC);
+    let writes = rights_to_open(flags) & WRITE != 0;
     if writes && !volume.may_write {
         return Err(Errno::EACCES.into());
     }

@@ -1,0 +1,101 @@
+//! Looking up all the directories of a path in one round trip.
+//!
+//! Linux asks for a path one name at a time, and may remember none. But a thread mostly goes where it went last. So when it
+//! asks for the first directory of that path, the mount reads the others too. Those answers serve only the rest of this
+//! walk: any other request of the thread ends it, and so does a pause. A file's own name is never read ahead, and the call
+//! that reads it checks its directory's path again.
+
+use crate::Volume;
+use crate::entries::{ChildName, Entry};
+use crate::errors::Result;
+use crate::process::Thread;
+use lru::LruCache;
+use parking_lot::Mutex;
+use std::iter;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use tablestack_protocol::files::{FileOp, Node};
+
+const MOST_THREADS: usize = 256;
+const MOST_DIRECTORIES: usize = 64;
+const PAUSE: Duration = Duration::from_millis(5);
+/// The thread may be going elsewhere, so it must not wait long for a partition on its last path.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+pub struct Walks(Mutex<LruCache<Thread, Walk>>);
+
+struct Walk {
+    /// The last directory that the thread has looked up.
+    at: Arc<Entry>,
+    arrived_at: Instant,
+    /// The directories below it that were found in place, the deepest first.
+    ahead: Vec<(Arc<Entry>, Node)>,
+}
+
+impl Default for Walks {
+    fn default() -> Walks {
+        Walks(Mutex::new(LruCache::new(NonZeroUsize::MIN.saturating_add(MOST_THREADS))))
+    }
+}
+
+impl Walks {
+    pub fn end(&self, thread: Thread) {
+        if let Some(walk) = self.0.lock().peek_mut(&thread) {
+            walk.ahead.clear();
+        }
+    }
+}
+
+impl Volume {
+    /// Answers a lookup at once, if it is the next step of the thread's walk.
+    pub fn go_on(&self, thread: Thread, place: &ChildName) -> Option<Arc<Entry>> {
+        let mut walks = self.walks.0.lock();
+        let walk = walks.get_mut(&thread).filter(|walk| walk.arrived_at.elapsed() < PAUSE)?;
+        let (next, node) = walk.ahead.pop().filter(|_| walk.at.number == place.parent.number)?;
+        let mut entries = self.entries.lock();
+        let next = entries.at(place).into_iter().find(|entry| entry.number == next.number)?;
+        (walk.at, walk.arrived_at) = (next.clone(), Instant::now());
+        Some(entries.tell(next.refreshed(&node)))
+    }
+
+    pub async fn walk_to(&self, thread: Thread, place: &ChildName) -> Result<Arc<Entry>> {
+        let stand_at = |at: &Arc<Entry>, ahead| {
+            self.walks.0.lock().put(thread, Walk { at: at.clone(), arrived_at: Instant::now(), ahead });
+        };
+        if let Some(ahead) = self.read_ahead(thread, place).await {
+            stand_at(&place.parent, ahead);
+            if let Some(entry) = self.go_on(thread, place) {
+                return Ok(entry);
+            }
+        }
+        let entry = self.look_up(place).await?;
+        // All threads outside the mount's PID namespace have one number.
+        if entry.file().is_err() && thread != Thread::UNKNOWN {
+            stand_at(&entry, Vec::new());
+        }
+        Ok(entry)
+    }
+
+    /// The directories from the thread's last one up to `place`, if there are several and all are still in place.
+    async fn read_ahead(&self, thread: Thread, place: &ChildName) -> Option<Vec<(Arc<Entry>, Node)>> {
+        let last = self.walks.0.lock().peek(&thread)?.at.clone();
+        let placed = |entry: &Arc<Entry>| Some((entry.clone(), entry.place()?));
+        let upwards = iter::successors(placed(&last), |(_, at)| placed(&at.parent));
+        let mut chain = Vec::from_iter(upwards.take(MOST_DIRECTORIES));
+        let top = chain.iter().position(|(_, at)| at.key() == place.key()).filter(|&top| top > 0)?;
+        chain.truncate(top + 1);
+
+        let peek =
+            |(_, at): &(_, ChildName)| FileOp::Peek { directory: at.parent.identity, name: at.name.clone() };
+        let ops = chain.iter().map(peek).chain([FileOp::Stat { path: place.parent.path().ok()? }]).collect();
+        let path = last.path().ok()?;
+        let found = tokio::time::timeout(PATIENCE, self.client.files().transact_within(&path, ops)).await;
+        let mut nodes = found.ok()?.ok()?;
+        nodes.pop()?.filter(|parent| parent.inode == place.parent.identity)?;
+        let in_place = |((entry, _), node): ((Arc<Entry>, _), Option<Node>)| {
+            node.filter(|node| node.inode == entry.identity).map(|node| (entry, node))
+        };
+        chain.into_iter().zip(nodes).map(in_place).collect()
+    }
+}
