@@ -1,5 +1,6 @@
 """Real workflow engines on Slurm's commands. scripts/test-slurm-engines installs them and runs this."""
 
+import contextlib
 import json
 import os
 import signal
@@ -9,6 +10,7 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+from mounts import mounted
 
 HERE = Path(__file__).resolve().parent
 ENGINES = Path(os.environ["ENGINES"])
@@ -48,20 +50,28 @@ def total():
     return int(Path("total").read_text())
 
 
-@pytest.fixture(autouse=True)
-def cluster(tmp_path, monkeypatch):
-    folder = tmp_path / "cluster"
-    (tmp_path / "work").mkdir()
-    monkeypatch.chdir(tmp_path / "work")
+@pytest.fixture(autouse=True, params=["local_disk", "two_mounts"])
+def cluster(request, tmp_path, monkeypatch):
+    """With two mounts, the workers have a mount namespace of their own, with another mount at the same path."""
+    folder, shared = tmp_path / "cluster", tmp_path / "shared"
+    shared.mkdir()
     monkeypatch.setenv("HOME", str(tmp_path))
     monkeypatch.setenv("NXF_OFFLINE", "true")
     monkeypatch.setenv("TABLESTACK_CLUSTER", str(folder / "access.toml"))
     for commands in [tmp_path / "bin", ENGINES / "toil/bin"]:
         monkeypatch.setenv("PATH", str(commands), prepend=":")
     tablestack("slurm-commands", tmp_path / "bin")
-    tablestack("up", "--dir", folder, "--workers=2", "--slots=4", "--partitions=4", "--disk-reserve=16M")
-    yield folder
-    tablestack("down", "--dir", folder)
+    shape = ["--workers=2", "--slots=4", "--partitions=4", "--disk-reserve=16M"]
+    run("unshare", "--mount", os.environ["TABLESTACK"], "up", "--dir", folder, *shape)
+    with contextlib.ExitStack() as undo:
+        undo.callback(tablestack, "down", "--dir", folder)
+        if request.param == "two_mounts":
+            node = json.loads((folder / "nodes.json").read_text())[0]
+            undo.enter_context(mounted(shared, under=["nsenter", "--mount", f"--target={node['pid']}"]))
+            undo.enter_context(mounted(shared))
+        (shared / "work").mkdir()
+        undo.enter_context(contextlib.chdir(shared / "work"))
+        yield folder
 
 
 def configure_nextflow(*more):

@@ -1,6 +1,7 @@
 //! An interpreter's end of [its line to the worker](tablestack_protocol::interpreter).
 
 use crate::errors::{Raise, path};
+use crate::files::Stat;
 use crate::job::{Needs, What};
 use crate::meter::Meter;
 use bytes::Bytes;
@@ -14,10 +15,12 @@ use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
 use std::process;
-use tablestack_protocol::codec;
 use tablestack_protocol::growing::{ConstantId, ValueName};
-use tablestack_protocol::interpreter::{INTERPRETER_VERSION, Sequel, ToInterpreter, ToWorker, frame};
+use tablestack_protocol::interpreter::{
+    INTERPRETER_VERSION, Look, Looked, Seen, Sequel, ToInterpreter, ToWorker, frame,
+};
 use tablestack_protocol::limits::{self, MAX_ID_BYTES};
+use tablestack_protocol::{Refusal, codec};
 
 #[pyclass(module = "tablestack._native")]
 pub struct Worker {
@@ -51,6 +54,19 @@ impl Worker {
         let mut frame = vec![0; u32::from_le_bytes(len) as usize];
         self.reader.read_exact(&mut frame)?;
         codec::decode(&frame).map_err(io::Error::other)
+    }
+
+    fn ask_about(
+        &mut self,
+        python: Python<'_>,
+        at: &str,
+        look: Look,
+    ) -> PyResult<(u32, Vec<(String, Stat)>)> {
+        self.tell(&ToWorker::Look(path(at)?, look))?;
+        let answer: Looked = codec::decode(self.hear_bytes(python)?.as_bytes()).map_err(io::Error::other)?;
+        let (number, all) = answer.map_err(|error| Refusal::from(error).raise())?;
+        let stat = |seen: Seen| (seen.name.into(), (seen.size, seen.inode.0, seen.time.0 as f64 / 1e6));
+        Ok((number, all.into_iter().map(stat).collect()))
     }
 
     fn hear_bytes<'py>(&mut self, python: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
@@ -131,6 +147,18 @@ impl Worker {
     ) -> PyResult<Bound<'py, PyBytes>> {
         self.tell(&ToWorker::Read { input, offset, len })?;
         self.hear_bytes(python)
+    }
+
+    fn look(&mut self, python: Python<'_>, at: &str, within: bool) -> PyResult<Vec<(String, Stat)>> {
+        Ok(self.ask_about(python, at, if within { Look::Within } else { Look::At })?.1)
+    }
+
+    fn open(&mut self, python: Python<'_>, at: &str) -> PyResult<(u32, Stat)> {
+        self.ask_about(python, at, Look::Open).map(|(number, found)| (number, found[0].1))
+    }
+
+    fn make_directory(&mut self, at: &str) -> PyResult<()> {
+        Ok(self.tell(&ToWorker::MakeDirectory(path(at)?))?)
     }
 
     /// Exactly `size` bytes must be [poured](Worker::pour) next.

@@ -1,14 +1,15 @@
 """`snakemake --executor tablestack`
 
 Snakemake keeps the graph, and hands over jobs as they become ready. Each becomes an `exec` task that runs
-Snakemake again for just that job, as on any cluster. Those that are handed over together are one
-Tablestack job, a *batch*, and one query a second follows all of them.
+the rule's command, or else Snakemake again for just that job. Those that are handed over together are one
+Tablestack job, a *batch*, and one query follows all of them.
 """
 
 import contextlib
 import os
 import secrets
 import shlex
+import threading
 import time
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -19,12 +20,13 @@ from snakemake_interface_executor_plugins.executors.base import SubmittedJobInfo
 from snakemake_interface_executor_plugins.executors.remote import RemoteExecutor
 from snakemake_interface_executor_plugins.settings import CommonSettings, ExecutorSettingsBase
 
-from . import launch
+from . import direct, launch
 from .cluster import Cluster, Unavailable
 from .needs import needs
 from .updates import Updates, members, outputs_flagged
 
-SECONDS_BETWEEN_QUERIES = 1
+# The pause between queries is this share of the time since a job was last submitted, within these bounds in seconds.
+PAUSE_SHARE, SHORTEST_PAUSE, LONGEST_PAUSE = 0.1, 0.02, 1
 # A query may be refused for a while, as when all sessions are taken, or for good, as when the credential is revoked.
 SECONDS_OF_REFUSALS = 600
 ENDED = ("done", "failed", "skipped", "cancelled", "removed")
@@ -62,6 +64,11 @@ def task_id(job: Any) -> str:
 
 
 class Executor(RemoteExecutor):
+    def __init__(self, *arguments, **keywords):
+        # The base class starts the thread that uses these.
+        self.has_submitted, self.submitted_at = threading.Event(), time.monotonic()
+        super().__init__(*arguments, **keywords)
+
     def __post_init__(self):
         settings, start = self.executor_settings, self.workflow.workdir_init
         # A Snakefile may have changed the folder since the command was typed.
@@ -78,7 +85,12 @@ class Executor(RemoteExecutor):
         self.warned_of_slots = 1
         self.warned_of_needs: set[str] = set()
         self.refused_since: Optional[float] = None
-        self.next_seconds_between_status_checks = SECONDS_BETWEEN_QUERIES
+
+    async def sleep(self):
+        """Short jobs are noticed soon, and long ones cost few queries. This thread has nothing else to do."""
+        time.sleep(SHORTEST_PAUSE)
+        self.has_submitted.wait(min(PAUSE_SHARE * (time.monotonic() - self.submitted_at), LONGEST_PAUSE))
+        self.has_submitted.clear()
 
     def get_job_exec_prefix(self, job):
         return f"cd {shlex.quote(str(self.workflow.workdir_init))}"
@@ -101,6 +113,8 @@ class Executor(RemoteExecutor):
         for job, task in zip(jobs, tasks):
             where = {"batch": batch, "id": task["id"]}
             self.report_job_submission(SubmittedJobInfo(job, f"{batch} {task['id']}", where))
+        self.submitted_at = time.monotonic()
+        self.has_submitted.set()
         self.logger.info(f"Submitted as Tablestack job {batch}.")
         self.warn_if_too_wide(max(task["slots"] for task in tasks), widest)
 
@@ -122,13 +136,9 @@ class Executor(RemoteExecutor):
         # With --immediate-submit, Snakemake reports success before the task has run, so the copies must stay.
         if not self.workflow.remote_execution_settings.immediate_submit:
             self.updates[job] = updates
-        command, slots = self.format_job_exec(job), self.slots(job, widest)
-        if slots < job.threads:
-            command += f" --cores {slots}"
-        if any(output.is_storage for output in outputs_flagged(job, "update")):
-            # The task's Snakemake would delete the stored object when it clears up after a failure.
-            command += " --keep-incomplete"
-        program = launch.program(command, self.envvars(), updates.folder, updates.paths)
+        orders, slots = direct.orders(job, self.workflow), self.slots(job, widest)
+        command = "" if orders else self.snakemake_for(job, slots)
+        program = launch.program(command, self.envvars(), updates.folder, updates.paths, orders)
         # Snakemake ends a service by killing its shell, and not what that has started.
         if self.executor_settings.leftovers == "kill" or outputs_flagged(job, "service"):
             program["leftovers"] = "kill"
@@ -139,6 +149,15 @@ class Executor(RemoteExecutor):
             **needs(job, slots),
             "exec": program,
         }
+
+    def snakemake_for(self, job: Any, slots: int) -> str:
+        command = self.format_job_exec(job)
+        if slots < job.threads:
+            command += f" --cores {slots}"
+        if any(output.is_storage for output in outputs_flagged(job, "update")):
+            # The task's Snakemake would delete the stored object when it clears up after a failure.
+            command += " --keep-incomplete"
+        return command
 
     def slots(self, job: Any, widest: Optional[int]) -> int:
         """A group's rules take turns if no worker fits them all. Those joined by a pipe or a service cannot."""
@@ -219,6 +238,7 @@ class Executor(RemoteExecutor):
             if time.monotonic() - self.refused_since > SECONDS_OF_REFUSALS:
                 raise
             self.logger.warning(f"{error}; trying again")
+            time.sleep(LONGEST_PAUSE)
             return None
         self.refused_since = None
         return rows

@@ -1,4 +1,4 @@
-"""What each attempt of a task runs first. It undoes an earlier attempt's updates, and starts Snakemake in the submitter's environment.
+"""What each attempt of a task runs first. It undoes an earlier attempt's updates, and starts the job in the submitter's environment.
 
 The worker runs this file as a script, so it imports only the standard library. Its *orders* come in the task's `env`,
 whose values the cluster shows to nobody but the worker.
@@ -8,8 +8,10 @@ import base64
 import json
 import os
 import shutil
+import signal
 import subprocess
 import sys
+import time
 import zlib
 from pathlib import Path
 from typing import Any
@@ -28,15 +30,16 @@ DEFAULTS = ("_THREADS", "PYTHONHASHSEED", "_VISIBLE_DEVICES")
 
 
 def program(
-    command: str, more_variables: dict[str, str], copies: Path, updated: list[tuple[str, str]]
+    command: str, more_variables: dict[str, str], copies: Path, updated: list[tuple[str, str]], direct: dict[str, Any] | None = None
 ) -> dict[str, Any]:
-    """The `exec` of a task that runs this shell command. `restore` explains the other arguments."""
+    """The `exec` of a task that runs this shell command, or else follows the `direct` orders. `restore` explains the other arguments."""
     # Latin-1 carries any bytes through JSON, whatever the locales of the two machines.
     variables = {
         os.fsencode(name).decode("latin-1"): os.fsencode(value).decode("latin-1")
         for name, value in {**os.environ, **more_variables}.items()
     }
     orders = {"variables": variables, "user": os.getuid(), "copies": str(copies), "updated": updated}
+    orders["direct"] = direct
     packed = base64.b64encode(zlib.compress(json.dumps(orders).encode())).decode()
     env = {f"{ORDERS}{number:04}": piece for number, piece in enumerate(pieces(packed))}
     # Python itself may need this one to start.
@@ -82,9 +85,34 @@ def environment(orders: dict[str, Any]) -> dict[str, str]:
     return kept | {name: value for name, value in sent.items() if name not in local}
 
 
+def run_directly(direct: dict[str, Any], variables: dict[str, str]) -> None:
+    """Prepares as Snakemake does. That also removes what an attempt on a lost worker has left."""
+    os.chdir(direct["folder"])
+    deadline = time.monotonic() + direct["patience"]
+    for path in direct["inputs"]:
+        while not os.path.exists(path):
+            if time.monotonic() > deadline:
+                sys.exit(f"this worker cannot see the input {path}; --latency-wait gives it more time")
+            time.sleep(0.1)
+    for path in map(Path, direct["products"]):
+        if path.is_dir() and not path.is_symlink() and path in map(Path, direct["directories"]):
+            shutil.rmtree(path)
+        elif path.is_file() or path.is_symlink():
+            path.unlink(missing_ok=True)
+    for path in map(Path, direct["products"]):
+        path.parent.mkdir(parents=True, exist_ok=True)
+    variables |= direct["variables"] | dict.fromkeys(["TMP", "TEMP", "TEMPDIR"], variables["TMPDIR"])
+    # Python ignores these, and the command would inherit that.
+    for ignored in signal.SIGPIPE, signal.SIGXFSZ:
+        signal.signal(ignored, signal.SIG_DFL)
+    os.execvpe(direct["argv"][0], direct["argv"], variables)
+
+
 def main() -> None:
     packed = "".join(value for name, value in sorted(os.environ.items()) if name.startswith(ORDERS))
     orders = json.loads(zlib.decompress(base64.b64decode(packed)))
+    if orders.get("direct"):
+        run_directly(orders["direct"], environment(orders))
     Path("job").write_bytes(os.fsencode("".join(sys.argv[1:])))
     # dash would drop exported functions, such as `module`. Snakemake does not quote braces, hence +B.
     shell = ["bash", "+B", "./job"]

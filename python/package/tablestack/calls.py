@@ -1,8 +1,8 @@
 """Turning a call into a task. Programs and running tasks do it alike.
 
 The function is saved as one of the job's *constants*, which an interpreter fetches once. Small arguments
-go in the task's row, and large ones in a constant too. An argument that stands for another task makes this
-one wait for it, and is replaced by its value.
+go in the task's row, and large ones in constants too, cut into pieces that calls can share. An argument that
+stands for another task makes this one wait for it, and is replaced by its value.
 """
 
 from __future__ import annotations
@@ -15,13 +15,15 @@ from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
 
-from . import _native, pickling, randomness
+from . import _native, own_modules, pickling, randomness
 
 if TYPE_CHECKING:
     from .futures import Future
 
 # Rows are kept in memory, and constants on disk.
 _ROW_BYTES = 4096
+# Arguments of this size are worth cutting into pieces.
+_SHARED_BYTES = 16 << 10
 # How many constants are remembered as sent. To send one again is only a waste.
 _REMEMBERED = 65536
 _MADE_UP_END = re.compile(r"//[0-9]+\Z")
@@ -44,6 +46,7 @@ class TaskId:
 class Function(NamedTuple):
     constant: bytes
     generators: list[object]
+    modules: bytes
 
 
 class Call(NamedTuple):
@@ -59,6 +62,10 @@ class Call(NamedTuple):
     kills_leftovers: bool = False
     function_labels: Sequence[bytes] = ()
     argument_labels: Sequence[bytes] = ()
+    # The id of the constant with the submitter's own modules, if it has any.
+    modules: bytes = b""
+    # Whether the arguments are a pickled list of pieces, each as its bytes or as a tuple of a constant's id.
+    is_in_pieces: bool = False
 
 
 class Options:
@@ -113,29 +120,58 @@ class Caller:
     def __init__(self, destination: Destination, task_of: Callable[[object], str | None]) -> None:
         self._destination, self._task_of = destination, task_of
         self._sent: set[bytes] = set()
+        # The last bundle that was sent, and its id.
+        self._packer, self._modules = own_modules.Packer(), (b"", b"")
+        # The `id` of each argument of the last call, if those were large.
+        self._last_large: set[int] = set()
+
+    def inherit_modules(self) -> None:
+        """For a running task, whose job has the bundle already."""
+        self._modules = own_modules.importer.bundle, own_modules.importer.id
 
     def function(self, function: Callable[..., object]) -> Function:
         if not callable(function):
             raise TypeError(f"{function!r} is not callable")
         pickled, generators = pickling.dump_function(function)
-        return Function(self._constant(pickled), generators)
+        sent, modules = self._modules
+        if (bundle := self._packer.bundle(function)) is not sent:
+            self._modules = bundle, (modules := bundle and self._constant(bundle))
+        return Function(self._constant(pickled), generators, modules)
 
     def call(
         self, id: str, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any], options: Options
     ) -> None:
         used: dict[str, None] = {}
         generators: list[object] = []
-        if not kwargs and pickling.PLAIN.issuperset(map(type, args)):
-            arguments = pickle.dumps((args, kwargs), 5)
-        else:
-            arguments, generators = pickling.dump_part((args, kwargs), lambda item: self._note(item, used))
+        pieces = self._in_pieces(args, kwargs, used) if self._last_large else None
+        if not pieces:
+            if not kwargs and pickling.PLAIN.issuperset(map(type, args)):
+                arguments = pickle.dumps((args, kwargs), 5)
+            else:
+                arguments, generators = pickling.dump_part((args, kwargs), lambda it: self._note(it, used))
+            pieces = self._in_pieces(args, kwargs, used) if len(arguments) > _SHARED_BYTES else None
+        arguments = pieces or arguments
         is_large = len(arguments) > _ROW_BYTES
         if is_large:
             arguments = self._constant(arguments)
         call: tuple[object, ...] = (function.constant, is_large, arguments, (*used,), options.reads)
-        if (kills := options.leftovers == "kill") or function.generators or generators:
+        kills = options.leftovers == "kill"
+        if kills or function.generators or generators or function.modules or pieces:
             call += (kills, randomness.next_labels(function.generators), randomness.next_labels(generators))
+            call += (function.modules, bool(pieces))
         self._destination.add(id, pickle.dumps(call, 5), [*used, *self._after(options)], options.needs)
+
+    def _in_pieces(self, args: tuple[Any, ...], kwargs: dict[str, Any], used: dict[str, None]) -> bytes | None:
+        """An argument's bytes depend on those before it. So the ones that the last call had too go first."""
+        named = [*((None, value) for value in args), *kwargs.items()]
+        arguments = [(position, name, value) for position, (name, value) in enumerate(named)]
+        arguments.sort(key=lambda it: (type(it[2]) in pickling.PLAIN, id(it[2]) not in self._last_large))
+        pieces = pickling.dump_in_pieces(arguments, lambda item: self._note(item, used))
+        is_large = pieces and sum(map(len, pieces)) > _SHARED_BYTES
+        self._last_large = {id(value) for _, value in named} if is_large else set()
+        if not pieces or not is_large:
+            return None
+        return pickle.dumps([(self._constant(it),) if len(it) > _ROW_BYTES else it for it in pieces], 5)
 
     def program(
         self,

@@ -44,5 +44,10 @@ class TaskSkipped(TaskFailed):
 class RemoteTraceback(Exception):
     """The `__cause__` of a task's exception: where it was raised on the worker."""
 
+    @property
+    def tb(self) -> str:
+        """A process pool's has the text under this name."""
+        return str(self.args[0])
+
     def __str__(self) -> str:
         return f"\n{self.args[0]}"

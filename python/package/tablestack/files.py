@@ -17,7 +17,8 @@ import weakref
 from collections.abc import Callable, Iterator
 from datetime import datetime, timezone
 from glob import has_magic
-from typing import Any
+from pathlib import Path
+from typing import Any, cast
 
 from fsspec.callbacks import DEFAULT_CALLBACK
 from fsspec.compression import compr
@@ -28,15 +29,16 @@ from fsspec.mapping import FSMap
 from fsspec.spec import AbstractFileSystem
 from fsspec.utils import tokenize
 
-from . import _native
+from . import _native, task, task_files
 from .caches import patch_caches
 from .client import find_access_file
 from .copying import ends_of_copy, path_or_list
-from .errors import Error
+from .errors import Error, Unavailable
 from .open_files import Compressed, File, Text, Transaction, details_of, lineage, pieces_of
 
 # How many names one transaction moves or removes.
 _NAMES_AT_ONCE = 1000
+_THROUGH_WORKER = Path(os.devnull)
 _WRITE_MODES = {"overwrite": "wb", "create": "xb"}
 
 
@@ -81,6 +83,16 @@ def _require_whole_tree(folder: str, depth: int | None) -> None:
         _require_whole_tree(entry.path, depth and depth - 1)
 
 
+def _access_file(given: str | None) -> Path:
+    """A function that finds no credentials goes through its worker."""
+    try:
+        return find_access_file(given)
+    except Unavailable:
+        if task.running is None:
+            raise
+        return _THROUGH_WORKER
+
+
 class _SharedWhileInUse(type(AbstractFileSystem)):  # type: ignore[misc]
     """Gives the same instance for the same cluster, since `fsspec.generic` compares file systems by identity.
 
@@ -93,7 +105,7 @@ class _SharedWhileInUse(type(AbstractFileSystem)):  # type: ignore[misc]
         if options.get("skip_instance_cache"):
             return super().__call__(*args, **options)
         settings = apply_config(cls, options)
-        access_file = find_access_file(args[0] if args else settings.get("access_file"))
+        access_file = _access_file(args[0] if args else settings.get("access_file"))
         try:
             version = access_file.stat()
         except OSError:
@@ -113,8 +125,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
 
     def __init__(self, access_file: str | None = None, *, timeout: float = 30, **options: Any) -> None:
         super().__init__(**options)
-        self._access_file = find_access_file(access_file)
-        self._connection = _native.Connection(self._access_file, timeout)
+        self._access_file = _access_file(access_file)
+        if self._access_file is _THROUGH_WORKER:
+            self._connection = cast(_native.Connection, task_files.Connection())
+        else:
+            self._connection = _native.Connection(self._access_file, timeout)
         self._timeout, self._thread = timeout, threading.local()
 
     @classmethod

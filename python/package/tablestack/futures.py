@@ -103,14 +103,17 @@ class Batch:
             while id not in early:
                 try:
                     patience = None if deadline is None else max(deadline - time.monotonic(), 0)
-                    other, outcome = self._settled.get(timeout=patience)
+                    early.update([self._settled.get(timeout=patience)])
                 except queue.Empty:
                     raise concurrent.futures.TimeoutError from None
-                early[other] = outcome
-            value, error = early.pop(self.ids.popleft())
-            if error is not None:
-                raise concurrent.futures.CancelledError if error is _CANCELLED else error
-            yield value.get() if type(value) is _Unfetched else value
+            # No variable keeps a result, so its memory goes as soon as the caller drops it.
+            yield _result(*early.pop(self.ids.popleft()))
+
+
+def _result(value: Any, error: BaseException | None) -> Any:
+    if error is not None:
+        raise concurrent.futures.CancelledError if error is _CANCELLED else error
+    return value.get() if type(value) is _Unfetched else value
 
 
 def _exception(id: str, state: str, error: str | None, value: bytes | _native.LargeValue | None) -> Exception:

@@ -19,7 +19,7 @@ import traceback
 from collections.abc import Callable
 from typing import Any
 
-from . import _native, client, exit_hooks, exits, forks, leftovers, pickling, randomness, task
+from . import _native, client, exit_hooks, exits, forks, leftovers, own_modules, pickling, randomness, task
 from .calls import Call
 from .errors import Error
 
@@ -143,6 +143,20 @@ class _Garbage:
             gc.freeze()
 
 
+class _SharedPieces:
+    """Keeps the pieces of arguments that the last two tasks have had in common."""
+
+    def __init__(self, worker: _native.Worker) -> None:
+        self._worker = worker
+        self._last: dict[bytes, bytes | None] = {}
+
+    def join(self, pieces: list[bytes | tuple[bytes]]) -> bytes:
+        ids = {piece[0] for piece in pieces if isinstance(piece, tuple)}
+        found = {id: self._last.get(id) or self._worker.constant(id) for id in ids}
+        self._last = {id: piece if id in self._last else None for id, piece in found.items()}
+        return b"".join([found[piece[0]] if isinstance(piece, tuple) else piece for piece in pieces])
+
+
 def _account_of(error: BaseException) -> tuple[str, bytes]:
     """A task's error, and its value."""
     frames = error.__traceback__
@@ -164,6 +178,7 @@ class _Interpreter:
     def __init__(self, worker: _native.Worker, log: _Log) -> None:
         self._worker, self._log, self._process = worker, log, os.getpid()
         self._pickled_function = functools.lru_cache(_FUNCTIONS)(worker.constant)
+        self._shared = _SharedPieces(worker)
         self._garbage, self._local_files = _Garbage(), leftovers.LocalFiles()
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
         self._processes, self._hooks = leftovers.Processes(), exit_hooks.ExitHooks()
@@ -214,11 +229,14 @@ class _Interpreter:
         worker, call = self._worker, Call(*pickle.loads(pickled))
         self._kills_leftovers = call.kills_leftovers
         pickling.forget_classes()
+        own_modules.importer.use(call.modules, worker.constant)
         function = pickling.load_function(self._pickled_function(call.function), call.function_labels)
         used = call.used
         values = dict(zip(used, map(pickling.load_value, worker.values(list(used))))) if used else {}
         arguments = worker.constant(call.arguments) if call.is_large else call.arguments
-        args, kwargs = pickling.load_arguments(arguments, values, call.argument_labels)
+        arguments = self._shared.join(pickle.loads(arguments) if call.is_in_pieces else [arguments])
+        args, kwargs = pickling.load_arguments(arguments, values, call.argument_labels, call.is_in_pieces)
+        del arguments
         self._in_use = function, args, kwargs
         self._hooks.adopt_package_of(function)
         self._generators.reseed()
@@ -262,6 +280,7 @@ def main() -> None:
         os.dup2(nothing.fileno(), 0)
     log.open()
     forks.watch()
+    own_modules.importer.install()
     task.prepare_for_children()
     try:
         _Interpreter(worker, log).serve()

@@ -71,10 +71,12 @@ class Submitter:
         return self._add(fn, caller.call, caller.function(fn), args, kwargs)
 
     def map(
-        self, fn: Callable[..., T], *iterables: Iterable[Any], timeout: float | None = None, **_: Any
+        self, fn: Callable[..., T], *iterables: Iterable[Any], timeout: float | None = None, chunksize: int = 1, **_: Any
     ) -> Iterator[T]:
         """Submits all the calls at once, and yields their results in order. Each is a task of its own."""
         deadline = None if timeout is None else time.monotonic() + timeout
+        if chunksize < 1:
+            raise ValueError("chunksize must be >= 1.")
         if self._options.id is not None:
             raise ValueError("the tasks of a map cannot all have one id")
         job, batch, caller = self._job, Batch(), self._job._open_caller()
@@ -393,7 +395,7 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def _open_caller(self) -> Caller:
         if self._is_closed or not self._takes_tasks:
-            raise RuntimeError(f"job {self.name} takes no more tasks")
+            raise RuntimeError(f"cannot schedule new futures: job {self.name} takes no more tasks")
         self._in_use.add(self)
         return self._caller
 

@@ -30,6 +30,9 @@ PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
 # Pickled bytecode runs only on the version of Python that made it.
 _VERSION = bytes(sys.version_info[:2])
 _PROTOCOL = 5
+# pickle gathers small items into frames of about this size.
+_FRAME_BYTES = 64 << 10
+_MOST_PIECES = 128
 # The function with which cloudpickle fills in a class that has travelled by value.
 _FILL_CLASS = "_class_setstate"
 
@@ -44,8 +47,8 @@ _labels: list[bytes] = []
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     """Whatever `task_of` names a task for is left out, to be replaced by that task's value."""
 
-    def __init__(self, task_of: Callable[[object], str | None] | None = None) -> None:
-        self._file = io.BytesIO()
+    def __init__(self, task_of: Callable[[object], str | None] | None = None, file: Any = None) -> None:
+        self._file: io.BytesIO = file or io.BytesIO()
         super().__init__(self._file, _PROTOCOL)
         self._task_of, self._generator_types = task_of, randomness.generator_types()
         # The outermost generator of each random stream that has been met.
@@ -105,6 +108,51 @@ def dump_part(
         [generator for stream, generator in pickler.generators.items() if stream not in pools.generators]
     )
     return _Pickler(task_of).dumps(_Carrier(item, carried)) if carried else pickled, carried
+
+
+class _Pieces:
+    """A file for a pickler, which writes each large string or array by itself. Those stay apart from the rest."""
+
+    def __init__(self) -> None:
+        self.pieces: list[list[bytes]] = []
+
+    def write(self, data: Any) -> None:
+        data = bytes(data.raw() if isinstance(data, pickle.PickleBuffer) else data)
+        is_frame = data.startswith((pickle.FRAME, pickle.PROTO + b"\5" + pickle.FRAME)) and len(data) < 3 * _FRAME_BYTES
+        if len(data) >= _FRAME_BYTES and not is_frame and len(self.pieces) < _MOST_PIECES:
+            self.pieces += [data], []
+        else:
+            self.pieces[-1].append(data)
+
+
+def dump_in_pieces(
+    arguments: list[tuple[int, str | None, object]], task_of: Callable[[object], str | None]
+) -> list[bytes] | None:
+    """Pickles arguments, with their positions and names, so that what calls have in common gives equal pieces.
+
+    One pickler takes them in turn, so an object that is in two of them is still one. This returns `None` if they
+    hold a random generator that needs a label.
+    """
+    pickler = _Pickler(task_of, file := _Pieces())
+    for argument in arguments:
+        if len(file.pieces) < _MOST_PIECES:
+            file.pieces.append([])
+        pickler.dump(argument)
+    if pickler.generators:
+        (pools := _PoolsPickler(task_of)).dump(arguments)
+        if pickler.generators.keys() - pools.generators.keys():
+            return None
+    return [b"".join(piece) for piece in file.pieces]
+
+
+def _load_pieces(pickled: bytes) -> tuple[list[Any], dict[str, Any]]:
+    unpickler, found = pickle.Unpickler(file := io.BytesIO(pickled)), []
+    while file.tell() < len(pickled):
+        found.append(unpickler.load())
+    ordered = sorted(found, key=lambda argument: argument[0])
+    return [value for _, name, value in ordered if name is None], {
+        name: value for _, name, value in ordered if name is not None
+    }
 
 
 def _reduce_exception(error: Any) -> Any:
@@ -182,11 +230,11 @@ def load_function(pickled: bytes, labels: Sequence[bytes]) -> Any:
     return pickle.loads(memoryview(pickled)[2:])
 
 
-def load_arguments(pickled: bytes, values: dict[str, Any], labels: Sequence[bytes]) -> Any:
+def load_arguments(pickled: bytes, values: dict[str, Any], labels: Sequence[bytes], is_in_pieces: bool) -> Any:
     _labels[:] = labels
     _values.update(values)
     try:
-        return pickle.loads(pickled)
+        return _load_pieces(pickled) if is_in_pieces else pickle.loads(pickled)
     finally:
         _values.clear()
 

@@ -100,6 +100,26 @@ def current_task() -> Task:
         return _made
 
 
+class Changes:
+    """The names that a task's effects will change, so far."""
+
+    def __init__(self) -> None:
+        # The size of each new file. A directory has none.
+        self.made: dict[str, int | None] = {}
+        self.removed: set[str] = set()
+        self.moved_to: set[str] = set()
+
+    def note_made(self, path: str, size: int | None) -> None:
+        self.made[path] = size
+        while (path := os.path.dirname(path)) not in self.made:
+            self.made[path] = None
+
+    def note_removed(self, path: str) -> None:
+        self.removed.add(path)
+        if self.made.pop(path, 0) is None:
+            self.made = {other: size for other, size in self.made.items() if not other.startswith(f"{path}/")}
+
+
 class Spawner:
     """Adds tasks to the running task's job, all with the same options."""
 
@@ -149,7 +169,8 @@ class Task(Spawner):
         worker, self.id, self.attempt, self.slots, reads, sizes = running
         self._reads = {path: (input, size) for input, (path, size) in enumerate(zip(reads, sizes))}
         self._caller = Caller(worker, lambda item: item.id if isinstance(item, TaskId) else None)
-        self._children = itertools.count()
+        self._caller.inherit_modules()
+        self._children, self._changes = itertools.count(), Changes()
 
     def options(
         self,
@@ -207,6 +228,7 @@ class Task(Spawner):
         file.seek(start)
         with self._line() as worker:
             worker.write(path, left, replace)
+            self._changes.note_made(path, left)
             try:
                 while left and (block := file.read(min(left, _BLOCK_BYTES))):
                     worker.pour(block)
@@ -220,11 +242,15 @@ class Task(Spawner):
     def rename(self, source: str, target: str) -> None:
         with self._line() as worker:
             worker.rename(source, target)
+            self._changes.note_removed(source)
+            self._changes.moved_to.add(target)
+            self._changes.note_made(os.path.dirname(target), None)
 
     def delete(self, path: str) -> None:
         """Deletes a file, or a whole directory."""
         with self._line() as worker:
             worker.delete(path)
+            self._changes.note_removed(path)
 
     def send(self, mailbox: str, body: bytes | str) -> None:
         """Sends a message, whose sender is the task's id."""

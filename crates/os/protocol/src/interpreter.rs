@@ -7,15 +7,16 @@
 //! Before any frame, the worker sends one byte with two pipes, for standard output and standard error. What is
 //! printed into those between a task's `Run` and its `End` is its log.
 
+use crate::files::FileError;
 use crate::growing::{ConstantId, NamedTask, ValueName};
 use crate::limits::MAX_NAMED_TASK_BYTES;
 use crate::resources::Usage;
-use crate::{Name, Path, codec};
+use crate::{Inode, Name, Path, Time, codec};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 /// Raise this whenever these messages change.
-pub const INTERPRETER_VERSION: u32 = 5;
+pub const INTERPRETER_VERSION: u32 = 6;
 /// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
 pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
 
@@ -50,7 +51,7 @@ pub enum ToWorker {
     },
     /// Is answered with the bytes of each, in order.
     Get(Vec<ValueName>),
-    /// Is answered with this range of one of the task's reads, cut off at the file's end.
+    /// Is answered with this range of one of the task's reads or [opened](Look::Open) files, cut off at the file's end.
     Read {
         input: u32,
         offset: u64,
@@ -89,6 +90,31 @@ pub enum ToWorker {
         handles_sigterm: bool,
         usage: Usage,
     },
+    /// Is answered with the bytes of a [`Looked`].
+    Look(Path, Look),
+    MakeDirectory(Path),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Look {
+    At,
+    /// Lists a directory.
+    Within,
+    /// Also lets the file be [read](ToWorker::Read).
+    Open,
+}
+
+/// The number by which an opened file is read, and what was found.
+pub type Looked = Result<(u32, Vec<Seen>), FileError>;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seen {
+    /// Only a listing gives it.
+    pub name: Name,
+    /// A directory has none.
+    pub size: Option<u64>,
+    pub inode: Inode,
+    pub time: Time,
 }
 
 /// What becomes of an interpreter after a task.

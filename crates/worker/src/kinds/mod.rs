@@ -7,6 +7,7 @@ mod input_folders;
 mod program_inputs;
 mod program_outputs;
 mod python;
+mod python_files;
 mod recipe;
 mod reuse;
 mod sim;

@@ -1,6 +1,7 @@
 //! `python`, a call of a function. An interpreter makes the call, and the attempt does as it asks.
 
 use super::derived::{declare_temporary, hasher_of};
+use super::python_files::Opened;
 use super::symptoms;
 use crate::attempt::{Attempt, AttemptError};
 use crate::interpreters::Interpreter;
@@ -14,6 +15,7 @@ use tablestack_client::growing::Value;
 use tablestack_protocol::Path;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Assignment, Blame, Outcome};
+use tablestack_protocol::files::FileOp;
 use tablestack_protocol::growing::ValueName;
 use tablestack_protocol::interpreter::{Sequel, ToInterpreter, ToWorker};
 use tablestack_protocol::limits::{BLOCK_BYTES, MAX_MESSAGE_BYTES};
@@ -58,7 +60,7 @@ async fn serve(
     attempt: &mut Attempt,
     interpreter: &mut Interpreter,
 ) -> Result<(Outcome, Sequel), AttemptError> {
-    let began = Instant::now();
+    let (began, mut opened) = (Instant::now(), Opened::default());
     loop {
         match interpreter.hear().await {
             Ok(ToWorker::End { error, size, sequel, handles_sigterm, usage }) => {
@@ -81,7 +83,7 @@ async fn serve(
                 keep_log(attempt, interpreter, has_raised || settled.is_err());
                 return settled.map(|()| (outcome, if must_go { Sequel::IsSpent } else { sequel }));
             }
-            Ok(request) => Box::pin(fulfil(attempt, interpreter, request)).await?,
+            Ok(request) => Box::pin(fulfil(attempt, interpreter, &mut opened, request)).await?,
             Err(death @ (AttemptError::Failed(_) | AttemptError::Blamed(Blame::Memory, _))) => {
                 keep_log(attempt, interpreter, true);
                 return Err(death);
@@ -107,11 +109,21 @@ fn keep_log(attempt: &mut Attempt, interpreter: &Interpreter, has_failed: bool) 
 async fn fulfil(
     attempt: &mut Attempt,
     interpreter: &mut Interpreter,
+    opened: &mut Opened,
     request: ToWorker,
 ) -> Result<(), AttemptError> {
     match request {
         ToWorker::Get(names) => send_values(attempt, interpreter, &names).await,
-        ToWorker::Read { input, offset, len } => send_input(attempt, interpreter, input, offset, len).await,
+        ToWorker::Read { input, offset, len } => {
+            send_input(attempt, interpreter, opened, input as usize, offset, len).await
+        }
+        ToWorker::Look(path, look) => {
+            let answer = opened.look(attempt, path, look).await?;
+            interpreter.announce(answer.len() as u64, &answer).await
+        }
+        ToWorker::MakeDirectory(path) => {
+            attempt.add_step(FileOp::MakeDirectory { path, existing_ok: true }).await
+        }
         ToWorker::Write { path, size, replace } => {
             attempt.write_blocks(path, size, blocks(interpreter, size), replace).await
         }
@@ -176,11 +188,12 @@ async fn send_values(
 async fn send_input(
     attempt: &Attempt,
     interpreter: &mut Interpreter,
-    input: u32,
+    opened: &Opened,
+    number: usize,
     offset: u64,
     len: u64,
 ) -> Result<(), AttemptError> {
-    let (number, input) = (u64::from(input) + 1, attempt.assignment.inputs.get(input as usize));
+    let input = opened.get(attempt, number);
     let input =
         input.ok_or_else(|| AttemptError::Failed("it has read a file that is not among its reads".into()))?;
     let range = offset..offset.saturating_add(len).min(input.content.size()).max(offset);
@@ -194,8 +207,8 @@ async fn send_input(
         Content::Large(striped) => attempt.stream_range(striped.clone(), range.clone()),
         Content::Empty | Content::Small { .. } => file.stream(range.clone()).boxed(),
     };
-    let name_it = |error| AttemptError::of_reading(error, format_args!("number {number} of its reads"));
-    pour(interpreter, range.end - range.start, pieces.map_err(name_it)).await
+    let name_it = |error| async move { Err::<Bytes, _>(opened.explain(attempt, number, error).await) };
+    pour(interpreter, range.end - range.start, pieces.or_else(name_it).boxed()).await
 }
 
 async fn pour(

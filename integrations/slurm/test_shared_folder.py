@@ -1,0 +1,61 @@
+"""The mount against pjdfstest and `python -m venv`. scripts/test-slurm-engines runs this."""
+
+import os
+import re
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from mounts import mounted
+
+SUITE = Path(os.environ["ENGINES"], "pjdfstest/tests")
+# The scripts that make hard links, which the mount lacks, and how many checks each then fails.
+HARD_LINKS = {}
+
+
+@pytest.fixture
+def shared(tmp_path, monkeypatch):
+    program, folder = os.environ["TABLESTACK"], tmp_path / "cluster"
+    monkeypatch.setenv("TABLESTACK_CLUSTER", str(folder / "access.toml"))
+    shape = ["--workers=0", "--partitions=4", "--disk-reserve=16M"]
+    subprocess.run([program, "up", "--dir", folder, *shape], check=True)
+    (tmp_path / "shared").mkdir()
+    try:
+        with mounted(tmp_path / "shared", "--allow-other", "--owners"):
+            yield tmp_path / "shared"
+    finally:
+        subprocess.run([program, "down", "--dir", folder], check=True)
+
+
+def failures(folder):
+    """The checks that each of pjdfstest's scripts fails in this folder."""
+
+    def run(script):
+        name = f"{script.parent.name}-{script.stem}"
+        (folder / name).mkdir(parents=True)
+        said = subprocess.run(["sh", script], cwd=folder / name, capture_output=True, text=True).stdout
+        checks = re.findall(r"^(?:not )?ok\b.*", said, re.MULTILINE)
+        assert f"1..{len(checks)}" in said, said
+        return name, len(checks), [line for line in checks if line.startswith("not") and "TODO" not in line]
+
+    with ThreadPoolExecutor(8) as pool:
+        results = list(pool.map(run, sorted(SUITE.glob("*/*.t"))))
+    total = sum(count for _, count, _ in results)
+    print(f"{total - sum(len(failed) for *_, failed in results)} of {total} pass in {folder}")
+    return {name: failed for name, _, failed in results if failed}
+
+
+@pytest.mark.skipif(not SUITE.exists(), reason="pjdfstest needs root")
+def test_pjdfstest_fails_only_for_hard_links(shared, tmp_path):
+    assert failures(tmp_path / "control") == {}
+    failed = failures(shared)
+    for name, lines in failed.items():
+        print(name, *lines, sep="\n  ")
+    assert {name: len(lines) for name, lines in failed.items()} == HARD_LINKS
+
+
+def test_a_virtual_environment_has_a_pip_that_runs(shared):
+    subprocess.run([sys.executable, "-m", "venv", shared / "venv"], check=True)
+    assert str(shared) in subprocess.check_output([shared / "venv/bin/pip", "--version"], text=True)

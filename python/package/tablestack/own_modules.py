@@ -1,0 +1,195 @@
+"""Lets a function use the modules of its submitter that are not installed, such as a `helpers.py` beside a script.
+
+Their sources travel in one of the job's constants, a *bundle*, and interpreters import them from that. So a module
+is run once in each interpreter and keeps its globals, as in a process pool.
+"""
+
+from __future__ import annotations
+
+import dis
+import importlib.abc
+import importlib.util
+import os
+import pickle
+import sys
+import sysconfig
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from importlib.machinery import ModuleSpec, PathFinder
+from types import CodeType, ModuleType
+from typing import Any
+
+_STANDARD_LIBRARY = os.path.join(sysconfig.get_path("stdlib"), "")
+_FOLDERS_OF_PACKAGES = {"site-packages", "dist-packages"}
+
+# A module's file and its bytes, which a namespace package lacks; and a package's folders.
+Source = tuple[str | None, bytes, list[str] | None]
+
+
+def _imports(code: CodeType, package: str | None) -> Iterator[str]:
+    """The names of all the modules that this code may import, also inside its functions."""
+    loaded: list[Any] = [0, None]
+    for step in dis.get_instructions(code):
+        if step.opname == "IMPORT_NAME" and isinstance(level := loaded[0], int):
+            above = package.rsplit(".", level - 1)[0] if level and package else ""
+            yield (name := f"{above}.{step.argval}".strip("."))
+            yield from (f"{name}.{item}" for item in loaded[1] or ())
+        elif step.opname != "EXTENDED_ARG":
+            loaded = [loaded[1], step.argval]
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _imports(constant, package)
+
+
+def _spec_of(name: str) -> ModuleSpec | None:
+    """It goes around `getattr`, which would load a lazy module."""
+    module = sys.modules.get(name)
+    is_module = issubclass(type(module), ModuleType)
+    return object.__getattribute__(module, "__dict__").get("__spec__") if is_module else None
+
+
+def _is_own(spec: ModuleSpec) -> bool:
+    if spec.name.partition(".")[0] == __package__ or spec.origin and not spec.origin.endswith(".py"):
+        return False
+    return any(
+        not place.startswith(_STANDARD_LIBRARY) and _FOLDERS_OF_PACKAGES.isdisjoint(place.split(os.sep))
+        for place in ([spec.origin] if spec.origin else spec.submodule_search_locations or ())
+    )
+
+
+class Packer:
+    """Keeps one job's bundle up to date with what this program has imported."""
+
+    def __init__(self) -> None:
+        self._sources: dict[str, Source] = {}
+        # The spec that each of those had here when it was read. A reload makes a new one.
+        self._specs: dict[str, ModuleSpec | None] = {}
+        self._seen: set[str] = set()
+        self._scanned: set[CodeType] = set()
+        self._count, self._bundle, self._lock = 0, b"", threading.Lock()
+
+    def bundle(self, function: object) -> bytes:
+        """It is the same object for as long as nothing has changed, and empty if there are no such modules."""
+        if importer.is_installed:
+            return importer.bundle
+        with self._lock:
+            names = [name for name, spec in self._specs.items() if _spec_of(name) is not spec]
+            self._seen.difference_update(names)
+            if self._count != len(sys.modules):
+                names += self._imports_of_script() if not self._count else ()
+                self._count = len(sys.modules)
+                names += list(sys.modules)
+            if type(code := getattr(function, "__code__", None)) is CodeType and code not in self._scanned:
+                self._scanned.add(code)
+                names += _imports(code, None)
+            if names and self._add(names):
+                self._bundle = pickle.dumps(self._sources, 5)
+            return self._bundle
+
+    def _imports_of_script(self) -> Iterable[str]:
+        main = sys.modules.get("__main__")
+        file = getattr(main, "__file__", None) or ""
+        return _imports_of_source(_read(file) or b"", getattr(main, "__package__", None))
+
+    def _add(self, names: list[str]) -> bool:
+        """Reads those that are the program's own, with all that they import. Returns whether any was."""
+        has_added = False
+        while names:
+            if (name := names.pop()) in self._seen or name in ("", "__main__"):
+                continue
+            parent = name.rpartition(".")[0]
+            if parent not in ("", "__main__") and parent not in self._seen:
+                names += name, parent
+                continue
+            self._seen.add(name)
+            if parent and parent not in self._sources:
+                continue
+            spec = _spec_of(name) or self._find(name, parent)
+            if not spec or spec.name != name or not _is_own(spec):
+                continue
+            if (text := _read(spec.origin) if spec.origin else b"") is not None:
+                folders = spec.submodule_search_locations
+                self._sources[name] = spec.origin, text, None if folders is None else list(folders)
+                self._specs[name], has_added = _spec_of(name), True
+                names += _imports_of_source(text, spec.parent)
+        return has_added
+
+    def _find(self, name: str, parent: str) -> ModuleSpec | None:
+        if not parent:
+            return None if name in sys.modules else importlib.util.find_spec(name)
+        try:
+            return PathFinder.find_spec(name, self._sources[parent][2] or [])
+        except KeyError:
+            # It is a namespace package, which Python describes only once its parent is imported.
+            spec, part = ModuleSpec(name, None), name.rpartition(".")[2]
+            spec.submodule_search_locations = [f"{it}/{part}" for it in self._sources[parent][2] or []]
+            return spec
+
+
+def _read(file: str) -> bytes | None:
+    if not os.path.isfile(file) or not os.access(file, os.R_OK):
+        return None
+    with open(file, "rb") as opened:
+        return opened.read()
+
+
+def _imports_of_source(text: bytes, package: str | None) -> Iterable[str]:
+    try:
+        return _imports(compile(text, "", "exec", dont_inherit=True), package)
+    except (SyntaxError, ValueError):
+        return ()
+
+
+class _Loader(importlib.abc.SourceLoader):
+    def __init__(self, file: str, text: bytes) -> None:
+        self._file, self._text = file, text
+
+    def get_filename(self, fullname: str) -> str:
+        return self._file
+
+    def get_data(self, path: str) -> bytes:
+        if path == self._file:
+            return self._text
+        with open(path, "rb") as file:
+            return file.read()
+
+
+class _Importer(importlib.abc.MetaPathFinder):
+    """An interpreter's side. The worker's own file serves instead if it has the same source."""
+
+    def __init__(self) -> None:
+        self.is_installed, self.id, self.bundle = False, b"", b""
+        self._sources: dict[str, Source] = {}
+        self._imported: dict[str, Source] = {}
+
+    def install(self) -> None:
+        self.is_installed = True
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), self)
+
+    def use(self, id: bytes, fetch: Callable[[bytes], bytes]) -> None:
+        """If the task's bundle differs in a module that is imported, all are imported anew."""
+        if id == self.id:
+            return
+        self.id, self.bundle = id, fetch(id) if id else b""
+        self._sources = pickle.loads(self.bundle) if id else {}
+        if any(self._sources.get(name) != source for name, source in self._imported.items()):
+            for name in self._imported:
+                sys.modules.pop(name, None)
+            self._imported.clear()
+
+    def find_spec(self, fullname: str, path: Any = None, target: object = None) -> ModuleSpec | None:
+        if (source := self._sources.get(fullname)) is None:
+            return None
+        file, text, folders = self._imported[fullname] = source
+        found = PathFinder.find_spec(fullname, path)
+        if found and (_read(found.origin) == text if found.origin else file is None):
+            return found
+        if found and found.origin and file and (found.submodule_search_locations is None) == (folders is None):
+            # Data and compiled modules can only be the worker's.
+            file, folders = found.origin, found.submodule_search_locations
+        spec = ModuleSpec(fullname, _Loader(file, text) if file else None, origin=file)
+        spec.submodule_search_locations, spec.has_location = folders and list(folders), file is not None
+        return spec
+
+
+importer = _Importer()
