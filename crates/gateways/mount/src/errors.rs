@@ -83,6 +83,7 @@ impl Failure {
         tracing::warn!("{error}");
         match error {
             Error::Refused(Refusal::Full(_)) => Errno::ENOSPC,
+            Error::Refused(Refusal::TooLarge(_)) => Errno::EFBIG,
             Error::Refused(Refusal::Forbidden { .. }) | Error::Rejected(_) => Errno::EACCES,
             error if has_changed_while_read(&error) => Errno::ESTALE,
             error if error.is(LockRefusal::TooMany) => Errno::ENOLCK,

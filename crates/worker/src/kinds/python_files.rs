@@ -3,6 +3,7 @@
 //! Its submitter could have named any file, so opening one gives a function no new right.
 
 use crate::attempt::{Attempt, AttemptError};
+use bytes::Bytes;
 use futures::TryStreamExt;
 use tablestack_client::Error;
 use tablestack_protocol::exchange::Input;
@@ -39,7 +40,7 @@ impl Opened {
     }
 
     /// Returns the encoded answer. An outage ends the attempt, since a function might take an error for a missing file.
-    pub async fn look(&mut self, attempt: &Attempt, path: Path, look: Look) -> Result<Vec<u8>, AttemptError> {
+    pub async fn look(&mut self, attempt: &Attempt, path: Path, look: Look) -> Result<Bytes, AttemptError> {
         let (client, number) = (attempt.client(), attempt.assignment.inputs.len() + self.0.len());
         let seen = |name, node: &Node| Seen {
             name,
