@@ -58,7 +58,9 @@ def test_pjdfstest_fails_only_for_what_the_manual_names(shared, tmp_path):
     failed = failures(shared)
     for name, lines in failed.items():
         print(name, *lines, sep="\n  ")
-    assert {name: len(lines) for name, lines in failed.items()} == HARD_LINKS | COUNTS_OF_SUBDIRECTORIES | MODES_OF_PIPES
+    assert {
+        name: len(lines) for name, lines in failed.items()
+    } == HARD_LINKS | COUNTS_OF_SUBDIRECTORIES | MODES_OF_PIPES
 
 
 def test_a_virtual_environment_has_a_pip_that_runs(shared):

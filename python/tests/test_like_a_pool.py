@@ -56,6 +56,7 @@ def test_a_module_that_is_reloaded_here_is_reloaded_there(lone, own):
     ids=["bytes", "array", "dict"],
 )
 def test_an_argument_that_calls_share_is_stored_once(executor, shared, monkeypatch):
+    executor.submit(int)
     sizes, store = {}, executor._caller._constant
     monkeypatch.setattr(executor._caller, "_constant", lambda it: sizes.setdefault(it, store(it)))
     futures = [executor.submit(lambda a, b, c: (a, len(b), c), [[]] * n, shared, c=n) for n in range(20)]

@@ -14,7 +14,7 @@ from snakemake_interface_executor_plugins.settings import DeploymentMethod, Shar
 
 # The submitting Snakemake sees to all that these mean.
 HARMLESS_FLAGS = {"ancient", "directory", "ensure", "multiext", "protected", "report", "temp", "touch"}
-HARMLESS_FLAGS |= {"path_modified"}
+HARMLESS_FLAGS |= {"path_modified", "local"}
 # Snakemake puts this for what only the job's own machine can tell.
 UNKNOWN = "<TBD>"
 MOST_BYTES = 60_000
@@ -22,7 +22,9 @@ THREADS = ["OMP_NUM", "GOTO_NUM", "OPENBLAS_NUM", "MKL_NUM", "VECLIB_MAXIMUM", "
 
 
 def is_plain(job: Any, workflow: Any) -> bool:
-    if job.is_group() or not job.is_shell or job.is_shadow or job.benchmark or job.rule.cache:
+    if job.is_group() or not job.is_shell or job.is_shadow or job.benchmark:
+        return False
+    if workflow.workflow_settings.cache is not None and job.rule.cache.output:
         return False
     deployed = {
         DeploymentMethod.CONDA: job.rule.conda_env,

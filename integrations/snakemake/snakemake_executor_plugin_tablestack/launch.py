@@ -30,7 +30,11 @@ DEFAULTS = ("_THREADS", "PYTHONHASHSEED", "_VISIBLE_DEVICES")
 
 
 def program(
-    command: str, more_variables: dict[str, str], copies: Path, updated: list[tuple[str, str]], direct: dict[str, Any] | None = None
+    command: str,
+    more_variables: dict[str, str],
+    copies: Path,
+    updated: list[tuple[str, str]],
+    direct: dict[str, Any] | None = None,
 ) -> dict[str, Any]:
     """The `exec` of a task that runs this shell command, or else follows the `direct` orders. `restore` explains the other arguments."""
     # Latin-1 carries any bytes through JSON, whatever the locales of the two machines.

@@ -121,7 +121,7 @@ class Caller:
         self._destination, self._task_of = destination, task_of
         self._sent: set[bytes] = set()
         # The last bundle that was sent, and its id.
-        self._packer, self._modules = own_modules.Packer(), (b"", b"")
+        self._modules = b"", b""
         # The `id` of each argument of the last call, if those were large.
         self._last_large: set[int] = set()
 
@@ -134,8 +134,8 @@ class Caller:
             raise TypeError(f"{function!r} is not callable")
         pickled, generators = pickling.dump_function(function)
         sent, modules = self._modules
-        if (bundle := self._packer.bundle(function)) is not sent:
-            self._modules = bundle, (modules := bundle and self._constant(bundle))
+        if (bundle := own_modules.packer.bundle(function)) is not sent:
+            self._modules = bundle, (modules := bundle and own_modules.store(bundle, self._constant))
         return Function(self._constant(pickled), generators, modules)
 
     def call(
@@ -161,7 +161,9 @@ class Caller:
             call += (function.modules, bool(pieces))
         self._destination.add(id, pickle.dumps(call, 5), [*used, *self._after(options)], options.needs)
 
-    def _in_pieces(self, args: tuple[Any, ...], kwargs: dict[str, Any], used: dict[str, None]) -> bytes | None:
+    def _in_pieces(
+        self, args: tuple[Any, ...], kwargs: dict[str, Any], used: dict[str, None]
+    ) -> bytes | None:
         """An argument's bytes depend on those before it. So the ones that the last call had too go first."""
         named = [*((None, value) for value in args), *kwargs.items()]
         arguments = [(position, name, value) for position, (name, value) in enumerate(named)]

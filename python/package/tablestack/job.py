@@ -71,7 +71,12 @@ class Submitter:
         return self._add(fn, caller.call, caller.function(fn), args, kwargs)
 
     def map(
-        self, fn: Callable[..., T], *iterables: Iterable[Any], timeout: float | None = None, chunksize: int = 1, **_: Any
+        self,
+        fn: Callable[..., T],
+        *iterables: Iterable[Any],
+        timeout: float | None = None,
+        chunksize: int = 1,
+        **_: Any,
     ) -> Iterator[T]:
         """Submits all the calls at once, and yields their results in order. Each is a task of its own."""
         deadline = None if timeout is None else time.monotonic() + timeout

@@ -24,7 +24,9 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
     supports_retrieve_callback = True
     default_n_jobs = -1
 
-    def __init__(self, client: Client | None = None, nesting_level: int | None = None, **options: Any) -> None:
+    def __init__(
+        self, client: Client | None = None, nesting_level: int | None = None, **options: Any
+    ) -> None:
         super().__init__(nesting_level=nesting_level)
         if "id" in options:
             raise ValueError("joblib's tasks cannot all have one id")
@@ -39,7 +41,9 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
             raise ValueError("n_jobs == 0 in Parallel has no meaning")
         if n_jobs is not None and n_jobs > 0:
             return n_jobs
-        [(_, _, [slots])] = self._client._connection.query("select sum(slots) from workers where state = 'active'")
+        [(_, _, [slots])] = self._client._connection.query(
+            "select sum(slots) from workers where state = 'active'"
+        )
         return max(2, int(slots or 0) + 1 + (n_jobs or -1))
 
     def start_call(self) -> None:

@@ -1,12 +1,13 @@
 """Lets a function use the modules of its submitter that are not installed, such as a `helpers.py` beside a script.
 
-Their sources travel in one of the job's constants, a *bundle*, and interpreters import them from that. So a module
+Their sources travel as a *bundle* among the job's constants, and interpreters import them from that. So a module
 is run once in each interpreter and keeps its globals, as in a process pool.
 """
 
 from __future__ import annotations
 
 import dis
+import functools
 import importlib.abc
 import importlib.util
 import os
@@ -14,12 +15,16 @@ import pickle
 import sys
 import sysconfig
 import threading
+import weakref
+import zlib
 from collections.abc import Callable, Iterable, Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from types import CodeType, ModuleType
 from typing import Any
 
 _STANDARD_LIBRARY = os.path.join(sysconfig.get_path("stdlib"), "")
+# A larger constant would make `submit` wait for the cluster.
+_PART_BYTES = 48 << 10
 _FOLDERS_OF_PACKAGES = {"site-packages", "dist-packages"}
 
 # A module's file and its bytes, which a namespace package lacks; and a package's folders.
@@ -57,16 +62,29 @@ def _is_own(spec: ModuleSpec) -> bool:
     )
 
 
-class Packer:
-    """Keeps one job's bundle up to date with what this program has imported."""
+def store(bundle: bytes, add_constant: Callable[[bytes], bytes]) -> bytes:
+    """Returns the id of a constant that lists the bundle's parts."""
+    starts = range(0, len(bundle), _PART_BYTES)
+    return add_constant(pickle.dumps([add_constant(bundle[start : start + _PART_BYTES]) for start in starts]))
+
+
+class _Packer:
+    """Keeps the bundle up to date with what this program has imported."""
 
     def __init__(self) -> None:
         self._sources: dict[str, Source] = {}
         # The spec that each of those had here when it was read. A reload makes a new one.
         self._specs: dict[str, ModuleSpec | None] = {}
         self._seen: set[str] = set()
-        self._scanned: set[CodeType] = set()
-        self._count, self._bundle, self._lock = 0, b"", threading.Lock()
+        self._missing: set[str] = set()
+        self._scanned: weakref.WeakSet[CodeType] = weakref.WeakSet()
+        self._state: object = None
+        self._bundle = b""
+        self._renew_lock()
+        os.register_at_fork(after_in_child=self._renew_lock)
+
+    def _renew_lock(self) -> None:
+        self._lock = threading.RLock()
 
     def bundle(self, function: object) -> bytes:
         """It is the same object for as long as nothing has changed, and empty if there are no such modules."""
@@ -74,22 +92,22 @@ class Packer:
             return importer.bundle
         with self._lock:
             names = [name for name, spec in self._specs.items() if _spec_of(name) is not spec]
-            self._seen.difference_update(names)
-            if self._count != len(sys.modules):
-                names += self._imports_of_script() if not self._count else ()
-                self._count = len(sys.modules)
-                names += list(sys.modules)
+            has_changed = bool(names)
+            for name in names:
+                del self._specs[name], self._sources[name]
+                self._seen.discard(name)
+            if self._state != (state := (len(sys.modules), *sys.path)) or has_changed:
+                # What could not be found before may be there now.
+                self._seen -= self._missing
+                self._state, self._missing = state, set()
+                self._scanned.clear()
+                names += [*sys.modules.copy(), *_imports_of_script()]
             if type(code := getattr(function, "__code__", None)) is CodeType and code not in self._scanned:
                 self._scanned.add(code)
                 names += _imports(code, None)
-            if names and self._add(names):
-                self._bundle = pickle.dumps(self._sources, 5)
+            if self._add(names) or has_changed:
+                self._bundle = zlib.compress(pickle.dumps(self._sources, 5), 1) if self._sources else b""
             return self._bundle
-
-    def _imports_of_script(self) -> Iterable[str]:
-        main = sys.modules.get("__main__")
-        file = getattr(main, "__file__", None) or ""
-        return _imports_of_source(_read(file) or b"", getattr(main, "__package__", None))
 
     def _add(self, names: list[str]) -> bool:
         """Reads those that are the program's own, with all that they import. Returns whether any was."""
@@ -103,8 +121,10 @@ class Packer:
                 continue
             self._seen.add(name)
             if parent and parent not in self._sources:
+                self._missing.update([name] if parent in self._missing else [])
                 continue
-            spec = _spec_of(name) or self._find(name, parent)
+            if not (spec := _spec_of(name) or self._find(name, parent)):
+                self._missing.add(name)
             if not spec or spec.name != name or not _is_own(spec):
                 continue
             if (text := _read(spec.origin) if spec.origin else b"") is not None:
@@ -131,6 +151,13 @@ def _read(file: str) -> bytes | None:
         return None
     with open(file, "rb") as opened:
         return opened.read()
+
+
+@functools.cache
+def _imports_of_script() -> list[str]:
+    main = sys.modules.get("__main__")
+    text = _read(getattr(main, "__file__", None) or "")
+    return list(_imports_of_source(text or b"", getattr(main, "__package__", None)))
 
 
 def _imports_of_source(text: bytes, package: str | None) -> Iterable[str]:
@@ -170,8 +197,8 @@ class _Importer(importlib.abc.MetaPathFinder):
         """If the task's bundle differs in a module that is imported, all are imported anew."""
         if id == self.id:
             return
-        self.id, self.bundle = id, fetch(id) if id else b""
-        self._sources = pickle.loads(self.bundle) if id else {}
+        self.id, self.bundle = id, b"".join(map(fetch, pickle.loads(fetch(id)))) if id else b""
+        self._sources = pickle.loads(zlib.decompress(self.bundle)) if id else {}
         if any(self._sources.get(name) != source for name, source in self._imported.items()):
             for name in self._imported:
                 sys.modules.pop(name, None)
@@ -184,7 +211,12 @@ class _Importer(importlib.abc.MetaPathFinder):
         found = PathFinder.find_spec(fullname, path)
         if found and (_read(found.origin) == text if found.origin else file is None):
             return found
-        if found and found.origin and file and (found.submodule_search_locations is None) == (folders is None):
+        if (
+            found
+            and found.origin
+            and file
+            and (found.submodule_search_locations is None) == (folders is None)
+        ):
             # Data and compiled modules can only be the worker's.
             file, folders = found.origin, found.submodule_search_locations
         spec = ModuleSpec(fullname, _Loader(file, text) if file else None, origin=file)
@@ -192,4 +224,4 @@ class _Importer(importlib.abc.MetaPathFinder):
         return spec
 
 
-importer = _Importer()
+packer, importer = _Packer(), _Importer()

@@ -118,7 +118,10 @@ class _Pieces:
 
     def write(self, data: Any) -> None:
         data = bytes(data.raw() if isinstance(data, pickle.PickleBuffer) else data)
-        is_frame = data.startswith((pickle.FRAME, pickle.PROTO + b"\5" + pickle.FRAME)) and len(data) < 3 * _FRAME_BYTES
+        is_frame = (
+            data.startswith((pickle.FRAME, pickle.PROTO + b"\5" + pickle.FRAME))
+            and len(data) < 3 * _FRAME_BYTES
+        )
         if len(data) >= _FRAME_BYTES and not is_frame and len(self.pieces) < _MOST_PIECES:
             self.pieces += [data], []
         else:
@@ -230,7 +233,9 @@ def load_function(pickled: bytes, labels: Sequence[bytes]) -> Any:
     return pickle.loads(memoryview(pickled)[2:])
 
 
-def load_arguments(pickled: bytes, values: dict[str, Any], labels: Sequence[bytes], is_in_pieces: bool) -> Any:
+def load_arguments(
+    pickled: bytes, values: dict[str, Any], labels: Sequence[bytes], is_in_pieces: bool
+) -> Any:
     _labels[:] = labels
     _values.update(values)
     try:

@@ -26,7 +26,9 @@ def _error(number: int, path: str) -> OSError:
 
 
 def _not_yet(path: str) -> OSError:
-    return OSError(errno.EBUSY, "this task has changed it, which takes effect only when the task is done", path)
+    return OSError(
+        errno.EBUSY, "this task has changed it, which takes effect only when the task is done", path
+    )
 
 
 def _upwards(path: str) -> list[str]:
@@ -85,7 +87,9 @@ class Connection:
             except FileNotFoundError:
                 if at not in changes.made:
                     raise
-        found = {name: stat for name, stat in found.items() if posixpath.join(at, name) not in changes.removed}
+        found = {
+            name: stat for name, stat in found.items() if posixpath.join(at, name) not in changes.removed
+        }
         for path in changes.made.copy():
             if posixpath.dirname(path) == at != path:
                 found[posixpath.basename(path)] = self.stat(path)
