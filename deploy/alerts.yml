@@ -144,6 +144,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} will soon refuse new work. Delete files, or add stores."
 
+      - alert: TablestackSubmitterLost
+        expr: max by (job) (tablestack_submitters_lost) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} jobs cannot end, since their submitters have died. `tablestack status` names them; resume each with `tablestack submit FILE --name JOB`."
+
       - alert: TablestackNothingStarts
         expr: sum by (job) (tablestack_tasks_ready) > 0 and sum by (job) (tablestack_tasks_running) == 0
         for: 5m

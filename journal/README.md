@@ -18,6 +18,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Tables](tables.md) | Sorted copy-on-write pages, so a clone is a frozen image | reasoning |
 | [Versioned formats](versioned-formats.md) | Pages, entries and batches carry the version, so a row spends no byte on it. An old entry runs wholly in its own format | reasoning; tried with two builds |
 | [Old behaviour](old-behaviour.md) | A frozen copy of format 11 replays old logs and hands its rows over, so live code has no branch for an old way | reasoning; tried on real folders |
+| [Rolling upgrades](rolling-upgrades.md) | A new release speaks the old format until the map raises it | reasoning; tried with two builds |
 | [Backups](backups.md) | A pin puts off frees in the rows. A restore stages replicas, and commits by imposing a map | reasoning; measured |
 | [The large files of format 11 become volumes](inherited-volumes.md) | Renaming segments, and why old entries travel without their bytes | reasoning; tried on real folders |
 | [Batching](batching.md) | Two entries in flight, and no timer | reasoning |

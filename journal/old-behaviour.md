@@ -32,7 +32,7 @@ So an unchanged table needs no conversion code, and a grown row needs no pinned 
 - `scripts/carry-over` took 306 files, 305 messages and two mailboxes' states from `7d4ea00` to `4637c3a`, and to format 12. Each of its steps was killed once and run again, and everything arrived equal.
   It starts a process for each file and up to three for each message, so it suits thousands of them, and not millions.
 
-**Not needing this again** is still open. We began a last checkpoint at each clean stop, with a mark in the folder, so that format 13 could demand the mark and run no old entry. It was left out, untested, for three reasons.
+**Not needing this again** is the subject of [rolling upgrades](rolling-upgrades.md). We began a last checkpoint at each clean stop, with a mark in the folder, so that format 13 could demand the mark and run no old entry. It was left out, untested, for three reasons.
 A killed cluster must open too. Stores stop at different entries, so the next release would have to find the furthest checkpoint among all of them. And a stopping store would answer nothing for up to 5 s, with its connections open.
 
 The checkpoint at a clean stop is [an untested patch](spikes/last-checkpoints.patch) on `22eda35`.

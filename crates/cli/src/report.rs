@@ -9,7 +9,7 @@ use std::fmt;
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use tablestack_client::Client;
-use tablestack_protocol::jobs::{Job, JobState};
+use tablestack_protocol::jobs::{Job, JobState, advice_on_lost_submitter};
 use tablestack_protocol::tasks::{TaskFilter, TaskState};
 use tablestack_protocol::{Name, Time};
 
@@ -190,7 +190,7 @@ impl fmt::Display for JobReport {
             (_, None) => {}
         }
         if self.submitter_lost {
-            writeln!(f, "stalled   {}", lost_submitter(&self.job))?;
+            writeln!(f, "stalled   {}", advice_on_lost_submitter(&self.job))?;
         }
         let (done, saved) = (HumanCount(self.done), HumanCount(self.tasks));
         match self.estimate() {
@@ -238,14 +238,6 @@ impl fmt::Display for JobReport {
             more => write!(f, "\nfailed    {} more", HumanCount(more)),
         }
     }
-}
-
-fn lost_submitter(job: &str) -> String {
-    let job = escape::arguments(&[job]);
-    format!(
-        "the submitter has gone, and the job waits for the rest of its file; submit that again with --name {job}, or \
-         stop the job with `tablestack job cancel {job}`"
-    )
 }
 
 /// A progress bar on standard error, if that is a terminal. It is wiped when dropped.
@@ -325,7 +317,7 @@ pub async fn wait(client: &Client, job: &Job) -> anyhow::Result<JobReport> {
         state = job.state;
         bar.show(job);
         if !std::mem::replace(&mut was_lost, job.submitter_lost) && job.submitter_lost {
-            bar.bar.suspend(|| output::remark(format!("warning: {}", lost_submitter(&job.name))));
+            bar.bar.suspend(|| output::remark(format!("warning: {}", advice_on_lost_submitter(&job.name))));
         }
     };
     let settled = tokio::select! {

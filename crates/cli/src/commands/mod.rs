@@ -49,6 +49,7 @@ pub mod submit;
 pub mod task;
 mod task_log;
 pub mod up;
+pub mod upgrade;
 pub mod verify;
 pub mod worker;
 
@@ -62,6 +63,7 @@ commands! {
     Node => node,
     Backup => backup,
     Restore => restore,
+    Upgrade => upgrade,
     Run => run,
     Submit => submit,
     Exec => exec,

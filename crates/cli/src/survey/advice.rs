@@ -67,6 +67,12 @@ impl Survey {
             .chain(alerts)
             .chain((lacking > 0).then_some(few))
             .chain(self.volumes.warning())
+            .chain((self.nodes.iter().any(|store| store.format > Some(self.map.format()))).then(|| {
+                format!(
+                    "the cluster is still in format {}; `tablestack upgrade` ends the upgrade",
+                    self.map.format()
+                )
+            }))
             .collect()
     }
 
@@ -78,11 +84,25 @@ impl Survey {
                 reasons.entry(stuck).or_default().push(partition.partition_id.to_string());
             }
         }
-        let lines = reasons.iter().map(|(why, ids)| format!("\n  partition {}: {why}", ids.join(", ")));
+        let last_resort = |why: &Stuck| match why {
+            Stuck::AwaitsStores { .. } => "",
+            _ if self.is_starting() => "",
+            _ => ". Or see `tablestack node abandon`",
+        };
+        let lines = reasons
+            .iter()
+            .map(|(why, ids)| format!("\n  partition {}: {why}{}", ids.join(", "), last_resort(why)));
         lines
             .chain(self.remedy())
             .chain(self.map.bootstrap_folders.is_empty().then(|| format!("\n{NEVER_BOOTSTRAPPED}")))
             .collect()
+    }
+
+    /// Whether some store still opens its files, however long that takes, or may be about to answer. Nothing that can
+    /// lose data is advised meanwhile.
+    fn is_starting(&self) -> bool {
+        let any_is = |role| self.partitions.iter().flat_map(|it| &it.replicas).any(|it| it.role == role);
+        any_is("starting") || self.longest_uptime < STARTING && any_is("recovering") && any_is("unreachable")
     }
 
     /// What to do about the stores that partitions wait for, the least harmful first.
@@ -93,11 +113,7 @@ impl Survey {
         });
         let awaited = Vec::from_iter(BTreeSet::from_iter(awaited.map(String::as_str)));
         let (first, names) = (awaited.first()?, awaited.join(" "));
-        let has_restarted = |it: &PartitionView| {
-            matches!(&it.stuck, Some(Stuck::AwaitsStores { .. }))
-                && it.replicas.iter().any(|it| ["recovering", "starting"].contains(&it.role))
-        };
-        if self.longest_uptime < STARTING && self.partitions.iter().any(has_restarted) {
+        if self.is_starting() {
             return Some(
                 "\nThe stores have only just started. Start any that is down, and look again shortly".into(),
             );
@@ -167,13 +183,13 @@ impl fmt::Display for Stuck {
             Stuck::LogsLost { stores } => write!(
                 out,
                 "the logs of {} are missing or damaged, so saved writes may be lost. Bring their folders \
-                 back, or see `tablestack node abandon`",
+                 back",
                 stores.join(" and ")
             ),
             Stuck::Diverged { stores } => write!(
                 out,
                 "the tables of {} differ from those of their last leader, which has lost its own. Bring \
-                 its folder back, or see `tablestack node abandon`",
+                 its folder back",
                 stores.join(" and ")
             ),
             Stuck::OutOfStep { stores } => {
@@ -182,7 +198,7 @@ impl fmt::Display for Stuck {
                 if !stores.is_empty() {
                     write!(out, ", and keep {} stopped unless the backup has it", stores.join(" and "))?;
                 }
-                write!(out, ". Or see `tablestack node abandon`")
+                Ok(())
             }
             Stuck::AwaitsStores { stores, recovering } => {
                 write!(out, "it waits for {}", stores.join(" and "))?;

@@ -45,6 +45,9 @@ pub struct Survey {
     pub repair: Option<RepairView>,
     #[serde(skip)]
     pub consents: BTreeMap<NodeId, Consent>,
+    /// Some of the credentials with which processes of an older release are connected.
+    #[serde(skip)]
+    pub outdated: BTreeSet<tablestack_net::Credential>,
     /// For how long the oldest of the stores that answer has run.
     #[serde(skip)]
     longest_uptime: Duration,
@@ -74,6 +77,8 @@ pub struct StoreView {
     pub error: Option<String>,
     /// `memory` or `disk`, if it refuses new work for want of that.
     pub short_of: Option<&'static str>,
+    /// The newest format that its release knows.
+    pub format: Option<tablestack_protocol::Format>,
     pub leads: usize,
     pub replicas: usize,
 }
@@ -193,6 +198,7 @@ impl Survey {
             alerts,
             repair,
             consents: stores().filter_map(|store| Some((store.node, store.consent.clone()?))).collect(),
+            outdated: stores().flat_map(|store| store.outdated.clone()).collect(),
             longest_uptime: stores().map(|store| store.uptime).max().unwrap_or_default(),
             map,
         })
@@ -216,6 +222,7 @@ impl Survey {
             alerts: Vec::new(),
             repair: None,
             consents: BTreeMap::new(),
+            outdated: BTreeSet::new(),
             longest_uptime: Duration::ZERO,
             map: ClusterMap::default(),
         })
@@ -283,6 +290,7 @@ impl StoreView {
             zone: String::new(),
             state,
             error,
+            format: answers.get(address).and_then(|answer| Some(answer.as_ref().ok()?.format)),
             short_of: short_of.map(Resource::as_str),
             leads,
             replicas: 0,

@@ -126,13 +126,16 @@ fn a_dead_submitter_is_noticed_and_a_silent_producer_is_not() {
     drop(begin("dead"));
     eventually("the death is noticed", || is_lost("dead"));
     assert!(cluster.report("dead").unwrap()["seconds_left"].is_null());
-    assert!(cluster.run(&["job", "show", "dead"]).ok().text().contains("submit that again with --name dead"));
+    assert!(cluster.run(&["job", "show", "dead"]).ok().text().contains("submit FILE --name dead"));
     let mut session = cluster.session();
     assert_eq!(session.query("select job from jobs where submitter_lost"), "dead");
     assert_eq!(session.query("select subject from events where kind = 'submitter_lost'"), "dead");
+    let status = cluster.run(&["status"]).fails(0, "`tablestack submit FILE --name dead`");
+    assert!(!status.stderr.contains("alive"));
 
     let _resumed = begin("dead");
     eventually("the new submitter is noticed", || !is_lost("dead"));
+    assert!(!cluster.run(&["status"]).stderr.contains("submitter_lost"));
     let whole = format!("seq 600 | {TO_TASKS}");
     assert_eq!(cluster.run(&["run", "--from", &whole, "--name=dead", "--json"]).ok().json()["done"], 600);
 }

@@ -112,8 +112,13 @@ impl<'a> Submission<'a> {
     /// Makes the job, or finds the one that has this name. See [`Job::reuses`].
     pub async fn open(client: &'a Client, name: &str, pace: Pace, reuses: bool) -> Result<Submission<'a>> {
         let (block_lines, user) = (pace.block_lines(), client.caller.user.clone());
-        let job =
-            client.call(PartitionId::MAP, OpenJob { name: name.into(), block_lines, user, reuses }).await?;
+        let (open, mut room) = (OpenJob { name: name.into(), block_lines, user, reuses }, Room::new(pace));
+        let job = loop {
+            match client.call(PartitionId::MAP, open.clone()).await {
+                Err(error) if room.waits_after(&error) => {}
+                opened => break opened?,
+            }
+        };
         // The report of an old job would pass for a check of its outputs.
         if reuses && !(job.reuses && job.state == JobState::Running) {
             return Err(Error::refused(JobRefusal::NameInUse(job.name)));

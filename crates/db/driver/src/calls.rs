@@ -232,6 +232,8 @@ mod tests {
             ailment: None,
             consent: None,
             uptime: Default::default(),
+            format: tablestack_wire::Format::CURRENT,
+            outdated: Vec::new(),
         })
     }
 

@@ -76,6 +76,7 @@ impl Directory {
         self.sightings.note(&status);
         if status.map.version > self.map.version {
             self.hints.retain(|&partition, hint| status.map.holds(hint.leader, partition));
+            status.map.format().agree();
             self.map = Arc::new(status.map);
         }
         for replica in status.replicas {

@@ -129,7 +129,8 @@ impl Application {
             let call = Opened::new(bytes)?;
             ensure(call.caller.is_none(), Misuse::NoSuchProcedure)?;
             let listed = self.procedure(call.procedure, is_call)?;
-            (listed.weigh)(&Arrival { role, call, bytes: bytes.len(), blob_bytes, proof })
+            call.format
+                .during(|| (listed.weigh)(&Arrival { role, call, bytes: bytes.len(), blob_bytes, proof }))
         };
         match ask {
             Ask::Call { invocation, blob, proof, .. } => weigh(invocation, true, blob.len(), &proof[..]),
@@ -220,7 +221,7 @@ impl<T: 'static, S: Service> Hosted for Host<T, S> {
             if let Stored::Read { signature, prepare, .. } = stored
                 && signature.id == read.procedure
             {
-                let (answer, find) = (prepare(read.arguments)?, self.find);
+                let (answer, find) = (read.format.during(|| prepare(read.arguments))?, self.find);
                 return Ok(Box::new(move |tables, system| {
                     answer(find(tables.downcast_ref().expect(OWN_TABLES)), system)
                 }));

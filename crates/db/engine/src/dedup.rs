@@ -9,7 +9,7 @@
 //! A lookup may take effect any number of times, and has a row only if it has had to wait. Those rows are
 //! kept apart, so that somebody who may only read cannot move the horizon.
 //!
-//! A saved answer does not say its format. Only its caller reads it, and no caller's process outlives an upgrade.
+//! A saved answer of format 11 does not say so. Only its caller reads it, and no caller's process outlives that upgrade.
 
 use std::collections::VecDeque;
 use tablestack_tables::{Tables, Tree};

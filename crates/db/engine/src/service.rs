@@ -84,8 +84,10 @@ pub type Recall<'a> = &'a dyn Fn(&Content) -> Option<Bytes>;
 /// after it. `Finish` alone goes from the top down.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Occasion {
-    /// The entry is the first in a newer format. Here a service can set right what older code has left.
+    /// The entry is the first after the frozen format's. Here a service can set right what older code has left.
     Upgraded { from: Format },
+    /// The entry is the first in a format to which the running cluster was raised.
+    Raised { to: Format },
     /// The entry is a new leader's first. Its ticks have not been counted yet.
     Elected { last_term: u64 },
     /// An entry ends during a repair, and has no [`Finish`](Occasion::Finish). Services must empty their scratch state.

@@ -42,7 +42,7 @@ pub enum FrameError {
 pub fn append_frame<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) -> Result<(), FrameError> {
     let start = buffer.len();
     buffer.extend_from_slice(&[0; HEADER_BYTES]);
-    codec::encode_into(value, buffer);
+    codec::encode_whole_into(value, buffer);
     let (header, body) = buffer[start..].split_at_mut(HEADER_BYTES);
     let len = body.len();
     if len > MAX_FRAME_BYTES {

@@ -1,7 +1,7 @@
 //! Connections: TCP, then TLS 1.3 in which both ends show a certificate from the cluster's authority.
 //!
-//! The handshake's application protocol names the format version and the [`Service`], so a process of
-//! another version is turned away before it has sent a frame. The store's first frame then says whether
+//! The handshake's application protocol names the format version and the [`Service`], so a process that
+//! does not know the cluster's format is turned away before it has sent a frame. The store's first frame then says whether
 //! that credential may have that service, and if not, why.
 
 use crate::certificate::{credential_in, server_name};
@@ -17,7 +17,7 @@ use socket2::{SockRef, TcpKeepalive};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_wire::{FORMAT_VERSION, NodeId, Refusal};
+use tablestack_wire::{FORMAT_VERSION, Format, NodeId, Refusal};
 use tokio::io::{BufReader, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
@@ -77,7 +77,14 @@ impl Service {
         }
     }
 
-    fn protocol(self) -> Vec<u8> {
+    /// One for each format that this release speaks, the newest first.
+    fn protocols(self) -> impl Iterator<Item = (Format, Vec<u8>)> {
+        (Format::FIRST_ROLLING.0..=FORMAT_VERSION)
+            .rev()
+            .map(move |it| (Format(it), self.protocol(Format(it))))
+    }
+
+    fn protocol(self, format: Format) -> Vec<u8> {
         let suffix = match self {
             Service::Requests => "",
             Service::Replication => "/replication",
@@ -86,7 +93,7 @@ impl Service {
             Service::Tunnel => "/tunnel",
             Service::Backup => "/backup",
         };
-        format!("tablestack/{FORMAT_VERSION}{suffix}").into_bytes()
+        format!("tablestack/{format}{suffix}").into_bytes()
     }
 }
 
@@ -95,6 +102,8 @@ pub struct Connection {
     /// What the other end has proved to be.
     pub peer: Credential,
     pub service: Service,
+    /// The newest format that both ends know.
+    pub format: Format,
     pub reader: Reader,
     pub writer: Writer,
 }
@@ -231,7 +240,7 @@ impl Connector {
         peer: Role,
         service: Service,
     ) -> Result<Connection, ConnectError> {
-        let connector = self.tls.with_alpn(vec![service.protocol()]);
+        let connector = self.tls.with_alpn(service.protocols().map(|(_, name)| name).collect());
         let stream = connector.connect(server_name(peer), prepare(socket)?).await?;
         let mut connection = establish(stream.into())?;
         connection.reader.receive::<Result<(), Refusal>>().await??;
@@ -266,7 +275,8 @@ impl Acceptor {
             .with_protocol_versions(&[&rustls::version::TLS13]);
         let builder = builder.map_err(damaged)?.with_client_cert_verifier(verifier);
         let mut config = builder.with_single_cert(chain, key).map_err(damaged)?;
-        config.alpn_protocols = services.iter().map(|service| service.protocol()).collect();
+        config.alpn_protocols =
+            services.iter().flat_map(|service| service.protocols()).map(|(_, name)| name).collect();
         config.send_tls13_tickets = 0;
         Ok(Acceptor { tls: Arc::new(config).into(), gate })
     }
@@ -274,8 +284,10 @@ impl Acceptor {
     pub async fn accept(&self, socket: TcpStream) -> Result<(Connection, Pass), ConnectError> {
         promptly(async {
             let mut connection = establish(self.tls.accept(prepare(socket)?).await?.into())?;
-            let Connection { peer, service, .. } = connection;
-            let pass = service.permit(peer.role).and_then(|()| self.gate.admit(peer));
+            let Connection { peer, service, format, .. } = connection;
+            let is_current =
+                tablestack_wire::ensure(format >= Format::agreed(), Refusal::Outdated(Format::agreed()));
+            let pass = is_current.and(service.permit(peer.role)).and_then(|()| self.gate.admit(peer));
             connection.writer.send(&pass.as_ref().map(drop)).await?;
             Ok((connection, pass?))
         })
@@ -289,13 +301,20 @@ async fn promptly<T>(handshake: impl Future<Output = Result<T, ConnectError>>) -
 
 fn establish(stream: Stream) -> Result<Connection, ConnectError> {
     let (_, session) = stream.get_ref();
-    let service =
-        Service::ALL.into_iter().find(|service| session.alpn_protocol() == Some(&service.protocol()));
-    let service = service.ok_or(ConnectError::WrongVersion)?;
+    let mut all =
+        Service::ALL.into_iter().flat_map(|service| service.protocols().map(move |it| (service, it)));
+    let chosen = all.find(|(_, (_, name))| session.alpn_protocol() == Some(name));
+    let (service, (format, _)) = chosen.ok_or(ConnectError::WrongVersion)?;
     let certificate = session.peer_certificates().and_then(<[_]>::first);
     let peer = certificate.and_then(credential_in).ok_or(ConnectError::WrongCluster)?;
     let (reader, writer) = tokio::io::split(stream);
-    Ok(Connection { peer, service, reader: FrameReader::new(reader), writer: FrameWriter::new(writer) })
+    Ok(Connection {
+        peer,
+        service,
+        format,
+        reader: FrameReader::new(reader),
+        writer: FrameWriter::new(writer),
+    })
 }
 
 fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
@@ -365,7 +384,7 @@ mod tests {
     use tokio::net::TcpListener;
 
     fn in_next_format(service: Service) -> Vec<u8> {
-        let ours = String::from_utf8(service.protocol()).unwrap();
+        let ours = String::from_utf8(service.protocol(Format::CURRENT)).unwrap();
         ours.replace(&FORMAT_VERSION.to_string(), &(FORMAT_VERSION + 1).to_string()).into_bytes()
     }
 

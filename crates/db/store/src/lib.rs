@@ -3,7 +3,7 @@
 //! All decisions are made in `tablestack_replica`, and the tables are those of the application that the [`Settings`]
 //! name. This crate carries the decisions out. Its modules, from the bottom up:
 //!
-//! - `error`, `settings`, `machine` and `tidy` are small tools, and `admission` bounds the requests in flight.
+//! - `error`, `settings`, `machine`, `outdated` and `tidy` are small tools, and `admission` bounds the requests in flight.
 //! - `disk` is the data folder, with its logs, checkpoints and blob logs. `revocations` is the one file beside it,
 //!   and `staging` has the replicas that a restore brings.
 //! - `node` is what all threads share, above all each replica thread's inbox.
@@ -31,6 +31,7 @@ mod instruments;
 mod machine;
 mod membership;
 mod node;
+mod outdated;
 mod pressure;
 mod process;
 mod queries;

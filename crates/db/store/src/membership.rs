@@ -147,6 +147,8 @@ pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
         } else if map.revoked != node.maps.kept().revoked {
             revocations::keep(&node.settings, &map);
         }
+        // The map is then written in its own format, so that an older release refuses the folder.
+        map.format().agree();
         let is_restored = staging::prepare_switch(&node.settings.data, &node.maps.kept(), &map)?;
         node.folder.write_map(&map, node.settings.node)?;
         if is_restored {
@@ -175,6 +177,8 @@ fn admit(mut map: ClusterMap, settings: &Settings) -> Result<ClusterMap> {
         removal::mark(settings);
         return Err(StoreError::Removed(settings.node));
     }
+    StoreError::check_format(&settings.data, map.format())?;
+    map.format().agree();
     if map.revoked.contains(&settings.access.credential()?) {
         return Err(StoreError::Revoked);
     }

@@ -4,7 +4,9 @@ use crate::backup::{
     CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, Pinned, Plan, PlanRestore,
     UnpinBytes,
 };
-use crate::cluster::{AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
+use crate::cluster::{
+    AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, RaiseFormat,
+};
 use crate::content::{BeginUpload, IsLive, ReserveRoom, TouchUploads};
 use crate::cost::{Class, Tally};
 use crate::holders::{
@@ -62,6 +64,7 @@ procedures! {
     44: PlanRestore -> Plan, needs Administer to "restore a backup";
     45: CommitRestore -> (), needs Administer to "restore a backup";
     46: LocatePlace -> Located, needs Administer to "take a backup";
+    47: RaiseFormat -> (), needs Administer to "upgrade the cluster";
 }
 
 macro_rules! vital_and_idempotent {
@@ -77,6 +80,20 @@ macro_rules! vital_and_idempotent {
 }
 vital_and_idempotent!(Deliver, Trim, TendMap, OpenEpoch, AnnounceUnsureSave, HoldUnsureSaves, ReserveRoom);
 vital_and_idempotent!(PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, CommitRestore);
+
+impl Call for RaiseFormat {
+    const IDEMPOTENT: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
+    /// This is checked before the call is logged, since replicas of different releases must run it alike.
+    fn tally(&self) -> Result<Tally, Refusal> {
+        crate::ensure(self.0 <= crate::Format::CURRENT, crate::Misuse::NoSuchProcedure)
+            .map(|()| Tally::default())
+    }
+}
 
 impl Call for PlanRestore {
     const SIGNED: bool = true;

@@ -5,7 +5,7 @@
 
 use crate::repair::{Consent, Progress};
 use crate::roles::Credential;
-use crate::{Name, NodeId, PartitionId, Since, Time, ids};
+use crate::{Format, Name, NodeId, PartitionId, Since, Time, ids};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -29,6 +29,9 @@ pub struct ClusterMap {
     pub bootstrap_folders: BTreeMap<NodeId, FolderId>,
     /// The maps that operators have imposed since, the oldest first.
     pub impositions: Vec<Imposition>,
+    /// The [format](Self::format), if the cluster has begun in a later one than the first rolling one, or was raised to one.
+    #[serde(with = "Since::<12>")]
+    pub raised_to: Option<Format>,
 }
 
 /// A map's [history](crate::history) in a few bytes. The map that is computed from the stores' file has none yet.
@@ -268,9 +271,21 @@ impl ClusterMap {
             revoked: BTreeSet::new(),
             bootstrap_folders: BTreeMap::new(),
             impositions: Vec::new(),
+            raised_to: None,
         };
         map.arrange();
         map
+    }
+
+    /// The format in which the cluster's processes store and send everything, whichever releases they run.
+    pub fn format(&self) -> Format {
+        self.raised_to.unwrap_or(Format::FIRST_ROLLING)
+    }
+
+    pub fn raise(&mut self, format: Format) {
+        if format > self.format() {
+            self.raised_to = Some(format);
+        }
     }
 
     /// A copy for somebody who has version `known`: an empty one, unless this is newer.
@@ -360,6 +375,11 @@ impl ClusterMap {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetMap;
 
+/// Raises the map's [format](ClusterMap::format), on the map partition. Each leader logs that format once it has the map.
+/// The caller vouches that every process knows the format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaiseFormat(pub Format);
+
 /// Opens the next snapshot epoch, on the map partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenEpoch;
@@ -397,6 +417,10 @@ pub struct StoreStatus {
     /// The unsafe recovery that an operator on its machine is waiting to start.
     pub consent: Option<Consent>,
     pub uptime: Duration,
+    /// The newest format that its release knows.
+    pub format: Format,
+    /// Some of the credentials with which older releases are connected to it.
+    pub outdated: Vec<Credential>,
 }
 
 impl StoreStatus {

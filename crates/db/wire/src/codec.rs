@@ -1,6 +1,10 @@
 //! The one binary encoding (postcard) and the one checksum (CRC-32).
+//!
+//! While a cluster's format is raised, values of two formats are on their way. So a whole value that has a field from after
+//! [`Format::FIRST_ROLLING`] begins with a *mark*, which names its format. All other values are the same in both.
 
 use crate::Format;
+use crate::format::{CAN_BE_RAISED, HAS_NEWER_FIELD};
 use bytes::Bytes;
 use postcard::de_flavors::{Flavor, Slice};
 use postcard::ser_flavors;
@@ -49,23 +53,67 @@ impl ser_flavors::Flavor for Appending<'_> {
     }
 }
 
+/// No number, length or tag is encoded like this, so an older release fails to decode a marked value.
+const MARK: [u8; 10] = [u8::MAX; 10];
+
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
     let mut buffer = Vec::new();
-    encode_into(value, &mut buffer);
+    encode_whole_into(value, &mut buffer);
     buffer.into()
 }
 
+/// Like [`encode_into`], with a mark if the value needs one.
+#[inline]
+pub fn encode_whole_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
+    if !CAN_BE_RAISED {
+        return encode_into(value, buffer);
+    }
+    let (format, start, outer) = (Format::in_force(), buffer.len(), HAS_NEWER_FIELD.replace(false));
+    format.during(|| encode_into(value, buffer));
+    if HAS_NEWER_FIELD.replace(outer) {
+        buffer.splice(start..start, MARK.into_iter().chain([format.0]));
+    }
+}
+
+/// The format that a whole value's mark names, if it has a mark, and the bytes after that.
+#[inline]
+pub fn unmark(bytes: &[u8]) -> Result<(Option<Format>, &[u8]), DecodeError> {
+    match if CAN_BE_RAISED { bytes.strip_prefix(&MARK) } else { None } {
+        Some([format, rest @ ..]) if (Format::FIRST_ROLLING..=Format::CURRENT).contains(&Format(*format)) => {
+            Ok((Some(Format(*format)), rest))
+        }
+        Some(_) => Err(DecodeError::DeserializeBadEncoding),
+        None => Ok((None, bytes)),
+    }
+}
+
+#[inline]
+fn decode_whole<'a, T>(
+    bytes: &'a [u8],
+    decode: impl FnOnce(&'a [u8]) -> Result<T, DecodeError>,
+) -> Result<T, DecodeError> {
+    if !CAN_BE_RAISED {
+        return decode(bytes);
+    }
+    let (marked, rest) = unmark(bytes)?;
+    marked.or(Format::imposed()).unwrap_or(Format::FIRST_ROLLING).during(|| decode(rest))
+}
+
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
-    postcard::from_bytes(bytes)
+    decode_whole(bytes, postcard::from_bytes)
 }
 
 /// Encodes the format in force, and then the value. It is for bytes whose container does not say their format.
 pub fn encode_versioned_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    encode_into(&(Format::in_force(), value), buffer);
+    // Another thread may hear of a newer format meanwhile.
+    let format = Format::in_force();
+    format.during(|| encode_into(&(format, value), buffer));
 }
 
 pub fn encode_versioned<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    encode(&(Format::in_force(), value))
+    let mut buffer = Vec::new();
+    encode_versioned_into(value, &mut buffer);
+    buffer.into()
 }
 
 /// Decodes a value in the format that comes before it.
@@ -91,8 +139,10 @@ pub fn decode_at_most<T: DeserializeOwned>(bytes: &[u8], values: usize) -> Resul
         return decode(bytes).map(Some);
     }
     let left = Cell::new(Some(values));
-    let metered = Metered { bytes: Slice::new(bytes), left: &left };
-    let decoded = T::deserialize(&mut postcard::Deserializer::from_flavor(metered));
+    let decoded = decode_whole(bytes, |bytes| {
+        let metered = Metered { bytes: Slice::new(bytes), left: &left };
+        T::deserialize(&mut postcard::Deserializer::from_flavor(metered))
+    });
     left.get().map(|_| decoded).transpose()
 }
 

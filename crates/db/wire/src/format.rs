@@ -26,14 +26,23 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use std::cell::Cell;
 use std::fmt;
+use std::sync::atomic::{AtomicU8, Ordering};
 
-/// The version of all that this build stores or sends. Processes of another version refuse to talk to it.
+/// The newest version that this build stores or sends. It does so once its cluster has [agreed](Format::agreed) to.
 pub const FORMAT_VERSION: u8 = 12;
 /// The oldest version whose folders this build opens. Some values in such a folder can be older: see `docs/formats.md`.
 pub const OLDEST_FORMAT: u8 = 11;
 
+/// Whether this build knows a format to which a running cluster can be raised. If not, all that serves for that
+/// compiles to nothing.
+pub(crate) const CAN_BE_RAISED: bool = FORMAT_VERSION > Format::FIRST_ROLLING.0;
+
+static AGREED: AtomicU8 = AtomicU8::new(Format::FIRST_ROLLING.0);
+
 thread_local! {
-    static IN_FORCE: Cell<Format> = const { Cell::new(Format::CURRENT) };
+    static IN_FORCE: Cell<Option<Format>> = const { Cell::new(None) };
+    /// Is set whenever something is encoded that [`Format::FIRST_ROLLING`] lacks.
+    pub(crate) static HAS_NEWER_FIELD: Cell<bool> = const { Cell::new(false) };
 }
 
 /// A version of the format. Its default is the one in force.
@@ -64,21 +73,43 @@ pub enum OtherFormat {
 impl Format {
     pub const CURRENT: Format = Format(FORMAT_VERSION);
     pub const OLDEST: Format = Format(OLDEST_FORMAT);
+    /// From this format on, a release also speaks the earlier ones, so an upgrade needs no outage.
+    pub const FIRST_ROLLING: Format = Format(12);
     /// The fields that the oldest format and the current one have in common. Frozen tables write their rows in this
     /// format, without what is [`dropped`], and the live tables read them, without what is new. No file has this format.
     pub const HANDOVER: Format = Format(0);
 
-    /// The format in which this thread encodes and decodes. It is the current one, except [`during`](Self::during)
+    /// The newest format that this process knows its cluster to have been [raised](crate::cluster::RaiseFormat) to.
+    #[inline]
+    pub fn agreed() -> Format {
+        if CAN_BE_RAISED { Format(AGREED.load(Ordering::Acquire)) } else { Format::CURRENT }
+    }
+
+    /// Notes that the cluster has reached this format.
+    #[inline]
+    pub fn agree(self) {
+        if Format::agreed() < self && self <= Format::CURRENT {
+            AGREED.fetch_max(self.0, Ordering::AcqRel);
+        }
+    }
+
+    /// The format in which this thread encodes and decodes. It is the agreed one, except [`during`](Self::during)
     /// some work.
     #[inline]
     pub fn in_force() -> Format {
+        Format::imposed().unwrap_or_else(Format::agreed)
+    }
+
+    /// The format of the innermost [`during`](Self::during).
+    #[inline]
+    pub(crate) fn imposed() -> Option<Format> {
         IN_FORCE.get()
     }
 
     /// Puts this format in force until `work` returns or panics.
     #[inline]
     pub fn during<T>(self, work: impl FnOnce() -> T) -> T {
-        let _restore = Restore(IN_FORCE.replace(self));
+        let _restore = Restore(IN_FORCE.replace(Some(self)));
         work()
     }
 
@@ -112,7 +143,7 @@ impl fmt::Display for Format {
     }
 }
 
-struct Restore(Format);
+struct Restore(Option<Format>);
 
 impl Drop for Restore {
     #[inline]
@@ -128,6 +159,9 @@ pub struct Since<const VERSION: u8>;
 impl<const VERSION: u8> Since<VERSION> {
     pub fn serialize<T: Serialize, S: Serializer>(field: &T, to: S) -> Result<S::Ok, S::Error> {
         let exists = to.is_human_readable() || Format::in_force().has::<VERSION>();
+        if exists && VERSION > Format::FIRST_ROLLING.0 {
+            HAS_NEWER_FIELD.set(true);
+        }
         if exists { field.serialize(to) } else { to.serialize_unit() }
     }
 

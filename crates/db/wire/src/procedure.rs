@@ -6,7 +6,7 @@
 
 use crate::codec::{self, DecodeError};
 use crate::roles::{Credential, Right, Role};
-use crate::{Limit, Misuse, Refusal, Time, limits};
+use crate::{Format, Limit, Misuse, Refusal, Time, limits};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -201,7 +201,8 @@ impl Invocation {
     pub fn signed(&self, caller: Credential) -> Result<Invocation, DecodeError> {
         let Opened { id, procedure, arguments, .. } = Opened::new(&self.0)?;
         let head = codec::encode(&(id, ProcedureId::SIGNED, caller, procedure));
-        Ok(Invocation([&head, arguments].concat().into()))
+        let mark = &self.0[..self.0.len() - codec::unmark(&self.0)?.1.len()];
+        Ok(Invocation([mark, &head, arguments].concat().into()))
     }
 }
 
@@ -210,16 +211,20 @@ pub struct Opened<'a> {
     pub id: Option<CallId>,
     pub caller: Option<Credential>,
     pub procedure: ProcedureId,
+    /// The format of the arguments, unless a log of format 11 has them.
+    pub format: Format,
     pub arguments: &'a [u8],
 }
 
 impl Opened<'_> {
     pub fn new(invocation: &[u8]) -> Result<Opened<'_>, DecodeError> {
+        let (marked, invocation) = codec::unmark(invocation)?;
+        let format = marked.unwrap_or(Format::FIRST_ROLLING);
         let ((id, procedure), arguments) = codec::decode_first(invocation)?;
         if procedure != ProcedureId::SIGNED {
-            return Ok(Opened { id, caller: None, procedure, arguments });
+            return Ok(Opened { id, caller: None, procedure, format, arguments });
         }
         let ((caller, procedure), arguments) = codec::decode_first(arguments)?;
-        Ok(Opened { id, caller: Some(caller), procedure, arguments })
+        Ok(Opened { id, caller: Some(caller), procedure, format, arguments })
     }
 }

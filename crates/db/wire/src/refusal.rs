@@ -79,6 +79,8 @@ pub enum Refusal {
     /// The request was not acted on.
     #[error("a backup is being restored into the cluster; if `tablestack restore` has ended, run it again")]
     Restoring,
+    #[error("the cluster has been upgraded to format {0}; run a release of that format")]
+    Outdated(crate::Format),
 }
 
 /// An enum of reasons to refuse. [`refusals!`](crate::refusals) implements this.

@@ -69,7 +69,7 @@ const OF_REPLICA: [Metric<ReplicaReadings<Work>>; 6] = [
 ];
 
 #[rustfmt::skip]
-const OF_LEADER: [Metric<LeaderReadings<Work>>; 20] = [
+const OF_LEADER: [Metric<LeaderReadings<Work>>; 21] = [
     ("tasks_submitted_total", "Tasks that have been saved.", |it| it.tables.all_time.tasks as f64),
     ("tasks_done_total", "Tasks whose result has been recorded.", |it| it.tables.all_time.done as f64),
     ("task_reruns_total", "Attempts beyond each task's first.", |it| it.tables.all_time.reruns as f64),
@@ -86,6 +86,7 @@ const OF_LEADER: [Metric<LeaderReadings<Work>>; 20] = [
     ("volumes_unsettled", "Those that lack a copy, or are moving.", |it| it.tables.protection.unsettled as f64),
     ("volumes_lost", "Those with a block that no holder has.", |it| it.tables.protection.with_lost_blocks as f64),
     ("holders_down", "On partition 0: the holders that are silent or dead.", |it| it.tables.holders_down as f64),
+    ("submitters_lost", "On partition 0: the jobs that wait for a submitter which has died.", |it| it.tables.submitters_lost as f64),
     ("outbox_batches", "Batches for other partitions that are not known to have arrived.", |it| it.outbox_batches as f64),
     ("outbox_bytes", "Their size.", |it| it.outbox_bytes as f64),
     ("outbox_oldest_seconds", "The age of the oldest of them.", |it| it.outbox_age.as_secs_f64()),

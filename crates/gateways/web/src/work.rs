@@ -21,6 +21,7 @@ pub struct Work {
     pub protection: Protection,
     /// Only partition 0 counts these.
     pub holders_down: u64,
+    pub submitters_lost: u64,
 }
 
 impl Work {
@@ -36,6 +37,7 @@ impl Work {
             holders_down: holders
                 .filter(|(_, it)| it.state == StoreState::Active && it.health != Health::Up)
                 .count() as u64,
+            submitters_lost: database.tables::<Os>().jobs.stalled_jobs().count() as u64,
             all_time: scheduler.all_time(),
             ready: parts().map(|part| part.queued() as u64).sum(),
             running: parts().map(|part| u64::from(part.running())).sum(),

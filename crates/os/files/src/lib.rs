@@ -62,7 +62,10 @@ impl Service for Files {
             }
             Occasion::Resume => self.resume(txn),
             Occasion::Finish => self.settle_loans(txn),
-            Occasion::Begin | Occasion::Upgraded { .. } | Occasion::Elected { .. } => {}
+            Occasion::Begin
+            | Occasion::Upgraded { .. }
+            | Occasion::Raised { .. }
+            | Occasion::Elected { .. } => {}
         }
     }
 

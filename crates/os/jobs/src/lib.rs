@@ -16,16 +16,18 @@ pub use messages::{PartOrder, PartReport, Progressed, Tally};
 pub use tables::{JobRow, Jobs};
 
 use tablestack_engine::{Occasion, Query, Service, Stored, System, Txn, check};
-use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::cluster::{Alert, PartitionKind};
 use tablestack_protocol::growing::{BeginJob, CloseJob};
 use tablestack_protocol::jobs::{
     GetJob, Job, JobRefusal, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
+    advice_on_lost_submitter,
 };
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::JOBS;
 use tablestack_protocol::repair::Phase;
 use tablestack_protocol::{Refusal, ensure};
 
+const JOBS_IN_ALERTS: usize = 16;
 const JOBS_A_PAGE: usize = 256;
 /// An unsafe recovery skips this many job numbers, in case the map partition has forgotten some.
 const JOBS_SKIPPED: u32 = 1 << 16;
@@ -65,6 +67,15 @@ impl Service for Jobs {
             Occasion::Upgraded { .. } => self.watch_all_submitters(txn),
             _ => {}
         }
+    }
+
+    fn alerts(&self) -> Vec<Alert> {
+        let alert = |job: &Job| Alert {
+            kind: "submitter_lost".into(),
+            subject: format!("job {}", job.name).into(),
+            detail: advice_on_lost_submitter(&job.name).into(),
+        };
+        self.stalled_jobs().take(JOBS_IN_ALERTS).map(alert).collect()
     }
 
     fn check(&self, _: &System) -> Result<(), String> {

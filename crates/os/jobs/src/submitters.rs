@@ -5,7 +5,7 @@
 
 use crate::tables::Jobs;
 use tablestack_engine::{Run, Txn};
-use tablestack_protocol::jobs::{SUBMITTER_SILENCE, TouchJob};
+use tablestack_protocol::jobs::{Job, SUBMITTER_SILENCE, TouchJob, advice_on_lost_submitter};
 use tablestack_protocol::limits::TICK;
 use tablestack_protocol::{JobId, Refusal};
 
@@ -37,18 +37,33 @@ impl Jobs {
         Vec::from_iter(unfinished).into_iter().for_each(|job| self.hear_submitter(txn, job));
     }
 
+    /// The jobs whose submitters have died.
+    pub fn stalled_jobs(&self) -> impl Iterator<Item = &Job> {
+        let jobs = self.stalled.iter().filter_map(|(job, ())| Some(&self.rows.get(job)?.job));
+        jobs.filter(|job| job.submitter_lost)
+    }
+
     pub(crate) fn mark_lost_submitters(&mut self, txn: &mut Txn) {
         if !txn.is_time_for(REVIEW_EVERY_TICKS) {
             return;
         }
+        let resumed = self
+            .stalled
+            .iter()
+            .filter(|(job, ())| self.rows.get(job).is_none_or(|row| !row.job.submitter_lost));
+        Vec::from_iter(resumed.map(|&(job, ())| job)).iter().for_each(|job| _ = self.stalled.remove(job));
         let silent = self.submitters.iter().filter(|(_, heard_at)| heard_at + SILENT_TICKS <= txn.ticks());
         for job in Vec::from_iter(silent.map(|&(job, _)| job).take(MARKED_A_REVIEW)) {
             self.submitters.remove(&job);
             // The job may have been stopped meanwhile.
             if let Some(row) = self.rows.get_mut(&job).filter(|row| row.job.awaits_file()) {
                 row.job.submitter_lost = true;
-                let advice = "submit the same file under the same name, or cancel the job";
-                txn.log_event("submitter_lost", row.job.name.clone(), advice);
+                txn.log_event(
+                    "submitter_lost",
+                    row.job.name.clone(),
+                    advice_on_lost_submitter(&row.job.name),
+                );
+                self.stalled.insert(job, ());
             }
         }
     }

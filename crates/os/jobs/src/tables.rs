@@ -33,6 +33,10 @@ pub struct Jobs {
     #[since(12)]
     #[table(name = "submitters", key(job), value(heard_at))]
     pub(crate) submitters: Tree<JobId, u64>,
+    /// An index of the jobs whose submitters have died. One that is resumed or stopped stays for a second more.
+    #[since(12)]
+    #[table(name = "stalled_jobs", key(job))]
+    pub(crate) stalled: Tree<JobId, ()>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

@@ -172,6 +172,16 @@ pub struct Job {
     pub progress: Progress,
 }
 
+/// What to tell people of a job whose [submitter is lost](Job::submitter_lost).
+pub fn advice_on_lost_submitter(job: &str) -> String {
+    let is_plain = job.chars().all(|letter| letter.is_ascii_alphanumeric() || "-_./".contains(letter));
+    let name = if is_plain { job.into() } else { format!("'{}'", job.replace('\'', r"'\''")) };
+    format!(
+        "its submitter has gone; resume it with the same file by `tablestack submit FILE --name {name}`, \
+         or stop it by `tablestack job cancel {name}`"
+    )
+}
+
 impl Job {
     /// Whether it runs, and a part of its file has yet to be saved.
     pub fn awaits_file(&self) -> bool {

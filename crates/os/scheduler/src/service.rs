@@ -72,6 +72,7 @@ impl Service for Scheduler {
                 }
             }
             Occasion::FinishInRepair => {}
+            Occasion::Raised { .. } => {}
             Occasion::Upgraded { .. } => self.list_all_jobs(),
             Occasion::Tick => {
                 self.expire_sessions(cx);

@@ -9,7 +9,9 @@ use tablestack_protocol::backup::{
     CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, PlanRestore, UnpinBytes,
 };
 use tablestack_protocol::builtin::AwaitAnswer;
-use tablestack_protocol::cluster::{AnnounceUnsureSave, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch};
+use tablestack_protocol::cluster::{
+    AnnounceUnsureSave, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, RaiseFormat,
+};
 use tablestack_protocol::content::{BeginUpload, IsLive, ReserveRoom, TouchUploads};
 use tablestack_protocol::exchange::{DrainWorker, Exchange};
 use tablestack_protocol::files::{DateDirectory, GetDirectoryTimes, List, Transact};
@@ -67,7 +69,8 @@ any_of!(Call:
     TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
     HoldUnsureSaves, TouchJob, SetLocks, DateDirectory, SaveLog, CancelTask, OpenVolume, TouchVolumes,
     Heartbeat, ReportHoldings, SetHolderState,
-    PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore, ReserveRoom
+    PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore, ReserveRoom,
+    RaiseFormat
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,

@@ -48,6 +48,7 @@ tests:
       - {series: 'tablestack_invariants_broken_total{job="tablestack",instance="a",partition="0"}', values: '1x3 stale'}
       - {series: 'tablestack_invariants_broken_total{job="tablestack",instance="b",partition="0"}', values: '_x4 2x11'}
       - {series: 'tablestack_lost_values{job="tablestack"}', values: '2x15'}
+      - {series: 'tablestack_submitters_lost{job="tablestack",partition="0"}', values: '1x15'}
       - {series: 'tablestack_holders_down{job="tablestack",partition="0"}', values: '1x15'}
       - {series: 'tablestack_clock_skew_seconds{job="tablestack"}', values: '5x15'}
       - {series: 'tablestack_tunnels{job="tablestack"}', values: '3x15'}
@@ -71,6 +72,7 @@ tests:
           - {labels: '{alertname="TablestackStoreDown"}', value: 1}
           - {labels: '{alertname="TablestackPartitionDown"}', value: 1}
           - {labels: '{alertname="TablestackTooFewCopies"}', value: 1}
+          - {labels: '{alertname="TablestackSubmitterLost"}', value: 1}
           - {labels: '{alertname="TablestackHolderDown"}', value: 1}
           - {labels: '{alertname="TablestackReplicaLags"}', value: 1}
           - {labels: '{alertname="TablestackInvariantBroken"}', value: 1}

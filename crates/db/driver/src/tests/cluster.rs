@@ -253,5 +253,7 @@ fn status(store: u64) -> Bytes {
         ailment: None,
         consent: None,
         uptime: Default::default(),
+        format: tablestack_wire::Format::CURRENT,
+        outdated: Vec::new(),
     })
 }

@@ -22,7 +22,7 @@ use tablestack_wire::backup::{
 };
 use tablestack_wire::builtin::{AwaitAnswer, BUILTIN};
 use tablestack_wire::cluster::{
-    AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, PartitionKind,
+    AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, PartitionKind, RaiseFormat,
 };
 use tablestack_wire::content::{BeginUpload, IsLive, ReserveRoom, TouchUploads};
 use tablestack_wire::holders::{
@@ -34,7 +34,7 @@ use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::repair::Phase;
 use tablestack_wire::streams::{Deliver, Trim};
 use tablestack_wire::volumes::{GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes};
-use tablestack_wire::{Epoch, PartitionId, Refusal, ensure};
+use tablestack_wire::{Epoch, Format, PartitionId, Refusal, ensure};
 
 /// Long enough for a query to open an epoch, and for the partition to hear of it.
 const HOLD_TICKS: u64 = 10;
@@ -47,6 +47,7 @@ impl Service for Builtin {
         Stored::internal::<Deliver>(),
         Stored::internal::<Trim>(),
         Stored::internal::<TendMap>(),
+        Stored::call::<RaiseFormat>(),
         Stored::call::<OpenEpoch>(),
         Stored::call::<AnnounceUnsureSave>(),
         Stored::call::<HoldUnsureSaves>(),
@@ -167,6 +168,11 @@ impl Run<Builtin> for Deliver {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u64, Refusal> {
         let from = self.from;
         ensure(!txn.streams.out_of_step, Refusal::OutOfStep)?;
+        // The sender has heard first that the format is raised. It sends the batches again.
+        ensure(
+            self.batches.iter().all(|batch| batch.format <= txn.format().max(Format::FIRST_ROLLING)),
+            Refusal::Busy,
+        )?;
         let expects_gaps = txn.repair.phase() == Some(Phase::End) && txn.repair.follows_loss();
         let heard_before = txn.streams.last_recovery_of(from);
         let Some((batches, next)) = txn.system.streams.accept(self, expects_gaps) else {
@@ -199,6 +205,7 @@ impl Run<Builtin> for TendMap {
         let imposed = self.imposed.filter(|imposed| imposed.version > txn.map().version);
         let mut map = imposed.unwrap_or_else(|| txn.map().clone());
         map.revoked.extend(&txn.map().revoked);
+        map.raise(txn.map().format());
         for (node, health) in self.health {
             map.stores.entry(node).and_modify(|store| store.health = health);
         }
@@ -211,6 +218,19 @@ impl Run<Builtin> for TendMap {
                 let settled = (report.configuration, txn.now());
                 map.partitions.entry(report.partition).and_modify(|it| it.last_settled = settled);
             }
+        }
+        txn.commit_map(map);
+        Ok(())
+    }
+}
+
+impl Run<Builtin> for RaiseFormat {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
+        txn.require_kind(PartitionKind::Map)?;
+        let mut map = txn.map().clone();
+        map.raise(self.0);
+        if map.format() > txn.map().format() {
+            txn.log_event("upgraded", "cluster", format!("to format {}", self.0));
         }
         txn.commit_map(map);
         Ok(())

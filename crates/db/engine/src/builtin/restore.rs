@@ -33,6 +33,7 @@ impl Run<Builtin> for PlanRestore {
         let (id, mut map) = (txn.backups.last_plan + 1, txn.map().clone());
         map.version += VERSIONS_SKIPPED;
         map.revoked.extend(&self.origin.revoked);
+        map.raise(self.origin.format());
         for partition in map.partitions.values_mut() {
             partition.configuration += CONFIGURATIONS_SKIPPED;
             partition.excused.clear();

@@ -12,7 +12,7 @@ use tablestack_wire::planted::Bug;
 use tablestack_wire::procedure::{Answer, CallId, Opened, Procedure, ProcedureId};
 use tablestack_wire::roles::Credential;
 use tablestack_wire::streams::{Deliver, Trim};
-use tablestack_wire::{Misuse, Refusal, ensure};
+use tablestack_wire::{Format, Misuse, Refusal, ensure};
 
 /// A group ends with the call that brings it to so many calls or bytes.
 const CALLS_A_GROUP: usize = 24;
@@ -81,11 +81,13 @@ impl Database {
 
     /// This looks at no table, so it can be done before the calls ahead have run.
     fn decode_call(&self, invocation: &[u8], blob: Option<Extent>) -> Result<(Head, Decoded), Refusal> {
-        let Opened { id, caller, procedure, arguments } = Opened::new(invocation)?;
+        let Opened { id, caller, procedure, format, arguments } = Opened::new(invocation)?;
+        // The caller has heard first that the format is raised.
+        ensure(format <= self.format().max(Format::FIRST_ROLLING), Refusal::Busy)?;
         let listed = self.application.procedure(procedure, true)?;
         let decode = listed.decode.ok_or(Misuse::NoSuchProcedure)?;
         ensure(id.is_some() || listed.is_idempotent, Misuse::NoCallId)?;
-        Ok((Head { id, caller, procedure, blob }, decode(arguments)))
+        Ok((Head { id, caller, procedure, blob }, format.min(self.format()).during(|| decode(arguments))))
     }
 
     fn warm_for_calls(&self, calls: &[Decoded]) {

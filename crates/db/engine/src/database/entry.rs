@@ -19,7 +19,12 @@ const EFFORT_A_FRAGMENT: usize = 256;
 const MESSAGES_A_GROUP: usize = 48;
 
 impl Database {
-    pub fn begin(&mut self, header: Header) {
+    pub fn begin(&mut self, mut header: Header) {
+        // A new leader may not have heard yet that its predecessor has raised the format.
+        if self.header().term > 0 && header.format >= Format::FIRST_ROLLING {
+            header.format = header.format.max(self.format());
+        }
+        header.format.agree();
         if !self.begin_frozen(header) {
             header.format.during(|| self.open_entry(header));
         }
@@ -41,8 +46,12 @@ impl Database {
         let before = *self.header();
         let stamp = header.stamp.at_least(before.stamp);
         self.txn.system.header = Header { stamp, ..header };
-        if header.format > before.format {
+        if header.format > before.format && before.format < Format::FIRST_ROLLING {
             self.tell(Occasion::Upgraded { from: before.format });
+        }
+        // A partition that has run no entry has no rows, and only the format that its process happened to have.
+        for to in (before.format.max(Format::FIRST_ROLLING).0..header.format.0).filter(|_| before.term > 0) {
+            self.tell(Occasion::Raised { to: Format(to + 1) });
         }
         if header.unsafe_recoveries > before.unsafe_recoveries {
             let subject = format!("partition {}", self.here());
@@ -159,11 +168,11 @@ impl Database {
             if let Some(bytes) = self.txn.system.streams.join(from.partition, fragment) {
                 self.receive(from, RawMessage { id, bytes: &bytes, ..message });
             }
-        } else if message.format < Format::CURRENT
+        } else if message.format < Format::FIRST_ROLLING
             && let Some(translations) = self.translate(message)
         {
             for Translation { id, bytes } in translations {
-                self.receive(from, RawMessage { id, format: Format::CURRENT, bytes: &bytes });
+                self.receive(from, RawMessage { id, format: self.format(), bytes: &bytes });
             }
         } else if let Some(message) = message.decode::<PhaseMessage>() {
             self.on_phase_message(from.partition, message);

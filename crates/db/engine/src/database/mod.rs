@@ -165,11 +165,14 @@ impl Database {
     }
 }
 
+/// Pages are packed in the format of the latest entry, so replicas agree on them whichever format their stores have reached.
 impl Persist for Database {
     fn save(&self, sink: &mut dyn Sink) {
         if self.read_frozen(|frozen| frozen.save(sink)).is_none() {
-            self.txn.save(sink);
-            self.tables.save(sink);
+            self.format().during(|| {
+                self.txn.save(sink);
+                self.tables.save(sink);
+            });
         }
     }
 
@@ -183,8 +186,10 @@ impl Persist for Database {
 
     /// Neither snapshot may [await its upgrade](Database::awaits_upgrade).
     fn diff(&self, earlier: &Database, delta: &mut DeltaWriter) {
-        self.txn.diff(&earlier.txn, delta);
-        self.tables.diff(&earlier.tables, delta);
+        self.format().during(|| {
+            self.txn.diff(&earlier.txn, delta);
+            self.tables.diff(&earlier.tables, delta);
+        });
     }
 
     fn with_delta(&self, delta: &mut Delta) -> Result<Database, LoadError> {
@@ -200,15 +205,19 @@ impl Persist for Database {
 
     fn pack(&mut self, sweep: &mut Sweep) {
         if self.edit_frozen(|frozen| frozen.pack(sweep)).is_none() {
-            self.txn.system.pack(sweep);
-            self.tables.pack(sweep);
+            self.format().during(|| {
+                self.txn.system.pack(sweep);
+                self.tables.pack(sweep);
+            });
         }
     }
 
     fn sample(&self, sampler: &mut Sampler) {
         if self.read_frozen(|frozen| frozen.sample(sampler)).is_none() {
-            self.txn.sample(sampler);
-            self.tables.sample(sampler);
+            self.format().during(|| {
+                self.txn.sample(sampler);
+                self.tables.sample(sampler);
+            });
         }
     }
 }

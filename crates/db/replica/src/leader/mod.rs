@@ -32,7 +32,7 @@ use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::cost::{Class, Cost};
 use tablestack_wire::membership::TendMap;
 use tablestack_wire::procedure::Invocation;
-use tablestack_wire::{Epoch, Format, NodeId, PartitionId, Refusal, limits};
+use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal, limits};
 
 /// A tick does not wait for its turn, or timeouts would last longer on a busy partition. Nor does a query's epoch. They
 /// may go this far beyond [`Config::entries_in_flight`](crate::Config).
@@ -309,7 +309,7 @@ impl Leader {
                 held,
                 room,
                 unsafe_recoveries: raft.store().members.unsafe_recoveries,
-                format: Format::CURRENT,
+                format: cx.map.format(),
             },
             recovering: self.followers.recovering(),
             busy,

@@ -109,6 +109,8 @@ mod tests {
             (
                 node,
                 Some(StoreStatus {
+                    format: Default::default(),
+                    outdated: Vec::new(),
                     unchecked_bytes: 0,
                     node,
                     map,

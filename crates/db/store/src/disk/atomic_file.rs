@@ -23,7 +23,7 @@ pub fn read<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
 
 /// Reads a file, and writes it again if its format is older. The release that wrote it will then refuse it.
 pub fn upgrade<T: Serialize + DeserializeOwned>(path: &Path) -> Result<Option<T>> {
-    let is_older = open(path)?.is_some_and(|(format, _)| format < Format::CURRENT);
+    let is_older = open(path)?.is_some_and(|(format, _)| format < Format::agreed());
     let value = read(path)?;
     if let Some(value) = value.as_ref().filter(|_| is_older) {
         write(path, value)?;

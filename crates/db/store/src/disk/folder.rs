@@ -155,7 +155,7 @@ impl Folder {
         let identity = formats::check_mark(&path.join(IDENTITY))?;
         atomic_file::format_of(&path.join(MAP))?;
         // A folder that this release has marked passed the slower checks then.
-        let is_upgrade = identity != Some(Format::CURRENT);
+        let is_upgrade = identity < Some(Format::FIRST_ROLLING);
         parts(CHECKPOINTS).try_for_each(|folder| formats::check_checkpoint(&folder))?;
         parts(LOGS).try_for_each(|folder| formats::check_mark(&folder.join(SALT)).map(drop))?;
         parts(LOGS).filter(|_| is_upgrade).try_for_each(|folder| formats::check_entries(&folder))

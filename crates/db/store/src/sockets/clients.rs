@@ -146,6 +146,8 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
         ailment: node.ailment(),
         consent: node.consent.lock().clone(),
         uptime: node.started_at.elapsed(),
+        format: tablestack_wire::Format::CURRENT,
+        outdated: crate::outdated::credentials(),
     };
     Response { stamp, tell: Tell::Answer { id, answer: Ok(codec::encode(&status)) } }
 }

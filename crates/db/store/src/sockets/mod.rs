@@ -68,7 +68,11 @@ async fn accept_each<F: Future<Output = ()> + Send>(
             match seat.during(acceptor.accept(socket)).await {
                 Some(Ok((connection, pass))) => {
                     let budget = pass.budget.clone();
-                    pass.while_valid(serve(id, connection, budget)).await;
+                    let left_behind = crate::outdated::until_left_behind(connection.peer, connection.format);
+                    tokio::select! {
+                        _ = pass.while_valid(serve(id, connection, budget)) => {}
+                        () = left_behind => {}
+                    }
                 }
                 Some(Err(error)) => tracing::debug!(%error, "turned a connection away"),
                 None => {}

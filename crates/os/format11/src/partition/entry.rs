@@ -26,7 +26,7 @@ impl Message for LossAdmitted {
 impl Partition {
     /// Nobody waits for the answer any more, so a call that is refused before it runs is simply skipped.
     pub(super) fn run_call(&mut self, invocation: &[u8], blob: Option<Extent>) -> Option<()> {
-        let Opened { id, caller, procedure: ProcedureId { service, number }, arguments } =
+        let Opened { id, caller, procedure: ProcedureId { service, number }, arguments, .. } =
             Opened::new(invocation).ok()?;
         let needs_id = !with_service!(self, service, |service, _cx| is_idempotent(service, number))??;
         let is_unsure = id.is_some_and(CallId::is_unsure);

@@ -38,7 +38,7 @@ const WITHOUT_REFERENCES: &str = "\
     tasks_taken_over turn_queues turn_totals unlinked_uploads uploads walked_directories worker_chains \
     worker_health worker_names workers \
     moved_volumes probes waiting waits \
-    backups backup_pins pinned_blobs pinned_uploads \
+    backups backup_pins pinned_blobs pinned_uploads stalled_jobs \
     heartbeats holder_rings holder_scans holder_totals holders holding_counts holdings lost_volumes \
     balancing_volumes holder_credentials lost_uploads reservations \
     unsettled_volumes volume_announcements volume_blocks volume_changes volume_expiries volume_totals volumes \

@@ -310,6 +310,8 @@ impl Store {
                     ailment: None,
                     consent: None,
                     uptime: Default::default(),
+                    format: tablestack_wire::Format::CURRENT,
+                    outdated: Vec::new(),
                 };
                 Ok(codec::encode(&status))
             }
