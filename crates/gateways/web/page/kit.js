@@ -49,6 +49,14 @@ export function make(selector, ...parts) {
 
 export const empty = (text) => make("p.empty", text);
 
+/** Takes a job's or a step's count of tasks in each state. */
+export function progressBar(counts, all) {
+  const states = ["done", "running", "failed", "skipped"];
+  const part = (state) => counts[state] > 0 && make(`i.${state}`, { style: { width: `${(100 * counts[state]) / all}%` } });
+  const title = [`${whole(counts.tasks)} saved`, ...states.map((state) => `${whole(counts[state])} ${state}`)].join(", ");
+  return make("div.bar", { title }, states.map(part));
+}
+
 /** A card with a title, which can show the query that it was drawn from. */
 export class Panel {
   static onOpenInConsole;

@@ -3,7 +3,7 @@
 // None of these queries reads a task's row, so they cost the same however many tasks there are.
 
 import { Chart } from "./chart.js";
-import { Panel, clock, count, duration, empty, make, moment, total, whole } from "./kit.js";
+import { Panel, clock, count, duration, empty, make, moment, progressBar, total, whole } from "./kit.js";
 
 /** Partitions close a second at their next tick, so the last ones are not yet whole. */
 const UNFINISHED_SECONDS = 2;
@@ -86,13 +86,10 @@ export function drawJobs(jobs, now) {
   };
   const row = (job) => {
     const all = job.expected_tasks ?? job.tasks;
-    const part = (name) => job[name] > 0 && make(`i.${name}`, { style: { width: `${(100 * job[name]) / all}%` } });
-    const names = ["done", "running", "failed", "skipped"];
-    const title = [`${whole(job.tasks)} saved`, ...names.map((name) => `${whole(job[name])} ${name}`)].join(", ");
     return make("tr",
-      make("td.name", { title: job.job }, job.job),
+      make("td.name", { title: job.job }, make("a", { href: `job#${new URLSearchParams({ name: job.job })}` }, job.job)),
       make("td", make(`span.pill.${job.state}`, job.state)),
-      make("td.fill", make("div.bar", { title }, names.map(part))),
+      make("td.fill", progressBar(job, all)),
       make("td.number.counts", whole(job.done), make("span.quiet", ` / ${about(job)}${whole(all)}`)),
       make("td.number.counts.bad", job.failed > 0 && `${whole(job.failed)} failed`),
       make("td.number.timing", timing(job)));

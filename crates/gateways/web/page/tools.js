@@ -11,6 +11,22 @@ const CONSOLE_ROWS = 500;
 
 const problem = ({ message }) => make("p.problem", message);
 
+export async function readLog({ job, id }) {
+  const { tables, error } = await ask(`select exit_code, stdout, stderr from logs where job = ${quote(job)} and id = ${quote(id)}`);
+  return error ? { error } : records(tables[0])[0];
+}
+
+export function failureDetails({ job, id, attempts, worker, error }, log, opening = "") {
+  const stream = (name) => log?.[name] && [make("h3", `The end of its ${name}`), make("pre", log[name])];
+  return make("div.details",
+    make("p.quiet", opening, count(attempts, "attempt"), worker && `, the last on ${worker}`, log?.exit_code ? `, with exit code ${log.exit_code}` : ""),
+    log?.error && problem(log.error),
+    !log?.stderr && make("pre", error),
+    stream("stderr"),
+    stream("stdout"),
+    log && !log.error && make("p.quiet", "For more: ", command("task log", job, id)));
+}
+
 export class Failures {
   panel = new Panel("failures");
   /** Since when the list has been known to be out of date, if it is. */
@@ -56,10 +72,9 @@ where ${only}state = 'failed' order by finished_at desc limit ${FAILURES_A_JOB}`
     [this.#opened, this.#log] = [task, null];
     this.#draw();
     if (!task) return;
-    const query = `select exit_code, stdout, stderr from logs where job = ${quote(task.job)} and id = ${quote(task.id)}`;
-    const { tables, error } = await ask(query);
+    const log = await readLog(task);
     if (this.#opened !== task) return;
-    this.#log = error ? { error } : records(tables[0])[0];
+    this.#log = log;
     this.#draw();
   }
 
@@ -70,21 +85,9 @@ where ${only}state = 'failed' order by finished_at desc limit ${FAILURES_A_JOB}`
         make("span.quiet", task.finished_at && clock(moment(task.finished_at))),
         make("span.name.clip", make("span.quiet", `${task.job} / `), task.id),
         make("span.clip.bad", task.error));
-      return [line, isOpen && this.#details(task)];
+      return [line, isOpen && failureDetails(task, this.#log)];
     };
     this.panel.show(this.#note, this.#rows.length ? this.#rows.map(entry) : empty("No task has failed."));
-  }
-
-  #details({ job, id, attempts, worker, error }) {
-    const log = this.#log;
-    const stream = (name) => log?.[name] && [make("h3", `The end of its ${name}`), make("pre", log[name])];
-    return make("div.details",
-      make("p.quiet", count(attempts, "attempt"), worker && `, the last on ${worker}`, log?.exit_code ? `, with exit code ${log.exit_code}` : ""),
-      log?.error && problem(log.error),
-      !log?.stderr && make("pre", error),
-      stream("stderr"),
-      stream("stdout"),
-      log && !log.error && make("p.quiet", "For more: ", command("task log", job, id)));
   }
 }
 

@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | `/health` | whether this store runs. It is the only one that needs no credential |
 //! | `/metrics` | the store's [`metrics`], for Prometheus |
-//! | `/` | the dashboard: the files in `page/`, which are served as they are written |
+//! | `/`, `/job` | the dashboard: the files in `page/`, which are served as they are written |
 //! | `/sql` | the rows of the [`statements`] that are posted to it, which is all that the dashboard knows |
 //! | `/sign-in` | a cookie, for the password in the link that `up` prints |
 //!

@@ -25,11 +25,14 @@ const COOKIE_SECONDS: u32 = 30 * 86_400;
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const PAGE: [(&str, &str, &str); 8] = [
+const PAGE: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
+    ("/job", "text/html; charset=utf-8", include_str!("../page/job.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
     ("/main.js", SCRIPT, include_str!("../page/main.js")),
+    ("/job.js", SCRIPT, include_str!("../page/job.js")),
+    ("/steps.js", SCRIPT, include_str!("../page/steps.js")),
     ("/panels.js", SCRIPT, include_str!("../page/panels.js")),
     ("/tools.js", SCRIPT, include_str!("../page/tools.js")),
     ("/chart.js", SCRIPT, include_str!("../page/chart.js")),

@@ -260,6 +260,28 @@ def see_a_misfit():
     expect("#health", "healthy")
 
 
+def read_a_jobs_page():
+    click("#jobs a", MARKUP)
+    expect("#name", re.escape(f"{MARKUP} & #+%"))
+    expect("#progress", r"4\s+of 11 done, 5 failed")
+    expect("#notice", "the label fast, which no worker has")
+    expect("#steps", r"s#/align\s+4 / 4 [\d.]+ m?s [\d.]+ m?s [\d.]+ s ")
+    expect("#steps", r"s#/call\s+0 / 3, 3 failed")
+    expect("#memory", r"s#/align 4 200 MB 1\d\d MB 1\d\d MB\s+[56]\d%")
+    expect("#waits", "1 task for other tasks.*task explain .* report")
+    expect("#waits", "1 task for a worker that fits")
+    expect("#failures", "3 tasks.s#/call.*Task s0/call had.*no such reference.*2 tasks.read#.*/…")
+    photograph("job")
+    click("#failures .line", "read#")
+    expect("#failures .details", "Task read0 had.*/missing/0")
+    click("#steps .show-query")
+    click("#steps .source button")
+    expect("#console .result", "s#/align 4 4")
+    check_that_it_is_self_contained()
+    browser.get(f"{ORIGIN}/job#name=other")
+    expect("#notice", "There is no job named other")
+
+
 def paste_its_commands():
     def words(selector):
         expect(selector, "^tablestack ")

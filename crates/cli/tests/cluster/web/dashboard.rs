@@ -87,6 +87,25 @@ fn failures_that_are_too_costly_to_read_again_yet_are_marked_as_stale() {
     browse(&cluster, &said, "wait_after_a_slow_read_of_failures");
 }
 
+#[test]
+fn a_jobs_page_shows_its_steps_failures_waits_and_memory() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=2", "--workers=1", "--memory=2G", "--disk-reserve=16M"]).ok();
+    let task = |id: String, script: &str| json!({"id": id, "memory_mb": 200, "exec": {"argv": ["sh", "-c", script]}});
+    let align = |n| {
+        task(format!("s{n}/align"), "python3 -Sc 'import time; held = b\"x\" * (100 << 20); time.sleep(1)'")
+    };
+    let call = |n| task(format!("s{n}/call"), "echo no such reference >&2; exit 3");
+    let read = |n| json!({"id": format!("read{n}"), "sim": {"reads": [format!("/missing/{n}")]}});
+    let waiting = [
+        json!({"id": MARKUP, "labels": ["fast"], "sim": {}}),
+        json!({"id": "report", "after": [MARKUP], "sim": {}}),
+    ];
+    let tasks = (8..12).map(align).chain((0..3).map(call)).chain((0..2).map(read)).chain(waiting);
+    cluster.with_job("submit", &format!("{MARKUP} & #+%"), tasks).ok();
+    browse(&cluster, &said, "read_a_jobs_page");
+}
+
 /// Runs a function of `browser.py`, having signed in by the link that `up` has `said`.
 fn browse(cluster: &Cluster, said: &Outcome, function: &str) {
     let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();

@@ -1,6 +1,7 @@
 //! What became of each attempt, and what it used.
 
 use super::ids::Known;
+use super::tasks::step_of;
 use tablestack_protocol::Name;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_scheduler::{AttemptRow, Part};
@@ -33,6 +34,8 @@ view! {
         started_at: Timestamp = row.attempt.started_at,
         /// When its end was recorded.
         finished_at: Timestamp = row.attempt.finished_at,
+        /// As in `tasks`.
+        step: Text = step_of(row.task),
     }
 }
 

@@ -74,6 +74,8 @@ view! {
         missing_messages: Integer = row.task.pending().map(|task| task.spec.messages.saturating_sub(task.arrived))?,
         /// The memory, resources and labels that it needs. It is null once the task is done.
         needs: Text = Some(row.task.needs()).filter(|needs| !needs.is_empty())?.to_string(),
+        /// Its id with `#` for each run of digits, so that the tasks of one step of a pipeline can be grouped.
+        step: Text = step_of(&row.task.id),
     }
 }
 
@@ -124,6 +126,18 @@ impl Row<'_> {
             obstacle => describe(&obstacle),
         })
     }
+}
+
+pub(super) fn step_of(id: &str) -> String {
+    let mut step = String::with_capacity(id.len());
+    for letter in id.chars() {
+        match letter {
+            '0'..='9' if step.ends_with('#') => {}
+            '0'..='9' => step.push('#'),
+            _ => step.push(letter),
+        }
+    }
+    step
 }
 
 fn set(time: Time) -> Option<Time> {

@@ -1,0 +1,130 @@
+// The panels of a job's page that read its tasks: steps, failures, waits and memory.
+
+import { Panel, ask, bytes, clock, command, count, duration, empty, make, progressBar, quote, records, total, whole } from "./kit.js";
+import { failureDetails, readLog } from "./tools.js";
+
+const MAX_STEPS = 100;
+const MAX_ERRORS = 20;
+/** The parts of a done task's time: from which column of `tasks` to which. */
+const PHASES = {
+  waiting: ["ready_at", "leased_at"],
+  fetching: ["leased_at", "started_at"],
+  working: ["started_at", "ended_at"],
+  saving: ["ended_at", "finished_at"],
+};
+const STATES = ["done", "running", "failed", "skipped"];
+
+const panels = Object.fromEntries(["steps", "failures", "waits", "memory"].map((id) => [id, new Panel(id)]));
+
+const stepsQuery = (where) => `select step, count(*) as tasks,
+${STATES.map((state) => `  count(*) filter (where state = '${state}') as ${state}`).join(",\n")},
+${Object.entries(PHASES).map(([phase, [from, to]]) => `  avg(date_part('epoch', ${to} - ${from})) filter (where state = 'done') as ${phase}`).join(",\n")}
+from tasks where ${where} group by step order by min(started_at), step limit ${MAX_STEPS}`;
+
+/** Errors that differ only in paths and sizes count as one. */
+const failuresQuery = (where) => `select step, regexp_replace(regexp_replace(error, '/[^ ]+', '/…', 'g'), '[0-9]+ MB', '… MB', 'g') as kind,
+  sum(tasks) as tasks, min(id) as id
+from (select step, error, count(*) as tasks, min(id) as id from tasks where ${where} and state = 'failed' group by step, error) as errors
+group by 1, 2 order by 3 desc, 1, 2 limit ${MAX_ERRORS}`;
+
+const waitsQuery = (where) => `select waits_for, count(*) as tasks, min(id) as id
+from tasks where ${where} and waits_for is not null group by waits_for order by tasks desc`;
+
+const memoryQuery = (where) => `select step, count(*) as attempts, max(memory_mb) as asked_mb,
+  avg(peak_memory_bytes) as mean, max(peak_memory_bytes) as most
+from attempts where ${where} and peak_memory_bytes is not null group by step order by min(started_at) limit ${MAX_STEPS}`;
+
+/** Draws all four from one snapshot, and returns whether it could. A `sample` names the one partition to read. Failures are never sampled. */
+export async function refresh(name, sample) {
+  const all = `job = ${quote(name)}`;
+  const some = sample ? `${all} and partition_id = ${sample.partition}` : all;
+  const queries = { steps: stepsQuery(some), failures: failuresQuery(all), waits: waitsQuery(some), memory: memoryQuery(some) };
+  const { tables, error } = await ask(["begin", ...Object.values(queries), "commit"].join(";\n"));
+  for (const [id, query] of Object.entries(queries)) Object.assign(panels[id], { query, stale: Boolean(error) });
+  if (error) {
+    panels.steps.note.textContent = error.message;
+    return false;
+  }
+  const [steps, failures, waits, memory] = tables.map(records);
+  const when = `as of ${clock(Date.now() / 1000)}`;
+  const note = sample ? `a sample of ${Math.round(100 * sample.share)}% of the tasks, ${when}` : when;
+  drawSteps(steps, note);
+  drawWaits(waits, name, note);
+  drawMemory(memory, note);
+  await drawFailures(failures, name, when);
+  return true;
+}
+
+const heading = (...names) => make("tr", names.map((name, at) => make(at && name ? "th.number" : "th", name)));
+const brief = (seconds) => (seconds < 0.95 ? `${whole(1000 * seconds)} ms` : seconds < 9.95 ? `${seconds.toFixed(1)} s` : duration(seconds));
+
+function drawSteps(steps, note) {
+  const phases = Object.keys(PHASES);
+  // A worker's clock can be a little off the cluster's.
+  const spent = (step, phase) => Math.max(step[phase], 0);
+  const most = Math.max(...steps.map((step) => step.done * total(phases, (phase) => spent(step, phase))));
+  const row = (step) => {
+    const part = (phase) => spent(step, phase) > 0 && make(`i.${phase}`, { style: { width: `${(100 * step.done * spent(step, phase)) / most}%` } });
+    return make("tr",
+      make("td.name", { title: step.step }, step.step),
+      make("td.half", progressBar(step, step.tasks)),
+      make("td.number", whole(step.done), make("span.quiet", ` / ${whole(step.tasks)}`), step.failed > 0 && make("span.bad", `, ${whole(step.failed)} failed`)),
+      phases.map((phase) => make("td.number", step[phase] !== null && brief(spent(step, phase)))),
+      make("td.half", make("div.bar.phases", phases.map(part))));
+  };
+  const names = make("tr", make("th", "step"), make("th"), make("th.number", "done"),
+    phases.map((phase) => make("th.number.phases", { title: `The mean from ${PHASES[phase].join(" to ")}` }, make(`i.swatch.${phase}`), phase)),
+    make("th", "time of all its tasks"));
+  const cut = steps.length === MAX_STEPS ? `the first ${MAX_STEPS}, ` : "";
+  panels.steps.show(cut + note, steps.length ? make("table", names, steps.map(row)) : empty("It has no tasks yet."));
+}
+
+function drawWaits(waits, name, note) {
+  const entry = ({ waits_for, tasks, id }) =>
+    make("div.wait", make("p", make("span.name", count(tasks, "task")), ` for ${waits_for === "tasks" ? "other tasks" : waits_for}`), make("p.quiet", command("task explain", name, id)));
+  panels.waits.show(note, waits.length ? waits.map(entry) : empty("No task waits."));
+}
+
+function drawMemory(steps, note) {
+  const asked = (step) => step.asked_mb * 2 ** 20;
+  const megabytes = (size) => `${whole(size / 2 ** 20)} MB`;
+  const row = (step) => {
+    const share = Math.round((100 * step.most) / asked(step));
+    const bar = step.asked_mb && make("div.bar", { title: `At most ${bytes(step.most)}` }, make(share >= 90 ? "i.weak" : "i.done", { style: { width: `${Math.min(share, 100)}%` } }));
+    return make("tr",
+      make("td.name", { title: step.step }, step.step),
+      [whole(step.attempts), step.asked_mb ? megabytes(asked(step)) : "no limit", megabytes(step.mean), megabytes(step.most)].map((text) => make("td.number", text)),
+      make("td.fill", bar),
+      make("td.number", step.asked_mb && `${share}%`));
+  };
+  const names = heading("step", "attempts", "asked for", "mean peak", "highest peak", "", "used");
+  panels.memory.show(note, steps.length ? make("table", names, steps.map(row)) : empty("No program or function has ended."));
+}
+
+/** The failure that is open, by its step and kind. It is null if the reader has closed it. */
+let opened;
+const keyOf = ({ step, kind }) => JSON.stringify([step, kind]);
+
+async function drawFailures(failures, name, note) {
+  const wanted = opened;
+  const open = opened === null ? null : (failures.find((it) => keyOf(it) === opened) ?? failures[0]);
+  const example = open && (await readExample(name, open.id));
+  if (opened !== wanted) return;
+  const toggle = (failure) => {
+    opened = failure === open ? null : keyOf(failure);
+    drawFailures(failures, name, note);
+  };
+  const entry = (failure) => [
+    make("button.line.group", { ariaExpanded: `${failure === open}`, onclick: () => toggle(failure) },
+      make("span.quiet", count(failure.tasks, "task")), make("span.name.clip", failure.step), make("span.clip.bad", { title: failure.kind }, failure.kind)),
+    failure === open && example,
+  ];
+  panels.failures.show(note, failures.length ? failures.map(entry) : empty("No task has failed."));
+}
+
+async function readExample(job, id) {
+  const query = `select job, id, attempts, worker, error from tasks where job = ${quote(job)} and id = ${quote(id)}`;
+  const [{ tables }, log] = await Promise.all([ask(query), readLog({ job, id })]);
+  const [task] = tables.flatMap(records);
+  return task && failureDetails(task, log, `Task ${id} had `);
+}
