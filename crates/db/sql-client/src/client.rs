@@ -148,6 +148,11 @@ impl Client {
                     self.failure = Some(failure(&error.fields));
                     continue;
                 }
+                Told::CopyOutResponse(_) => {
+                    let message = "COPY is for psql and drivers; here, run the query itself".into();
+                    self.failure = Some(Error::Statement { state: "0A000".into(), message });
+                    continue;
+                }
                 _ => continue,
             }));
         }

@@ -93,10 +93,19 @@ fn columns_of(table: &str, shapes: &[Shape]) -> Option<Vec<(&'static str, ArrayR
             typnamespace: Int64Array = schema_oid(NAME),
             typtype: StringArray = "b",
             typdelim: StringArray = ",",
+            typreceive: StringArray = receiver_of(kind),
+            typbasetype: Int64Array = 0,
+            typrelid: Int64Array = 0,
             typarray: Int64Array = array
         ),
         _ => return None,
     })
+}
+
+/// The function by which PostgreSQL reads the type's binary form. Drivers know a type by that name.
+fn receiver_of(kind: Type) -> String {
+    let joint = if kind == Type::Numeric || kind > Type::Text { "_" } else { "" };
+    format!("{kind}{joint}recv")
 }
 
 fn type_oid(column: &Column) -> i64 {

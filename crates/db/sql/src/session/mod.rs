@@ -3,6 +3,8 @@
 //! Outside a transaction each query has a global snapshot of its own, and starts again by itself if that is lost
 //! before it has a row to show. A transaction keeps the snapshot of its first query, so it cannot.
 
+mod copy;
+mod drivers;
 mod parameters;
 mod procedures;
 mod psql;
@@ -11,6 +13,7 @@ mod size;
 mod statement;
 mod words;
 
+pub use copy::{CopyFormat, Layout};
 pub use settings::of_login;
 pub use statement::{Statement, parse, quote};
 
@@ -71,6 +74,10 @@ pub enum Planned {
     Query {
         plan: Box<LogicalPlan>,
         tag: &'static str,
+    },
+    Copy {
+        plan: Box<LogicalPlan>,
+        layout: Layout,
     },
     Command(Box<Statement>),
 }
@@ -174,13 +181,16 @@ impl Session {
     ) -> Result<Option<SchemaRef>> {
         self.admit(Some(statement))?;
         let query = match statement {
-            Statement::Query(query) | Statement::Declare { query, .. } => query,
+            Statement::Query(query) | Statement::Declare { query, .. } | Statement::Copy { query, .. } => {
+                query
+            }
             Statement::Show(name) => &statement::constant(name, &self.settings.show(name)?)?,
             _ => return Ok(None),
         };
         let plan = parameters::infer(&self.engine, query, types).await?;
         check_only_reads(&plan)?;
-        Ok((!matches!(statement, Statement::Declare { .. })).then(|| plan.schema().inner().clone()))
+        Ok((!matches!(statement, Statement::Declare { .. } | Statement::Copy { .. }))
+            .then(|| plan.schema().inner().clone()))
     }
 
     pub async fn plan(&self, statement: Statement) -> Result<Planned> {
@@ -194,11 +204,18 @@ impl Session {
             }
             Statement::Query(query) => (*query, "SELECT"),
             Statement::Show(name) => (statement::constant(&name, &self.settings.show(&name)?)?, "SHOW"),
+            Statement::Copy { query, layout } => {
+                return Ok(Planned::Copy { plan: self.plan_query(*query).await?, layout });
+            }
             command => return Ok(Planned::Command(Box::new(command))),
         };
+        Ok(Planned::Query { plan: self.plan_query(query).await?, tag })
+    }
+
+    async fn plan_query(&self, query: ast::Statement) -> Result<Box<LogicalPlan>> {
         let plan = self.engine.plan(query, self.now().await?).await?;
         check_only_reads(&plan)?;
-        Ok(Planned::Query { plan: Box::new(plan), tag })
+        Ok(Box::new(plan))
     }
 
     /// Runs a statement that has no rows, and returns its tag.
@@ -265,7 +282,7 @@ impl Session {
             }
             Statement::Close(None) => Ok("CLOSE CURSOR ALL"),
             Statement::Close(_) => Ok("CLOSE CURSOR"),
-            Statement::Query(_) | Statement::Show(_) | Statement::Fetch { .. } => {
+            Statement::Query(_) | Statement::Copy { .. } | Statement::Show(_) | Statement::Fetch { .. } => {
                 unreachable!("these have rows")
             }
         }

@@ -1,7 +1,8 @@
 //! From text to the few kinds of statement that there are. Whatever is not listed here is refused.
 
+use super::copy::{self, Layout};
 use super::words::{self, parser_of};
-use super::{parameters, psql, size};
+use super::{drivers, parameters, psql, size};
 use crate::dialect::headings::{self, folded};
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
@@ -16,6 +17,11 @@ use datafusion::sql::sqlparser::tokenizer::Tokenizer;
 pub enum Statement {
     /// A query, or the `EXPLAIN` of one.
     Query(Box<ast::Statement>),
+    /// Only to the client.
+    Copy {
+        query: Box<ast::Statement>,
+        layout: Layout,
+    },
     Begin {
         read_only: Option<bool>,
         tag: &'static str,
@@ -49,21 +55,8 @@ pub enum Statement {
     Close(Option<String>),
 }
 
-/// How a pool of asyncpg cleans a connection. No session here has advisory locks or listens, so two parts are left out.
-const POOLS_CLEANING: &str = "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;";
-
-/// How psycopg looks up a type, which SQLAlchemy has it do at each connection. There is no `regtype` here.
-const TYPE_LOOKUP: &str = "SELECT typname AS name, oid, typarray AS array_oid, oid::regtype::text AS regtype, \
-    typdelim AS delimiter FROM pg_type t WHERE t.oid = to_regtype($1) ORDER BY t.oid";
-const OUR_TYPE_LOOKUP: &str = "SELECT typname AS name, oid, typarray AS array_oid, \
-    format_type(oid, null) AS regtype, typdelim AS delimiter FROM pg_type WHERE $1::text IN (typname, format_type(oid, null))";
-
 pub fn parse(text: &str) -> Result<Vec<Statement>> {
-    let text = match text {
-        POOLS_CLEANING => "CLOSE ALL; RESET ALL",
-        _ if text.split_whitespace().eq(TYPE_LOOKUP.split_whitespace()) => OUR_TYPE_LOOKUP,
-        _ => text,
-    };
+    let text = drivers::translate(text);
     let translated = psql::translate(text);
     let text = translated.as_deref().unwrap_or(text);
     size::check_text(text)?;
@@ -87,6 +80,12 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
                 return Err(Error::Invalid("write EXPLAIN [ANALYZE] [VERBOSE], without parentheses".into()));
             }
             Statement::Query(Box::new(statement))
+        }
+        Parsed::Copy {
+            source, to: true, target: ast::CopyTarget::Stdout, options, legacy_options, ..
+        } => {
+            let layout = Layout::new(options, legacy_options)?;
+            Statement::Copy { query: with_headings(copy::query_of(source)?), layout }
         }
         Parsed::Declare { stmts } => declare(stmts).ok_or(Error::Unsupported)?,
         Parsed::Fetch { name, direction, into: None, .. } => {
@@ -184,7 +183,7 @@ impl Statement {
         let replace = |number: usize, place: &mut Expr| *place = constants[number - 1].clone();
         let mut bound = self.clone();
         match &mut bound {
-            Statement::Query(query) | Statement::Declare { query, .. } => {
+            Statement::Query(query) | Statement::Declare { query, .. } | Statement::Copy { query, .. } => {
                 parameters::for_each(query, replace)
             }
             Statement::Call(call) => parameters::for_each(call, replace),
@@ -195,7 +194,9 @@ impl Statement {
 
     pub fn parameter_count(&self) -> Result<usize> {
         match self {
-            Statement::Query(query) | Statement::Declare { query, .. } => parameters::count(query),
+            Statement::Query(query) | Statement::Declare { query, .. } | Statement::Copy { query, .. } => {
+                parameters::count(query)
+            }
             Statement::Call(call) => parameters::count(call),
             _ => Ok(0),
         }

@@ -5,6 +5,7 @@
 
 mod binary;
 mod conversation;
+mod copy;
 pub mod framing;
 mod messages;
 mod portals;

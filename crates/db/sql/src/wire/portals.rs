@@ -1,6 +1,7 @@
 //! Portals: statements with their parameters, whose rows are sent as the client asks for them.
 //! A cursor is a portal too. The portal whose name is empty is the protocol's *unnamed* portal.
 
+use super::copy;
 use super::messages::Outgoing;
 use super::values::{self, Encoder, Row};
 use crate::error::{Error, Result};
@@ -50,7 +51,7 @@ impl End {
         let complete = |tag| Told::CommandComplete(CommandComplete::new(tag));
         match self {
             End::Empty => Told::EmptyQueryResponse(EmptyQueryResponse::new()),
-            End::Rows { tag: tag @ ("SELECT" | "FETCH"), sent } => complete(format!("{tag} {sent}")),
+            End::Rows { tag: tag @ ("SELECT" | "FETCH" | "COPY"), sent } => complete(format!("{tag} {sent}")),
             End::Command(tag) | End::Rows { tag, .. } => complete(tag.into()),
             End::Suspended => Told::PortalSuspended(PortalSuspended::new()),
         }
@@ -149,7 +150,13 @@ impl Portals {
                 "FETCH"
             }
             (_, Some(Statement::Fetch { .. })) => "FETCH",
-            (Planned::Command(_), _) if !is_unstarted => return Err(Error::PortalFinished),
+            _ if !is_unstarted => return Err(Error::PortalFinished),
+            (Planned::Copy { plan, layout }, _) => {
+                portal.progress = Progress::Finished;
+                let columns = Encoder::new(plan.schema().as_arrow())?;
+                let sent = copy::send(session.query(plan).await?, columns, layout, outgoing).await?;
+                return Ok(End::Rows { tag: "COPY", sent });
+            }
             (Planned::Command(command), _) => {
                 portal.progress = Progress::Finished;
                 return session.command(command).await.map(End::Command);

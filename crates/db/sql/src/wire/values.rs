@@ -36,6 +36,10 @@ impl Encoder {
         Ok(Encoder(fields.collect()))
     }
 
+    pub fn names(&self) -> impl ExactSizeIterator<Item = &str> {
+        self.0.iter().map(FieldInfo::name)
+    }
+
     pub fn description(&self) -> RowDescription {
         RowDescription::new(self.0.iter().map(Into::into).collect())
     }
@@ -61,6 +65,13 @@ impl Encoder {
 pub struct Row {
     columns: Arc<[Column]>,
     position: usize,
+}
+
+impl Row {
+    pub fn texts(&self) -> impl ExactSizeIterator<Item = Option<String>> {
+        let values = self.columns.iter().map(|column| column.get(self.position));
+        values.map(|value| (!value.is_null()).then(|| value.to_string()))
+    }
 }
 
 pub fn rows(batch: &RecordBatch) -> Result<impl Iterator<Item = Result<Row>> + use<>> {

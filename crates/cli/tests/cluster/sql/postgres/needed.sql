@@ -153,3 +153,9 @@ select 1 + 1 = any (array[2]) is true
 select 1 = any (array['1']) -- fails
 select 1.5 = any (array[1, '1.5']) -- fails
 select oid::bigint, typname::text, typarray::bigint, format_type(oid, null) from pg_type where typname in ('bool', 'int2', 'int4', 'int8', 'numeric', 'float8', 'text', 'date', 'timestamp', 'timestamptz', 'interval') order by 1
+select initcap(s), initcap('hELLO wOR-ld 2nd o''éa'), bit_length(s), quote_literal(s), quote_literal('a''b\c') from edges
+select format('%s of %s is 100%%, %L', s, s, s), format(s) from edges where n <> 5
+select format('%s and %s', 'a') -- fails
+select width_bucket(f, 0::float8, 2::float8, 4), width_bucket(i8, 0, 10, 5) from edges
+select gcd(i4, 14), gcd(i8, i8 + 6) from edges
+select justify_hours(v), justify_hours(v * 40), justify_hours(interval '3 days' - interval '1 hour'), justify_hours(-v) from edges

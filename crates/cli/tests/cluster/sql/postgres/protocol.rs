@@ -25,3 +25,8 @@ fn a_parameter_has_postgresqls_type_in_every_statement() {
 fn asyncpg_gets_postgresqls_types_and_rows() {
     compare("asyncpg_client.py");
 }
+
+#[test]
+fn a_copy_has_postgresqls_bytes() {
+    compare("copy_client.py");
+}

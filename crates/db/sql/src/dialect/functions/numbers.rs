@@ -21,6 +21,8 @@ fn add_integers(catalog: &mut Catalog) {
         "/"(a: Integer, b: Integer) -> Integer = fit(a.checked_div(divisor(b)?), "int8")?;
         "%" | "mod"(a: Integer, b: Integer) -> Integer = a.wrapping_rem(divisor(b)?);
         "abs"(a: Integer) -> Integer = fit(a.checked_abs(), "int8")?;
+        "gcd"(a: Int4, b: Int4) -> Int4 = fit(gcd(a, b).checked_abs(), "int4")?;
+        "gcd"(a: Int8, b: Int8) -> Int8 = fit(gcd(a, b).checked_abs(), "int8")?;
         "&"(a: Integer, b: Integer) -> Integer = a & b;
         "|"(a: Integer, b: Integer) -> Integer = a | b;
         "#"(a: Integer, b: Integer) -> Integer = a ^ b;
@@ -56,6 +58,12 @@ fn add_numerics(catalog: &mut Catalog) {
     let numeric: &[Type] = &[Type::Numeric];
     catalog.refuse(&["sqrt", "exp", "ln", "log", "log10"], &[numeric], "cast it to float8, as in x::float8");
     catalog.refuse(&["^", "power", "pow"], &[numeric, numeric], "cast one to float8, as in x::float8");
+    catalog.refuse(&["gcd"], &[numeric, numeric], "cast both to int8");
+    catalog.refuse(
+        &["width_bucket"],
+        &[numeric, numeric, numeric, &[Type::Int4]],
+        "cast the first to float8",
+    );
     catalog.refuse(&["log"], &[numeric, numeric], "write ln(x::float8) / ln(base::float8)");
 }
 
@@ -80,8 +88,24 @@ fn add_floats(catalog: &mut Catalog) {
         "exp"(a: Float) -> Float = float::scaled(a.exp(), [a, a])?;
         "ln"(a: Float) -> Float = unless(a <= 0.0, "logarithm", a)?.ln();
         "log" | "log10"(a: Float) -> Float = unless(a <= 0.0, "logarithm", a)?.log10();
+        "width_bucket"(a: Float, low: Float, high: Float, count: Int4) -> Int4 = bucket(a, low, high, count)?;
         "pi"() -> Float = std::f64::consts::PI;
     }
+}
+
+fn gcd(a: i64, b: i64) -> i64 {
+    if b == 0 { a } else { gcd(b, a.wrapping_rem(b)) }
+}
+
+fn bucket(value: f64, low: f64, high: f64, count: i64) -> Result<i64> {
+    if count < 1 || value.is_nan() || low >= high || !(count as f64 * (high - low)).is_finite() {
+        return Err(Error::execution("width_bucket takes a number, two rising bounds and a positive count"));
+    }
+    Ok(match value {
+        _ if value < low => 0,
+        _ if value >= high => count + 1,
+        _ => (count as f64 * (value - low) / (high - low) + 1.0) as i64,
+    })
 }
 
 fn divisor(integer: i64) -> Result<i64> {

@@ -19,6 +19,9 @@ pub fn add(catalog: &mut Catalog) {
         "||"(a: Any, b: Text) -> Text = format!("{a}{b}");
         "length" | "char_length" | "character_length"(text: Text) -> Int4 = length(text);
         "octet_length"(text: Text) -> Int4 = text.len() as i64;
+        "bit_length"(text: Text) -> Int4 = 8 * text.len() as i64;
+        "initcap"(text: Text) -> Text = with_capitals(text)?;
+        "quote_literal"(text: Text) -> Text = quoted(text);
         "lower"(text: Text) -> Text = lower(text);
         "upper"(text: Text) -> Text = upper(text);
         "reverse"(text: Text) -> Text = text.chars().rev().collect::<String>();
@@ -54,6 +57,10 @@ pub fn add(catalog: &mut Catalog) {
     }
     let text: &[Type] = &[Type::Text];
     catalog.add_variadic("concat", &[text], text, |parts| Ok(join(parts, "")));
+    catalog.add_variadic("format", &[text], text, |arguments| match arguments {
+        [Value::Text(pattern), values @ ..] => format(pattern, values).map(Value::Text),
+        _ => Ok(Value::Null),
+    });
     catalog.add_variadic("concat_ws", &[text, text], text, |arguments| match arguments {
         [Value::Text(separator), parts @ ..] => Ok(join(parts, separator)),
         _ => Ok(Value::Null),
@@ -99,6 +106,37 @@ fn upper(text: &str) -> String {
         _ => Some(letter.to_uppercase()).filter(|all| all.len() == 1)?.next(),
     };
     text.chars().map(|letter| capital(letter).unwrap_or(letter)).collect()
+}
+
+/// Beyond Latin-1, the C library and Unicode differ over what belongs to a word.
+fn with_capitals(text: &str) -> Result<String> {
+    if text.contains(|letter: char| !letter.is_ascii() && !('À'..='ÿ').contains(&letter)) {
+        return Err(Error::Refused("initcap takes only Latin letters; use upper and lower".into()));
+    }
+    let words = text.split_inclusive(|letter: char| !letter.is_alphanumeric());
+    Ok(words.map(|word| upper(first(word, 1)) + &lower(after(word, 1))).collect())
+}
+
+fn quoted(text: &str) -> String {
+    let mark = if text.contains('\\') { "E" } else { "" };
+    format!("{mark}'{}'", text.replace('\\', "\\\\").replace('\'', "''"))
+}
+
+fn format(pattern: &str, values: &[Value<&str>]) -> Result<String> {
+    let (mut letters, mut values, mut text) = (pattern.chars(), values.iter(), String::new());
+    let mut value = || values.next().ok_or_else(|| Error::execution("format has too few arguments"));
+    while let Some(letter) = letters.next() {
+        match (letter == '%').then(|| letters.next()) {
+            None | Some(Some('%')) => text.push(letter),
+            Some(Some('s')) => text += &value()?.to_string(),
+            Some(Some('L')) => match value()? {
+                Value::Null => text += "NULL",
+                known => text += &quoted(&known.to_string()),
+            },
+            _ => return Err(Error::Refused("format takes only %s, %L and %%".into())),
+        }
+    }
+    Ok(text)
 }
 
 fn character(code: i64) -> Result<char> {

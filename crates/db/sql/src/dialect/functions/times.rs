@@ -30,6 +30,7 @@ pub fn add(catalog: &mut Catalog) {
         "*"(span: Interval, factor: Float) -> Interval = span.scale(|part| part * factor)?;
         "*"(factor: Float, span: Interval) -> Interval = span.scale(|part| part * factor)?;
         "/"(span: Interval, divisor: Float) -> Interval = divide(span, divisor)?;
+        "justify_hours"(span: Interval) -> Interval = justify_hours(span)?;
 
         "timezone"(zone: Text, at: Timestamptz) -> Timestamp = time::to_local(at, zone)?;
         "timezone"(zone: Text, at: Timestamp) -> Timestamptz = time::to_utc(at, zone)?;
@@ -52,6 +53,15 @@ pub fn add(catalog: &mut Catalog) {
         &[&[Type::Text], &[Type::Timestamptz], &[Type::Text]],
         "use AT TIME ZONE",
     );
+}
+
+fn justify_hours(span: Interval) -> Result<Interval> {
+    let (micros, day) = (Interval { months: 0, ..span }.length(), i128::from(24 * HOUR));
+    Ok(Interval {
+        days: fit((micros / day).try_into().ok(), "interval")?,
+        micros: (micros % day) as i64,
+        ..span
+    })
 }
 
 /// A field's value: the sum of `whole`, and of `fraction` with its point moved left by `scale`.

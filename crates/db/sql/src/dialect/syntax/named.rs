@@ -15,10 +15,9 @@ const AGGREGATES: &str = "count string_agg grouping";
 const WINDOWS: &str =
     "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value";
 
-const INSTEAD: [(&str, &str); 6] = [
+const INSTEAD: [(&str, &str); 5] = [
     ("age", "subtract one timestamp from the other"),
     ("array_agg", "use string_agg"),
-    ("format", "use || or concat"),
     ("make_interval", "write n * interval '1 minute'"),
     ("median approx_median approx_percentile_cont", "write percentile_cont(0.5) within group (order by x)"),
     ("to_unixtime", "write extract(epoch from x)"),
@@ -65,8 +64,8 @@ pub fn translate(mut function: Function, now: DateTime<Utc>, drawing: &mut Vec<F
         ("now" | "current_timestamp" | "transaction_timestamp", 0) => call("timestamptz", [now()]),
         ("localtimestamp", 0) => call("timestamp", [now()]),
         ("current_date", 0) => call("date", [now()]),
-        ("concat" | "concat_ws", _) => {
-            let parts = given.into_iter().skip(usize::from(name == "concat_ws"));
+        ("concat" | "concat_ws" | "format", _) => {
+            let parts = given.into_iter().skip(usize::from(name != "concat"));
             parts.for_each(|part| *part = call("as sent", [take(part)]));
             Expr::Function(function)
         }
