@@ -18,6 +18,7 @@ mod shared_inputs;
 mod stopping;
 mod temporary;
 mod trees;
+mod variants;
 
 use crate::driving::Background;
 use crate::harness::{Cluster, eventually, noise};

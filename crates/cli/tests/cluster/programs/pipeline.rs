@@ -1,6 +1,7 @@
 //! `examples/align`, with the real `minimap2` and `samtools`.
 
 use super::query;
+use crate::driving::Background;
 use crate::harness::{Cluster, Outcome, eventually};
 use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
@@ -48,21 +49,27 @@ fn its_alignments_equal_those_of_a_serial_run() {
 #[test]
 fn they_are_the_same_when_a_worker_and_a_store_are_killed_on_the_way() {
     let cluster = Cluster::start(&["--workers=0"]);
-    // The victim's `minimap2` does its work and then lingers, so the deaths fall inside the job.
+    let _survivor = kill_a_worker_and_a_store(&cluster, "minimap2", || submit(&cluster));
+    assert_ne!(assert_same_as_serial(&cluster)["reruns"], 0);
+}
+
+/// Kills them while the job that `submit` starts is using `tool`. Returns the worker that takes over.
+pub fn kill_a_worker_and_a_store(cluster: &Cluster, tool: &str, submit: impl FnOnce()) -> Background {
+    // The victim's tool does its work and then lingers, so the deaths fall inside the job.
     let (slow, lingering) = (cluster.path("slow"), cluster.path("lingering"));
     fs::create_dir(&slow).unwrap();
-    let script = format!("#!/bin/sh\nPATH=${{PATH#*:}}\nminimap2 \"$@\"\ntouch {lingering}\nsleep 600\n");
-    fs::write(format!("{slow}/minimap2"), script).unwrap();
-    fs::set_permissions(format!("{slow}/minimap2"), Permissions::from_mode(0o755)).unwrap();
+    let script = format!("#!/bin/sh\nPATH=${{PATH#*:}}\n{tool} \"$@\"\ntouch {lingering}\nsleep 600\n");
+    fs::write(format!("{slow}/{tool}"), script).unwrap();
+    fs::set_permissions(format!("{slow}/{tool}"), Permissions::from_mode(0o755)).unwrap();
     let path = format!("{slow}:{}", std::env::var("PATH").unwrap());
     let victim = cluster.start_worker_with(&["--slots=3"], &[("PATH", &path)]);
 
-    submit(&cluster);
-    eventually("a piece is being aligned", || Path::new(&lingering).exists());
-    let running = query(&cluster, "select partition_id from tasks where state = 'running' limit 1");
+    submit();
+    eventually("the tool has run", || Path::new(&lingering).exists());
+    let running = query(cluster, "select partition_id from tasks where state = 'running' limit 1");
     let leader = cluster.leader(running[0]["partition_id"].as_u64().unwrap() as usize);
-    let _survivor = cluster.start_worker(&["--slots=2"]);
+    let survivor = cluster.start_worker(&["--slots=2"]);
     drop(victim);
     cluster.kill(&[&leader]);
-    assert_ne!(assert_same_as_serial(&cluster)["reruns"], 0);
+    survivor
 }
