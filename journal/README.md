@@ -133,6 +133,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Expressions](sql-expressions.md) | Our own functions and typing, so that an answer is PostgreSQL's or an error | measured |
 | [Shapes of queries](sql-shapes.md) | Two forms of correlated subquery, and an optimizer that is made to forget | measured |
 | [Hardly any optimizer](sql-optimizer.md) | Eight of DataFusion's rules are left, beside three small ones of ours | measured |
+| [Drivers' queries on the catalog](sql-catalog.md) | What concerns absent objects is taken out of the query | reasoning |
 | [A query's memory in a store](sql-memory.md) | Operators' options are bounded too, and all that waits is counted | reasoning |
 | [The stored tables](sql-stored-tables.md) | Each is a view that the catalog generates; the declared views stay in Rust | reasoning |
 | [A worker's tasks](worker-lookups.md) | Chained through their own rows, which have not grown | measured |

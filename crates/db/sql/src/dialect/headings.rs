@@ -133,7 +133,7 @@ fn last_resort(expression: &Expr) -> &'static str {
     }
 }
 
-fn name_of_type(kind: &DataType) -> &'static str {
+pub fn name_of_type(kind: &DataType) -> &'static str {
     use DataType::*;
     match kind {
         Bool | Boolean => "bool",

@@ -18,6 +18,7 @@ mod forms;
 mod functions;
 pub mod headings;
 mod series;
+mod snippets;
 mod syntax;
 mod types;
 mod typing;
@@ -28,6 +29,7 @@ pub use calls::{decode_function, encode_function};
 pub use columns::Column;
 pub use functions::{DATABASE, PUBLIC_OIDS, SERVER_VERSION, TYPES};
 pub use headings::heading;
+pub use snippets::{parser_of, text_of};
 pub use syntax::{SHARED_MARK, Tables, translate};
 pub use types::Type;
 pub use typing::{MORE_THAN_ALL_ROWS, resolve};
@@ -37,6 +39,10 @@ use datafusion::catalog::TableFunction;
 use datafusion::execution::SessionStateBuilder;
 use datafusion::functions::math::random;
 use std::sync::Arc;
+
+pub fn is_scalar_function(name: &str) -> bool {
+    functions::CATALOG.names().any(|it| it == name)
+}
 
 /// Puts our functions in the place of DataFusion's.
 pub fn install(mut state: SessionStateBuilder) -> SessionStateBuilder {

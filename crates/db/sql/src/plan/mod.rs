@@ -79,6 +79,7 @@ impl Engine {
 
     /// Resolves names and types. This reads no partition.
     pub async fn plan(&self, mut query: ast::Statement, now: SystemTime) -> Result<LogicalPlan> {
+        pg_catalog::rewrite(&mut query, self.catalog.shapes())?;
         let tables = self.tables_in(&query).await;
         dialect::translate(&mut query, &tables, now.into())?;
         let plan = self.state.statement_to_plan(Statement::Statement(Box::new(query))).await?;

@@ -1,6 +1,6 @@
 //! `COPY … TO STDOUT`: its query, and how its rows are laid out. No other `COPY` is taken.
 
-use super::words::parser_of;
+use crate::dialect::parser_of;
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{self, CopyLegacyCsvOption, CopyLegacyOption, CopyOption, CopySource};
 

@@ -1,6 +1,6 @@
 //! Statements that drivers send word for word, and that use what this dialect lacks. Each has an equivalent here.
 
-const EQUIVALENTS: [(&str, &str); 3] = [
+const EQUIVALENTS: [(&str, &str); 5] = [
     // A pool of asyncpg cleans a connection. No session here has advisory locks or listens.
     ("SELECT pg_advisory_unlock_all(); CLOSE ALL; UNLISTEN *; RESET ALL;", "CLOSE ALL; RESET ALL"),
     // psycopg looks up a type, which SQLAlchemy has it do at each connection. There is no `regtype` here.
@@ -16,6 +16,10 @@ const EQUIVALENTS: [(&str, &str); 3] = [
          WHERE (typreceive != 0 OR typsend != 0) AND typtype != 'r' AND typreceive::TEXT != 'array_recv'",
         "SELECT oid, typname, typreceive, typbasetype, typrelid, typarray FROM pg_type",
     ),
+    // pgcli asks for the search path, which never changes.
+    ("SELECT * FROM unnest(current_schemas(true))", "VALUES ('pg_catalog'), ('public')"),
+    // JDBC asks for PostgreSQL's limit before it lists foreign keys.
+    ("SELECT setting FROM pg_catalog.pg_settings WHERE name='max_index_keys'", "SELECT '32' AS setting"),
 ];
 
 pub fn translate(text: &str) -> &str {

@@ -1,8 +1,8 @@
 //! `CALL`: the only way in which SQL changes anything. A procedure takes effect at once, and no
 //! `ROLLBACK` undoes it.
 
-use super::statement::text_of;
 use crate::catalog::{Catalog, Procedure};
+use crate::dialect::text_of;
 use crate::error::{Error, Result};
 use crate::snapshot::Cluster;
 use datafusion::sql::sqlparser::ast::{Function, FunctionArg, FunctionArgExpr, FunctionArguments};

@@ -1,9 +1,10 @@
 //! From text to the few kinds of statement that there are. Whatever is not listed here is refused.
 
 use super::copy::{self, Layout};
-use super::words::{self, parser_of};
+use super::words;
 use super::{drivers, parameters, psql, size};
 use crate::dialect::headings::{self, folded};
+use crate::dialect::{parser_of, text_of};
 use crate::error::{Error, Result};
 use datafusion::sql::sqlparser::ast::{
     self, CloseCursor, ContextModifier, Expr, FetchDirection, Ident, Set, TransactionAccessMode,
@@ -204,15 +205,6 @@ impl Statement {
 
     pub fn ends_transaction(&self) -> bool {
         matches!(self, Statement::Commit | Statement::Rollback)
-    }
-}
-
-/// The text of a string literal, which may be cast to text as a parameter is.
-pub fn text_of(expression: &Expr) -> Option<String> {
-    match expression {
-        Expr::Value(value) => value.value.clone().into_string(),
-        Expr::Cast { expr, data_type: ast::DataType::Text, .. } => text_of(expr),
-        _ => None,
     }
 }
 

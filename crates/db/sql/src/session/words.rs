@@ -1,8 +1,6 @@
 //! Words that the parser would read otherwise than PostgreSQL does, and of which its tree keeps no trace.
 
 use crate::error::{Error, Result};
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use std::collections::{HashMap, HashSet};
 
@@ -146,8 +144,4 @@ fn word(token: &Token) -> String {
         Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),
         _ => String::new(),
     }
-}
-
-pub fn parser_of(text: &str) -> Result<Parser<'static>, ParserError> {
-    Parser::new(&PostgreSqlDialect {}).try_with_sql(text)
 }

@@ -159,3 +159,7 @@ select format('%s and %s', 'a') -- fails
 select width_bucket(f, 0::float8, 2::float8, 4), width_bucket(i8, 0, 10, 5) from edges
 select gcd(i4, 14), gcd(i8, i8 + 6) from edges
 select justify_hours(v), justify_hours(v * 40), justify_hours(interval '3 days' - interval '1 hour'), justify_hours(-v) from edges
+select s = any ('{abc, "a,b%é",""}'), s <> all ('{ABC,NULL}'), s = any ('{"\a\bc","NULL"}'), s = any (null) from edges
+select i4 = any ('{7,-7}'), day <> all ('{2027-01-31}'), i4 = any ('{}'), i4 <> all ('{}'), not i4 + 1 = any ('{}') from edges
+select i4 = any ('{1.5}') from edges -- fails
+select s = any ('{a,}') from edges -- fails

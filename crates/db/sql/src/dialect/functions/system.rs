@@ -29,6 +29,8 @@ pub fn add(catalog: &mut Catalog) {
     functions! { catalog;
         "current_schema"() -> Text = "public";
         "current_database"() -> Text = DATABASE;
+        "pg_my_temp_schema"() -> Int8 = 0;
+        "pg_type_is_visible"(oid: Int8) -> Bool = TYPES.iter().any(|it| it.1 == oid).then_some(true).ok_or_else(|| unknown("type", oid))?;
         "pg_table_is_visible"(table: Int8) -> Bool = is_visible(table)?;
     }
     catalog.add(

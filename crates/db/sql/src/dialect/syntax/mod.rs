@@ -5,6 +5,7 @@
 
 mod build;
 mod clauses;
+mod lists;
 mod named;
 mod operators;
 mod order;
@@ -55,7 +56,7 @@ impl VisitorMut for Translator {
         if precedence::needs_parentheses(expression) {
             return ControlFlow::Break(refuse("such chain of operators", "add parentheses"));
         }
-        operators::array_as_list(expression);
+        lists::array_as_list(expression);
         if let Some(number) = signed_number(expression) {
             *expression = Expr::value(Value::Number(number, false));
         }

@@ -71,26 +71,6 @@ pub fn translate(mut expression: Expr) -> Result<Expr> {
     })
 }
 
-/// Turns `x = ANY (ARRAY[a, b])` into `x IN (a, b)`, and `<> ALL` into `NOT IN`. No other array is supported.
-pub fn array_as_list(expression: &mut Expr) {
-    let (left, right, negated) = match expression {
-        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => (left, right, false),
-        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => (left, right, true),
-        _ => return,
-    };
-    let Expr::Array(Array { elem, named: true }) = &mut **right else { return };
-    // An array takes its type from its own elements, and a list also from `x`. So either all elements must have a
-    // type, or none, which makes them text.
-    let is_untyped = |element: &&Expr| matches!(element, Expr::Value(it) if !matches!(it.value, Value::Number(..) | Value::Boolean(_)));
-    let list = match elem.iter().filter(is_untyped).count() {
-        _ if elem.is_empty() => return,
-        0 => std::mem::take(elem),
-        untyped if untyped == elem.len() => elem.drain(..).map(|element| call("text", [element])).collect(),
-        _ => return,
-    };
-    *expression = Expr::InList { expr: take(left).into(), list, negated };
-}
-
 /// DataFusion calls every `EXISTS` by that word alone, and takes no two aggregates or keys of one name.
 fn tagged(condition: Expr) -> Expr {
     let tag = BuildHasherDefault::<DefaultHasher>::default().hash_one(condition.to_string().to_lowercase());

@@ -5,8 +5,8 @@ use super::numbers::{MARKED, for_each, number_of};
 use super::order::{Use, uses};
 use crate::dialect::Type;
 use crate::dialect::headings::folded;
+use crate::dialect::parser_of;
 use crate::error::{Error, Result};
-use crate::session::words::parser_of;
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
 

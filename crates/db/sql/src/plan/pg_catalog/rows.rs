@@ -1,9 +1,7 @@
-//! The part of `pg_catalog` that drivers read to connect, and to list tables and columns.
-//!
-//! Any other table or column of that schema is an error, and never an empty answer.
+//! The tables of the catalog that have rows.
 
 use crate::catalog::Catalog;
-use crate::dialect::{PUBLIC_OIDS, TYPES, Type};
+use crate::dialect::{DATABASE, PUBLIC_OIDS, TYPES, Type};
 use crate::view::{Column, Kind, PUBLIC, SYS, Shape};
 use async_trait::async_trait;
 use datafusion::arrow::array::{
@@ -15,6 +13,8 @@ use std::fmt;
 use std::sync::Arc;
 
 pub const NAME: &str = "pg_catalog";
+/// The oid of `pg_class` itself.
+pub const CLASS_OID: i64 = 1259;
 const SCHEMAS: [(i64, &str); 3] = [(11, NAME), (2200, PUBLIC), (2201, SYS)];
 
 /// The tables of `pg_catalog`, and behind them a schema's `own`. That is the order of PostgreSQL's search path.
@@ -60,21 +60,45 @@ macro_rules! table {
     };
 }
 
-fn columns_of(table: &str, shapes: &[Shape]) -> Option<Vec<(&'static str, ArrayRef)>> {
+/// Each table, with its oid.
+pub fn tables(shapes: &[Shape]) -> impl Iterator<Item = (i64, &Shape)> {
     let first_oid = |shape: &Shape| if shape.schema == PUBLIC { PUBLIC_OIDS.start } else { PUBLIC_OIDS.end };
-    let tables = || (0..).zip(shapes).map(|(position, shape)| (first_oid(shape) + position, shape));
+    (0..).zip(shapes).map(move |(position, shape)| (first_oid(shape) + position, shape))
+}
+
+#[allow(clippy::needless_question_mark, reason = "`None?` is how a value says that it is null")]
+fn columns_of(table: &str, shapes: &[Shape]) -> Option<Vec<(&'static str, ArrayRef)>> {
+    let tables = || tables(shapes);
+    let descriptions = || {
+        tables().flat_map(|(oid, shape)| {
+            let texts = [shape.doc].into_iter().chain(shape.columns.iter().map(|column| column.doc));
+            (0..).zip(texts).map(move |(number, text)| (oid, number, text))
+        })
+    };
     let columns = || tables().flat_map(|(oid, shape)| (1..).zip(shape.columns).map(move |it| (oid, it)));
     let schema_oid = |name: &str| SCHEMAS.iter().find(|it| it.1 == name).map_or(0, |it| it.0);
     Some(match table {
         "pg_namespace" => {
             table!(SCHEMAS.into_iter(), |(oid, name)| oid: Int64Array = oid, nspname: StringArray = name)
         }
+        "pg_database" => table!([DATABASE].into_iter(), |name|
+            datname: StringArray = name,
+            datallowconn: BooleanArray = true,
+            datistemplate: BooleanArray = false
+        ),
+        "pg_description" => table!(descriptions(), |(oid, number, text)|
+            objoid: Int64Array = oid,
+            classoid: Int64Array = CLASS_OID,
+            objsubid: Int32Array = number,
+            description: StringArray = text
+        ),
         "pg_class" => table!(tables(), |(oid, shape)|
             oid: Int64Array = oid,
             relname: StringArray = shape.name,
             relnamespace: Int64Array = schema_oid(shape.schema),
             relkind: StringArray = "r",
             relpersistence: StringArray = "p",
+            reloptions: StringArray = None::<&str>?,
             relispartition: BooleanArray = false
         ),
         "pg_attribute" => table!(columns(), |(oid, (number, column))|
@@ -85,6 +109,10 @@ fn columns_of(table: &str, shapes: &[Shape]) -> Option<Vec<(&'static str, ArrayR
             atttypmod: Int32Array = -1,
             attnotnull: BooleanArray = false,
             atthasdef: BooleanArray = false,
+            attlen: Int16Array = match column.kind { Kind::Text => -1, Kind::Boolean => 1, _ => 8 },
+            attcollation: Int64Array = collation_of(type_oid(column)),
+            attidentity: StringArray = "",
+            attgenerated: StringArray = "",
             attisdropped: BooleanArray = false
         ),
         "pg_type" => table!(TYPES.into_iter(), |(kind, oid, array, _)|
@@ -95,6 +123,11 @@ fn columns_of(table: &str, shapes: &[Shape]) -> Option<Vec<(&'static str, ArrayR
             typdelim: StringArray = ",",
             typreceive: StringArray = receiver_of(kind),
             typbasetype: Int64Array = 0,
+            typelem: Int64Array = 0,
+            typnotnull: BooleanArray = false,
+            typtypmod: Int32Array = -1,
+            typdefault: StringArray = None::<&str>?,
+            typcollation: Int64Array = collation_of(oid),
             typrelid: Int64Array = 0,
             typarray: Int64Array = array
         ),
@@ -106,6 +139,11 @@ fn columns_of(table: &str, shapes: &[Shape]) -> Option<Vec<(&'static str, ArrayR
 fn receiver_of(kind: Type) -> String {
     let joint = if kind == Type::Numeric || kind > Type::Text { "_" } else { "" };
     format!("{kind}{joint}recv")
+}
+
+/// Only text has a collation, which is the database's default.
+fn collation_of(type_oid: i64) -> i64 {
+    if TYPES.iter().any(|it| (it.0, it.1) == (Type::Text, type_oid)) { 100 } else { 0 }
 }
 
 fn type_oid(column: &Column) -> i64 {
