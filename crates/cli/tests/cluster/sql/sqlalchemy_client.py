@@ -18,7 +18,9 @@ tasks = sqlalchemy.Table("tasks", sqlalchemy.MetaData(), autoload_with=engine)
 assert tasks.c.slots.type.python_type is int and tasks.c.ready_at.type.timezone
 assert tasks.c.id.comment == "Its name within the job." and not tasks.indexes and not tasks.primary_key
 with engine.connect() as connection:
-    assert connection.execute(sqlalchemy.select(tasks.c.id).where(tasks.c.state == "running")).all() == [("stuck",)]
+    assert connection.execute(sqlalchemy.select(tasks.c.id).where(tasks.c.state == "running")).all() == [
+        ("stuck",)
+    ]
 
 with psycopg.connect(os.environ["URL"]) as connection:
     columns = """
