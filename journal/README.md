@@ -93,6 +93,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Bytes go straight to holders](holders.md) | Three copies from the writer, in volumes that many files share. A lagging holder is left for another volume | rivals in a spike; measured |
 | [Files' bytes](bytes-to-disk.md) | Written once when the disk is busy, and twice when it has time | rivals |
 | [Checkpoints](checkpoints.md) | Only changed pages are written | reasoning |
+| [One log for a store](one-log.md) | One writer, one log and one file of blobs: a third of the writers' CPU, and fewer bytes | rivals |
 | [Spare log files](spare-log-files.md) | A busy log writes over its old files: 5 to 23% faster, on a noisy host | rivals |
 | [Uploads](upload-throttle.md) | A worker sends only what the stores take: from 187 to 263 MB/s | measured |
 | [Bytes across many stores](bytes-across-stores.md) | One connection to a follower was the limit. From 185 to 290 MB/s a store | rivals |

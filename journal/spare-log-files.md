@@ -6,7 +6,7 @@ That virtual disk is slow to find new space, and the logs, which are two fifths 
 A task writes 4.7 kB, of which 3.4 are three copies of its random bytes.
 
 **Options.** Fewer bytes: three quarters of them are the tasks' random files and messages, so little is to be had. The engine's own reuse of files: it keeps
-them for ever, and three nights had left gigabytes. Or [spare files of our own](../crates/db/store/src/disk/spares.rs), with a purge as soon as checkpoints have freed something; chosen.
+them for ever, and three nights had left gigabytes. Or [spare files of our own](../crates/db/store/src/disk/log/spares.rs), with a purge as soon as checkpoints have freed something; chosen.
 
 | tasks a second in a night of 10M, at `a75f3d2`, in pairs | | | |
 | --- | --- | --- | --- |

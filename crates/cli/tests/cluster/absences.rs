@@ -9,11 +9,17 @@ use std::process::Stdio;
 use tablestack_net::Access;
 
 pub fn start_store(cluster: &Cluster, folder: &str, who: &[&str]) -> Background {
+    Background::start(&mut store_command(cluster, folder, who))
+}
+
+pub fn store_command(cluster: &Cluster, folder: &str, who: &[&str]) -> std::process::Command {
     let (config, data) = (cluster.path("store.toml"), cluster.path(folder));
     let arguments =
         ["store", "--config", &config, "--data", &data, "--disk-reserve=16M", "--replica-threads=1"];
     let log = File::options().create(true).append(true).open(cluster.path(&format!("logs/{folder}.log")));
-    Background::start(cluster.command(&[&arguments, who].concat()).stdout(Stdio::null()).stderr(log.unwrap()))
+    let mut command = cluster.command(&[&arguments, who].concat());
+    command.stdout(Stdio::null()).stderr(log.unwrap());
+    command
 }
 
 /// No other test listens on `host`, so the port stays free.

@@ -9,12 +9,18 @@ use std::process::Command;
 /// `bad_disk.c` fails each read of a log that has this.
 const UNREADABLE: &[u8] = b"a bad sector";
 
-/// Returns once `store-3` has found that the entry with `/file` cannot be read.
-fn with_bad_sector(is_full: bool) -> Cluster {
-    let cluster = Cluster::start(&["--workers=0", "--partitions=1", "--replica-threads=1", SCRUB_OFTEN]);
+/// Builds `bad_disk.c`, to be preloaded.
+pub fn library(cluster: &Cluster) -> String {
     let (library, source) =
         (cluster.path("bad.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/bad_disk.c"));
     Outcome::of(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, source]), &[]).ok();
+    library
+}
+
+/// Returns once `store-3` has found that the entry with `/file` cannot be read.
+fn with_bad_sector(is_full: bool) -> Cluster {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1", "--replica-threads=1", SCRUB_OFTEN]);
+    let library = library(&cluster);
     cluster.kill(&["store-3"]);
     let mut up = cluster.command(&["up", "--dir", &cluster.path("")]);
     Outcome::of(up.env("LD_PRELOAD", library).env("DISK_IS_FULL", cluster.path("full")), &[]).ok();
@@ -42,7 +48,7 @@ fn a_bad_sector_in_a_log_is_mended_like_other_damage() {
 fn a_disk_that_fills_while_a_log_is_mended_stops_its_store_without_a_panic() {
     let cluster = with_bad_sector(true);
     eventually("the store says why it stops", || {
-        cluster.log("store-3").contains("no storage space; free or replace it")
+        cluster.log("store-3").contains("No space left on device (os error 28); free or replace it")
     });
     assert!(!cluster.log("store-3").contains("panicked"));
     cluster.kill(&["store-3"]);

@@ -191,7 +191,7 @@ fn the_scrub_mends_logs_and_checkpoints() {
 fn the_scrub_mends_the_small_files_without_which_a_start_sets_everything_aside() {
     let cluster = Cluster::start(&[SCRUB_OFTEN, "--workers=0"]);
     put_files(&cluster, 0);
-    let names = ["identity", "map", "logs/0/salt"];
+    let names = ["identity", "map", "logs/store/salt"];
     let paths = STORES.map(|store| names.map(|name| cluster.node(store).data.join(name))).concat();
     for path in &paths {
         fs::write(path, b"rotten").unwrap();

@@ -1,6 +1,6 @@
 //! What was saved is still there after crashes, and after lost or damaged disks.
 
-use crate::absences::start_store;
+use crate::absences::store_command;
 use crate::driving::Background;
 use crate::harness::*;
 use std::os::unix::fs::MetadataExt;
@@ -137,7 +137,11 @@ fn blob_logs_and_volumes_that_are_older_than_their_checkpoint_are_refilled_befor
             files_under(&blob_log.path()).iter().all(|segment| changed(segment) <= changed(&manifest))
         };
         eventually("checkpoints cover the blob logs", || {
-            fs::read_dir(data.join("blob_logs")).unwrap().flatten().all(is_saved)
+            fs::read_dir(data.join("blob_logs"))
+                .unwrap()
+                .flatten()
+                .filter(|it| it.file_name() != "shared")
+                .all(is_saved)
         });
         cluster.kill(&[store]);
         for segment in content_files(&data) {
@@ -304,15 +308,19 @@ fn when_every_log_is_damaged_the_cluster_says_so_and_awaits_an_unsafe_recovery()
 }
 
 #[test]
-fn an_unsafe_recovery_waits_for_a_store_that_has_not_opened_all_its_logs() {
+fn an_unsafe_recovery_waits_for_a_store_that_has_not_opened_all_its_partitions() {
     let cluster = Cluster::start(&["--workers=0", "--partitions=2"]);
+    cluster.await_health();
     cluster.kill(&STORES);
     STORES[1..].iter().for_each(|store| fs::remove_dir_all(cluster.node(store).data.join("logs")).unwrap());
-    // The thread that opens this log stays in the pipe until that is written to.
-    let pipe = cluster.node("store-3").data.join("logs/1/copied");
-    fs::create_dir_all(pipe.parent().unwrap()).unwrap();
-    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
-    let _stores = [1, 2, 3].map(|n| start_store(&cluster, &format!("store-{n}"), &[&format!("--node={n}")]));
+    // The work partitions' thread cannot open its checkpoints for as long as this file exists.
+    let (library, hangs) = (crate::bad_disk::library(&cluster), cluster.path("hangs"));
+    fs::write(&hangs, []).unwrap();
+    let _stores = [1, 2, 3].map(|n| {
+        let mut store = store_command(&cluster, &format!("store-{n}"), &[&format!("--node={n}")]);
+        let shim = [("LD_PRELOAD", &library), ("DISK_HANGS", &hangs)];
+        Background::start(store.envs(shim.into_iter().filter(|_| n == 3)))
+    });
     eventually("one partition has found its loss, and only store-3 is starting", || {
         let status = cluster.status();
         let partitions = status["partitions"].as_array().unwrap();
@@ -326,7 +334,7 @@ fn an_unsafe_recovery_waits_for_a_store_that_has_not_opened_all_its_logs() {
     let mut abandon = Background::start(cluster.abandoning(&[]).stderr(log));
     eventually("it waits, or has gone ahead", || cluster.log("abandon").contains('\n'));
     assert_eq!(cluster.log("abandon"), "waiting, since store-3 is still starting\n");
-    fs::write(&pipe, []).unwrap();
+    fs::remove_file(&hangs).unwrap();
     assert!(abandon.0.wait().unwrap().success());
     cluster.await_health();
 }

@@ -1,7 +1,7 @@
 //! The holder inside a store. It answers at the store's port, and speaks to the owners as any client does.
 
 use crate::Settings;
-use crate::disk::{Folder, Layout, VolumeFiles, hand_over_bulk_segments, path_of};
+use crate::disk::{Folder, Log, VolumeFiles, hand_over_bulk_segments, path_of};
 use crate::error::{At, Result, StoreError};
 use crate::node::{Holding, Node};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
@@ -24,14 +24,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// The pause before the stores are looked for again.
 pub const RETRY: Duration = Duration::from_millis(100);
 
-pub async fn open(
-    settings: &Settings,
-    folder: &Folder,
-    layout: &Layout,
-    map: &ClusterMap,
-) -> Result<Arc<Holding>> {
+pub async fn open(settings: &Settings, folder: &Folder, log: &Log, map: &ClusterMap) -> Result<Arc<Holding>> {
     let (data, files) = (&settings.data, VolumeFiles::open(&settings.data)?);
-    hand_over_bulk_segments(folder, layout, map, |owner, segment| {
+    hand_over_bulk_segments(folder, log, map, |owner, segment| {
         path_of(data, VolumeId::of_segment(owner, segment))
     })?;
     let store = map.stores.get(&settings.node).ok_or(StoreError::NoSuchNode(settings.node))?;

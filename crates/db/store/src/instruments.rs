@@ -80,13 +80,13 @@ impl Instruments {
             memory_limit: node.settings.memory_limit,
             free_disk: machine::free_disk(&node.settings.data),
             disk_reserve: node.settings.disk_reserve,
+            log_bytes: node.disk.log.size(),
             tunnels: node.tunnels.open() as u64,
             tunnels_asked_for: node.tunnels.asked_for(),
             ..Readings::default()
         };
         for port in &node.replica_threads {
             readings.syncs.add(&port.syncs.lock());
-            readings.log_bytes += port.disk.get().map_or(0, |disk| disk.log.size() as u64);
             match timeout_at(deadline.max(Instant::now() + ANSWERS_WITHIN / 30), ask(port, look)).await {
                 Ok(Some((commits, divergences, evictable_bytes, replicas))) => {
                     readings.evictable_bytes += evictable_bytes;

@@ -1,6 +1,6 @@
 //! How a store starts and stops.
 
-use crate::disk::{Folder, ReplicaThreadDisk};
+use crate::disk::{Folder, StoreDisk};
 use crate::error::{Result, StoreError};
 use crate::membership::{self, claim, patiently};
 use crate::node::Node;
@@ -32,12 +32,9 @@ pub fn bootstrap(settings: &Settings) -> Result<()> {
         return Err(StoreError::AlreadyBootstrapped(settings.data.clone()));
     }
     let id = FolderId(RandomState::new().hash_one(SystemTime::now()));
-    for (replica_thread, mut partitions) in claim(&folder, settings)?.replica_threads.into_iter().enumerate()
-    {
-        partitions.retain(|&partition| settings.map.holds(settings.node, partition));
-        ReplicaThreadDisk::bootstrap(&folder, replica_thread, &partitions, id)?;
-    }
-    Ok(())
+    let mut partitions = claim(&folder, settings)?.replica_threads.concat();
+    partitions.retain(|&partition| settings.map.holds(settings.node, partition));
+    StoreDisk::bootstrap(&folder, &partitions, id)
 }
 
 /// Runs a store until it is told to stop, or something fails. The process must then end, which stops the other threads.
@@ -70,11 +67,19 @@ pub fn serve(
         runtime.block_on(async { signal(SignalKind::terminate()) }).map_err(StoreError::NoSignals)?;
     runtime.block_on(membership::learn_revocations(&settings, &map, &gate))?;
     let listener = patiently(|| runtime.block_on(listen(&address)))?;
-    let holding = runtime.block_on(holder::open(&settings, &folder, &layout, &map))?;
+    let disk = StoreDisk::open(&folder, &layout, &map)?;
+    let holding = runtime.block_on(holder::open(&settings, &folder, &disk.log, &map))?;
     let (stop, stopped) = mpsc::sync_channel(1);
     let queries: Arc<dyn Queries> = start_queries(&map, &gate).map_err(StoreError::NoQueries)?.into();
-    let node =
-        Arc::new(Node::new(settings, (folder, layout), holding, map, gate, runtime.handle().clone(), stop)?);
+    let node = Arc::new(Node::new(
+        settings,
+        (folder, layout, disk),
+        holding,
+        map,
+        gate,
+        runtime.handle().clone(),
+        stop,
+    )?);
     queries.watch(Instruments(node.clone())).map_err(StoreError::NoQueries)?;
     for number in 0..node.replica_threads.len() {
         node.spawn(format!("replicas-{number}"), move |node| replica_thread::run(node, number));
@@ -110,9 +115,6 @@ pub fn end_sockets(runtime: Runtime) {
 pub fn end_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
-        if crate::disk::is_survivable(panic) {
-            return;
-        }
         // Any thread that is waiting for a peer panics when the runtime ends. It just stays where it is.
         while HAS_STOPPED.load(Ordering::SeqCst) {
             thread::park();
@@ -151,15 +153,11 @@ pub async fn listen(address: &str) -> Result<TcpListener> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::disk::Log;
-    use crate::disk::tests::flip_byte;
-    use crate::disk::tests::recovery::Disk;
     use std::fs;
     use std::os::unix::process::ExitStatusExt;
     use std::path::PathBuf;
 
     const IN_OWN_PROCESS: &str = "TABLESTACK_TEST_IN_OWN_PROCESS";
-    const SURVIVED: &str = "the copy has failed, and the process lives";
 
     /// The hook is the whole process's, so a test of it runs itself again in another.
     fn run_in_own_process() -> process::Output {
@@ -170,20 +168,14 @@ mod tests {
     }
 
     #[test]
-    fn a_panic_ends_the_process_unless_a_copy_of_the_log_has_met_damage() {
+    fn a_panic_ends_the_process() {
         if std::env::var_os(IN_OWN_PROCESS).is_some() {
             end_on_panic();
-            let (disk, file, block) = Disk::with_copies();
-            let log = Log::open(disk.folder.log(0)).unwrap();
-            flip_byte(&file, block);
-            assert!(log.move_to_new_files().unwrap_err().is_damage());
-            drop((log, disk));
-            eprintln!("{SURVIVED}");
-            panic!("Corruption(of another thread)");
+            let _ = thread::spawn(|| panic!("in any thread")).join();
+            process::exit(0);
         }
         let output = run_in_own_process();
         let said = String::from_utf8_lossy(&output.stderr);
-        assert!(said.contains(SURVIVED), "{said}");
         assert_eq!(output.status.signal(), Some(rustix::process::Signal::ABORT.as_raw()), "{said}");
     }
 

@@ -43,7 +43,7 @@ pub fn delete_leftovers(node: &Arc<Node>) -> Result<()> {
 
 fn has_leftovers(node: &Node, disk: &ReplicaThreadDisk, map: &ClusterMap, id: PartitionId) -> Result<bool> {
     Ok(!map.holds(node.settings.node, id)
-        && disk.log.state(id)?.is_none()
+        && disk.log.state(id).is_none()
         && !disk.partitions[&id].blob_log.is_empty()?)
 }
 

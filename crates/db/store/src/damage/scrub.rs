@@ -3,17 +3,16 @@
 //! It asks the replica thread for a few rows at a time, and so keeps no frozen tables alive.
 
 use super::extents::{live_extents, mend, still_live};
-use crate::disk::{Partition, ReplicaThreadDisk, runs};
-use crate::error::{Result, StoreError};
+use crate::disk::{ALL_ADDRESSES, Partition, ReplicaThreadDisk, runs};
+use crate::error::Result;
 use crate::node::{Input, Node, Port, Suspicions};
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 use tablestack_wire::PartitionId;
-use tablestack_wire::content::{Address, Extent, Segment};
+use tablestack_wire::content::Extent;
 
 /// How fast one replica thread's files are read.
 const BYTES_A_SECOND: f64 = (8 << 20) as f64;
-const END: Address = Address { segment: Segment { term: u32::MAX, number: u32::MAX }, offset: u32::MAX };
 const STEP_LOG_BYTES: usize = 1 << 20;
 /// The rest before the first pass, and after one that left something to do.
 const SHORT_REST: Duration = Duration::from_secs(60);
@@ -63,7 +62,11 @@ impl Scrub<'_> {
 
     fn pass(&mut self) -> Result<()> {
         self.node.folder.mend_small_files()?;
-        self.disk.log.mend_small_files()?;
+        // All threads share the log's files, and this one has the least else to do.
+        if self.disk.partitions.contains_key(&PartitionId::MAP) {
+            let checked = self.disk.log.check_files(|bytes| self.pace(bytes));
+            self.log_is_soiled |= self.found_damage(checked)?;
+        }
         self.log_is_soiled |= self.suspicions.take_for_log();
         let mut log_is_whole = true;
         for (&partition, files) in &self.disk.partitions {
@@ -71,7 +74,7 @@ impl Scrub<'_> {
             log_is_whole &= self.check_log(partition)?;
             self.check_blob_log(partition, files)?;
         }
-        // A start reads whole files, and would stumble even over entries that are no longer needed.
+        // Files that have been damaged are not kept, even as spares.
         if mem::replace(&mut self.log_is_soiled, !log_is_whole) && log_is_whole {
             if !self.disk.log.has_room_to_move() {
                 tracing::warn!(
@@ -92,7 +95,8 @@ impl Scrub<'_> {
 
     fn check_blob_log(&mut self, partition: PartitionId, files: &Partition) -> Result<()> {
         files.blob_log.close_segments();
-        for step in live_extents(self.node, partition, Address::default()..END) {
+        files.blob_log.mend_lists()?;
+        for step in live_extents(self.node, partition, ALL_ADDRESSES) {
             for run in runs(step.into_iter()) {
                 self.check_run(partition, files, &run)?;
                 self.pace(run.iter().map(|extent| extent.len as usize).sum());
@@ -131,10 +135,10 @@ impl Scrub<'_> {
 
     fn read_log(&mut self, partition: PartitionId) -> Result<()> {
         let log = &self.disk.log;
-        let held = || Ok::<_, StoreError>(log.state(partition)?.unwrap_or_default().range());
-        let mut unread = held()?;
+        let held = || log.state(partition).unwrap_or_default().range();
+        let mut unread = held();
         loop {
-            let batch = log.read(partition, unread.start.max(held()?.start)..unread.end, STEP_LOG_BYTES)?;
+            let batch = log.read(partition, unread.start.max(held().start)..unread.end, STEP_LOG_BYTES)?;
             let Some(last) = batch.last() else { return Ok(()) };
             unread.start = last.entry.index + 1;
             self.pace(batch.iter().map(|it| it.entry.size()).sum());

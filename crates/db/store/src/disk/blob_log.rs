@@ -1,91 +1,173 @@
-//! One partition's blob log: a sparse file for each segment, with every byte at its address.
+//! One partition's blob log.
+//!
+//! A byte is in the partition's own [segments](super::segments), at its address, unless a *piece* covers that address. A
+//! piece is a range that lies among the [shared blobs](super::shared_blobs). Each segment's pieces are listed in a file
+//! beside it. That list is written only by a sync, and until then the log's entries say where their blobs are.
 //!
 //! The blob log knows nothing of what it holds. Rows have the checksums, and the database says what is live.
 //! Any thread may use it, and no reader waits for a writer.
 //!
 //! Keeping large values out of the tables like this is key-value separation (Lu et al., "WiscKey", 2016). Unlike in
-//! WiscKey, live blobs never move: space comes back by punching holes and deleting dead segments.
+//! WiscKey, live blobs never move: space comes back by punching holes and deleting dead files.
 
-use super::bad_pages;
+use super::atomic_file;
 use super::listing::list;
-use crate::error::{At, Result, is_unreadable};
-use parking_lot::{Mutex, RwLock};
-use rustix::fs::{Advice, FallocateFlags, SeekFrom};
-use rustix::io::ReadWriteFlags;
+use super::segments::{self, DISK_BLOCK_BYTES, Segments, Span};
+use super::shared_blobs::SharedBlobs;
+use crate::error::{At, Result};
+use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, OpenOptions};
-use std::io::{self, IoSliceMut};
-use std::mem;
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::{fs, io, mem};
 use tablestack_net::private;
-use tablestack_wire::content::{Address, Extent, Segment};
+use tablestack_wire::content::{Address, Segment};
 
 /// The most segments of one blob log that are kept open for reading.
 const OPEN_SEGMENTS: usize = 64;
 const GENTLE_BYTES: u64 = 4 << 20;
-pub(super) const DISK_BLOCK_BYTES: u64 = 4 << 10;
+const PLACES: &str = "places";
+pub const ALL_ADDRESSES: Range<Address> = Address { segment: Segment { term: 0, number: 0 }, offset: 0 }
+    ..Address { segment: Segment { term: u32::MAX, number: u32::MAX }, offset: u32::MAX };
 
-/// A range of one segment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Span {
-    pub address: Address,
-    pub len: u32,
-}
-
-impl Span {
-    pub fn range(self) -> Range<u64> {
-        let start = u64::from(self.address.offset);
-        start..start + u64::from(self.len)
-    }
-}
-
-impl From<Extent> for Span {
-    fn from(Extent { address, len, .. }: Extent) -> Span {
-        Span { address, len }
-    }
-}
+/// A segment's pieces: the offset of each, and its place among the shared blobs.
+type Places = Vec<(u32, Span)>;
 
 pub struct BlobLog {
-    folder: PathBuf,
+    own: Segments,
+    shared: Arc<SharedBlobs>,
     state: Mutex<State>,
-    /// Shared while a segment is opened, and held alone while one is deleted. Or the handle of a deleted file could be
-    /// kept, and later be written to.
-    naming: RwLock<()>,
-    /// Held through a sync, so that a second one cannot return before the first has finished.
+    /// Held while the lists of pieces are written.
     syncing: Mutex<()>,
 }
 
 #[derive(Default)]
 struct State {
-    open: BTreeMap<Segment, Arc<File>>,
-    unsynced: BTreeMap<Segment, Arc<File>>,
-    unsynced_bytes: u64,
-    /// The segments in which all that earlier incarnations wrote is known to be on the disk.
-    settled: BTreeSet<Segment>,
-    /// Whether a file may have been made since the folder was last synced.
-    new_names: bool,
+    pieces: BTreeMap<Address, Span>,
+    /// The segments whose lists are out of date.
+    changed: BTreeSet<Segment>,
+    /// These stay claimed until no list on the disk has them.
+    freed: Vec<Span>,
+    /// What has been written over pieces since the last sync.
+    mended_bytes: u64,
+}
+
+impl State {
+    /// The pieces that reach into a range, each with its place.
+    fn touching(&self, range: Range<Address>) -> impl Iterator<Item = (Span, Address)> {
+        let first =
+            self.pieces.range(..=range.start).next_back().map_or(range.start, |(&address, _)| address);
+        let pieces = self.pieces.range(first..).take_while(move |(address, _)| **address < range.end);
+        let pieces = pieces.map(|(&address, place)| (Span { address, len: place.len }, place.address));
+        pieces.filter(move |(piece, _)| piece.end() > range.start)
+    }
+
+    /// Cuts a span into parts, each with its place if a piece covers it.
+    fn locate(&self, span: Span) -> Vec<(Span, Option<Address>)> {
+        let (mut parts, mut from) = (Vec::new(), span.address);
+        for (piece, place) in self.touching(span.addresses()) {
+            let Some(part) = piece.within(span.addresses()) else { continue };
+            parts.extend(span.within(from..part.address).map(|before| (before, None)));
+            parts.push((part, Some(moved(part, piece, place).address)));
+            from = part.end();
+        }
+        parts.extend(span.within(from..span.end()).map(|rest| (rest, None)));
+        parts
+    }
+
+    /// Takes a range out of the pieces. A piece is not split for less than could be freed.
+    fn cut(&mut self, range: Range<Address>) {
+        for (piece, place) in Vec::from_iter(self.touching(range.clone())) {
+            let is_worth_it = |dead: &Span| *dead == piece || u64::from(dead.len) >= DISK_BLOCK_BYTES;
+            let Some(dead) = piece.within(range.clone()).filter(is_worth_it) else { continue };
+            self.pieces.remove(&piece.address);
+            self.pieces.extend(piece.around(dead).map(|rest| (rest.address, moved(rest, piece, place))));
+            self.freed.push(moved(dead, piece, place));
+            self.changed.insert(piece.address.segment);
+        }
+    }
+
+    fn places(&self, segment: Segment) -> Places {
+        let pieces = self.pieces.range(Span::whole(segment).addresses());
+        pieces.map(|(address, &place)| (address.offset, place)).collect()
+    }
+
+    fn first_segment_from(&self, from: Address) -> Option<Segment> {
+        self.pieces.range(from..).next().map(|(address, _)| address.segment)
+    }
+}
+
+/// Where a part of a piece is, if the piece is at `place`.
+fn moved(part: Span, piece: Span, place: Address) -> Span {
+    let offset = place.offset + (part.address.offset - piece.address.offset);
+    Span { address: Address { offset, ..place }, len: part.len }
 }
 
 impl BlobLog {
-    pub fn open(folder: PathBuf) -> Result<BlobLog> {
-        private::create_folder(&folder).at(&folder)?;
-        Ok(BlobLog { folder, state: Mutex::default(), naming: RwLock::default(), syncing: Mutex::default() })
+    pub fn open(folder: PathBuf, shared: Arc<SharedBlobs>) -> Result<BlobLog> {
+        let (own, mut state) = (Segments::open(folder, OPEN_SEGMENTS)?, State::default());
+        for (segment, path) in list(own.folder(), |name| segments::parse_name(name, PLACES))? {
+            match atomic_file::read::<Places>(&path) {
+                Ok(places) => {
+                    let places = places.into_iter().flatten().inspect(|&(_, place)| shared.claim(place));
+                    state.pieces.extend(places.map(|(offset, place)| (Address { segment, offset }, place)));
+                }
+                // The refill finds that those bytes are missing.
+                Err(error) if error.is_damage() => {
+                    tracing::error!("{error}");
+                    state.changed.insert(segment);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(BlobLog { own, shared, state: state.into(), syncing: Mutex::default() })
     }
 
     pub fn folder(&self) -> &Path {
-        &self.folder
+        self.own.folder()
+    }
+
+    /// Whether no piece covers any of the span.
+    pub(super) fn is_unplaced(&self, span: Span) -> bool {
+        self.state.lock().touching(span.addresses()).next().is_none()
+    }
+
+    /// Notes that an [unplaced](Self::is_unplaced) span is among the shared blobs, synced and claimed.
+    pub(super) fn place(&self, span: Span, place: Address) {
+        let mut state = self.state.lock();
+        state.pieces.insert(span.address, Span { address: place, ..span });
+        state.changed.insert(span.address.segment);
+    }
+
+    /// The same at a start, for an entry of the log. What the lists already have is no older, and stays.
+    pub(super) fn place_again(&self, span: Span, place: Address) {
+        let parts = self.state.lock().locate(span);
+        for (part, _) in parts.into_iter().filter(|(_, listed)| listed.is_none()) {
+            self.shared.claim(moved(part, span, place));
+            self.place(part, moved(part, span, place).address);
+        }
+    }
+
+    /// The parts of a span: the files that have each, its address in those, and its range within the span.
+    fn parts(&self, span: Span) -> impl Iterator<Item = (&Segments, Address, Range<usize>)> {
+        let parts = self.state.lock().locate(span);
+        parts.into_iter().map(move |(part, place)| {
+            let start = (part.address.offset - span.address.offset) as usize;
+            let (files, address) =
+                place.map_or((&self.own, part.address), |place| (&self.shared.files, place));
+            (files, address, start..start + part.len as usize)
+        })
     }
 
     /// The bytes are readable at once, and durable after the next [`sync`](Self::sync).
     pub fn write(&self, address: Address, bytes: &[u8]) -> Result<()> {
-        let file = self.file(address.segment, true).at(&self.folder)?;
-        bad_pages::write_over(&*file, address.offset.into(), bytes).at(&self.folder)?;
-        let mut state = self.state.lock();
-        state.unsynced.insert(address.segment, file);
-        state.unsynced_bytes += bytes.len() as u64;
+        for (files, address, range) in self.parts(Span { address, len: bytes.len() as u32 }) {
+            files.write(address, &bytes[range.clone()])?;
+            if !std::ptr::eq(files, &self.own) {
+                self.state.lock().mended_bytes += range.len() as u64;
+            }
+        }
         Ok(())
     }
 
@@ -97,187 +179,135 @@ impl BlobLog {
     }
 
     pub fn unsynced_bytes(&self) -> u64 {
-        self.state.lock().unsynced_bytes
+        self.own.unsynced_bytes() + self.state.lock().mended_bytes
     }
 
     pub fn sync(&self) -> Result<()> {
         let syncing = self.syncing.lock();
+        // After a failure the lock stays held, so that no later sync seems to succeed before the store stops.
+        self.sync_alone().inspect_err(|_| mem::forget(syncing))
+    }
+
+    /// Syncs what has been written, but not the lists of pieces.
+    pub(super) fn sync_bytes(&self) -> Result<()> {
+        self.state.lock().mended_bytes = 0;
+        self.own.sync()?;
+        self.shared.files.sync()
+    }
+
+    fn sync_alone(&self) -> Result<()> {
         let mut state = self.state.lock();
-        state.unsynced_bytes = 0;
-        let (files, new_names) = (mem::take(&mut state.unsynced), mem::take(&mut state.new_names));
+        let lists =
+            Vec::from_iter(mem::take(&mut state.changed).into_iter().map(|it| (it, state.places(it))));
+        let freed = mem::take(&mut state.freed);
         drop(state);
-        let synced = files.values().try_for_each(|file| file.sync_data());
-        let synced =
-            synced.and_then(|()| if new_names { private::sync_folder(&self.folder) } else { Ok(()) });
-        if synced.is_err() {
-            // The system reports a lost write only once, so a later sync would seem to succeed. So the lock stays held,
-            // and no sync returns in the moment before this error stops the store.
-            mem::forget(syncing);
+        self.sync_bytes()?;
+        for (segment, places) in &lists {
+            let path = self.own.path(*segment, PLACES);
+            if !places.is_empty() {
+                atomic_file::write(&path, places)?;
+            } else if let Err(error) = fs::remove_file(&path)
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                return Err(error).at(&path);
+            }
         }
-        synced.at(&self.folder)
+        if lists.iter().any(|(_, places)| places.is_empty()) {
+            private::sync_folder(self.folder()).at(self.folder())?;
+        }
+        freed.into_iter().for_each(|place| self.shared.free(place));
+        Ok(())
     }
 
     /// Makes sure that what is read of a segment from now on is on the disk, or will be after the next sync, whichever
-    /// incarnation of the store wrote it. Returns whether there is such a segment.
+    /// incarnation of the store wrote it. Returns whether the segment has any bytes.
     pub fn settle(&self, segment: Segment) -> Result<bool> {
-        let file = match self.file(segment, false) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
-            file => file.at(&self.folder)?,
-        };
-        if self.state.lock().settled.contains(&segment) {
-            return Ok(true);
-        }
-        self.state.lock().unsynced.insert(segment, file.clone());
-        self.sync()?;
-        // After a sync that failed, the cache may hold bytes that the disk never got.
-        let _ = rustix::fs::fadvise(file, 0, None, Advice::DontNeed);
-        self.state.lock().settled.insert(segment);
-        Ok(true)
+        let places = self.state.lock().places(segment);
+        let shared = BTreeSet::from_iter(places.iter().map(|(_, place)| place.address.segment));
+        shared.into_iter().try_for_each(|file| self.shared.files.settle(file).map(drop))?;
+        Ok(self.own.settle(segment)? || !places.is_empty())
     }
 
     /// Whatever was released, was never written, or is on a bad sector reads as zeros.
     pub fn read(&self, span: Span) -> Result<Vec<u8>> {
         let mut bytes = vec![0; span.len as usize];
-        let file = match self.file(span.address.segment, false) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(bytes),
-            file => file.at(&self.folder)?,
-        };
-        match file.read_exact_at(&mut bytes, span.range().start) {
-            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {}
-            Err(error) if is_unreadable(&error) => {
-                tracing::warn!(
-                    "a part of {} cannot be read: {error}",
-                    self.path(span.address.segment).display()
-                );
-                bad_pages::read_around(&*file, span.range().start, &mut bytes).at(&self.folder)?;
-            }
-            read => read.at(&self.folder)?,
-        }
+        self.parts(span).try_for_each(|(files, address, range)| files.read(address, &mut bytes[range]))?;
         Ok(bytes)
     }
 
     /// Reads only if that needs no wait for the disk.
     pub fn read_cached(&self, span: Span) -> Option<Vec<u8>> {
-        let file = self.state.lock().open.get(&span.address.segment)?.clone();
         let mut bytes = vec![0; span.len as usize];
-        let buffers = &mut [IoSliceMut::new(&mut bytes)];
-        let read = rustix::io::preadv2(file, buffers, span.range().start, ReadWriteFlags::NOWAIT).ok()?;
-        (read == bytes.len()).then_some(bytes)
+        self.parts(span)
+            .try_for_each(|(files, address, range)| files.read_cached(address, &mut bytes[range]))?;
+        Some(bytes)
     }
 
     /// Frees the disk space of all that is before `below` and not in `live`, which must be in order of address.
     pub fn release(&self, below: Address, live: impl Iterator<Item = Span>) -> Result<()> {
-        let mut segments = self.segments()?;
-        segments.retain(|&(segment, _)| segment <= below.segment);
-        let mut live = live.peekable();
-        for (segment, path) in segments {
-            while live.next_if(|span| span.address.segment < segment).is_some() {}
-            if segment < below.segment && live.peek().is_none_or(|span| span.address.segment > segment) {
-                self.delete(segment).at(&path)?;
-                continue;
+        let mut runs: Vec<Span> = Vec::new();
+        for span in live.take_while(|span| span.address < below) {
+            match runs.last_mut().filter(|last| span.address <= last.end()) {
+                Some(last) => last.len = last.len.max(span.end().offset - last.address.offset),
+                None => runs.push(span),
             }
-            let file = match self.file(segment, false) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => continue,
-                file => file.at(&path)?,
-            };
-            let size = file.metadata().at(&path)?.len().next_multiple_of(DISK_BLOCK_BYTES);
-            let end = if segment == below.segment { below.offset.into() } else { size };
-            let mut dead_from = 0;
-            while let Some(span) = live.next_if(|span| span.address.segment == segment) {
-                punch(&file, dead_from..span.range().start.min(end)).at(&path)?;
-                dead_from = dead_from.max(span.range().end);
-            }
-            punch(&file, dead_from..end).at(&path)?;
         }
-        Ok(())
+        for (segment, _) in self.own.segments()?.into_iter().filter(|&(segment, _)| segment <= below.segment)
+        {
+            let later = &runs[runs.partition_point(|run| run.address.segment < segment)..];
+            let within = &later[..later.partition_point(|run| run.address.segment == segment)];
+            self.own.release_in(segment, (segment == below.segment).then_some(below.offset), within)?;
+        }
+        let starts = [ALL_ADDRESSES.start].into_iter().chain(runs.iter().map(|run| run.end()));
+        let ends = runs.iter().map(|run| run.address).chain([below]);
+        starts.zip(ends).for_each(|(start, end)| self.state.lock().cut(start..end));
+        let has_freed = !self.state.lock().freed.is_empty();
+        if has_freed { self.sync() } else { Ok(()) }
     }
 
     pub fn disk_bytes(&self) -> Result<u64> {
-        let sizes = self.segments()?.into_iter().filter_map(|(_, path)| path.metadata().ok());
-        Ok(sizes.map(|size| size.blocks() * 512).sum())
+        let shared: u64 = self.state.lock().pieces.values().map(|place| u64::from(place.len)).sum();
+        Ok(self.own.disk_bytes()? + shared)
     }
 
     pub fn is_empty(&self) -> Result<bool> {
-        Ok(self.segments()?.is_empty())
+        Ok(self.own.segments()?.is_empty() && self.state.lock().pieces.is_empty())
     }
 
     /// Deletes segments for as long as `permit` gives a guard, which is held while one is deleted.
     pub fn clear<Guard>(&self, permit: impl Fn() -> Option<Guard>) -> Result<()> {
-        for (segment, path) in self.segments()? {
-            let Some(guard) = permit() else { break };
-            let _closed_outside_the_guard = self.delete(segment).at(&path)?;
-            drop(guard);
+        self.own.clear(&permit)?;
+        if let Some(_guard) = permit() {
+            self.state.lock().cut(ALL_ADDRESSES);
         }
-        Ok(())
+        self.sync()
     }
 
-    /// Has later reads and writes go by name, so that they notice a segment that somebody else has deleted or replaced.
+    /// Copies the pieces into the partition's own segments, so that its folder is whole by itself.
+    pub fn gather(&self) -> Result<()> {
+        let pieces = Vec::from_iter(self.state.lock().touching(ALL_ADDRESSES));
+        pieces.into_iter().try_for_each(|(piece, _)| self.own.write(piece.address, &self.read(piece)?))?;
+        self.own.sync()?;
+        self.state.lock().cut(ALL_ADDRESSES);
+        self.sync()
+    }
+
+    /// Has later reads and writes go by name, so that they notice a file that somebody else has deleted or replaced.
     pub fn close_segments(&self) {
-        let _closed_outside_the_lock = mem::take(&mut self.state.lock().open);
+        self.own.close();
+        self.shared.files.close();
     }
 
-    /// Returns the file's handle. Its space is freed when that is closed, which takes long and holds no lock.
-    fn delete(&self, segment: Segment) -> io::Result<Option<File>> {
-        let (path, _naming) = (self.path(segment), self.naming.write());
-        let file = File::open(&path).ok();
-        match fs::remove_file(path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            removed => removed?,
+    /// Writes the lists of pieces again, if they are damaged.
+    pub fn mend_lists(&self) -> Result<()> {
+        let mut from = ALL_ADDRESSES.start;
+        loop {
+            let (_syncing, state) = (self.syncing.lock(), self.state.lock());
+            let Some(segment) = state.first_segment_from(from) else { return Ok(()) };
+            let saved = (!state.changed.contains(&segment)).then(|| state.places(segment));
+            drop(state);
+            saved.map_or(Ok(()), |places| atomic_file::mend(&self.own.path(segment, PLACES), &places))?;
+            from = Span::whole(segment).end();
         }
-        let mut state = self.state.lock();
-        state.settled.remove(&segment);
-        state.unsynced.remove(&segment);
-        state.open.remove(&segment);
-        Ok(file)
-    }
-
-    /// The segments' files, in order.
-    pub(super) fn segments(&self) -> Result<Vec<(Segment, PathBuf)>> {
-        let mut segments = list(&self.folder, parse_name)?;
-        segments.sort_unstable();
-        Ok(segments)
-    }
-
-    fn path(&self, segment: Segment) -> PathBuf {
-        self.folder.join(format!("{}-{}.segment", segment.term, segment.number))
-    }
-
-    fn file(&self, segment: Segment, create: bool) -> io::Result<Arc<File>> {
-        if let Some(file) = self.state.lock().open.get(&segment) {
-            return Ok(file.clone());
-        }
-        let (path, _naming) = (self.path(segment), self.naming.read());
-        let file = OpenOptions::new().read(true).write(true).create(create).mode(0o600).open(path)?;
-        let mut state = self.state.lock();
-        // Whoever made the file, another thread or a store that was killed, may not have synced its name.
-        state.new_names = true;
-        if state.open.len() >= OPEN_SEGMENTS {
-            state.open.pop_first();
-        }
-        Ok(state.open.entry(segment).or_insert(file.into()).clone())
-    }
-}
-
-fn parse_name(name: &str) -> Option<Segment> {
-    let (term, number) = name.strip_suffix(".segment")?.split_once('-')?;
-    Some(Segment { term: term.parse().ok()?, number: number.parse().ok()? })
-}
-
-/// Frees the whole disk blocks within a range, if that has not been done.
-fn punch(file: &File, range: Range<u64>) -> io::Result<()> {
-    let start = range.start.next_multiple_of(DISK_BLOCK_BYTES);
-    let end = range.end / DISK_BLOCK_BYTES * DISK_BLOCK_BYTES;
-    if end <= start || !rustix::fs::seek(file, SeekFrom::Data(start)).is_ok_and(|data| data < end) {
-        return Ok(());
-    }
-    match rustix::fs::fallocate(
-        file,
-        FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE,
-        start,
-        end - start,
-    ) {
-        // Such a file system gets its space back only when the whole segment dies.
-        Err(rustix::io::Errno::OPNOTSUPP) => Ok(()),
-        punched => Ok(punched?),
     }
 }

@@ -1,5 +1,5 @@
-//! The file system that the log engine uses. It differs from the engine's default in three things: new files may be
-//! [spares](super::spares), a bad sector is reported as damage, and nothing but a [torn tail](super::serial) is ever cut off.
+//! The file system that the log engine uses. It differs from the engine's default in two things:
+//! a bad sector is reported as damage, and nothing but a [torn tail](super::serial) is ever cut off.
 //!
 //! A refused cut leaves the file as it was found. So every later start finds the same damage, whenever
 //! this one ends, and the rest of the file, which may be the only copy, is still there.
@@ -7,7 +7,6 @@
 use super::copied::Copied;
 use super::engine_flaws::{self, DAMAGE};
 use super::serial::Salt;
-use super::spares::Spares;
 use raft_engine::env::{DefaultFileSystem as Plain, FileSystem, Handle, Permission};
 use rustix::io::Errno;
 use std::path::{Path, PathBuf};
@@ -18,7 +17,6 @@ pub struct EngineFiles {
     pub salt: Salt,
     /// As it was when the log was opened.
     pub copied: Copied,
-    pub spares: Spares,
 }
 
 pub struct EngineFile {
@@ -108,15 +106,11 @@ impl FileSystem for EngineFiles {
     type Writer = <Plain as FileSystem>::Writer;
 
     fn create<P: AsRef<Path>>(&self, path: P) -> io::Result<EngineFile> {
-        let path = path.as_ref();
-        match self.spares.reuse_as(path)? {
-            true => self.open(path, Permission::ReadWrite),
-            false => Ok(self.file(Plain.create(path)?, path, Permission::ReadWrite)),
-        }
+        Ok(self.file(Plain.create(&path)?, path.as_ref(), Permission::ReadWrite))
     }
 
     fn delete<P: AsRef<Path>>(&self, path: P) -> io::Result<()> {
-        self.spares.keep_or_delete(path.as_ref())
+        Plain.delete(path)
     }
 
     fn open<P: AsRef<Path>>(&self, path: P, permission: Permission) -> io::Result<EngineFile> {

@@ -1,13 +1,13 @@
 //! Damage that the log's engine does not survive. Left alone, it would end a store at every start.
 
 use super::listing::list;
-use crate::error::{At, Result, StoreError};
+use crate::error::{Result, StoreError};
 use parking_lot::Mutex;
 use std::fs::{self, File};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::panic::PanicHookInfo;
 use std::path::{Path, PathBuf};
-use std::{io, thread};
 
 /// The kind of error for a refused cut or a bad sector.
 pub const DAMAGE: io::ErrorKind = io::ErrorKind::InvalidData;
@@ -20,7 +20,6 @@ const FIRST_VERSION: u64 = 1;
 const HAS_A_HOLE: &str = "has-a-hole";
 /// The file that the engine locks.
 pub(super) const LOCK: &str = "LOCK";
-const COPIER: &str = "log-copier";
 
 /// The engine panics on threads of its own, so logs are opened in turn, to know which is to blame.
 static TURN: Mutex<()> = Mutex::new(());
@@ -46,11 +45,6 @@ pub fn check(folder: &Path) -> Result<()> {
     }
 }
 
-/// Whether a file's records would pass for those of any other, since their checksums leave out its number.
-pub fn is_unnumbered(path: &Path) -> bool {
-    header(path).is_none_or(|[version, _]| version == FIRST_VERSION)
-}
-
 /// A file's version and alignment.
 fn header(path: &Path) -> Option<[u64; 2]> {
     let mut fields = [[0; 8]; 2];
@@ -71,30 +65,6 @@ pub fn watch<T>(folder: &Path, open: impl FnOnce() -> T) -> T {
 /// that is ending has not closed it yet, or one that is being started still has a copy. The engine reports any error.
 fn await_lock(folder: &Path) {
     let _ = File::open(folder.join(LOCK)).and_then(|file| file.lock().and_then(|()| file.unlock()));
-}
-
-/// Does work in which the engine copies records. The engine panics at any error there, so the error is read back from
-/// the panic's message.
-pub(super) fn copy(folder: &Path, work: impl FnOnce() + Send) -> Result<()> {
-    let copied = thread::scope(|scope| {
-        thread::Builder::new().name(COPIER.into()).spawn_scoped(scope, work).map(|copier| copier.join())
-    });
-    let Err(panic) = copied.map_err(StoreError::NoThread)? else { return Ok(()) };
-    let why = panic.downcast_ref::<String>().cloned().unwrap_or_default();
-    let is_of_kind = |kind: io::ErrorKind| why.contains(&format!("{kind:?}"));
-    if why.contains("Corruption(") || is_of_kind(DAMAGE) {
-        return Err(StoreError::damaged(folder, "an entry has changed, or cannot be read"));
-    }
-    let is_full = is_of_kind(io::ErrorKind::StorageFull) || why.contains("TryAgain(");
-    Err(if is_full { io::ErrorKind::StorageFull.into() } else { io::Error::other(why) }).at(folder)
-}
-
-/// Whether this panic only ends a [copy], which leaves the originals in use. That holds for the errors that an ordinary
-/// purge would return. A failed sync panics in another file, and ends the store.
-pub fn is_survivable(panic: &PanicHookInfo) -> bool {
-    thread::current().name() == Some(COPIER)
-        && panic.location().is_some_and(|location| location.file().ends_with("purge.rs"))
-        && panic.payload_as_str().is_some_and(|why| why.contains("`Err` value"))
 }
 
 /// Tells the operator what a panic of the engine means. If a log that was being opened is the cause,

@@ -20,6 +20,7 @@ const MAP: &str = "map";
 /// It is there while the store may be the only voter of some partition. The map could not say so once it is damaged.
 const ONLY_COPY: &str = "only-copy";
 const LOGS: &str = "logs";
+const LOG: &str = "store";
 const CHECKPOINTS: &str = "checkpoints";
 const BLOB_LOGS: &str = "blob_logs";
 const DAMAGED: &str = "damaged";
@@ -158,7 +159,10 @@ impl Folder {
         let is_upgrade = identity < Some(Format::FIRST_ROLLING);
         parts(CHECKPOINTS).try_for_each(|folder| formats::check_checkpoint(&folder))?;
         parts(LOGS).try_for_each(|folder| formats::check_mark(&folder.join(SALT)).map(drop))?;
-        parts(LOGS).filter(|_| is_upgrade).try_for_each(|folder| formats::check_entries(&folder))
+        parts(LOGS).filter(|_| is_upgrade).try_for_each(|folder| {
+            let is_old = folder.file_stem().is_none_or(|name| name != LOG);
+            formats::check_entries(&folder, is_old)
+        })
     }
 
     /// Reads which store the folder belongs to, and its map if it has one, without the lock. Damage is left for the
@@ -212,7 +216,16 @@ impl Folder {
         self.path.join(ONLY_COPY).exists()
     }
 
-    pub fn log(&self, replica_thread: usize) -> PathBuf {
+    pub fn log(&self) -> PathBuf {
+        self.path.join(LOGS).join(LOG)
+    }
+
+    pub fn shared_blobs(&self) -> PathBuf {
+        self.path.join(BLOB_LOGS).join("shared")
+    }
+
+    /// Where format 11 had a replica thread's log.
+    pub fn old_log(&self, replica_thread: usize) -> PathBuf {
         self.path.join(LOGS).join(replica_thread.to_string())
     }
 

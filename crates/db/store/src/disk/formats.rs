@@ -6,7 +6,8 @@
 //! These checks report no damage. That is left to the code that opens the files, and can set them aside.
 
 use super::checkpoints::{Checkpoints, MANIFEST};
-use super::log::{Records, STATE_KEY};
+use super::engine_records::{Records, STATE_KEY};
+use super::log::Log;
 use super::read_only::ReadOnly;
 use super::{atomic_file, engine_flaws};
 use crate::error::{Result, StoreError};
@@ -31,7 +32,10 @@ pub fn check_checkpoint(folder: &Path) -> Result<()> {
 }
 
 /// Checks all entries of a log. Those that a checkpoint covers count too, since a follower may be sent them.
-pub fn check_entries(folder: &Path) -> Result<()> {
+pub fn check_entries(folder: &Path, is_old: bool) -> Result<()> {
+    if !is_old {
+        return check(folder, Log::oldest_format_in(folder));
+    }
     // The engine caches blocks by thread and by position alone, so each log needs a thread of its own.
     let oldest = thread::scope(|scope| scope.spawn(|| oldest_in_log(folder)).join());
     check(folder, oldest.ok().flatten())

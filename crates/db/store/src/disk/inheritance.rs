@@ -6,10 +6,11 @@
 //!
 //! Every start does this before the holder lists its files, so a crash at any point only leaves work for the next start.
 
-use super::{BlobLog, Folder, Layout, Log};
+use super::segments::Segments;
+use super::{Folder, Log};
 use crate::error::{At, Result};
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::{fs, thread};
 use tablestack_net::private;
 use tablestack_wire::PartitionId;
 use tablestack_wire::cluster::{ClusterMap, PartitionKind};
@@ -21,40 +22,28 @@ const READ_BYTES: usize = 4 << 20;
 /// Moves each segment of a bulk partition to `path_of` it. Leftovers move too, since they may have the last good copy.
 pub fn hand_over_bulk_segments(
     folder: &Folder,
-    layout: &Layout,
+    log: &Log,
     map: &ClusterMap,
     path_of: impl Fn(PartitionId, Segment) -> PathBuf,
 ) -> Result<()> {
-    for (replica_thread, partitions) in layout.replica_threads.iter().enumerate() {
-        let bulk = map.of_kind(PartitionKind::Bulk).filter(|id| partitions.contains(id));
-        let blob_logs = bulk.map(|id| Ok((id, BlobLog::open(folder.blob_log(id))?)));
-        let blob_logs = blob_logs.collect::<Result<Vec<_>>>()?;
-        if blob_logs.is_empty() {
-            continue;
-        }
-        // A thread must read only one log.
-        let complete = || write_small_blobs(folder.log(replica_thread), &blob_logs);
-        thread::scope(|scope| scope.spawn(complete).join().expect("a panic ends the process"))?;
-        for (partition, blob_log) in &blob_logs {
-            blob_log.sync()?;
-            move_segments(blob_log, |segment| path_of(*partition, segment))?;
-        }
+    for partition in map.of_kind(PartitionKind::Bulk) {
+        let blob_log = Segments::open(folder.blob_log(partition), 1)?;
+        write_small_blobs(log, partition, &blob_log)?;
+        blob_log.sync()?;
+        move_segments(&blob_log, |segment| path_of(partition, segment))?;
     }
     Ok(())
 }
 
 /// Small blobs were synced only in the log, so a power cut may have kept them from their segments.
-fn write_small_blobs(log: PathBuf, blob_logs: &[(PartitionId, BlobLog)]) -> Result<()> {
-    let Some(log) = unless_damaged(Log::open(log))? else { return Ok(()) };
-    for (partition, blob_log) in blob_logs {
-        let mut unread = unless_damaged(log.state(*partition))?.flatten().unwrap_or_default().range();
-        while let Some(batch) = unless_damaged(log.read(*partition, unread.clone(), READ_BYTES))?
-            && !batch.is_empty()
-        {
-            unread.start += batch.len() as u64;
-            for entry in batch.iter().map(|logged| &logged.entry).filter(|entry| !entry.blobs.is_empty()) {
-                entry.placement().map_or(Ok(()), |(address, _)| blob_log.write(address, &entry.blobs))?;
-            }
+fn write_small_blobs(log: &Log, partition: PartitionId, blob_log: &Segments) -> Result<()> {
+    let mut unread = log.state(partition).unwrap_or_default().range();
+    while let Some(batch) = unless_damaged(log.read(partition, unread.clone(), READ_BYTES))?
+        && !batch.is_empty()
+    {
+        unread.start += batch.len() as u64;
+        for entry in batch.iter().map(|logged| &logged.entry).filter(|entry| !entry.blobs.is_empty()) {
+            entry.placement().map_or(Ok(()), |(address, _)| blob_log.write(address, &entry.blobs))?;
         }
     }
     Ok(())
@@ -65,7 +54,7 @@ fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     read.map(Some).or_else(|error| if error.is_damage() { Ok(None) } else { Err(error) })
 }
 
-fn move_segments(blob_log: &BlobLog, path_of: impl Fn(Segment) -> PathBuf) -> Result<()> {
+fn move_segments(blob_log: &Segments, path_of: impl Fn(Segment) -> PathBuf) -> Result<()> {
     let mut volumes = None;
     for (segment, from) in blob_log.segments()? {
         let to = path_of(segment);

@@ -3,7 +3,7 @@
 //! Each checkpoint releases all the rest. Most of its rows are evicted and have not changed since the last checkpoint, so
 //! their spans are remembered by the branch.
 
-use super::blob_log::{DISK_BLOCK_BYTES, Span};
+use super::segments::{DISK_BLOCK_BYTES, Span};
 use std::collections::HashMap;
 use std::mem;
 use tablestack_engine::Database;

@@ -3,17 +3,20 @@
 //! A replica's log is checked first, and so is as much of its checkpoint as it loads. What is damaged is set aside, and the
 //! replica starts as if from an old or empty disk, which it must assume at every start anyway.
 
+use super::log::Apart;
+use super::store_disk::{Cause, StoreDisk};
+use super::tolerance::tolerate;
 use super::{BlobLog, Checkpoints, Folder, LiveSpans, Log, Packs, Saved, Unverified};
 use crate::error::{Result, StoreError};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use tablestack_engine::{Application, Database};
-use tablestack_replica::{Checkpoint, Entry, LogRead, LogState, Mark, Start, Write};
+use tablestack_replica::{Checkpoint, Entry, LogRead, LogState, Mark, Start};
 use tablestack_wire::PartitionId;
-use tablestack_wire::cluster::{ClusterMap, FolderId, PartitionKind};
+use tablestack_wire::cluster::{ClusterMap, PartitionKind};
 use tablestack_wire::content::{Address, has_checksum};
 
 /// How much of a log is in memory at once while it is checked.
@@ -21,7 +24,7 @@ const CHECK_BYTES: usize = 4 << 20;
 
 /// The files that a partition has to itself.
 pub struct Partition {
-    pub blob_log: BlobLog,
+    pub blob_log: Arc<BlobLog>,
     pub checkpoints: Mutex<Checkpoints>,
     /// Held while a checkpoint is received, so that the partition receives one at a time.
     pub receiving: Mutex<Verified>,
@@ -48,51 +51,22 @@ pub struct Verified {
 }
 
 pub struct ReplicaThreadDisk {
-    pub log: Log,
+    pub log: Arc<Log>,
     pub partitions: BTreeMap<PartitionId, Partition>,
-    has_copied_log: AtomicBool,
+    pub store: Arc<StoreDisk>,
 }
 
 impl ReplicaThreadDisk {
-    /// Gives each of these partitions its bootstrap log.
-    pub fn bootstrap(
-        folder: &Folder,
-        replica_thread: usize,
-        partitions: &[PartitionId],
-        id: FolderId,
-    ) -> Result<()> {
-        let state = LogState::bootstrap(id);
-        let first_write = |&partition| Write {
-            number: 0,
-            partition,
-            clear: false,
-            entries: Vec::new(),
-            state: state.clone(),
-        };
-        let writes: Vec<_> = partitions.iter().map(first_write).collect();
-        Log::open(folder.log(replica_thread))?.append(&writes, |_| unreachable!("there are no blobs"))
-    }
-
-    /// Gives a partition that has no log one without entries.
-    pub fn begin_log(&self, partition: PartitionId, state: LogState) -> Result<()> {
-        let write = Write { number: 0, partition, clear: false, entries: Vec::new(), state };
-        self.log.append(&[write], |_| unreachable!("there are no blobs"))
-    }
-
     /// Opens and checks the files, and returns what each replica starts from.
     pub fn recover(
         application: &'static Application,
         folder: &Folder,
-        replica_thread: usize,
+        store: &Arc<StoreDisk>,
         partitions: &[PartitionId],
         map: &ClusterMap,
     ) -> Result<(ReplicaThreadDisk, Vec<(PartitionId, Start)>)> {
-        let log = Log::open(folder.log(replica_thread)).or_else(|error| {
-            tolerate(error, partitions, map)?;
-            folder.set_aside(&folder.log(replica_thread))?;
-            Log::open(folder.log(replica_thread))
-        })?;
-        let mut disk = ReplicaThreadDisk { log, partitions: BTreeMap::new(), has_copied_log: false.into() };
+        let mut disk =
+            ReplicaThreadDisk { log: store.log.clone(), partitions: BTreeMap::new(), store: store.clone() };
         let (mut starts, mut damaged) = (Vec::new(), Vec::new());
         for &id in partitions {
             let checkpoint = disk.open_partition(application, folder, id, map)?;
@@ -103,8 +77,8 @@ impl ReplicaThreadDisk {
             starts.push((id, Start { log, checkpoint }));
         }
         if !damaged.is_empty() {
-            // The replica thread's other partitions go on with these files.
-            folder.copy_aside(disk.log.folder())?;
+            // The other partitions go on with these files.
+            store.copy_log_aside(folder, Cause::Damaged)?;
             disk.log.forget(&damaged)?;
         }
         Ok((disk, starts))
@@ -112,13 +86,11 @@ impl ReplicaThreadDisk {
 
     /// Answers [`Effect::SetAside`](tablestack_replica::Effect::SetAside).
     pub fn set_aside(&self, folder: &Folder, id: PartitionId) -> Result<()> {
-        // A second copy would replace the first, and lack the partitions that have been discarded in between.
-        if !self.has_copied_log.swap(true, Ordering::Relaxed) {
-            self.log.while_still(|| folder.copy_aside(self.log.folder()))?;
-        }
+        self.store.copy_log_aside(folder, Cause::Undone)?;
         let files = &self.partitions[&id];
         let not_receiving = files.receiving.lock();
         folder.link_aside(&folder.checkpoints(id))?;
+        files.blob_log.gather()?;
         folder.link_aside(&folder.blob_log(id))?;
         drop(not_receiving);
         self.discard(id)?;
@@ -132,7 +104,9 @@ impl ReplicaThreadDisk {
         let files = &self.partitions[&id];
         let mut verified = files.receiving.lock();
         *verified = Verified::default();
-        if self.log.state(id)?.is_some() {
+        if self.log.state(id).is_some() {
+            // Only the log may know where the latest blobs are.
+            files.blob_log.sync()?;
             self.log.forget(&[id])?;
         }
         *files.saved.lock() = Saved::default();
@@ -148,11 +122,11 @@ impl ReplicaThreadDisk {
             if self.partitions[&read.partition].is_bulk {
                 (entry.blobs, apart) = Default::default();
             }
-            bytes += entry.size() + apart.map_or(0, |(span, _)| span.len as usize);
+            bytes += entry.size() + apart.map_or(0, |apart| apart.span.len as usize);
             if bytes > read.max_bytes && !entries.is_empty() {
                 break;
             }
-            if let Some((span, checksum)) = apart {
+            if let Some(Apart { span, checksum, .. }) = apart {
                 entry.blobs = self.partitions[&read.partition].blob_log.read(span)?.into();
                 if !has_checksum(&entry.blobs, checksum) {
                     mend(&mut entry)?;
@@ -177,7 +151,7 @@ impl ReplicaThreadDisk {
             folder.set_aside(&folder.checkpoints(id))?;
             open()
         })?;
-        let blob_log = BlobLog::open(folder.blob_log(id))?;
+        let blob_log = self.store.blob_logs[&id].clone();
         let unverified =
             Unverified::below(loaded.as_ref().map(|(mark, _)| mark.blob_log).unwrap_or_default());
         let files = Partition {
@@ -200,7 +174,7 @@ impl ReplicaThreadDisk {
     fn check_continuity(&self, id: PartitionId, checkpoints: &Path) -> Result<()> {
         let saved = Checkpoints::index_in(checkpoints)?;
         match self.log.state(id) {
-            Ok(Some(state)) if state.range().start > saved + 1 => {
+            Some(state) if state.range().start > saved + 1 => {
                 Err(StoreError::damaged(checkpoints, "its manifest is missing, or older than the log"))
             }
             _ => Ok(()),
@@ -211,7 +185,7 @@ impl ReplicaThreadDisk {
     /// of later entries are written again.
     fn check_log(&self, id: PartitionId, checkpoint: Option<&Mark>) -> Result<Option<LogState>> {
         let (saved, released) = checkpoint.map(|mark| (mark.index, mark.blob_log)).unwrap_or_default();
-        let Some(state) = self.log.state(id)? else { return Ok(None) };
+        let Some(state) = self.log.state(id) else { return Ok(None) };
         let (Partition { blob_log, is_bulk, .. }, mut unread) = (&self.partitions[&id], state.range());
         while !unread.is_empty() {
             let batch = self.log.read(id, unread.clone(), CHECK_BYTES)?;
@@ -221,7 +195,7 @@ impl ReplicaThreadDisk {
             }
             unread.start += batch.len() as u64;
             for logged in batch.iter().filter(|logged| logged.entry.index > saved && !is_bulk) {
-                if let Some((span, checksum)) = logged.apart {
+                if let Some(Apart { span, checksum, .. }) = logged.apart {
                     let is_released = span.address < released;
                     if is_released || has_checksum(&blob_log.read(span)?, checksum) {
                         continue;
@@ -231,8 +205,7 @@ impl ReplicaThreadDisk {
                     if logged.entry.index > state.committed() {
                         return Err(StoreError::damaged(blob_log.folder(), "an entry's blobs have changed"));
                     }
-                    let end = Address { offset: span.address.offset + span.len, ..span.address };
-                    self.partitions[&id].unverified.read_up_to(end, logged.entry.index);
+                    self.partitions[&id].unverified.read_up_to(span.end(), logged.entry.index);
                 } else if let Some((address, _)) = logged.entry.placement() {
                     blob_log.write(address, &logged.entry.blobs)?;
                 }
@@ -240,18 +213,4 @@ impl ReplicaThreadDisk {
         }
         Ok(Some(state))
     }
-}
-
-/// Lets a store start without what is damaged, if other replicas can make up for it.
-pub fn tolerate(error: StoreError, partitions: &[PartitionId], map: &ClusterMap) -> Result<()> {
-    if !error.is_damage() {
-        return Err(error);
-    }
-    let alone =
-        |id: &&PartitionId| map.partitions.get(id).is_none_or(|partition| partition.replicas.len() < 2);
-    if let Some(&partition) = partitions.iter().find(alone) {
-        return Err(StoreError::LastCopy { partition, damage: error.to_string() });
-    }
-    tracing::error!(?partitions, "{error}; setting it aside, to catch up from other replicas");
-    Ok(())
 }

@@ -1,4 +1,4 @@
-//! Telling a torn tail from damage in the middle of the log's newest file.
+//! A log's salt, and how it tells a torn tail from damage in the newest file of an [old log](super::old_logs).
 //!
 //! The engine takes the first bad record there for the end. But each batch is synced before the next is written, so
 //! only the very last can be torn. Each batch therefore carries a serial number. If the tail that would be cut off has
@@ -42,6 +42,10 @@ impl Salt {
             }
             None => Err(StoreError::damaged(&path, "it is missing")),
         }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
     }
 
     pub fn mend(self, folder: &Path) -> Result<()> {

@@ -1,5 +1,6 @@
 //! What all the threads of a store share. The modules here are the parts of a [`Node`], and none of them knows it.
 
+mod disk_work;
 mod hello;
 mod holding;
 mod inbox;
@@ -11,6 +12,7 @@ mod space;
 mod suspicions;
 mod tunnels;
 
+pub use disk_work::{DiskWork, Handed, Save};
 pub use hello::{Hello, Offer, Purpose};
 pub use holding::Holding;
 pub use inbox::{Inbox, Input, Payer, SnapshotReply};
@@ -19,7 +21,7 @@ pub use suspicions::Suspicions;
 
 use crate::Settings;
 use crate::admission::Admission;
-use crate::disk::{Folder, Layout, Partition, ReplicaThreadDisk};
+use crate::disk::{Folder, Layout, Partition, ReplicaThreadDisk, StoreDisk};
 use crate::error::{Result, StoreError};
 use intake::Intake;
 pub use maps::Maps;
@@ -46,6 +48,9 @@ pub struct Node {
     /// Drawn at random, to tell this start of the store from all others.
     pub incarnation: u64,
     pub folder: Folder,
+    pub disk: Arc<StoreDisk>,
+    /// The first replica thread that has opened its files starts the writer.
+    pub writer: OnceLock<mpsc::Sender<Handed>>,
     pub holding: Arc<Holding>,
     pub maps: Arc<Maps>,
     pub layout: Layout,
@@ -95,7 +100,7 @@ impl Node {
     /// `stop` gets the outcome with which the store is to end.
     pub fn new(
         settings: Settings,
-        (folder, layout): (Folder, Layout),
+        (folder, layout, disk): (Folder, Layout, Arc<StoreDisk>),
         holding: Arc<Holding>,
         map: ClusterMap,
         gate: Gate,
@@ -126,6 +131,8 @@ impl Node {
             gate,
             settings,
             folder,
+            disk,
+            writer: OnceLock::new(),
             layout,
             stop,
         })

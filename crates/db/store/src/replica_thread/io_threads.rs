@@ -1,83 +1,54 @@
-//! The seven I/O threads that do a replica thread's slow work.
+//! The five I/O threads that do a replica thread's slow work, beside the store's [writer](super::writer).
 //!
-//! - The *writer* takes every write that has gathered during its last sync, and syncs them as one. This is group commit
-//!   (DeWitt et al., 1984).
 //! - The *saver* writes checkpoints and releases the dead parts of blob logs. Its work passes through the writer, so
 //!   that it begins only when all earlier entries have their blobs on the blob log.
 //! - The *reader* reads old entries.
-//! - The *sweeper* frees old log files, and syncs blob logs a little at a time.
 //! - The *scrubber* looks for [damage](crate::damage).
 //! - The *refiller* verifies the blob logs after a start, and fetches what they lack.
 //! - The *delta sender* packs what has changed in the tables, and sends it to the followers.
 //!
 //! Their queues are bounded by the replicas, which limit what they have asked for and not been given.
 
+pub use crate::node::{DiskWork, Save};
+
+use super::writer;
 use crate::disk::Checkpoints;
 use crate::error::{Result, StoreError};
 use crate::machine::free_disk;
-use crate::node::{Input, Node, Port};
+use crate::node::{Handed, Input, Node, Port};
 use crate::sockets::Links;
 use crate::{damage, tidy};
+use std::mem;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::sync::mpsc::{Receiver, Sender, channel};
-use std::time::{Duration, Instant};
-use std::{mem, thread};
-use tablestack_engine::Database;
-use tablestack_replica::{Checkpoint, DeltaJob, Entry, LogRead, Write};
-use tablestack_wire::PartitionId;
+use tablestack_replica::{Checkpoint, DeltaJob, Entry, LogRead};
 use tablestack_wire::cluster::Resource;
-use tablestack_wire::content::Address;
 
-/// A batch takes no more writes once it is this large.
-const BATCH_BYTES: usize = 16 << 20;
-/// A blob log is synced once this much is unsynced, so that no checkpoint has a heap of it to write at once.
-const UNSYNCED_BLOB_LOG_BYTES: u64 = 2 << 20;
 /// A follower for which this much waits would get its next delta too late to use it.
 const DELTA_BACKLOG_BYTES: usize = 16 << 20;
 const DELTA_IDLE_BYTES: usize = 256 << 10;
 /// A checkpoint may take the free disk divided by this, to merge old packs.
 const MERGING_DIVISOR: u64 = 3;
-const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
-/// The engine copies the entries that outlast ten purges. So ten purges must take longer than a checkpoint does, and
-/// longer than a log is kept for a replica that is down.
-const SWEEPS_PER_PURGE: usize = 16;
-/// A purge hastens checkpoints. So a log that grows by more than this between two purges is purged only after
-/// checkpoints that came by themselves, or when it reaches [`BUSY_LOG_BYTES`].
-const BUSY_GROWTH_BYTES: usize = 1 << 20;
-const BUSY_LOG_BYTES: usize = 512 << 20;
-
-pub enum DiskWork {
-    Write(Write),
-    Save(Save),
-}
-
-pub enum Save {
-    Checkpoint(Checkpoint),
-    ReleaseBlobLog { partition: PartitionId, below: Address, keep: Arc<Database> },
-    SetAside(PartitionId),
-    Discard(PartitionId),
-}
 
 /// A send fails only if a thread has failed, and that is stopping the store.
 pub struct IoThreads {
-    writer: Sender<Vec<DiskWork>>,
+    number: usize,
+    writer: Sender<Handed>,
+    saver: Sender<Save>,
     reader: Sender<LogRead>,
     delta_sender: Sender<DeltaJob>,
 }
 
 impl IoThreads {
     pub fn start(node: &Arc<Node>, number: usize) -> IoThreads {
-        let (writer, work) = channel();
+        let writer = node.writer.get_or_init(|| writer::start(node)).clone();
         let (saver, saves) = channel();
         let (reader, reads) = channel();
         let (delta_sender, deltas) = channel();
-        node.spawn(format!("writer-{number}"), move |node| write(&node.replica_threads[number], work, saver));
         node.spawn(format!("saver-{number}"), move |node| {
             tidy::between(&saves).try_for_each(|work| save(node, &node.replica_threads[number], work))
         });
         node.spawn(format!("reader-{number}"), move |node| read(node, &node.replica_threads[number], reads));
-        node.spawn(format!("sweeper-{number}"), move |node| sweep(node, &node.replica_threads[number]));
         node.spawn(format!("scrubber-{number}"), move |node| {
             damage::scrub(node, &node.replica_threads[number])
         });
@@ -85,12 +56,16 @@ impl IoThreads {
             damage::refill(node, &node.replica_threads[number])
         });
         node.spawn(format!("deltas-{number}"), move |node| send_deltas(node, deltas));
-        IoThreads { writer, reader, delta_sender }
+        IoThreads { number, writer, saver, reader, delta_sender }
     }
 
     pub fn hand_over(&self, work: &mut Vec<DiskWork>) {
         if !work.is_empty() {
-            let _ = self.writer.send(mem::take(work));
+            let _ = self.writer.send(Handed {
+                replica_thread: self.number,
+                work: mem::take(work),
+                saver: self.saver.clone(),
+            });
         }
     }
 
@@ -111,41 +86,6 @@ fn send_deltas(node: &Arc<Node>, deltas: Receiver<DeltaJob>) -> Result<()> {
         let made = delta.make(|to, part| links.to(to).send(part));
         tracing::debug!(partition = %delta.partition(), made, "packed a delta");
         node.inbox_of(delta.partition()).push(Input::DeltaSent(delta.partition(), made));
-    }
-    Ok(())
-}
-
-fn write(port: &Port, work: Receiver<Vec<DiskWork>>, saver: Sender<Save>) -> Result<()> {
-    let (disk, inbox) = (port.disk.wait(), &port.inbox);
-    let (mut writes, mut saves) = (Vec::new(), Vec::new());
-    for first in tidy::between(&work) {
-        let mut bytes = 0;
-        for piece in [first].into_iter().chain(work.try_iter()) {
-            for item in piece {
-                match item {
-                    DiskWork::Write(write) => {
-                        let size = write.entries.iter().map(Entry::size).sum::<usize>();
-                        disk.partitions[&write.partition]
-                            .logged_bytes
-                            .fetch_add(size as u64, Ordering::Relaxed);
-                        bytes += size;
-                        writes.push(write);
-                    }
-                    DiskWork::Save(save) => saves.push(save),
-                }
-            }
-            if bytes >= BATCH_BYTES {
-                break;
-            }
-        }
-        if let Some(last) = writes.last() {
-            let began = Instant::now();
-            disk.log.append(&writes, |partition| &disk.partitions[&partition].blob_log)?;
-            inbox.push(Input::Written(last.number));
-            port.syncs.lock().record(began.elapsed());
-            writes.clear();
-        }
-        saves.drain(..).for_each(|save| drop(saver.send(save)));
     }
     Ok(())
 }
@@ -207,7 +147,7 @@ fn do_without(port: &Port, read: &LogRead, error: StoreError, is_applied: bool) 
         return Ok(Vec::new());
     }
     // Applying needs no blobs, so a follower can wait until a committed entry has been applied.
-    let committed = port.disk.wait().log.state(read.partition)?.map_or(0, |state| state.committed());
+    let committed = port.disk.wait().log.state(read.partition).map_or(0, |state| state.committed());
     if read.follower.is_some() && read.range.start <= committed { Ok(Vec::new()) } else { Err(error) }
 }
 
@@ -215,51 +155,12 @@ fn is_applied(node: &Node, read: &LogRead) -> bool {
     node.inspect(read.partition, |applied, _| applied).is_some_and(|applied| applied >= read.range.start)
 }
 
-fn sweep(node: &Node, port: &Port) -> Result<()> {
-    let disk = port.disk.wait();
-    let mut was_busy = false;
-    loop {
-        let before = disk.log.written_bytes();
-        for _ in 0..SWEEPS_PER_PURGE {
-            thread::sleep(SWEEP_INTERVAL);
-            let blob_logs = disk.partitions.values().map(|files| &files.blob_log);
-            blob_logs
-                .filter(|blob_log| blob_log.unsynced_bytes() >= UNSYNCED_BLOB_LOG_BYTES)
-                .try_for_each(|blob_log| blob_log.sync())?;
-            if was_busy && disk.log.is_worth_purging() {
-                purge(port)?;
-            }
-        }
-        was_busy = disk.log.written_bytes() >= before + BUSY_GROWTH_BYTES;
-        if !was_busy || is_short_of_disk(node) || disk.log.size() > BUSY_LOG_BYTES {
-            purge(port)?;
-        }
-        if !was_busy || is_short_of_disk(node) {
-            disk.log.drop_spares()?;
-        }
-    }
-}
-
-fn purge(port: &Port) -> Result<()> {
-    let (disk, inbox) = (port.disk.wait(), &port.inbox);
-    match disk.log.purge() {
-        Ok(laggards) => laggards.into_iter().for_each(|id| inbox.push(Input::CheckpointWanted(id))),
-        // The engine does not say whose entry it could not copy, and the log grows until that is dropped.
-        Err(error) if error.is_damage() => {
-            tracing::error!("{error}; new checkpoints will take its place");
-            disk.partitions.keys().for_each(|&id| inbox.push(Input::LogDamaged(id)));
-            port.suspicions.raise_for_log();
-        }
-        Err(error) => return Err(error),
-    }
-    Ok(())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::disk::tests::flip_byte;
-    use crate::disk::tests::recovery::{Disk, LARGE, SMALL, WORK, append};
+    use crate::disk::tests::recovery::{Disk, LARGE, SMALL, WORK, append, fill_a_file};
+    use std::time::Instant;
     use tablestack_wire::NodeId;
 
     fn open(disk: &Disk) -> Port {
@@ -270,16 +171,18 @@ mod tests {
     fn a_purge_that_meets_damage_asks_for_checkpoints_and_works_once_that_entry_is_dropped() {
         let disk = Disk::in_files(&[SMALL; 3], 3);
         let port = open(&disk);
+        let (store, last) = (&port.disk.wait().store, disk.entries.last().unwrap().index);
+        let purge = || writer::purge(store, std::slice::from_ref(&port), true).unwrap();
+        fill_a_file(&store.log);
         flip_byte(&disk.log_file(), disk.position_of(0));
-        purge(&port).unwrap();
+        purge();
         let mut inputs = Vec::new();
         port.inbox.take(&mut inputs, Instant::now(), false);
         assert!(matches!(inputs[..], [Input::LogDamaged(WORK)]) && port.suspicions.take_for_log());
 
-        let last = disk.entries.last().unwrap().index;
         append(&port.disk.wait().log, last, last + 1..last + 3);
         let damaged_file = disk.log_file();
-        purge(&port).unwrap();
+        purge();
         assert!(!damaged_file.exists() && !port.suspicions.take_for_log());
         drop(port);
         assert_eq!(disk.recover(3).unwrap().1.log.unwrap().range(), last + 1..last + 3);

@@ -4,6 +4,7 @@
 //! The loop takes all inputs that have arrived at once, so the busier it is, the larger its batches.
 
 mod io_threads;
+mod writer;
 
 use crate::disk::ReplicaThreadDisk;
 use crate::error::{Result, StoreError};
@@ -45,7 +46,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     let origin = Instant::now();
     let map = node.maps.kept();
     let (disk, starts) =
-        ReplicaThreadDisk::recover(settings.application, &node.folder, number, partitions, &map)?;
+        ReplicaThreadDisk::recover(settings.application, &node.folder, &node.disk, partitions, &map)?;
     crate::damage::mend_pages_from_peers(node, &disk);
     port.disk.get_or_init(|| disk);
 

@@ -1,7 +1,7 @@
 //! An administrator's connection for a [backup or a restore](tablestack_wire::backup). Each has a thread of its own.
 
 use super::catch_up::{Failure, Stream};
-use crate::disk::{Partition, ReplicaThreadDisk};
+use crate::disk::{Partition, ReplicaThreadDisk, StoreDisk};
 use crate::node::Node;
 use crate::snapshots::Snapshots;
 use crate::staging;
@@ -112,17 +112,16 @@ fn stage(stream: &mut Stream, plan: &Plan) -> Result<(), Failure> {
     }
     plan.map.held_by(settings.node).try_for_each(|partition| await_closing(node, partition))?;
     let folder = staging::begin(&settings.data, plan.id)?;
-    let open = |(number, partitions): (usize, &Vec<_>)| {
-        ReplicaThreadDisk::recover(settings.application, &folder, number, partitions, &plan.map)
-    };
-    let disks = node.layout.replica_threads.iter().enumerate().map(open).collect::<Result<Vec<_>, _>>()?;
+    let store = StoreDisk::open(&folder, &node.layout, &plan.map)?;
+    let partitions = node.layout.replica_threads.concat();
+    let (disk, _) =
+        ReplicaThreadDisk::recover(settings.application, &folder, &store, &partitions, &plan.map)?;
     stream.send(&done)?;
     for partition in plan.map.held_by(settings.node) {
-        let (disk, _) = &disks[node.replica_thread_of(partition)];
         let blob_log = Address { segment: Segment { term: plan.term as u32, number: 0 }, offset: 0 };
         let mark = Mark { partition, index: RESTORED_INDEX, term: plan.term, blob_log };
         stage_replica(stream, plan, &mark, &disk.partitions[&partition])?;
-        disk.begin_log(partition, LogState::after(mark.index, mark.term))?;
+        store.begin_log(partition, LogState::after(mark.index, mark.term))?;
         staging::sync(&settings.data)?;
         stream.send(&done)?;
     }

@@ -121,6 +121,8 @@ impl Disk {
         let (mut segments, mut rotted) = (Vec::new(), 0);
         find_files(&self.data.join("blob_logs"), &mut segments)?;
         find_files(&self.data.join("volumes"), &mut segments)?;
+        // Each replica has its own lists of pieces, so this disk is no copy of those.
+        segments.retain(|path| path.extension().is_none_or(|it| it != "places"));
         segments.sort();
         others.iter().try_for_each(|other| other.set_damaged(true))?;
         for path in segments {

@@ -35,7 +35,7 @@ pub fn apply(files: &mut Files, choices: &mut Choices) {
 }
 
 fn is_log(path: &Path) -> bool {
-    path.extension().is_some_and(|it| it == "raftlog" || it == "rewrite")
+    path.extension().is_some_and(|it| it == "raftlog")
 }
 
 fn is_checkpoint(path: &Path) -> bool {

@@ -7,14 +7,11 @@ mod written;
 use crate::choices::Choices;
 use crate::cost::Budget;
 use std::ops::Range;
-use std::panic::{self, AssertUnwindSafe};
-use std::path::Path;
-use std::sync::{LazyLock, Once};
-use std::thread;
+use std::sync::LazyLock;
 use std::time::Duration;
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_replica::{Entry, LogRead, Start};
-use tablestack_store::disk::{Log, ReplicaThreadDisk, explain_panic};
+use tablestack_store::disk::ReplicaThreadDisk;
 use written::{Interlude, Started, Written, start};
 
 const BUDGET: Budget =
@@ -24,7 +21,7 @@ const MOST_HARMS: usize = 4;
 /// The same history, with its log in one, two and three files, and in the copies that a purge makes.
 static FOLDERS: LazyLock<[Written; 4]> = LazyLock::new(|| {
     let (stay, turn, purge): (Interlude, Interlude, Interlude) =
-        (|_| {}, Log::begin_new_file, |log| log.move_to_new_files().unwrap());
+        (|_| {}, |log| log.begin_new_file().unwrap(), |log| log.move_to_new_files().unwrap());
     [[stay, stay], [turn, stay], [turn, turn], [turn, purge]].map(Written::new)
 });
 
@@ -39,31 +36,9 @@ pub fn run(input: &[u8]) {
     let bytes = files.values().map(Vec::len).sum();
     // The second start finds what the first has made of the damage.
     for _ in 0..2 {
-        on_its_own_thread(|| {
-            let started = BUDGET.spend(bytes, "a start", || start_even_if_it_takes_two(folder.path()));
-            check(written, &started, files == written.files);
-        });
+        let started = BUDGET.spend(bytes, "a start", || start(folder.path()));
+        check(written, &started, files == written.files);
     }
-}
-
-/// The log's engine caches blocks by thread, so a thread must read only one log.
-fn on_its_own_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    thread::scope(|scope| scope.spawn(work).join()).unwrap_or_else(|panic| panic::resume_unwind(panic))
-}
-
-/// The engine panics at a hole in its log. That ends a store, and marks the log for the next start.
-fn start_even_if_it_takes_two(folder: &Path) -> Started {
-    static HOOK: Once = Once::new();
-    HOOK.call_once(|| {
-        let report = panic::take_hook();
-        panic::set_hook(Box::new(move |panic| {
-            explain_panic(panic);
-            if !panic.payload_as_str().is_some_and(|why| why.contains("has a hole")) {
-                report(panic);
-            }
-        }));
-    });
-    panic::catch_unwind(AssertUnwindSafe(|| start(folder))).unwrap_or_else(|_| start(folder))
 }
 
 fn check(written: &Written, Started { disk, starts, .. }: &Started, is_intact: bool) {

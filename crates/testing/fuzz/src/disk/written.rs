@@ -15,7 +15,7 @@ use tablestack_protocol::content::{NewContent, TouchUploads};
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::{PartitionId, codec};
 use tablestack_replica::{Config, ConnectionId, Effect, Entry, Mark, Start};
-use tablestack_store::disk::{Folder, Layout, Log, ReplicaThreadDisk};
+use tablestack_store::disk::{Folder, Layout, Log, ReplicaThreadDisk, StoreDisk};
 
 const WORK: PartitionId = PartitionId(1);
 /// It shares the log, and never takes a checkpoint.
@@ -63,15 +63,16 @@ pub fn start(path: &Path) -> Started {
         Ok(kept) => assert!(kept.is_none_or(|kept| kept == map()), "the map has changed"),
         Err(error) => assert!(error.is_damage(), "{error}"),
     }
+    let store = StoreDisk::open(&folder, &layout, &map()).unwrap();
     let (disk, starts) =
-        ReplicaThreadDisk::recover(&OS, &folder, 0, &layout.replica_threads[0], &map()).unwrap();
+        ReplicaThreadDisk::recover(&OS, &folder, &store, &layout.replica_threads[0], &map()).unwrap();
     Started { disk, starts, folder }
 }
 
 impl Written {
     pub fn new(interludes: [Interlude; 2]) -> Written {
         let path = tempfile::tempdir().unwrap();
-        let histories = super::on_its_own_thread(|| write(start(path.path()), interludes));
+        let histories = write(start(path.path()), interludes);
         Written { files: harm::load(path.path()), histories }
     }
 }
@@ -121,7 +122,7 @@ fn calls(round: usize, bytes: &[u8]) -> [(PartitionId, Call); 2] {
 fn save(effect: &Effect, disk: &ReplicaThreadDisk, histories: &mut BTreeMap<PartitionId, History>) {
     match effect {
         Effect::Write(write) if let Some(history) = histories.get_mut(&write.partition) => {
-            disk.log.append(std::slice::from_ref(write), |id| &disk.partitions[&id].blob_log).unwrap();
+            disk.store.append(std::slice::from_ref(write)).unwrap();
             history.entries.extend_from_slice(&write.entries);
             history.ranges.push(write.state.range());
         }

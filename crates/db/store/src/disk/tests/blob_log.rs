@@ -1,4 +1,5 @@
 use super::files;
+use crate::disk::shared_blobs::SharedBlobs;
 use crate::disk::{BlobLog, Span};
 use std::os::unix::fs::MetadataExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -6,6 +7,10 @@ use std::thread;
 use tablestack_wire::content::{Address, Segment};
 
 const LEN: u32 = 100_001;
+
+fn open(folder: &std::path::Path) -> BlobLog {
+    BlobLog::open(folder.into(), SharedBlobs::open(folder.join("shared")).unwrap().into()).unwrap()
+}
 
 fn span(term: u32, slot: u32) -> Span {
     Span { address: Address { segment: Segment { term, number: 0 }, offset: slot * LEN }, len: LEN }
@@ -23,8 +28,8 @@ fn write(blob_log: &BlobLog, spans: impl IntoIterator<Item = Span>) {
 #[test]
 fn bytes_stay_at_their_addresses_and_the_rest_is_zeros() {
     let folder = tempfile::tempdir().unwrap();
-    write(&BlobLog::open(folder.path().into()).unwrap(), [span(1, 2), span(1, 0)]);
-    let blob_log = BlobLog::open(folder.path().into()).unwrap();
+    write(&open(folder.path()), [span(1, 2), span(1, 0)]);
+    let blob_log = open(folder.path());
     assert_eq!(blob_log.read(span(1, 2)).unwrap(), bytes(span(1, 2)));
     for unwritten in [span(1, 1), span(1, 3), span(2, 0)] {
         assert_eq!(blob_log.read(unwritten).unwrap(), [0; LEN as usize]);
@@ -35,7 +40,7 @@ fn bytes_stay_at_their_addresses_and_the_rest_is_zeros() {
 #[test]
 fn a_release_frees_what_is_dead_and_below_and_nothing_else() {
     let folder = tempfile::tempdir().unwrap();
-    let blob_log = BlobLog::open(folder.path().into()).unwrap();
+    let blob_log = open(folder.path());
     write(&blob_log, (1..=4).flat_map(|term| (0..8).map(move |slot| span(term, slot))));
     let live = [span(0, 0), span(2, 1), span(2, 2), span(2, 6), span(3, 1)];
     for _again in 0..2 {
@@ -55,7 +60,7 @@ fn a_release_frees_what_is_dead_and_below_and_nothing_else() {
 #[test]
 fn the_bound_on_open_files_loses_no_bytes() {
     let folder = tempfile::tempdir().unwrap();
-    let blob_log = BlobLog::open(folder.path().into()).unwrap();
+    let blob_log = open(folder.path());
     write(&blob_log, (0..100).map(|term| span(term, 0)));
     (0..100).for_each(|term| assert_eq!(blob_log.read(span(term, 0)).unwrap(), bytes(span(term, 0))));
 }
@@ -64,7 +69,7 @@ fn the_bound_on_open_files_loses_no_bytes() {
 #[test]
 fn a_read_that_races_a_deletion_keeps_no_handle_that_would_swallow_a_later_write() {
     let folder = tempfile::tempdir().unwrap();
-    let (blob_log, done) = (BlobLog::open(folder.path().into()).unwrap(), AtomicBool::new(false));
+    let (blob_log, done) = (open(folder.path()), AtomicBool::new(false));
     let byte = Span { len: 1, ..span(1, 0) };
     let is_written = |_| {
         blob_log.close_segments();

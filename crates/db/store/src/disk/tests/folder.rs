@@ -35,11 +35,11 @@ fn a_folder_keeps_its_layout_and_refuses_another_format() {
     assert_eq!(claim(4, true).unwrap(), layout(2));
 
     let identity = path.path().join("identity");
-    fs::create_dir_all(folder.log(0)).unwrap();
+    fs::create_dir_all(folder.log()).unwrap();
     flip_byte(&identity, 10);
     assert!(claim(4, false).unwrap_err().is_damage());
     assert_eq!(claim(4, true).unwrap(), layout(4));
-    assert!(!folder.log(0).exists());
+    assert!(!folder.log().exists());
 
     Format(Format::CURRENT.0 + 1).during(|| atomic_file::write(&identity, &())).unwrap();
     assert!(matches!(claim(4, true), Err(StoreError::OtherFormat { .. })));
@@ -63,9 +63,9 @@ fn a_folder_that_an_unsafe_recovery_has_left_alone_is_not_set_aside() {
     claim().unwrap();
     let alone = bootstrap.after_unsafe_recovery(&[NodeId(2), NodeId(3)], 0).unwrap();
     folder.write_map(&alone, NodeId(1)).unwrap();
-    fs::create_dir_all(folder.log(0)).unwrap();
+    fs::create_dir_all(folder.log()).unwrap();
     flip_byte(&path.path().join("identity"), 10);
-    assert!(claim().unwrap_err().is_damage() && folder.log(0).exists());
+    assert!(claim().unwrap_err().is_damage() && folder.log().exists());
     fs::remove_file(path.path().join("map")).unwrap();
     assert!(folder.read_map(&bootstrap, NodeId(1)).unwrap_err().is_damage());
 

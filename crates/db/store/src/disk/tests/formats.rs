@@ -1,6 +1,8 @@
 //! Folders that the release of the oldest format has marked as its own, and that still hold older data.
 
 use super::folder::map;
+use super::old_logs::write_old_log;
+use super::recovery::holding;
 use crate::StoreError;
 use crate::disk::log::Log;
 use crate::disk::{Checkpoints, Folder, Layout, atomic_file};
@@ -9,7 +11,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 use tablestack_engine::{Header, System};
-use tablestack_replica::{Entry, LogState, Mark, Write};
+use tablestack_replica::{Entry, Mark, Write};
 use tablestack_wire::{Format, NodeId, PartitionId, codec};
 
 const TOO_OLD: Format = Format(Format::OLDEST.0 - 1);
@@ -44,27 +46,20 @@ fn only_the_older_is_refused(write: impl Fn(&Folder, Format)) {
     }
 }
 
-/// The state of a log that holds entries 1 and 2, of term 0. Its encoding ends with the last index and the later terms.
-fn state_of_two_entries() -> LogState {
-    let mut bytes = codec::encode(&LogState::default()).to_vec();
-    *bytes.last_chunk_mut().unwrap() = [2, 0];
-    let state: LogState = codec::decode(&bytes).unwrap();
-    assert_eq!(state.range(), 1..3);
-    state
-}
-
 #[test]
 fn an_entry_that_is_older_than_its_folder_keeps_the_folder_untouched() {
+    let envelope =
+        |format| codec::encode(&(None::<()>, format, None::<()>, codec::encode(&Header::default())));
     only_the_older_is_refused(|folder, format| {
-        let envelope = codec::encode(&(None::<()>, format, None::<()>, codec::encode(&Header::default())));
-        let entry = |(index, body)| Entry { index, term: 0, body, blobs: Default::default() };
-        let entries = [(1, Default::default()), (2, envelope)].map(entry).into();
-        let write =
-            Write { number: 0, partition: PARTITION, clear: false, entries, state: state_of_two_entries() };
-        Log::open(folder.log(0)).unwrap().append(&[write], |_| unreachable!()).unwrap();
+        write_old_log(&folder.old_log(0), PARTITION, &[&[], &envelope(format)]);
         // Opening the log in earnest would cut off this torn tail.
-        let newest = super::files(&folder.log(0), ".raftlog").pop().unwrap();
+        let newest = super::files(&folder.old_log(0), ".raftlog").pop().unwrap();
         fs::write(&newest, [fs::read(&newest).unwrap(), vec![1; 7]].concat()).unwrap();
+    });
+    only_the_older_is_refused(|folder, format| {
+        let entries = vec![Entry { index: 1, term: 0, body: envelope(format), blobs: Default::default() }];
+        let write = Write { number: 0, partition: PARTITION, clear: false, entries, state: holding(0, 1) };
+        Log::open(folder.log()).unwrap().append(&[write], |_| unreachable!()).unwrap();
     });
 }
 

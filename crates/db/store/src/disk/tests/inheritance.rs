@@ -1,7 +1,7 @@
 use super::files;
 use super::folder::map;
 use super::recovery::{Disk, LARGE, SMALL, content};
-use crate::disk::{Layout, hand_over_bulk_segments};
+use crate::disk::{Layout, StoreDisk, hand_over_bulk_segments};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tablestack_replica::Entry;
@@ -12,7 +12,8 @@ const BULK: PartitionId = PartitionId(2);
 /// Returns the one volume.
 fn hand_over(disk: &Disk, volumes: &Path) -> PathBuf {
     let (layout, volume) = (Layout { replica_threads: vec![vec![BULK]] }, volumes.join("new/volume"));
-    hand_over_bulk_segments(&disk.folder, &layout, &map(3, 1), |_, _| volume.clone()).unwrap();
+    let store = StoreDisk::open(&disk.folder, &layout, &map(3, 1)).unwrap();
+    hand_over_bulk_segments(&disk.folder, &store.log, &map(3, 1), |_, _| volume.clone()).unwrap();
     assert_eq!(files(&disk.folder.blob_log(BULK), ".segment"), [] as [PathBuf; 0]);
     volume
 }
@@ -43,6 +44,6 @@ fn a_bulk_replica_keeps_its_log_whatever_the_holder_does_and_sends_no_bytes() {
 #[test]
 fn a_damaged_log_keeps_no_segment_from_the_holder() {
     let (disk, volumes) = (Disk::of(BULK, &[LARGE], 1), tempfile::tempdir().unwrap());
-    fs::remove_file(disk.folder.log(0).join("salt")).unwrap();
+    fs::remove_file(disk.folder.log().join("salt")).unwrap();
     assert!(fs::read(hand_over(&disk, volumes.path())).unwrap() == content(0, LARGE));
 }

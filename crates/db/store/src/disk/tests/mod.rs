@@ -3,7 +3,9 @@ mod checkpoints;
 mod folder;
 mod formats;
 mod inheritance;
+mod old_logs;
 pub mod recovery;
+mod store_disk;
 mod volumes;
 
 use crate::disk::listing::list;

@@ -3,13 +3,11 @@
 use super::folder::map;
 use super::{files, flip_byte};
 use crate::StoreError;
-use crate::disk::log::{LARGE_BLOBS_BYTES, Log};
-use crate::disk::{Folder, ReplicaThreadDisk, Span, engine_flaws, explain_panic};
+use crate::disk::store_disk::LARGE_BLOBS_BYTES;
+use crate::disk::{Folder, Layout, Log, ReplicaThreadDisk, Span, StoreDisk};
 use crate::error::Result;
 use std::fs;
-use std::os::unix::fs::MetadataExt;
-use std::panic::{self, AssertUnwindSafe};
-use std::sync::{LazyLock, Once};
+use std::sync::LazyLock;
 use std::time::Duration;
 use tablestack_engine::Application;
 use tablestack_replica::{
@@ -27,7 +25,6 @@ use tempfile::TempDir;
 pub const WORK: PartitionId = PartitionId(1);
 pub const SMALL: usize = 1_000;
 pub const LARGE: usize = LARGE_BLOBS_BYTES;
-const HEADER_BYTES: usize = 69;
 
 static BARE: LazyLock<Application> = LazyLock::new(|| Application::of::<NoTables>("bare").build());
 
@@ -48,7 +45,7 @@ impl Disk {
         let path = tempfile::tempdir().unwrap();
         let folder = Folder::lock(path.path()).unwrap();
         let first = Write { number: 0, partition, clear: false, entries: vec![], state: Default::default() };
-        Log::open(folder.log(0)).unwrap().append(&[first], |_| unreachable!()).unwrap();
+        Log::open(folder.log()).unwrap().append(&[first], |_| unreachable!()).unwrap();
         Disk { folder, entries: Vec::new(), partition, path }
     }
 
@@ -72,7 +69,7 @@ impl Disk {
             if let Some((block, &size)) = request {
                 replica_thread.request(now, ConnectionId(0), call_with_blob(partition, block, size));
                 if (1..files).contains(&block) {
-                    disk.log.begin_new_file();
+                    disk.log.begin_new_file().unwrap();
                 }
             }
             for _ in 0..5 {
@@ -84,23 +81,12 @@ impl Disk {
         this
     }
 
-    /// A purge has copied all entries. Also returns the file of copies, and where in it the last block is.
-    pub fn with_copies() -> (Disk, std::path::PathBuf, usize) {
-        let disk = Disk::with_blocks(&[SMALL; 3]);
-        let log = Log::open(disk.folder.log(0)).unwrap();
-        log.move_to_new_files().and_then(|()| log.forget(&[])).unwrap();
-        drop(log);
-        let (file, wanted) = (files(&disk.folder.log(0), ".rewrite").pop().unwrap(), content(2, SMALL));
-        let block = fs::read(&file).unwrap().windows(SMALL).position(|bytes| bytes == wanted).unwrap();
-        (disk, file, block)
-    }
-
     fn poll(&mut self, disk: &ReplicaThreadDisk, replica_thread: &mut ReplicaThread, now: Duration) {
         let mut effects = Vec::new();
         replica_thread.poll(now, &mut effects);
         for effect in effects {
             if let Effect::Write(write) = effect {
-                disk.log.append(std::slice::from_ref(&write), |id| &disk.partitions[&id].blob_log).unwrap();
+                disk.store.append(std::slice::from_ref(&write)).unwrap();
                 replica_thread.written(write.number);
                 self.entries.extend(write.entries);
             }
@@ -108,8 +94,10 @@ impl Disk {
     }
 
     pub fn recover(&self, replicas: usize) -> Result<(ReplicaThreadDisk, Start)> {
+        let layout = Layout { replica_threads: vec![vec![self.partition]] };
+        let store = StoreDisk::open(&self.folder, &layout, &map(replicas, 1))?;
         let (disk, mut starts) =
-            ReplicaThreadDisk::recover(&BARE, &self.folder, 0, &[self.partition], &map(replicas, 1))?;
+            ReplicaThreadDisk::recover(&BARE, &self.folder, &store, &[self.partition], &map(replicas, 1))?;
         Ok((disk, starts.remove(0).1))
     }
 
@@ -131,7 +119,7 @@ impl Disk {
 
     /// As if the replica had stopped before it learnt that any entry is committed.
     pub fn forget_commits(&self) {
-        let log = Log::open(self.folder.log(0)).unwrap();
+        let log = Log::open(self.folder.log()).unwrap();
         let mut state = serde_json::to_value(log.state(self.partition).unwrap()).unwrap();
         state["committed"] = 0.into();
         let state = serde_json::from_value(state).unwrap();
@@ -139,12 +127,13 @@ impl Disk {
         log.append(&[write], |_| unreachable!()).unwrap();
     }
 
+    /// The file with the first entries. The one before it has only the first state.
     pub fn log_file(&self) -> std::path::PathBuf {
-        files(&self.folder.log(0), ".raftlog").remove(0)
+        files(&self.folder.log(), ".raftlog").remove(1)
     }
 
     fn kept_log_file(&self) -> Vec<u8> {
-        fs::read(&files(&self.path.path().join("damaged/logs-0"), ".raftlog")[0]).unwrap()
+        fs::read(&files(&self.path.path().join("damaged/logs-store"), ".raftlog")[1]).unwrap()
     }
 
     /// Where in the log's file a small block is.
@@ -169,12 +158,12 @@ fn call_with_blob(partition: PartitionId, block: usize, size: usize) -> Weighed 
 #[test]
 fn a_bootstrap_log_outlasts_restarts_and_a_lost_log_is_not_taken_for_one() {
     let disk = Disk::bootstrapped(WORK);
-    ReplicaThreadDisk::bootstrap(&disk.folder, 0, &[WORK], FolderId(7)).unwrap();
+    StoreDisk::bootstrap(&disk.folder, &[WORK], FolderId(7)).unwrap();
     for _restart in 0..2 {
         assert_eq!(disk.recover(3).unwrap().1.log, Some(LogState::bootstrap(FolderId(7))));
     }
     let disk = Disk::with_blocks(&[]);
-    fs::remove_file(disk.log_file()).unwrap();
+    files(&disk.folder.log(), ".raftlog").into_iter().try_for_each(fs::remove_file).unwrap();
     assert_eq!(disk.recovered_entries(), None);
 }
 
@@ -205,12 +194,12 @@ fn a_torn_tail_is_cut_off() {
     assert_eq!(entries.iter().filter_map(Entry::placement).count(), 1);
 }
 
-/// A record whose header is gone looks to the engine like the end of the file.
+/// A batch whose header is gone looks like the end of the file.
 #[test]
 fn damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it() {
-    let after_header = |_: &Disk| HEADER_BYTES;
+    let at_the_start = |_: &Disk| 0;
     let after_first_block = |disk: &Disk| disk.position_of(0) + SMALL;
-    for start in [after_header, after_first_block] {
+    for start in [at_the_start, after_first_block] {
         let disk = Disk::with_blocks(&[SMALL; 4]);
         let mut bytes = fs::read(disk.log_file()).unwrap();
         bytes[start(&disk)..disk.position_of(2)].fill(0);
@@ -229,11 +218,11 @@ fn damage_that_looks_like_a_torn_tail_is_given_away_by_what_follows_it() {
 fn a_files_first_batch_may_be_torn_only_if_it_is_the_last() {
     for (later_batches, survives) in [(0, true), (1, false)] {
         let disk = Disk::with_blocks(&[SMALL]);
-        let log = Log::open(disk.folder.log(0)).unwrap();
-        log.begin_new_file();
-        (0..=later_batches).for_each(|_| log.forget(&[]).unwrap());
+        let log = Log::open(disk.folder.log()).unwrap();
+        log.begin_new_file().unwrap();
+        (0..later_batches).for_each(|_| log.forget(&[]).unwrap());
         drop(log);
-        flip_byte(files(&disk.folder.log(0), ".raftlog").last().unwrap(), HEADER_BYTES + 15);
+        flip_byte(files(&disk.folder.log(), ".raftlog").last().unwrap(), 15);
         assert_eq!(disk.recovered_entries(), survives.then(|| disk.entries.clone()));
     }
 }
@@ -252,7 +241,7 @@ fn a_log_whose_damage_shows_only_in_one_partitions_entries_is_kept_too() {
 #[test]
 fn a_log_without_its_salt_is_set_aside() {
     let disk = Disk::with_blocks(&[SMALL]);
-    fs::remove_file(disk.folder.log(0).join("salt")).unwrap();
+    fs::remove_file(disk.folder.log().join("salt")).unwrap();
     assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
     assert_eq!(disk.recovered_entries(), None);
 }
@@ -275,106 +264,15 @@ fn a_damaged_log_is_dropped_unless_it_is_the_only_one() {
 }
 
 #[test]
-fn damage_that_the_engine_would_stumble_over_is_set_aside() {
-    let alignment = |_| 62;
-    let last_entries = |len: usize| len - 100;
-    for position in [alignment, last_entries] {
-        let disk = Disk::in_files(&[SMALL, SMALL], 2);
-        flip_byte(&disk.log_file(), position(fs::read(disk.log_file()).unwrap().len()));
-        assert_eq!(disk.recovered_entries(), None);
-    }
-}
-
-#[test]
-fn a_log_is_healthy_after_a_power_cut_has_dropped_the_header_of_an_empty_file() {
-    let disk = Disk::with_blocks(&[SMALL; 3]);
-    let paths = fs::read_dir(disk.folder.log(0)).unwrap().map(|entry| entry.unwrap().path());
-    let rewrites: Vec<_> = paths.filter(|path| path.extension().is_some_and(|it| it == "rewrite")).collect();
-    assert_eq!(rewrites.len(), 1);
-    fs::write(&rewrites[0], []).unwrap();
-
-    // The engine gives that file a header of an older kind, and a purge then copies records after it.
-    let config =
-        raft_engine::Config { dir: disk.folder.log(0).to_string_lossy().into(), ..Default::default() };
-    let engine = engine_flaws::watch(&disk.folder.log(0), || raft_engine::Engine::open(config)).unwrap();
-    engine.purge_manager().must_rewrite_append_queue(None, None);
-    drop(engine);
-    let log = Log::open(disk.folder.log(0)).unwrap();
-    assert_eq!(log.read(WORK, 1..2, usize::MAX).unwrap().len(), 1);
-}
-
-#[test]
-fn a_log_opens_as_soon_as_another_process_has_let_go_of_its_lock() {
-    let disk = Disk::with_blocks(&[SMALL; 3]);
-    let lock = fs::File::open(disk.folder.log(0).join(engine_flaws::LOCK)).unwrap();
-    lock.lock().unwrap();
-    let inode = format!(":{} ", lock.metadata().unwrap().ino());
-    let is_awaited = || {
-        let locks = fs::read_to_string("/proc/locks").unwrap();
-        locks.lines().any(|line| line.contains("->") && line.contains(&inode))
-    };
-    let folder = disk.folder.log(0);
-    let opening = std::thread::spawn(|| Log::open(folder));
-    while !opening.is_finished() && !is_awaited() {
-        std::thread::sleep(Duration::from_millis(1));
-    }
-    drop(lock);
-    assert_eq!(opening.join().unwrap().unwrap().read(WORK, 1..2, usize::MAX).unwrap().len(), 1);
-}
-
-/// The copies are the only ones, and no later write is in their file.
-#[test]
-fn damage_to_what_a_purge_has_copied_is_never_taken_for_a_torn_tail() {
-    let harms: [fn(&std::path::Path, usize); 5] = [
-        |file, block| flip_byte(file, block),
-        |file, _| flip_byte(file, HEADER_BYTES + 15),
-        |file, _| flip_byte(file, 0),
-        |file, _| fs::File::options().write(true).open(file).unwrap().set_len(HEADER_BYTES as u64).unwrap(),
-        |file, _| fs::remove_file(file).unwrap(),
-    ];
-    for harm in harms {
-        let (disk, file, block) = Disk::with_copies();
-        harm(&file, block);
-        let bytes = fs::read(&file).ok();
-        for _restart in 0..2 {
-            assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
-            assert!(fs::read(&file).ok() == bytes);
-        }
-        assert_eq!(disk.recovered_entries(), None);
-    }
-}
-
-#[test]
-fn the_torn_copies_of_a_purge_that_never_ended_are_cut_off() {
-    let (disk, file, block) = Disk::with_copies();
-    let mut bytes = fs::read(&file).unwrap();
-    bytes.extend_from_within(HEADER_BYTES..block);
-    fs::write(&file, bytes).unwrap();
-    assert_eq!(disk.recovered_entries().unwrap(), disk.entries);
-}
-
-fn recover_even_if_it_takes_two_starts(disk: &Disk) -> (ReplicaThreadDisk, Start) {
-    static HOOK: Once = Once::new();
-    HOOK.call_once(|| {
-        let report = panic::take_hook();
-        panic::set_hook(Box::new(move |panic| {
-            report(panic);
-            explain_panic(panic);
-        }));
-    });
-    panic::catch_unwind(AssertUnwindSafe(|| disk.recover(3))).unwrap_or_else(|_| disk.recover(3)).unwrap()
-}
-
-#[test]
 fn a_log_with_a_hole_is_set_aside() {
     let disk = Disk::in_files(&[SMALL, SMALL, SMALL], 3);
-    let middle = fs::File::options().write(true).open(&files(&disk.folder.log(0), ".raftlog")[1]).unwrap();
-    middle.set_len(HEADER_BYTES as u64).unwrap();
-    assert!(matches!(recover_even_if_it_takes_two_starts(&disk).1, Start { log: None, .. }));
+    fs::remove_file(&files(&disk.folder.log(), ".raftlog")[2]).unwrap();
+    assert!(matches!(disk.recover(1), Err(StoreError::LastCopy { .. })));
+    assert_eq!(disk.recovered_entries(), None);
 }
 
 /// The state of a log that holds the entries after `base`, up to `last`.
-fn holding(base: u64, last: u64) -> LogState {
+pub fn holding(base: u64, last: u64) -> LogState {
     let mut state = serde_json::to_value(LogState::default()).unwrap();
     (state["base"]["index"], state["last"]) = (base.into(), last.into());
     serde_json::from_value(state).unwrap()
@@ -388,30 +286,12 @@ pub fn append(log: &Log, base: u64, indexes: std::ops::Range<u64>) {
     log.append(&[write], |_| unreachable!()).unwrap();
 }
 
-#[test]
-fn old_copies_that_a_start_brings_back_leave_no_hole() {
-    let disk = Disk::bootstrapped(WORK);
-    let log = Log::open(disk.folder.log(0)).unwrap();
-    append(&log, 0, 1..4);
-    log.move_to_new_files().unwrap();
-    append(&log, 0, 4..7);
-    append(&log, 6, 7..7);
-    // Another partition fills files, until a purge has freed the one with that deletion.
-    let with_deletion = files(&disk.folder.log(0), ".raftlog").pop().unwrap();
-    for index in 1.. {
-        let body = vec![0; 4 << 20].into();
-        let (entries, state) =
-            (vec![Entry { index, term: 0, body, blobs: Default::default() }], holding(index - 1, index));
-        let write = Write { number: 0, partition: PartitionId(1), clear: false, entries, state };
-        log.append(&[write], |_| unreachable!()).and_then(|()| log.purge()).unwrap();
-        if !with_deletion.exists() {
-            break;
-        }
-        assert!(index < 50, "it is never freed");
-    }
-    drop(log);
-    append(&Log::open(disk.folder.log(0)).unwrap(), 6, 7..9);
-    assert_eq!(Log::open(disk.folder.log(0)).unwrap().read(WORK, 7..9, 1 << 20).unwrap().len(), 2);
+/// Another partition logs as much as a file takes, and drops it.
+pub fn fill_a_file(log: &Log) {
+    let entries =
+        vec![Entry { index: 1, term: 0, body: Default::default(), blobs: vec![1; 16 << 20].into() }];
+    let write = Write { number: 0, partition: PartitionId(9), clear: false, entries, state: holding(0, 1) };
+    log.append(&[write], |_| None).and_then(|()| log.forget(&[PartitionId(9)])).unwrap();
 }
 
 #[test]
@@ -422,7 +302,7 @@ fn an_entry_that_came_with_zeros_for_released_bytes_may_be_mended_without_harmin
     let with_zeros = |entry: &Entry| Entry { blobs: vec![0; entry.blobs.len()].into(), ..entry.clone() };
     let entries = disk.entries.iter().map(with_zeros).collect();
     let write = Write { number: 0, partition: WORK, clear: false, entries, state: log.clone().unwrap() };
-    opened.log.append(&[write], |_| blob_log).unwrap();
+    opened.store.append(&[write]).unwrap();
     blob_log.write(disk.spans()[0].address, &content(0, LARGE)).unwrap();
     drop(opened);
 
@@ -449,11 +329,9 @@ fn a_committed_entry_with_a_damaged_blob_is_left_to_the_refill_and_sent_to_nobod
 
 #[test]
 fn a_move_to_new_files_that_meets_damage_fails_and_works_once_that_entry_is_dropped() {
-    let (disk, file, block) = Disk::with_copies();
-    let log = Log::open(disk.folder.log(0)).unwrap();
-    let mut bytes = fs::read(&file).unwrap();
-    bytes[block] ^= 1;
-    fs::write(&file, bytes).unwrap();
+    let disk = Disk::with_blocks(&[SMALL; 3]);
+    let log = Log::open(disk.folder.log()).unwrap();
+    flip_byte(&disk.log_file(), disk.position_of(2));
     assert!(log.move_to_new_files().unwrap_err().is_damage());
 
     let last = disk.entries.last().unwrap().index;
@@ -461,7 +339,7 @@ fn a_move_to_new_files_that_meets_damage_fails_and_works_once_that_entry_is_drop
     log.move_to_new_files().unwrap();
     drop(log);
     assert_eq!(
-        Log::open(disk.folder.log(0)).unwrap().read(WORK, last + 1..last + 3, 1 << 20).unwrap().len(),
+        Log::open(disk.folder.log()).unwrap().read(WORK, last + 1..last + 3, 1 << 20).unwrap().len(),
         2
     );
 }
@@ -469,7 +347,7 @@ fn a_move_to_new_files_that_meets_damage_fails_and_works_once_that_entry_is_drop
 #[test]
 fn entries_that_keep_moving_are_not_taken_for_damaged() {
     let disk = Disk::bootstrapped(WORK);
-    let log = Log::open(disk.folder.log(0)).unwrap();
+    let log = Log::open(disk.folder.log()).unwrap();
     let entry = |index| Entry { index, term: 0, body: Default::default(), blobs: vec![0; 2 << 10].into() };
     let (entries, state) = ((1..4000).map(entry).collect(), holding(0, 3999));
     log.append(&[Write { number: 0, partition: WORK, clear: false, entries, state }], |_| unreachable!())

@@ -1,0 +1,121 @@
+//! The two threads that a store has for its log.
+//!
+//! - The *writer* takes every write that has gathered during its last sync, from all replica threads, and syncs them as
+//!   one. This is group commit (DeWitt et al., 1984).
+//! - The *sweeper* frees old files of the log and dead shared blobs, and syncs blob logs a little at a time.
+
+use crate::disk::StoreDisk;
+use crate::error::Result;
+use crate::node::{DiskWork, Handed, Input, Node, Port};
+use crate::tidy;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
+use std::{mem, thread};
+use tablestack_replica::Entry;
+use tablestack_wire::cluster::Resource;
+
+/// A batch takes no more writes once it is this large.
+const BATCH_BYTES: usize = 16 << 20;
+/// A blob log is synced once this much is unsynced, so that no checkpoint has a heap of it to write at once.
+const UNSYNCED_BLOB_LOG_BYTES: u64 = 2 << 20;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// A store is busy if its log has grown by so much in so many sweeps.
+const BUSY_GROWTH_BYTES: usize = 1 << 20;
+const SWEEPS_PER_ROUND: usize = 16;
+/// Dead shared blobs wait for their neighbours, which each partition releases at its own next checkpoint.
+const TIDY_AFTER: Duration = Duration::from_secs(3);
+const BUSY_TIDY_AFTER: Duration = Duration::from_secs(30);
+
+pub fn start(node: &Arc<Node>) -> Sender<Handed> {
+    let (writer, handed) = channel();
+    node.spawn("writer-0".into(), move |node| write(node, handed));
+    node.spawn("sweeper".into(), |node| sweep(node));
+    writer
+}
+
+fn write(node: &Node, handed: Receiver<Handed>) -> Result<()> {
+    let (mut writes, mut saves, mut last_numbers) = (Vec::new(), Vec::new(), BTreeMap::new());
+    for first in tidy::between(&handed) {
+        let mut bytes = 0;
+        for Handed { replica_thread, work, saver } in [first].into_iter().chain(handed.try_iter()) {
+            let disk = node.replica_threads[replica_thread].disk.wait();
+            for item in work {
+                match item {
+                    DiskWork::Write(write) => {
+                        let size = write.entries.iter().map(Entry::size).sum::<usize>();
+                        disk.partitions[&write.partition]
+                            .logged_bytes
+                            .fetch_add(size as u64, Ordering::Relaxed);
+                        bytes += size;
+                        last_numbers.insert(replica_thread, write.number);
+                        writes.push(write);
+                    }
+                    DiskWork::Save(save) => saves.push((saver.clone(), save)),
+                }
+            }
+            if bytes >= BATCH_BYTES {
+                break;
+            }
+        }
+        let began = Instant::now();
+        if !writes.is_empty() {
+            node.disk.append(&writes)?;
+        }
+        let took = began.elapsed();
+        for (replica_thread, number) in mem::take(&mut last_numbers) {
+            let port = &node.replica_threads[replica_thread];
+            port.inbox.push(Input::Written(number));
+            port.syncs.lock().record(took);
+        }
+        writes.clear();
+        saves.drain(..).for_each(|(saver, save)| drop(saver.send(save)));
+    }
+    Ok(())
+}
+
+fn sweep(node: &Node) -> Result<()> {
+    // A thread that is starting may yet find damage, and want the files as they are.
+    node.replica_threads.iter().for_each(|port| _ = port.disk.wait());
+    let (disk, mut is_busy) = (&node.disk, false);
+    loop {
+        let before = disk.log.written_bytes();
+        for _ in 0..SWEEPS_PER_ROUND {
+            let (began, is_short) = (Instant::now(), *node.short_of.lock() == Some(Resource::Disk));
+            let mut due = disk.blob_logs.values().filter(|it| it.unsynced_bytes() >= UNSYNCED_BLOB_LOG_BYTES);
+            due.try_for_each(|blob_log| blob_log.sync())?;
+            if is_busy && !is_short {
+                purge(disk, &node.replica_threads, false)?;
+            }
+            let waited = match (is_short, is_busy) {
+                (true, _) => Duration::ZERO,
+                (false, false) => TIDY_AFTER,
+                (false, true) => BUSY_TIDY_AFTER,
+            };
+            while disk.shared_blobs.tidy(waited)? && began.elapsed() < SWEEP_INTERVAL {}
+            thread::sleep(SWEEP_INTERVAL.saturating_sub(began.elapsed()));
+        }
+        is_busy = disk.log.written_bytes() >= before + BUSY_GROWTH_BYTES;
+        if !is_busy || *node.short_of.lock() == Some(Resource::Disk) {
+            purge(disk, &node.replica_threads, true)?;
+        }
+        tidy::if_due();
+    }
+}
+
+pub(super) fn purge(disk: &StoreDisk, ports: &[Port], thrifty: bool) -> Result<()> {
+    match disk.log.purge(thrifty) {
+        // The log grows until that entry is dropped.
+        Err(error) if error.is_damage() => {
+            tracing::error!("{error}; new checkpoints will take its place");
+            for port in ports {
+                port.disk.wait().partitions.keys().for_each(|&id| port.inbox.push(Input::LogDamaged(id)));
+            }
+            ports[0].suspicions.raise_for_log();
+            Ok(())
+        }
+        purged => purged,
+    }
+}
