@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tablestack_driver::Driver;
 use tablestack_wire::content::has_checksum;
-use tablestack_wire::holders::Identity;
+use tablestack_wire::holders::{Identity, Owners};
 use tablestack_wire::limits::BLOCK_ALIGNMENT;
 use tablestack_wire::volumes::{Span, VolumeId};
 use tablestack_wire::{HolderId, Name, PartitionId, Refusal};
@@ -51,8 +51,7 @@ pub struct Holder {
     pub(crate) disk: Arc<dyn Disk>,
     /// Every volume that has a file here, or is to get one.
     pub(crate) volumes: Mutex<BTreeMap<VolumeId, Arc<Held>>>,
-    /// Each is held from a question to that owner until its answer has been carried out.
-    owners: Mutex<BTreeMap<PartitionId, Arc<tokio::sync::Mutex<()>>>>,
+    owners: Mutex<BTreeMap<PartitionId, Arc<Owner>>>,
     pub(crate) chores: Chores,
     /// It is there while the holder [runs](Holder::run).
     pub(crate) driver: Mutex<Option<Driver>>,
@@ -74,6 +73,16 @@ pub struct Holder {
     pub(crate) tenure: watch::Sender<Tenure>,
     /// Whether the last heartbeat found the cluster closed for a restore.
     pub(crate) is_restoring: AtomicBool,
+}
+
+#[derive(Default)]
+pub(crate) struct Owner {
+    /// It is held from a question to the owner until its answer has been carried out.
+    pub turn: tokio::sync::Mutex<()>,
+    /// The owner may have something to say.
+    pub news: Notify,
+    /// A writer has made a file under the owner's name.
+    pub new_file: Notify,
 }
 
 /// Calls a function when it is dropped.
@@ -143,11 +152,19 @@ impl Holder {
         self.volumes.lock().get(&volume).cloned()
     }
 
-    pub(crate) fn held_or(&self, volume: VolumeId, new: fn() -> Held) -> Arc<Held> {
+    pub(crate) fn held_or(&self, volume: VolumeId, new: impl FnOnce() -> Held) -> Arc<Held> {
         self.volumes.lock().entry(volume).or_insert_with(|| new().into()).clone()
     }
 
-    pub(crate) fn turn_to_ask(&self, owner: PartitionId) -> Arc<tokio::sync::Mutex<()>> {
+    pub(crate) fn note_news(&self, news: Owners) {
+        self.owners
+            .lock()
+            .iter()
+            .filter(|&(&id, _)| news.contains(id))
+            .for_each(|(_, it)| it.news.notify_one());
+    }
+
+    pub(crate) fn owner(&self, owner: PartitionId) -> Arc<Owner> {
         self.owners.lock().entry(owner).or_default().clone()
     }
 

@@ -45,7 +45,10 @@ impl Holder {
     async fn put(&self, volume: VolumeId, blocks: Vec<BlockAt>) -> Result<(), Refusal> {
         ensure(!blocks.is_empty(), VolumeMisuse::BadSpan)?;
         let spans = blocks.iter().map(check).collect::<Result<Vec<_>, _>>()?;
-        let held = self.held_or(volume, Held::writable);
+        let held = self.held_or(volume, || {
+            self.owner(volume.owner).new_file.notify_one();
+            Held::writable()
+        });
         let mut pairs = spans.iter().zip(blocks);
         let taken =
             held.with_writes(|writes| pairs.try_for_each(|(&span, block)| writes.take(span, block.bytes)))?;

@@ -17,15 +17,15 @@ use tablestack_wire::limits::{PAGE_ROWS, REVIEW_FILES};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::volumes::{Site, Span, VolumeId};
 use tablestack_wire::{PartitionId, Refusal};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 /// The files that one review lists, unless the holder is in a hurry.
 const PAGE_FILES: usize = 128;
-/// The rest between two reviews doubles while an owner has no news. A cluster has few stores, and may have thousands of
-/// other holders, so those rest longer.
-const SHORTEST_REST: Duration = Duration::from_millis(250);
-const LONGEST_REST_IN_STORE: Duration = Duration::from_secs(1);
-const LONGEST_REST: Duration = Duration::from_secs(4);
+/// Two reviews of one owner are this far apart, unless the holder is in a hurry.
+const SHORTEST_REST: Duration = Duration::from_secs(1);
+/// A holder asks an owner again after this long, while some file has no verdict that is carried out in full. Otherwise it
+/// waits for news, and asks just one of the owners unprompted in that time.
+const REST: Duration = Duration::from_secs(6);
 
 /// How long a file outlasts a restore that has taken back its volume.
 const UNKNOWN_KEPT: Duration = Duration::from_secs(24 * 3600);
@@ -90,19 +90,35 @@ impl Holder {
         progress: &mut Progress,
         is_done: fn(&Progress) -> bool,
     ) {
-        let longest = if self.id.store().is_some() { LONGEST_REST_IN_STORE } else { LONGEST_REST };
-        let mut rest = SHORTEST_REST;
+        let (signals, idle) = (self.owner(owner), REST * owners(driver).len().max(1) as u32);
         while !is_done(progress) {
-            match self.review_page(driver, owner, progress).await {
+            let longest = match self.review_page(driver, owner, progress).await {
                 Ok(reviewed) if reviewed.has_more || progress.hurried_passes > 0 => continue,
                 Ok(_) if is_done(progress) => return,
-                Ok(reviewed) if !reviewed.verdicts.is_empty() => rest = (rest / 2).max(longest / 2),
-                Ok(_) => rest = longest.min(2 * rest),
-                Err(error) => tracing::debug!("cannot review the volumes of partition {owner}: {error}"),
-            }
+                Ok(_) if self.awaits_verdict(owner) => REST,
+                Ok(_) => idle,
+                Err(error) => {
+                    tracing::debug!("cannot review the volumes of partition {owner}: {error}");
+                    sleep(SHORTEST_REST / 4).await;
+                    continue;
+                }
+            };
             // The jitter keeps the holders, and one holder's owners, out of step.
-            sleep(rest.mul_f64(0.75 + (driver.random() % 256) as f64 / 1024.0)).await;
+            let due = Instant::now() + longest.mul_f64(0.5 + (driver.random() % 256) as f64 / 512.0);
+            sleep(SHORTEST_REST).await;
+            tokio::select! {
+                biased;
+                () = signals.news.notified() => {}
+                () = sleep_until(due) => {}
+                () = async { signals.new_file.notified().await; sleep(REST).await } => {}
+            }
         }
+    }
+
+    fn awaits_verdict(&self, owner: PartitionId) -> bool {
+        let volumes = self.volumes.lock();
+        let files = volumes.range(VolumeId { owner, serial: 0, lock: 0 }..);
+        files.take_while(|(volume, _)| volume.owner == owner).any(|(_, held)| held.state.lock().revision == 0)
     }
 
     async fn review_page(
@@ -171,13 +187,14 @@ impl Holder {
         review: Review,
         is_first: bool,
     ) -> Result<Reviewed> {
-        let turn = self.turn_to_ask(owner).lock_owned().await;
+        let signals = self.owner(owner);
+        let turn = signals.turn.lock().await;
         let reviewed = driver.read(owner, review).await?;
         let mut findings = Vec::new();
         for (volume, verdict) in &reviewed.verdicts {
             match self.carry_out(*volume, verdict, is_first).await {
                 Ok(finding) => findings.extend(finding.map(|finding| (*volume, finding))),
-                // The volume keeps its old revision, so the verdict comes again with its page.
+                // The volume is left without a revision, so the verdict comes again with its page.
                 Err(refusal) => tracing::warn!("cannot free the dead parts of volume {volume}: {refusal}"),
             }
         }
@@ -211,9 +228,12 @@ impl Holder {
         is_first: bool,
     ) -> Result<Option<Finding>, Refusal> {
         let held = self.held(volume);
-        if let Some(held) = held.as_ref().filter(|_| *verdict != Verdict::Unknown) {
+        if let Some(held) = &held {
             let mut state = held.state.lock();
-            (state.is_unvouched, state.unknown_since) = (false, None);
+            state.revision = 0;
+            if *verdict != Verdict::Unknown {
+                (state.is_unvouched, state.unknown_since) = (false, None);
+            }
         }
         match (verdict, held) {
             (Verdict::Closed(listing), _) => self.sweep(volume, listing).await,

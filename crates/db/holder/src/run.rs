@@ -4,9 +4,9 @@ use crate::holder::{Finally, Holder};
 use crate::tenure::Claim;
 use std::io;
 use std::time::Duration;
-use tablestack_driver::{Driver, Error};
+use tablestack_driver::{Driver, Envelope, Error};
 use tablestack_wire::cluster::StoreState;
-use tablestack_wire::holders::{Heartbeat, HolderRefusal, Life};
+use tablestack_wire::holders::{Heartbeat, HolderRefusal, Life, Owners};
 use tablestack_wire::limits::{BEAT, BLOCK_BYTES, TICK};
 use tablestack_wire::{PartitionId, Refusal};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -63,14 +63,20 @@ impl Holder {
     async fn keep_beating(&self, driver: &Driver) -> Refusal {
         // A heartbeat that has waited long is out of date.
         let driver = driver.with_timeout(2 * BEAT);
+        let (mut bulletin, mut can_wait) = (0, false);
         loop {
             let began = Instant::now();
             // A holder whose disk hangs falls silent, so that it gets no volume and is replaced in the end.
-            let beat = if self.disk_hangs() { None } else { self.heartbeat().await };
+            let beat = if self.disk_hangs() { None } else { self.heartbeat(bulletin).await };
             let outcome = match beat {
-                Some(beat) => driver.call(PartitionId::MAP, beat).await,
+                Some(beat) => {
+                    driver.send(PartitionId::MAP, beat, Envelope { can_wait, ..Envelope::default() }).await
+                }
                 None => Err(Refusal::Busy.into()),
             };
+            // While the map partition is down, the holder asks all the owners unprompted.
+            self.note_news(outcome.as_ref().map_or(Owners::ALL, |standing| standing.news));
+            bulletin = outcome.as_ref().map_or(bulletin, |standing| standing.bulletin);
             if let Ok(standing) = outcome
                 && standing.state != StoreState::Removed
             {
@@ -97,7 +103,7 @@ impl Holder {
                     self.is_restoring.store(standing.is_restoring, std::sync::atomic::Ordering::Relaxed);
                     let version = standing.map_version;
                     self.map_version.send_if_modified(|known| std::mem::replace(known, version) != version);
-                    let _ = timeout_at(began + BEAT, self.urgent.notified()).await;
+                    can_wait = timeout_at(began + BEAT, self.urgent.notified()).await.is_err();
                 }
                 // A store finds out for itself that it is no longer wanted.
                 Err(Error::Refused(refusal)) if self.id.store().is_none() && is_final(&refusal) => {
@@ -108,7 +114,7 @@ impl Holder {
         }
     }
 
-    async fn heartbeat(&self) -> Option<Heartbeat> {
+    async fn heartbeat(&self, bulletin: u64) -> Option<Heartbeat> {
         let (room, settings) = (self.disk.room().await.ok()?, self.settings.clone());
         let room_bytes = room.free.saturating_sub(self.reserve());
         Some(Heartbeat {
@@ -122,6 +128,7 @@ impl Holder {
             disk_bytes: room.size.saturating_sub(settings.reserve),
             room_bytes: if room_bytes < LEAST_ROOM { 0 } else { room_bytes },
             unchecked_bytes: self.unchecked_bytes(),
+            bulletin,
             dead_after_ticks: settings.dead_after.div_duration_f64(TICK).ceil() as u64,
         })
     }

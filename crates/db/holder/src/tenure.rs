@@ -74,7 +74,15 @@ mod tests {
     use tablestack_wire::cluster::StoreState;
 
     fn row(life: Life, heard_at: u64) -> Standing {
-        Standing { state: StoreState::Active, map_version: 0, life, heard_at, is_restoring: false }
+        Standing {
+            state: StoreState::Active,
+            map_version: 0,
+            news: Default::default(),
+            bulletin: 0,
+            life,
+            heard_at,
+            is_restoring: false,
+        }
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! What a holder says to the database, and what it is told.
 //!
 //! A *holder* is a process with a disk, which keeps copies of [volumes](crate::volumes). Every store contains one. A
-//! holder sends [`Heartbeat`]s to the map partition, and asks each owner in turn for a [`Review`]. It deletes only what
+//! holder sends [`Heartbeat`]s to the map partition, and asks the owners for a [`Review`]. It deletes only what
 //! a [`Verdict`] names, and it finishes deleting before it asks that owner again.
 //!
 //! A folder can be cloned, so several processes may have one identity. Only the one whose [`Life`] is in the holder's row
@@ -9,7 +9,7 @@
 
 use crate::cluster::{Health, StoreState};
 use crate::volumes::{self, Site, Span, VolumeId};
-use crate::{HolderId, Name, NodeId, refusals};
+use crate::{HolderId, Name, NodeId, PartitionId, refusals};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use tablestack_schema::Row;
@@ -48,6 +48,24 @@ pub struct Heartbeat {
     pub unchecked_bytes: u64,
     /// After so long a silence its volumes are copied elsewhere. A store's holder dies with the store instead.
     pub dead_after_ticks: u64,
+    /// The last [`Standing::bulletin`] that the holder has heard, or 0.
+    pub bulletin: u64,
+}
+
+/// A set of partitions. It may contain more than were put in.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owners(u128);
+
+impl Owners {
+    pub const ALL: Owners = Owners(u128::MAX);
+
+    pub fn with(self, owner: PartitionId) -> Owners {
+        Owners(self.0 | 1 << (owner.0 % 128))
+    }
+
+    pub fn contains(self, owner: PartitionId) -> bool {
+        self.with(owner) == self
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +77,10 @@ pub struct Standing {
     pub life: Life,
     /// The tick of that process's last heartbeat.
     pub heard_at: u64,
+    /// The owners that the holder should ask for a [`Review`], by their bulletins since the one that it named.
+    pub news: Owners,
+    /// The number of the latest bulletin.
+    pub bulletin: u64,
     /// The cluster is closed, and takes the blocks of a backup.
     pub is_restoring: bool,
 }

@@ -79,6 +79,7 @@ fn owner() -> Timed {
             disk_bytes: 1 << 40,
             room_bytes: 1 << 40,
             unchecked_bytes: 0,
+            bulletin: 0,
             dead_after_ticks: 3000,
         });
     }

@@ -70,6 +70,8 @@ impl Run<Builtin> for Heartbeat {
             state: txn.holders.standing(holder).0,
             map_version: txn.map().version,
             life: acting(txn),
+            bulletin: txn.holders.latest_bulletin(),
+            news: txn.holders.owners_with_news(holder, self.bulletin),
             heard_at: txn.holders.heartbeats.get(&holder).map_or(0, |heard| heard.at),
             is_restoring: txn.backups.is_closed,
         })

@@ -2,6 +2,7 @@
 
 mod admission;
 mod backup;
+mod bulletins;
 mod holders;
 mod inherited;
 mod references;
@@ -79,6 +80,7 @@ impl Service for Builtin {
         Stored::message::<SystemMessage>(),
         Stored::message::<backup::Release>(),
         Stored::message::<Reference>(),
+        Stored::message::<bulletins::Bulletin>(),
         Stored::message::<references::Scan>(),
         Stored::message::<inherited::Heirs>(),
     ];
@@ -101,6 +103,7 @@ impl Service for Builtin {
                 if balances {
                     volumes.balance(&policy, owners);
                 }
+                bulletins::on_tick(txn);
             }
             // Before the first election there is no history that could have been undone.
             Occasion::Elected { last_term: 1.. } => step::on_election(txn),

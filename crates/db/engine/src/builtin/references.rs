@@ -46,6 +46,8 @@ pub(super) fn on_phase(txn: &mut Txn, phase: Phase) {
             // Holders have seen the numbers of the lost time, and must look at all their files again.
             (volumes.issued, volumes.revision) = (repair.leap(volumes.issued), repair.leap(volumes.revision));
             volumes.forgotten_through = volumes.revision;
+            holders.bulletins_forgotten = repair.leap(holders.latest_bulletin());
+            holders.bulletins = Default::default();
             // Holders may have freed blocks in the lost time, so no upload from before may be linked.
             if !Bug::LinkAfterLoss.is_planted() {
                 content.uploads = Default::default();

@@ -30,7 +30,9 @@ impl Query<Builtin> for Review {
         system.holders.require_life(self.holder, self.life)?;
         let latest = system.volumes.revision;
         let mut verdicts = Verdicts { system, holder: self.holder, given: BTreeMap::new(), rows: 0 };
-        let has_feed = (system.volumes.forgotten_through..=latest).contains(&self.changed_after);
+        let forgotten = system.volumes.forgotten_changes.get(&self.holder).copied().unwrap_or(0);
+        let has_feed =
+            (forgotten.max(system.volumes.forgotten_through)..=latest).contains(&self.changed_after);
         let revision = if has_feed { verdicts.on_changes(self.changed_after) } else { latest };
         verdicts.rows = 0;
         let covered_below = verdicts.on_range(self);

@@ -9,7 +9,7 @@ use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::cluster::{Alert, ClusterMap, Health, Store, StoreState};
 use tablestack_wire::holders::{Holder, HolderRefusal, Life};
-use tablestack_wire::{HolderId, Name, Refusal, ensure};
+use tablestack_wire::{HolderId, Name, PartitionId, Refusal, ensure};
 
 /// So many holders are named in alerts.
 const ALERTS: usize = 16;
@@ -32,6 +32,11 @@ pub struct Holders {
     /// On partition 0: the holders that have acted under each credential.
     #[table(key(credential, holder))]
     pub(crate) holder_credentials: Tree<(u64, HolderId), ()>,
+    /// On partition 0: the holders whose volumes have lately changed, as each owner has said.
+    #[table(key(bulletin))]
+    pub(crate) bulletins: Tree<u64, Posted>,
+    /// On partition 0: the number of the latest bulletin that it has forgotten.
+    pub(crate) bulletins_forgotten: u64,
     /// On partition 0: the room that large uploads have reserved.
     #[table(key(reservation))]
     pub reservations: Tree<u64, Reservation>,
@@ -65,6 +70,16 @@ pub(crate) struct Heard {
     pub seat: u64,
     /// The number of its credential, or 0 for a store's.
     pub credential: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, Row)]
+pub(crate) struct Posted {
+    /// When it arrived.
+    pub tick: u64,
+    /// The partition that sent it.
+    pub owner: PartitionId,
+    /// The last 16 bits of each holder's id.
+    pub tags: Vec<u16>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]

@@ -49,6 +49,9 @@ pub struct Volumes {
     /// The last minute's changes, from which holders learn what to look at.
     #[table(key(revision))]
     pub(crate) volume_changes: Tree<u64, Change>,
+    /// The latest forgotten change that concerned each holder.
+    #[table(key(holder), value(revision))]
+    pub(crate) forgotten_changes: Tree<HolderId, u64>,
     /// When to look whether an open volume has been touched.
     #[table(key(tick, serial))]
     volume_expiries: Tree<(u64, u64), ()>,
@@ -62,8 +65,10 @@ pub struct Volumes {
     pub(crate) issued: u64,
     /// The latest number that was given to a change or to a holding.
     pub(crate) revision: u64,
-    /// Changes up to this revision may be forgotten.
+    /// An unsafe recovery may have lost changes up to this revision.
     pub(crate) forgotten_through: u64,
+    /// Partition 0 has been told of the changes up to this revision.
+    pub(crate) posted_through: u64,
     /// The size of all live blocks.
     pub live_bytes: u64,
     /// The unsettled volume that is looked at next.
@@ -125,6 +130,8 @@ pub(crate) struct Change {
     pub lock: u64,
     /// The volume's holders, before and after.
     pub holders: Vec<HolderId>,
+    /// Whether they may have to act on it, as they need not when a volume opens.
+    pub is_news: bool,
 }
 
 impl Volume {

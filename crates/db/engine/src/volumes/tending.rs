@@ -222,8 +222,14 @@ impl Volumes {
     fn forget_changes(&mut self, ticks: u64) {
         let changes = self.volume_changes.iter().take(CHANGES_FORGOTTEN_A_TICK);
         if let Some(&(last, _)) = changes.take_while(|(_, it)| it.tick + CHANGES_KEPT_TICKS < ticks).last() {
+            for (revision, change) in self.volume_changes.iter().take_while(|(revision, _)| *revision <= last)
+            {
+                change
+                    .holders
+                    .iter()
+                    .for_each(|&holder| _ = self.forgotten_changes.insert(holder, *revision));
+            }
             self.volume_changes.drain_from(&0, |&revision| revision <= last, |_, _| {});
-            self.forgotten_through = self.forgotten_through.max(last);
         }
     }
 
@@ -277,8 +283,11 @@ impl Volumes {
             holders.push(holder);
         }
         self.revision += 1;
-        self.volume_changes
-            .insert(self.revision, Change { tick: policy.ticks, serial, lock: volume.lock, holders });
+        let is_news = !(before.is_open() && before.holdings.is_empty());
+        self.volume_changes.insert(
+            self.revision,
+            Change { tick: policy.ticks, serial, lock: volume.lock, holders, is_news },
+        );
         if is_gone {
             self.volumes.remove(&serial);
         } else {

@@ -33,6 +33,7 @@ pub fn beat(number: u128, zone: impl ToString) -> Heartbeat {
         room_bytes: 1 << 40,
         unchecked_bytes: 0,
         dead_after_ticks: DEAD_TICKS,
+        bulletin: 0,
     }
 }
 
