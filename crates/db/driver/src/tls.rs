@@ -97,7 +97,7 @@ impl Sink<Request> for Requests {
     }
 
     fn start_send(mut self: Pin<&mut Self>, request: Request) -> io::Result<()> {
-        self.idle.as_mut().ok_or(io::ErrorKind::BrokenPipe)?.push(&request).map_err(io::Error::other)
+        self.idle.as_mut().ok_or(io::ErrorKind::BrokenPipe)?.push_request(request).map_err(io::Error::other)
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {

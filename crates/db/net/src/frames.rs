@@ -2,15 +2,19 @@
 //!
 //! A store has thousands of connections, most of them quiet, so buffers are small unless they are in
 //! use. A length is only a claim: memory is taken as the bytes arrive.
+//!
+//! A frame that ends in a block is special, since copying blocks is much of a holder's work. It is received into a buffer
+//! of its own, in which the block begins on a page, so that the disk can take the block from there.
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::io;
 use std::time::Duration;
-use tablestack_wire::Stamp;
 use tablestack_wire::codec::{self, DecodeError};
-use tablestack_wire::frames::{Response, Tell};
-use tablestack_wire::limits::MAX_FRAME_BYTES;
+use tablestack_wire::frames::{Ask, Request, Response, Tell};
+use tablestack_wire::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES, MAX_FRAME_BYTES};
+use tablestack_wire::{Stamp, shared};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::time::Instant;
 
@@ -19,6 +23,10 @@ const HEADER_BYTES: usize = 8;
 const READ_BYTES: usize = 4 << 10;
 /// An empty buffer that is larger than this is given back.
 const IDLE_BYTES: usize = 64 << 10;
+/// The sizes of a block that is worth not copying. Each takes three bytes to encode.
+const BLOCK_SIZES: std::ops::RangeInclusive<usize> = 16 << 10..=BLOCK_BYTES;
+/// A frame has no more than this before its block.
+const BEFORE_BLOCK_BYTES: usize = 160;
 /// Progress is told whenever so much time has been spent waiting for the rest of frames.
 const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
@@ -63,6 +71,8 @@ pub struct FrameReader<R> {
     buffer: Vec<u8>,
     /// How much of the buffer has been handed out.
     consumed: usize,
+    /// Whether the buffer was made for the next frame alone.
+    is_for_block: bool,
     /// How long the rest of frames has been awaited since progress was last told, less the time in which none had begun. So
     /// a connection that is mostly idle tells none.
     untold: Duration,
@@ -78,6 +88,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             source,
             buffer: Vec::new(),
             consumed: 0,
+            is_for_block: false,
             untold: Duration::ZERO,
             awaited: Duration::ZERO,
             waiting_since: None,
@@ -90,11 +101,28 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     /// Waits for the next frame and decodes it. Cancelling this loses nothing.
     pub async fn receive<T: DeserializeOwned>(&mut self) -> Result<T, FrameError> {
-        codec::decode(self.receive_bytes().await?).map_err(FrameError::Undecodable)
+        self.receive_with(|frame| codec::decode(frame)).await?.map_err(FrameError::Undecodable)
+    }
+
+    /// Like [`receive`](Self::receive), with another way to decode.
+    pub async fn receive_with<T>(&mut self, decode: impl FnOnce(&[u8]) -> T) -> Result<T, FrameError> {
+        let (body, is_for_block) = self.next_body().await?;
+        if !is_for_block {
+            return Ok(decode(&self.buffer[body]));
+        }
+        let rest = self.buffer[body.end..].to_vec();
+        self.consumed = 0;
+        Ok(shared::with_frame(Bytes::from(std::mem::replace(&mut self.buffer, rest)).slice(body), decode))
     }
 
     /// Like [`receive`](Self::receive), but leaves the frame encoded.
     pub async fn receive_bytes(&mut self) -> Result<&[u8], FrameError> {
+        let (body, _) = self.next_body().await?;
+        Ok(&self.buffer[body])
+    }
+
+    /// Where the next frame's body is, and whether the buffer was made for it.
+    async fn next_body(&mut self) -> Result<(std::ops::Range<usize>, bool), FrameError> {
         loop {
             let unread = &self.buffer[self.consumed..];
             let (len, checksum) = header(unread).unwrap_or_default();
@@ -103,8 +131,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             }
             if unread.len() >= HEADER_BYTES + len {
                 self.consumed += HEADER_BYTES + len;
-                let body = &self.buffer[self.consumed - len..self.consumed];
-                return if codec::checksum(body) == checksum { Ok(body) } else { Err(FrameError::Damaged) };
+                let found = (self.consumed - len..self.consumed, std::mem::take(&mut self.is_for_block));
+                let is_intact = codec::checksum(&self.buffer[found.0.clone()]) == checksum;
+                return if is_intact { Ok(found) } else { Err(FrameError::Damaged) };
             }
             self.fill(HEADER_BYTES + len - unread.len()).await?;
         }
@@ -156,12 +185,26 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         self.consumed = 0;
     }
 
-    async fn fill(&mut self, missing: usize) -> Result<(), FrameError> {
+    fn make_room(&mut self, missing: usize) {
         self.buffer.drain(..self.consumed);
         self.consumed = 0;
         release_if_idle(&mut self.buffer);
         if self.buffer.capacity() - self.buffer.len() < missing.min(READ_BYTES) {
-            self.buffer.reserve_exact(missing.min(7 * self.buffer.len()) + READ_BYTES);
+            let Some(start) = start_of_block(&self.buffer) else {
+                return self.buffer.reserve_exact(missing.min(7 * self.buffer.len()) + READ_BYTES);
+            };
+            let page = BLOCK_ALIGNMENT as usize;
+            let mut own = Vec::<u8>::with_capacity(page + self.buffer.len() + missing);
+            own.resize(own.as_ptr().wrapping_add(start).align_offset(page), 0);
+            (self.consumed, self.is_for_block) = (own.len(), true);
+            own.extend_from_slice(&self.buffer);
+            self.buffer = own;
+        }
+    }
+
+    async fn fill(&mut self, missing: usize) -> Result<(), FrameError> {
+        if !self.is_for_block {
+            self.make_room(missing);
         }
         match self.source.read_buf(&mut self.buffer).await {
             Ok(0) => Err(FrameError::Closed),
@@ -180,6 +223,19 @@ fn header(bytes: &[u8]) -> Option<(usize, u32)> {
     Some((u32::from_le_bytes(*len) as usize, u32::from_le_bytes(*rest.first_chunk()?)))
 }
 
+/// Looks in a frame's beginning for the length of a string that ends with the frame. A wrong guess does no harm.
+fn start_of_block(frame: &[u8]) -> Option<usize> {
+    let end = HEADER_BYTES + header(frame)?.0;
+    (HEADER_BYTES + 3..frame.len().min(BEFORE_BLOCK_BYTES)).find(|&start| {
+        let len = end.saturating_sub(start);
+        BLOCK_SIZES.contains(&len) && frame[start - 3..start] == encoded_len(len)
+    })
+}
+
+fn encoded_len(len: usize) -> [u8; 3] {
+    [len as u8 | 0x80, (len >> 7) as u8 | 0x80, (len >> 14) as u8]
+}
+
 fn release_if_idle(buffer: &mut Vec<u8>) {
     if buffer.is_empty() && buffer.capacity() > IDLE_BYTES {
         *buffer = Vec::new();
@@ -191,11 +247,13 @@ fn release_if_idle(buffer: &mut Vec<u8>) {
 pub struct FrameWriter<W> {
     sink: W,
     buffer: Vec<u8>,
+    /// The end of the buffer's last frame.
+    block: Bytes,
 }
 
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     pub fn new(sink: W) -> Self {
-        FrameWriter { sink, buffer: Vec::new() }
+        FrameWriter { sink, buffer: Vec::new(), block: Bytes::new() }
     }
 
     pub(crate) fn into_sink(self) -> W {
@@ -204,12 +262,35 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 
     /// Adds a frame to the next [`flush`](Self::flush).
     pub fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), FrameError> {
+        self.buffer.extend_from_slice(&std::mem::take(&mut self.block));
         append_frame(value, &mut self.buffer)
+    }
+
+    /// Like [`push`](Self::push), but most of a block is sent from where it is.
+    pub fn push_request(&mut self, mut request: Request) -> Result<(), FrameError> {
+        let mut block = match &mut request.ask {
+            Ask::Put { blocks, .. } if blocks.len() == 1 && BLOCK_SIZES.contains(&blocks[0].bytes.len()) => {
+                std::mem::take(&mut blocks[0].bytes)
+            }
+            _ => return self.push(&request),
+        };
+        let start = self.pending();
+        self.push(&request)?;
+        // The frame now ends with the length of an empty block.
+        self.buffer.pop();
+        self.buffer.extend(encoded_len(block.len()));
+        let (header, head) = self.buffer[start..].split_at_mut(HEADER_BYTES);
+        header[..4].copy_from_slice(&((head.len() + block.len()) as u32).to_le_bytes());
+        header[4..].copy_from_slice(&codec::checksum_of_both(head, &block).to_le_bytes());
+        // The head alone would take a packet, and wake the holder for nothing.
+        self.buffer.extend_from_slice(&block.split_to(block.len().min(IDLE_BYTES)));
+        self.block = block;
+        Ok(())
     }
 
     /// How many bytes wait for a flush.
     pub fn pending(&self) -> usize {
-        self.buffer.len()
+        self.buffer.len() + self.block.len()
     }
 
     pub async fn flush(&mut self) -> Result<(), FrameError> {
@@ -225,6 +306,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     pub async fn send_encoded(&mut self, body: &[u8]) -> Result<(), FrameError> {
         let mut header = [0; HEADER_BYTES];
         write_header(&mut header, body);
+        self.buffer.extend_from_slice(&std::mem::take(&mut self.block));
         self.buffer.extend_from_slice(&header);
         self.send_framed(body).await
     }
@@ -234,7 +316,49 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         self.sink.write_all(&self.buffer).await?;
         self.buffer.clear();
         release_if_idle(&mut self.buffer);
+        self.sink.write_all(&std::mem::take(&mut self.block)).await?;
         self.sink.write_all(frames).await?;
         Ok(self.sink.flush().await?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn blocks_arrive_on_a_page_among_other_frames_however_the_bytes_trickle() {
+        use tablestack_wire::{HolderId, frames::BlockAt, volumes::Secret};
+        let put = |len: usize| {
+            let blocks = vec![BlockAt {
+                offset: 0,
+                checksum: 0,
+                bytes: (0..len).map(|at| (at % 251) as u8).collect(),
+            }];
+            let ask = Ask::Put {
+                holder: HolderId(u64::MAX),
+                volume: Default::default(),
+                secret: Secret(u128::MAX),
+                blocks,
+            };
+            Request { id: len as u64, stamp: Stamp::default(), ask }
+        };
+        let sizes = [BLOCK_BYTES, 5, 16_383, 16_384, 300_001, 300_001, 0, BLOCK_BYTES + 1, 70_000];
+        for at_a_time in [1000, 4096, 1 << 22] {
+            let (near, far) = tokio::io::duplex(at_a_time);
+            let (mut writer, mut reader) = (FrameWriter::new(near), FrameReader::new(far));
+            sizes.iter().for_each(|&len| writer.push_request(put(len)).unwrap());
+            let read = async {
+                for len in sizes {
+                    let request: Request = reader.receive().await.unwrap();
+                    assert!(codec::encode(&request) == codec::encode(&put(len)));
+                    let Ask::Put { blocks, .. } = request.ask else { unreachable!() };
+                    assert!(
+                        ![300_001, BLOCK_BYTES].contains(&len) || blocks[0].bytes.as_ptr().addr() % 4096 == 0
+                    );
+                }
+            };
+            tokio::join!(writer.flush(), read).0.unwrap();
+        }
     }
 }

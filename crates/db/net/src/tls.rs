@@ -29,6 +29,8 @@ const KEEPALIVE: Duration = Duration::from_secs(5);
 /// A connection ends when its bytes go unacknowledged for this long. Otherwise TCP's growing pauses
 /// between tries would keep it silent long after a cut had healed.
 const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
+/// A client encrypts so much for one system call, each of which may wake the other end.
+const SEND_BYTES: usize = 256 << 10;
 /// TLS reads 4 KiB at a time. A buffer beneath it saves most of those system calls.
 const SOCKET_BUFFER_BYTES: usize = 32 << 10;
 /// Thousands of clients may shake hands at once. A server chooses the strongest key exchange that is offered, so ours
@@ -241,7 +243,8 @@ impl Connector {
         service: Service,
     ) -> Result<Connection, ConnectError> {
         let connector = self.tls.with_alpn(service.protocols().map(|(_, name)| name).collect());
-        let stream = connector.connect(server_name(peer), prepare(socket)?).await?;
+        let mut stream = connector.connect(server_name(peer), prepare(socket)?).await?;
+        stream.get_mut().1.set_buffer_limit(Some(SEND_BYTES));
         let mut connection = establish(stream.into())?;
         connection.reader.receive::<Result<(), Refusal>>().await??;
         Ok(connection)

@@ -54,6 +54,7 @@ pub enum Ask {
 pub struct BlockAt {
     pub offset: u32,
     pub checksum: u32,
+    #[serde(deserialize_with = "crate::shared::bytes")]
     pub bytes: Bytes,
 }
 
@@ -67,6 +68,7 @@ pub struct Response {
 pub enum Tell {
     Answer {
         id: u64,
+        #[serde(deserialize_with = "crate::shared::answer")]
         answer: Answer,
     },
     /// News from a service, for a subscriber on this connection.

@@ -34,6 +34,7 @@ pub mod procedure;
 pub mod refusal;
 pub mod repair;
 pub mod roles;
+pub mod shared;
 pub mod streams;
 pub mod time;
 pub mod volumes;

@@ -168,6 +168,10 @@ fn directly(
 
 fn write_padded(file: &File, blocks: &[(u32, Bytes)]) -> io::Result<()> {
     let padded = |bytes: &Bytes| bytes.len().next_multiple_of(PAGE);
+    // A whole block arrives on whole pages of memory, and needs no copy.
+    let is_on_pages = |(_, bytes): &&(u32, Bytes)| (bytes.as_ptr().addr() | bytes.len()).is_multiple_of(PAGE);
+    let (ready, blocks): (Vec<_>, Vec<_>) = blocks.iter().partition(is_on_pages);
+    ready.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, (*offset).into()))?;
     let (all, largest) = blocks
         .iter()
         .fold((0, 0), |(all, largest), (_, bytes)| (all + padded(bytes), padded(bytes).max(largest)));

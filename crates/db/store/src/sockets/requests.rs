@@ -53,9 +53,12 @@ impl<'a> Requests<'a> {
                 self.outbox.send(&progress);
             }
         }
-        let frame = self.reader.receive_bytes().await?;
-        let request = codec::decode_at_most(frame, MAX_REQUEST_VALUES).map_err(FrameError::Undecodable)?;
-        request.ok_or(FrameError::TooLarge(frame.len()))
+        let decode = |frame: &[u8]| {
+            let request =
+                codec::decode_at_most(frame, MAX_REQUEST_VALUES).map_err(FrameError::Undecodable)?;
+            request.ok_or(FrameError::TooLarge(frame.len()))
+        };
+        self.reader.receive_with(decode).await?
     }
 
     async fn receive_large(&mut self, bytes: usize) -> Result<Arrival<'a>, FrameError> {
