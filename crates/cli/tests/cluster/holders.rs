@@ -224,3 +224,18 @@ fn a_clone_of_a_holders_folder_is_refused_while_the_first_runs_and_replaces_one_
     eventually("the first has ended", || !first.is_running());
     assert!(cluster.log(&had[0]).contains("on a copy of this folder") && cluster.get("/file") == bytes);
 }
+
+#[test]
+fn sql_fetches_the_bytes_of_just_the_blocks_that_it_is_asked_for() {
+    let (cluster, _) = with_file(&["--holders=3"]);
+    let large = noise(2, MIB + 100);
+    cluster.put("/large", &large);
+    cluster.put("/small", b"\0hi\xff");
+    let hex =
+        |bytes: &[u8]| bytes.iter().fold(String::from("\\x"), |text, byte| text + &format!("{byte:02x}"));
+    let fetched = cluster.csv("select bytes from blocks where path = '/large' order by block");
+    assert!(fetched == Vec::from_iter(large.chunks(MIB).map(hex)));
+    assert_eq!(cluster.csv("select count(*) from blocks where length(bytes) = 2 + 2 * size"), ["4"]);
+    cluster.kill(&["holder-1", "holder-2", "holder-3"]);
+    assert_eq!(cluster.csv("select bytes from blocks where size < 50 and bytes like '%ff'"), ["\\x006869ff"]);
+}

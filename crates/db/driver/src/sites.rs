@@ -58,7 +58,7 @@ impl Sites {
     }
 
     pub fn is_doubted(&self, holder: HolderId) -> bool {
-        self.doubted_at.get(&holder).is_some_and(|at| at.elapsed() < DOUBT)
+        self.doubted_at.get(&holder).is_some_and(|at| at.elapsed() < DOUBT) || self.is_shunned(holder)
     }
 
     pub fn note_cut(&mut self, holder: HolderId) {

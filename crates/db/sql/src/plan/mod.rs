@@ -7,6 +7,7 @@
 mod conditions;
 mod constants;
 mod dependent;
+mod fetch;
 mod ignorance;
 mod join_order;
 mod memory;

@@ -40,6 +40,7 @@ struct Arrange;
 impl PhysicalOptimizerRule for Arrange {
     fn optimize(&self, plan: Plan, _: &ConfigOptions) -> Result<Plan> {
         let plan = plan.transform_up(recursion::drop_repeats).data()?;
+        let plan = plan.transform_up(super::fetch::filter_first).data()?;
         connect(remote::push_down(plan.transform_up(announce_limit).data()?)?)
     }
 

@@ -1,5 +1,6 @@
 //! Views as DataFusion sees them, and the leaf of a plan, which reads one partition's snapshot.
 
+use super::fetch::{FETCHED, FetchExec};
 use super::memory;
 use crate::catalog::Catalog;
 use crate::snapshot::GlobalSnapshot;
@@ -78,8 +79,14 @@ impl TableProvider for Provider {
                 }
                 let columns = wanted.columns.clone();
                 let keys = wanted.keys.clone();
+                let snapshot = wanted.snapshot.clone();
+                let fetched = columns.iter().position(|&at| (shape.name, shape.columns[at].name) == FETCHED);
                 let reach = Reach::Planned(Arc::new(wanted), pieces);
-                Ok(Arc::new(ScanExec::new(self.view, columns, keys, limit, reach)))
+                let input = Arc::new(ScanExec::new(self.view, columns, keys, limit, reach));
+                Ok(match fetched {
+                    Some(column) => Arc::new(FetchExec { input, column, snapshot }),
+                    None => input,
+                })
             }
         }
     }

@@ -13,6 +13,7 @@ mod shape;
 mod source;
 pub mod transit;
 mod wanted;
+mod whereabouts;
 
 pub use declare::{Origin, View};
 pub use keys::Keys;
@@ -20,3 +21,4 @@ pub use scanned::{Opening, Reader, Scanned, Scanner};
 pub use shape::{Batches, Column, Kind, PUBLIC, SYS, Shape};
 pub use source::{Source, always, collect_in_portions};
 pub use wanted::{Piece, Size, Wanted, pieces};
+pub use whereabouts::Whereabouts;

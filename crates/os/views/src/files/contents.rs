@@ -13,7 +13,7 @@ use tablestack_protocol::content::{Content, Extent, Striped};
 use tablestack_protocol::files::Node;
 use tablestack_protocol::volumes::Place;
 use tablestack_protocol::{Inode, JobId, Name, PartitionId, TaskRef, UploadId};
-use tablestack_sql::view::{Piece, Size, Source, Wanted, collect_in_portions, pieces};
+use tablestack_sql::view::{Piece, Size, Source, Wanted, Whereabouts, collect_in_portions, pieces};
 use tablestack_sql::{Question, Result, view};
 
 view! {
@@ -78,6 +78,8 @@ view! {
         holders: Text = row.owner?.names_of_holders(row.place()?.1),
         /// For a large file: whether no holder has it.
         lost: Boolean = row.known.is_none() || row.place()?.1.has_lost(row.known?.1.address.offset) && !row.owner?.content.awaits_heirs(),
+        /// `\x` and hexadecimal digits, or null if it is lost. They are fetched only if selected, which fails if the file has since been deleted.
+        bytes: Text = row.whereabouts()?.text(),
     }
 }
 
@@ -175,7 +177,7 @@ struct Block<'a> {
 
 enum File<'a> {
     Small(Named<'a>),
-    Large(&'a Path),
+    Large(&'a Path, UploadId),
 }
 
 impl Block<'_> {
@@ -183,10 +185,17 @@ impl Block<'_> {
         self.owner?.place_of(self.known?.1)
     }
 
+    fn whereabouts(&self) -> Option<Whereabouts> {
+        let (number, extent) = self.known?;
+        let block = if let File::Large(_, upload) = self.file { Some((upload, number)) } else { None };
+        let is_lost = self.place().is_some_and(|(_, volume)| volume.has_lost(extent.address.offset));
+        (!is_lost).then_some(Whereabouts { inode: self.inode.0, partition: self.partition, extent, block })
+    }
+
     fn path(&self) -> Option<Cow<'_, str>> {
         match &self.file {
             File::Small(named) => named.path().into_text().map(Cow::from),
-            File::Large(path) => path.text().map(Cow::from),
+            File::Large(path, _) => path.text().map(Cow::from),
         }
     }
 }
@@ -224,7 +233,7 @@ fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
             let unknown = content.lost_uploads.contains(&upload).then_some(None);
             let block = move |known| Block {
                 inode,
-                file: File::Large(path),
+                file: File::Large(path, upload),
                 known,
                 partition,
                 owner: Some(&source.snapshot),

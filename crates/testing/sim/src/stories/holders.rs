@@ -3,11 +3,13 @@
 use super::{links, processes, tell_with, with_tcp};
 use crate::sim::Sim;
 use crate::unsafe_recovery::{DELIBERATION, recover};
+use crate::workers::Workers;
 use crate::workloads::path;
 use crate::{Climate, Scenario};
 use futures::{SinkExt, StreamExt};
 use std::time::Duration;
 use tablestack_client::files::{Unreadable, WriteOptions};
+use tablestack_client::submit::{Pace, submit};
 use tablestack_client::{Client, Result};
 use tablestack_protocol::cluster::StoreState;
 use tablestack_protocol::content::checksum;
@@ -211,4 +213,40 @@ fn a_holder_keeps_no_volume_whose_name_a_writer_has_invented() {
         sleep(REVIEWS).await;
         assert_eq!(size(), before);
     });
+}
+
+#[test]
+fn one_holder_of_ten_that_stutters_costs_a_job_little() {
+    const CHAINS: usize = 24;
+    let [calm, stuttering] = [false, true].map(|stutters| {
+        let mut took = Duration::ZERO;
+        let scenario = |scenario| Scenario { work_partitions: 4, ..with_holders(3, 10)(scenario) };
+        tell_with(scenario, async |sim, client| {
+            let _workers = Workers::start(sim);
+            let task = |number: usize| {
+                let earlier = Vec::from_iter(number.checked_sub(CHAINS).map(|it| format!("/d/{it}")));
+                let id = format!("/d/{number}");
+                let writes = [serde_json::json!({"path": id, "bytes": 100_000})];
+                let sim = serde_json::json!({"sleep_ms": 100, "reads": earlier, "writes": writes, "deletes": earlier});
+                format!("{}\n", serde_json::json!({"id": id, "group": format!("{}", number % CHAINS), "after": earlier, "sim": sim}))
+            };
+            let (file, began) = (String::from_iter((0..CHAINS * 80).map(task)), sim.now());
+            let job = submit(&client, "job", file.as_bytes(), Pace::default()).await.unwrap();
+            let stutter = async {
+                loop {
+                    sim.world().network.pause(Endpoint::Holder(1), Duration::from_millis(900));
+                    sleep(Duration::from_secs(1)).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                ended = client.jobs().wait(&job, |_| {}) => drop(ended.unwrap()),
+                () = stutter, if stutters => {}
+            }
+            took = sim.now() - began;
+            assert_eq!(client.jobs().get("job").await.unwrap().progress.done as usize, CHAINS * 80);
+        });
+        took
+    });
+    assert!(calm.div_duration_f64(stuttering) > 0.9, "{calm:?} against {stuttering:?}");
 }
