@@ -17,6 +17,8 @@ const byId = (id) => document.getElementById(id);
 let span = SPANS["5 min"];
 let trouble = { down: [], weak: [] };
 let misfit;
+/** Counting them takes the stores a while if they are many, so that is then done seldom. */
+let volumes = { dueAt: 0 };
 
 class Loop {
   answeredAt;
@@ -69,8 +71,10 @@ const map = new Loop([partitionsPanel], () => live.PARTITIONS, ([partitions]) =>
 
 const rest = new Loop(
   [...Object.values(otherPanels), failures.panel],
-  () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS, "commit"].join(";\n"),
-  ([[{ now }], activity, jobs, workers, events, failing, misfits]) => {
+  () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS,
+    ...(Date.now() < volumes.dueAt ? [] : [live.VOLUMES]), "commit"].join(";\n"),
+  ([[{ now }], activity, jobs, workers, events, failing, misfits, counted]) => {
+    if (counted?.length) volumes = { ...counted[0], dueAt: Date.now() + counted[0].volumes / 20 };
     [misfit] = misfits;
     live.drawActivity(activity, moment(now), span, workers);
     live.drawJobs(jobs, moment(now));
@@ -96,7 +100,9 @@ function judge() {
   if (map.isStale || rest.isStale) return ["weak", "stale", error?.message ?? "The cluster is slow to answer."];
   if (!map.answeredAt) return ["waiting", "connecting"];
   if (trouble.shortage) return ["down", "full", `${trouble.shortage}, so new work is refused. Remove jobs or files, or add stores.`];
+  if (volumes.lost > 0) return ["down", "files lost", `${volumes.lost} of ${volumes.volumes} volumes have blocks that no holder has; tablestack status names the files.`];
   if (trouble.weak.length) return ["weak", "degraded", `${name(trouble.weak)} an election under way, or a replica that is missing, down or catching up.`];
+  if (volumes.weak > 0) return ["weak", "degraded", `${volumes.weak} of ${volumes.volumes} volumes are under-protected. The tables volumes and holders say more.`];
   if (misfit) {
     const others = misfit.jobs > 1 ? ` The table misfits lists ${misfit.jobs} jobs with such tasks.` : "";
     return ["weak", "a task fits no worker", `Task ${misfit.task} of job ${misfit.job} waits for a worker that fits: ${misfit.reason}.${others}`];

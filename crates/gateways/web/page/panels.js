@@ -26,6 +26,9 @@ from jobs order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
 
 export const MISFITS = "select job, task, reason, count(*) over () as jobs from misfits order by job limit 1";
 
+export const VOLUMES = `select count(*) as volumes, count(*) filter (where under_protected) as weak, count(*) filter (where lost) as lost
+from volumes`;
+
 export const EVENTS = `select at, kind, subject, detail, partition_id
 from events where kind <> 'directory_spread' order by at desc limit 30`;
 
