@@ -13,7 +13,7 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, conjunction_opt, split_conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
-use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::filter::{FilterExec, FilterExecBuilder};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::{TryStreamExt, stream};
@@ -47,8 +47,10 @@ pub fn filter_first(plan: Plan) -> Result<Transformed<Plan>> {
             None => fetch.input.clone(),
         };
     // A filter would otherwise gather thousands of rows, each with megabytes.
-    let filter: Plan = Arc::new(filter.with_batch_size(1)?);
-    filter.with_new_children(vec![Arc::new(FetchExec { input, ..fetch.clone() })]).map(Transformed::yes)
+    let fetch = Arc::new(FetchExec { input, ..fetch.clone() });
+    Ok(Transformed::yes(Arc::new(
+        FilterExecBuilder::from(filter).with_input(fetch).with_batch_size(1).build()?,
+    )))
 }
 
 impl FetchExec {
@@ -57,7 +59,7 @@ impl FetchExec {
             return Ok(row);
         };
         let driver = self.snapshot.cluster.driver().await?;
-        let bytes: Result<_, Error> = Whereabouts::fetch(text, &driver).await;
+        let bytes: Result<_, Error> = Whereabouts::fetch(text, driver).await;
         let mut columns = row.columns().to_vec();
         columns[self.column] = Arc::new(StringArray::from(vec![bytes?]));
         Ok(RecordBatch::try_new(row.schema(), columns)?)

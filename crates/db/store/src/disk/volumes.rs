@@ -183,7 +183,7 @@ fn write_padded(file: &File, blocks: &[(u32, Bytes)]) -> io::Result<()> {
         buffer.extend_from_slice(bytes);
         buffer.resize(buffer.len() + padded(bytes) - bytes.len(), 0);
         let (end, len) = (*offset as usize + padded(bytes), buffer.len() - start);
-        if len >= WRITE_BYTES || blocks.get(position + 1).is_none_or(|&(next, _)| next as usize != end) {
+        if len >= WRITE_BYTES || blocks.get(position + 1).is_none_or(|&&(next, _)| next as usize != end) {
             file.write_all_at(&buffer[start..], (end - len) as u64)?;
             buffer.truncate(start);
         }
