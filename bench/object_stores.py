@@ -162,7 +162,13 @@ class SeaweedFS(System):
         self.spawn("weed", "master", *here, "-telemetry=false", "-peers=none", f"-mdir={self.folder}")
         for number, disk in enumerate(self.disks):
             (disk / "data").mkdir(exist_ok=True)
-            flags = [f"-port={8080 + number}", f"-dir={disk}/data", "-max=20", f"-master={self.MASTER}"]
+            flags = [
+                f"-port={8080 + number}",
+                f"-dir={disk}/data",
+                "-max=20",
+                "-fileSizeLimitMB=4096",
+                f"-master={self.MASTER}",
+            ]
             self.spawn("weed", "volume", *here, *flags)
         # The master refuses some calls until it has warmed up.
         time.sleep(25)

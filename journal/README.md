@@ -44,6 +44,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | --- | --- | --- |
 | [Owners of volumes](owners.md) | A log of changes and one rule for moves, at about 1 µs a block | reasoning; its cost is measured |
 | [How a holder keeps its files](holder-process.md) | Async code that the simulator runs, one lock for each volume, and mending apart from freeing | reasoning |
+| [Finishing the holders](holders-finished.md) | One holder for each credential, bulletins in place of polling, and blocks that are not copied | reasoning; measured |
 | [Checking the holders' protocol](checking-holders.md) | A model of its rules, and checks that look at the simulated disks | measured |
 | [Streams](streams.md) | Outboxes and numbered streams, so that no partition waits for another | reasoning |
 | [Borrowing names](borrowing-names.md) | A transaction borrows rows like cache lines, instead of two-phase commit | reasoning |

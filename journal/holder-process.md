@@ -57,5 +57,4 @@ But the three stores then take 1.8 cores. The likely cause is the reviews: each 
 
 ## Open
 
-- The stores' cost at rest grows with holders times owners. Owners could push their changes instead.
 - Rot in an open volume is mended only once that has closed.

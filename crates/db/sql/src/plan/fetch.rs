@@ -10,6 +10,7 @@ use datafusion::arrow::array::{AsArray, RecordBatch, StringArray};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::expressions::{CaseExpr, lit};
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{PhysicalExpr, conjunction_opt, split_conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
@@ -38,19 +39,29 @@ pub struct FetchExec {
 pub fn filter_first(plan: Plan) -> Result<Transformed<Plan>> {
     let Some(filter) = plan.downcast_ref::<FilterExec>() else { return Ok(Transformed::no(plan)) };
     let Some(fetch) = filter.input().downcast_ref::<FetchExec>() else { return Ok(Transformed::no(plan)) };
-    let is_early = |test: &&Arc<dyn PhysicalExpr>| {
-        !is_volatile(test) && collect_columns(test).iter().all(|column| column.index() != fetch.column)
+    let early =
+        split_conjunction(filter.predicate()).into_iter().filter_map(|it| early_part(it, fetch.column));
+    let input = match conjunction_opt(early) {
+        Some(early) => Arc::new(FilterExec::try_new(early, fetch.input.clone())?),
+        None => fetch.input.clone(),
     };
-    let input =
-        match conjunction_opt(split_conjunction(filter.predicate()).into_iter().filter(is_early).cloned()) {
-            Some(early) => Arc::new(FilterExec::try_new(early, fetch.input.clone())?),
-            None => fetch.input.clone(),
-        };
     // A filter would otherwise gather thousands of rows, each with megabytes.
     let fetch = Arc::new(FetchExec { input, ..fetch.clone() });
     Ok(Transformed::yes(Arc::new(
         FilterExecBuilder::from(filter).with_input(fetch).with_batch_size(1).build()?,
     )))
+}
+
+/// A test that does without the fetched column, and that a row must pass to pass `test`.
+fn early_part(test: &Arc<dyn PhysicalExpr>, fetched: usize) -> Option<Arc<dyn PhysicalExpr>> {
+    let is_early = |test| !is_volatile(test) && collect_columns(test).iter().all(|it| it.index() != fetched);
+    if is_early(test) {
+        return Some(test.clone());
+    }
+    // Conditions that must be tested in order have become a `CASE`, each of whose arms turns rows away.
+    let arms = test.downcast_ref::<CaseExpr>().filter(|case| case.expr().is_none())?.when_then_expr().iter();
+    let guards = arms.take_while(|(when, then)| is_early(when) && then.eq(&lit(false))).cloned().collect();
+    Some(Arc::new(CaseExpr::try_new(None, guards, Some(lit(true))).ok()?))
 }
 
 impl FetchExec {
