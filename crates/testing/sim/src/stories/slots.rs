@@ -124,3 +124,26 @@ fn a_backlog_with_wide_tasks_keeps_nine_slots_in_ten_busy() {
     let busy = run(2, 2, 5000, line).busy;
     assert!(busy > 0.9, "{busy}");
 }
+
+#[test]
+fn short_tasks_of_any_partition_use_the_slots_that_long_wide_ones_leave_over() {
+    for priority in [0, 50] {
+        let shape = |scenario| Scenario { work_partitions: 16, workers: vec![(2, 8)], ..with_tcp(scenario) };
+        tell_with(shape, async |sim, client| {
+            let _workers = Workers::start(sim);
+            let start = async |name: &str, tasks: u32, slots: u32, priority: i8, sleep_ms: u32| {
+                let line = |id: u32| json!({"id": id.to_string(), "slots": slots, "priority": priority, "sim": {"sleep_ms": sleep_ms}});
+                let file = String::from_iter((0..tasks).map(|id| format!("{}\n", line(id))));
+                sleep(Duration::from_secs(2)).await;
+                submit(&client, name, file.as_bytes(), Pace::default()).await.unwrap()
+            };
+            start("wide", 200, 5, priority, 30_000).await;
+            // They need 2 s of the six slots that are left over.
+            let short = start("short", 120, 1, 0, 100).await;
+            let ended = client.jobs().wait(&short, |_| {}).await.unwrap();
+            let took = ended.finished_at.unwrap().since(ended.submitted_at);
+            println!("{took:?}");
+            assert!(took < Duration::from_secs(6), "{took:?} beside priority {priority}");
+        });
+    }
+}
