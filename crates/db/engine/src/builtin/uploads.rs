@@ -45,6 +45,6 @@ pub(super) fn review(txn: &mut Txn) {
     let idle = txn.content.uploads.iter().filter(|(_, row)| ticks - row.touched > UPLOAD_TICKS);
     for upload in idle.map(|&(upload, _)| upload).collect::<Vec<_>>() {
         txn.system.content.uploads.remove(&upload);
-        txn.send(txn.here(), &SystemMessage::FreeRest(upload));
+        txn.put_off(&SystemMessage::FreeRest(upload));
     }
 }

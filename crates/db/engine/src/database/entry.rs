@@ -6,7 +6,7 @@
 
 use super::Database;
 use super::phases::PhaseMessage;
-use crate::streams::{Fragment, Messages, RawMessage};
+use crate::streams::{Fragment, Messages, RawMessage, chores};
 use crate::{Header, Occasion, OrBroken, Sender, Translation, invariant};
 use tablestack_tables::Persist;
 use tablestack_wire::procedure::Subscriber;
@@ -15,6 +15,8 @@ use tablestack_wire::{Format, PartitionId};
 
 /// What one fragment costs of an entry's budget, in rows.
 const EFFORT_A_FRAGMENT: usize = 256;
+/// The same for a chore, besides the rows that it works through.
+const EFFORT_A_CHORE: usize = 2;
 /// The cache is warmed for so many messages at a time.
 const MESSAGES_A_GROUP: usize = 48;
 
@@ -76,7 +78,7 @@ impl Database {
     }
 
     fn close_entry(&mut self) -> Vec<(Subscriber, u64)> {
-        while self.repair.is_under_way() && self.deliver_own_batch() {}
+        while self.repair.is_under_way() && (self.deliver_own_batch() || self.do_chore()) {}
         if self.repair.is_under_way() {
             self.txn.system.repair.findings.rows += self.txn.effort as u64;
             self.tell(Occasion::FinishInRepair);
@@ -90,7 +92,7 @@ impl Database {
         }
         let now = self.now();
         self.txn.system.streams.pack(now);
-        self.txn.effort = 0;
+        (self.txn.effort, self.txn.paid_for) = (0, 0);
 
         let mut notices = std::mem::take(&mut self.txn.notices);
         notices.sort_unstable();
@@ -102,13 +104,38 @@ impl Database {
         if self.has_ticked() {
             self.tell(Occasion::Tick);
         }
-        self.tell(Occasion::Resume);
-        while self.deliver_own_batch() {
-            self.tell(Occasion::Resume);
+        self.resume();
+        // Chores have a budget of their own, so that a flood of other messages cannot starve them.
+        let is_flooded = !self.txn.has_budget();
+        self.txn.effort = 0;
+        while self.txn.effort < chores::ROWS_AN_ENTRY + self.txn.paid_for && self.do_chore() {
+            match is_flooded {
+                true => self.tell(Occasion::Resume),
+                false => self.resume(),
+            }
         }
         for service in self.application.services.iter().rev() {
             service.on(self.tables.as_mut(), &mut self.txn, Occasion::Finish);
         }
+    }
+
+    /// Lets the services go on with what has been woken, and with what they send to this partition.
+    fn resume(&mut self) {
+        self.tell(Occasion::Resume);
+        while self.deliver_own_batch() {
+            self.tell(Occasion::Resume);
+        }
+    }
+
+    /// Returns whether there was a chore, and the budget for it.
+    fn do_chore(&mut self) -> bool {
+        let may_go_on = self.txn.has_budget() && !self.is_throttled();
+        let Some(chore) = may_go_on.then(|| self.txn.system.streams.chores.pop()).flatten() else {
+            return false;
+        };
+        self.receive_batch(self.here(), &chore);
+        self.txn.spend(EFFORT_A_CHORE);
+        true
     }
 
     pub(super) fn tell(&mut self, occasion: Occasion) {

@@ -13,6 +13,7 @@
 //! A sender drops only batches that their receiver has committed. So a receiver that wants one of those has gone back in
 //! time, and its sender has not: the cluster is *out of step*, as after a restore from copies of different ages.
 
+pub mod chores;
 mod message;
 mod outbox;
 
@@ -46,6 +47,9 @@ pub struct Streams {
     #[since(12)]
     #[table(name = "skipped_streams", key(sender), value(next_batch))]
     pub(crate) skipped_from: Tree<PartitionId, u64>,
+    #[tables]
+    #[since(12)]
+    pub chores: chores::Chores,
     /// Whether the partition has found that it is out of step with others. It then serves nothing.
     pub out_of_step: bool,
     /// The last time at which it is known to have been in step with the map partition.
@@ -131,7 +135,7 @@ impl Streams {
 
     /// Whether every message that the partition has sent is known to have been handled.
     pub fn is_drained(&self) -> bool {
-        self.unsent.is_empty() && self.outboxes.values().all(Outbox::is_empty)
+        self.unsent.is_empty() && self.chores.is_empty() && self.outboxes.values().all(Outbox::is_empty)
     }
 
     /// Whether a partition has said lately that one of its stores is full.

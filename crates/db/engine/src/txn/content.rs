@@ -78,7 +78,7 @@ impl Txn {
             return;
         }
         if self.free_some_blocks(upload).0 == ROWS_A_STEP {
-            self.send(self.here(), &SystemMessage::FreeRest(upload));
+            self.put_off(&SystemMessage::FreeRest(upload));
         }
     }
 

@@ -42,6 +42,8 @@ pub struct Txn {
     pub(crate) notices: Vec<(Subscriber, u64)>,
     /// The rows that this entry's messages have worked through.
     pub(crate) effort: usize,
+    /// The rows of chores that this entry does beyond the usual.
+    pub(crate) paid_for: usize,
     /// Tracks the pages that this entry has unpacked.
     pub(crate) swelling: Swelling,
 }
@@ -104,6 +106,17 @@ impl Txn {
     #[inline]
     pub fn send(&mut self, to: PartitionId, message: &impl Message) {
         self.system.streams.send(to, message);
+    }
+
+    /// Sends this partition a message as a [chore](crate::streams::chores). It is handled once, in no particular order.
+    pub fn put_off(&mut self, message: &impl Message) {
+        let now = self.now();
+        self.system.streams.chores.push(now, message);
+    }
+
+    /// Has this entry do more chores, because it has made rows that will take so much effort to free.
+    pub fn pay_for_rows(&mut self, effort: usize) {
+        self.paid_for += effort;
     }
 
     /// Counts rows that a message has worked through against the entry's budget.

@@ -7,10 +7,9 @@ use crate::messages::FileMessage;
 use crate::tables::{Files, Key, in_directory};
 use std::sync::Arc;
 use tablestack_engine::Txn;
+use tablestack_engine::streams::chores::ROWS_A_CHORE;
 use tablestack_protocol::Inode;
 use tablestack_protocol::files::{Node, Spread};
-
-const NAMES_A_STEP: usize = 1024;
 
 /// Frees a node that no longer has a name.
 pub(crate) fn destroy(txn: &mut Txn, node: Node) {
@@ -40,17 +39,17 @@ impl Files {
             // wake the transactions that wait for them.
             self.touch_lock_requests_in(directory);
         }
-        txn.send(here, &FileMessage::ContinuePurge(directory));
+        txn.put_off(&FileMessage::ContinuePurge(directory));
     }
 
     pub(crate) fn continue_purge(&mut self, txn: &mut Txn, directory: Inode) {
         let first = Key::first_in(directory);
-        let nodes = self.names.remove_some(directory, NAMES_A_STEP);
+        let nodes = self.names.remove_some(directory, ROWS_A_CHORE);
         txn.spend(nodes.len());
         nodes.into_iter().for_each(|node| destroy(txn, node));
 
         if in_directory(self.names.entries(), &first).next().is_some() {
-            return txn.send(txn.here(), &FileMessage::ContinuePurge(directory));
+            return txn.put_off(&FileMessage::ContinuePurge(directory));
         }
         let lent_names: Vec<_> = in_directory(&self.lent, &first).map(|(key, _)| key.clone()).collect();
         for key in &lent_names {

@@ -8,6 +8,9 @@ use tablestack_engine::{Extension, OrBroken, Txn};
 use tablestack_protocol::Inode;
 use tablestack_protocol::files::Node;
 
+/// A file takes 2, with its bytes, and a directory takes this.
+const EFFORT_TO_FREE_A_NAME: usize = 4;
+
 /// A plan that can be applied, as long as nothing else has happened since it was made.
 #[derive(Default)]
 pub(crate) struct Changes {
@@ -93,6 +96,7 @@ pub(crate) struct Applied {
 impl Files {
     pub(crate) fn apply(&mut self, txn: &mut Txn, changes: Changes) -> Applied {
         let mut remote = false;
+        txn.pay_for_rows(EFFORT_TO_FREE_A_NAME * (changes.inodes_made - self.inodes_made) as usize);
         self.inodes_made = changes.inodes_made;
         for directory in changes.directories_made {
             self.visits.insert(directory, 0);

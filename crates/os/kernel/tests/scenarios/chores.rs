@@ -48,7 +48,8 @@ fn a_large_tree_is_freed_a_little_in_each_entry() {
 fn a_large_job_is_freed_a_little_in_each_entry() {
     let mut scenario = Scenario::new(1);
     scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false }).unwrap();
-    let task = |number: u32| NewTask { number, id: number.to_string().into(), slots: 1, spec: Spec::default() };
+    let task =
+        |number: u32| NewTask { number, id: number.to_string().into(), slots: 1, spec: Spec::default() };
     let tasks = (0..20_000).map(task).collect();
     scenario.call(HERE, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
     scenario.call(MAP, StopJob { job: JOB, flaw: None }).unwrap();

@@ -39,6 +39,8 @@ const WITHOUT_REFERENCES: &str = "\
     worker_health worker_names workers \
     moved_volumes probes waiting waits \
     backups backup_pins pinned_blobs pinned_uploads stalled_jobs \
+    backups backup_pins pinned_blobs pinned_uploads \
+    chore_numbers chores \
     heartbeats holder_rings holder_scans holder_totals holders holding_counts holdings lost_volumes \
     balancing_volumes bulletins forgotten_changes holder_credentials lost_uploads reservations \
     unsettled_volumes volume_announcements volume_blocks volume_changes volume_expiries volume_totals volumes \

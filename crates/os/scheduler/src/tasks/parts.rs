@@ -3,6 +3,7 @@
 use crate::messages::SchedulerMessage;
 use crate::tables::{EmptyPart, Failures, Part, PartMut, Scheduler};
 use std::collections::BTreeSet;
+use tablestack_engine::streams::chores::ROWS_A_CHORE;
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_jobs::{PartReport, Progressed};
 use tablestack_protocol::content::Content;
@@ -12,7 +13,8 @@ use tablestack_protocol::{JobId, PartitionId, TaskNumber, Time};
 use tablestack_tables::Shared;
 
 const ROWS_A_STEP: usize = 4096;
-const BAGS_A_STEP: usize = 256;
+/// A full bag has up to 256 messages.
+const BAGS_A_CHORE: usize = 4;
 const REPORT_EVERY_TICKS: u64 = 2;
 
 impl PartMut<'_> {
@@ -72,7 +74,7 @@ impl PartMut<'_> {
     /// Begins to free the rows, if the part has been removed and has no lease left.
     pub(crate) fn free_if_abandoned(&self, txn: &mut Txn) {
         if self.removed && self.leases == 0 {
-            txn.send(txn.here(), &SchedulerMessage::ContinueRemoval(self.job));
+            txn.put_off(&SchedulerMessage::ContinueRemoval(self.job));
         }
     }
 }
@@ -81,9 +83,9 @@ impl Part {
     /// Drops a step's worth of rows, and returns the content that they referred to.
     fn drop_some_rows(&mut self) -> Vec<Content> {
         let mut contents = Vec::new();
-        let mut bags = 0..BAGS_A_STEP;
+        let mut bags = 0..BAGS_A_CHORE;
         self.bags.drain_from(&(0, 0), |_| bags.next().is_some(), |_, bag| contents.extend(bag.contents()));
-        let end = self.tasks.end().saturating_sub(ROWS_A_STEP as u32);
+        let end = self.tasks.end().saturating_sub(ROWS_A_CHORE as u32);
         let last = self.tasks.iter_from(end).filter_map(|(_, task)| task.pending());
         contents.extend(last.flat_map(|pending| pending.bag.contents()));
         self.other_logs.drain_from(&(end, 0), |_| true, |_, row| contents.extend(row.log.contents()));
@@ -92,7 +94,7 @@ impl Part {
         self.attempts.drain_from(&(end, 0), |_| true, |_, _| {});
         self.seals.drain_from(&end, |_| true, |_, _| {});
         self.tasks.truncate(end);
-        self.growth.drop_values(ROWS_A_STEP, &mut contents);
+        self.growth.drop_values(ROWS_A_CHORE, &mut contents);
         contents
     }
 
@@ -139,9 +141,9 @@ impl Scheduler {
             self.activity.retired.add(&part.progress);
             self.parts.remove(&job);
         } else {
-            txn.send(txn.here(), &SchedulerMessage::ContinueRemoval(job));
+            txn.put_off(&SchedulerMessage::ContinueRemoval(job));
         }
-        txn.spend(ROWS_A_STEP);
+        txn.spend(ROWS_A_CHORE);
         txn.free(contents);
     }
 
