@@ -19,13 +19,16 @@ pub const STORE_FILE: &str = "store.toml";
 pub const OBSERVER_FILE: &str = "observer.toml";
 pub const WORKER_FILE: &str = "worker.toml";
 
+/// A new cluster has so many work partitions by default, counting the spare ones.
+const PARTITIONS: u16 = 64;
+
 /// How a new cluster divides its rows, and how often it copies them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
 pub struct Partitioning {
     /// Copies of each partition [default: 3, or one on each store if there are fewer]
     #[arg(long, value_parser = value_parser!(u16).range(1..=9))]
     pub replicas: Option<u16>,
-    /// Partitions for tasks, mail, names and small files [default: two for each store up to 64, at least 16, and at least one for each store]
+    /// Partitions for tasks, mail, names and small files [default: 64, or one for each store if that is more; only two for each store are used, and at least 16]
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
     pub partitions: Option<u16>,
     /// Only to restore the backup of a cluster that began in format 11. `tablestack restore` says how many
@@ -41,6 +44,9 @@ pub struct Partitioning {
 pub struct StoreFile {
     replicas: u16,
     partitions: u16,
+    /// Further work partitions, which come into use as stores join.
+    #[serde(default)]
+    spare_partitions: u16,
     /// Only a cluster that began in format 11 or earlier has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     bulk_partitions: Option<u16>,
@@ -98,10 +104,10 @@ impl StoreFile {
             ..Store::new(NodeId(number), address, &place.zone)
         };
         let stores = (1..).zip(&self.access.stores).zip(&self.places).map(store).collect();
-        ClusterMap::bootstrap(
+        ClusterMap::bootstrap_with_spares(
             stores,
             self.replicas.into(),
-            self.partitions,
+            (self.partitions, self.spare_partitions),
             self.bulk_partitions.unwrap_or(0),
         )
     }
@@ -162,11 +168,13 @@ impl NewCluster {
             zone: zones.get(position).cloned().unwrap_or_default(),
         };
         let places = stores.iter().enumerate().map(place).collect();
+        let partitions = partitioning.partitions.unwrap_or((2 * count).clamp(16, PARTITIONS).max(count));
         let store_file = StoreFile {
             places,
             replicas,
-            partitions: partitioning.partitions.unwrap_or((2 * count).clamp(16, 64).max(count)),
             bulk_partitions: partitioning.inherited_partitions,
+            partitions,
+            spare_partitions: partitioning.partitions.unwrap_or(PARTITIONS).saturating_sub(partitions),
             access: authority.issue(Role::Store, stores)?,
             moved: BTreeMap::new(),
         };

@@ -10,7 +10,6 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::Client;
-use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::resources::Needs;
 use tablestack_protocol::{JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber};
 
@@ -115,7 +114,7 @@ impl Host {
 
     /// This process's worker number `index`. It does nothing until it is [run](Worker::run).
     pub fn worker(self: &Arc<Host>, index: usize) -> Worker {
-        let mut partitions: Vec<_> = self.client.map().of_kind(PartitionKind::Work).collect();
+        let mut partitions: Vec<_> = self.client.map().in_use().collect();
         let first = (self.offset + index) % partitions.len().max(1);
         partitions.rotate_left(first);
         Worker::new(self.clone(), &self.client, index, partitions)

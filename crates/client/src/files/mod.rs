@@ -81,7 +81,7 @@ impl Files<'_> {
 /// the names really are there.
 fn partition_for(map: &ClusterMap, directory: &str) -> PartitionId {
     let pick = |among: &[PartitionId]| among[(ids::stable_hash(directory) % among.len() as u64) as usize];
-    let work: Vec<_> = map.of_kind(PartitionKind::Work).collect();
+    let work: Vec<_> = map.in_use().collect();
     if work.is_empty() {
         return Inode::ROOT.maker();
     }

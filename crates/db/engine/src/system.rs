@@ -139,6 +139,11 @@ impl System {
         self.map.of_kind(PartitionKind::Work).filter(|&other| other != self.partition)
     }
 
+    /// Those of them that are [in use](ClusterMap::in_use). Another partition may have heard of more.
+    pub fn others_in_use(&self) -> impl Iterator<Item = PartitionId> {
+        self.map.in_use().filter(|&other| other != self.partition)
+    }
+
     /// Whether the stream to `to` seems stuck. Messages that are only advice are then not worth sending.
     pub fn is_stalled(&self, to: PartitionId) -> bool {
         self.silence(to) > STALLED_AFTER

@@ -20,7 +20,7 @@ pub struct ClusterMap {
     pub partitions: BTreeMap<PartitionId, Partition>,
     /// How many replicas each partition should have.
     pub copies: u16,
-    /// How many work partitions the cluster began with. Keys [hash](Self::home_of) over those, so a key never moves.
+    /// How many work partitions were [in use](Self::in_use) when the cluster began. Keys [hash](Self::home_of) over those, so a key never moves.
     pub hashed_partitions: u16,
     /// The credentials that no store lets in.
     pub revoked: BTreeSet<Credential>,
@@ -248,10 +248,24 @@ impl Partition {
     }
 }
 
+/// A cluster uses so many work partitions for each of its stores, if it has them.
+const PARTITIONS_A_STORE: usize = 2;
+
 impl ClusterMap {
     /// The map of a new cluster: partition 0 is the map, then come `work` and `bulk` partitions.
     /// Every store computes it for itself, so what it returns is part of the format.
     pub fn bootstrap(stores: Vec<Store>, replicas: usize, work: u16, bulk: u16) -> ClusterMap {
+        ClusterMap::bootstrap_with_spares(stores, replicas, (work, 0), bulk)
+    }
+
+    /// The same, with so many work partitions [in use](Self::in_use) and so many spare ones.
+    pub fn bootstrap_with_spares(
+        stores: Vec<Store>,
+        replicas: usize,
+        (in_use, spare): (u16, u16),
+        bulk: u16,
+    ) -> ClusterMap {
+        let work = in_use + spare;
         let (count, copies) = (stores.len(), replicas.min(stores.len()));
         let node = |position: usize| NodeId((position % count) as u32 + 1);
         let partition = |id: u16| {
@@ -267,7 +281,7 @@ impl ClusterMap {
             partitions: (0..=work + bulk).map(|id| (PartitionId(id), partition(id))).collect(),
             stores: (0..).map(node).zip(stores).collect(),
             copies: copies as u16,
-            hashed_partitions: work,
+            hashed_partitions: in_use,
             revoked: BTreeSet::new(),
             bootstrap_folders: BTreeMap::new(),
             impositions: Vec::new(),
@@ -310,12 +324,25 @@ impl ClusterMap {
         self.stores.iter().filter(move |(_, store)| is_absent(store)).map(|(&node, _)| node)
     }
 
-    /// The partitions of a kind that have a majority of their stores up, or all of them if none has.
+    /// The work partitions that are given jobs, names and workers. More partitions than the stores can keep busy would only
+    /// thin every batch, so the rest are *spare* until more stores have joined.
+    ///
+    /// Removed stores count too. So a partition that is in use stays in use, and a spare one has never had any work.
+    pub fn in_use(&self) -> impl Iterator<Item = PartitionId> + '_ {
+        self.of_kind(PartitionKind::Work).take(self.most_in_use())
+    }
+
+    pub(crate) fn most_in_use(&self) -> usize {
+        (PARTITIONS_A_STORE * self.stores.len()).max(self.hashed_partitions.into())
+    }
+
+    /// The partitions of a kind that have a majority of their stores up, or all of them if none has. None is spare.
     pub fn fit_for_new_work(&self, kind: PartitionKind) -> Vec<PartitionId> {
         let is_up = |node| self.stores.get(&node).is_some_and(|store| store.health == Health::Up);
         let has_majority = |id: &PartitionId| self.partitions[id].can_commit_with(is_up);
-        let fit: Vec<_> = self.of_kind(kind).filter(has_majority).collect();
-        if fit.is_empty() { self.of_kind(kind).collect() } else { fit }
+        let all = || self.of_kind(kind).take(self.most_in_use());
+        let fit: Vec<_> = all().filter(has_majority).collect();
+        if fit.is_empty() { all().collect() } else { fit }
     }
 
     pub fn is_removed(&self, node: NodeId) -> bool {

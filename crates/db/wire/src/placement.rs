@@ -23,12 +23,27 @@ use std::collections::BTreeMap;
 /// The most replicas that one store receives at once, and that it sends. This bounds the rate of healing.
 pub const MOVES_AT_A_STORE: usize = 2;
 
-/// Bulk partitions fill disks and the others fill cores and memory, so each sort is balanced by itself.
-type Tally = BTreeMap<(bool, NodeId), usize>;
-
-fn is_bulk(partition: &Partition) -> bool {
-    partition.kind == PartitionKind::Bulk
+/// Each sort of partition is balanced by itself.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sort {
+    /// It fills cores and memory.
+    InUse,
+    /// It fills disks.
+    Bulk,
+    Spare,
 }
+
+impl Sort {
+    fn of(id: PartitionId, partition: &Partition, most_in_use: usize) -> Sort {
+        match partition.kind {
+            PartitionKind::Bulk => Sort::Bulk,
+            _ if usize::from(id.0) > most_in_use => Sort::Spare,
+            _ => Sort::InUse,
+        }
+    }
+}
+
+type Tally = BTreeMap<(Sort, NodeId), usize>;
 
 impl ClusterMap {
     /// Takes the next step of a partition's move, or else of an [excuse](crate::excuses), if the report allows it. Returns whether it did.
@@ -79,13 +94,15 @@ impl ClusterMap {
         let mut idle: Vec<_> = self.partitions.iter().filter(|(_, it)| it.is_at_rest()).collect();
         idle.sort_by_key(|(_, it)| it.replicas.iter().filter(|&&node| self.is_up(node)).count());
         let (needy, sound): (Vec<_>, Vec<_>) = idle.into_iter().partition(|(_, it)| planner.needs_repair(it));
+        let sort = |id, partition| Sort::of(id, partition, self.most_in_use());
         let mut moves: Vec<_> =
-            needy.iter().filter_map(|&(&id, it)| Some((id, planner.repair(it)?))).collect();
+            needy.iter().filter_map(|&(&id, it)| Some((id, planner.repair(sort(id, it), it)?))).collect();
         // A store that has only just fallen silent will probably be back, and want its share.
         let is_calm =
             self.stores.values().all(|it| it.health != Health::Silent || it.state != StoreState::Active);
         if is_calm {
-            moves.extend(sound.iter().filter_map(|&(&id, it)| Some((id, planner.balance(it)?))));
+            moves
+                .extend(sound.iter().filter_map(|&(&id, it)| Some((id, planner.balance(sort(id, it), it)?))));
         }
         for (id, planned) in moves {
             self.partitions.entry(id).and_modify(|partition| partition.moving = Some(planned));
@@ -135,23 +152,23 @@ impl ClusterMap {
 
     /// Changes each partition's preferred leader, where another of its voters leads at least two partitions fewer.
     fn balance_leaders(&mut self) -> bool {
-        let mut leads = Tally::new();
-        for partition in self.partitions.values() {
-            *leads.entry((is_bulk(partition), partition.destination()[0])).or_default() += 1;
+        let (mut leads, in_use) = (Tally::new(), self.most_in_use());
+        for (&id, partition) in &self.partitions {
+            *leads.entry((Sort::of(id, partition, in_use), partition.destination()[0])).or_default() += 1;
         }
         let willing: Vec<_> = self.stores.keys().copied().filter(|&node| self.takes_replicas(node)).collect();
         let mut changed = false;
-        for partition in self.partitions.values_mut().filter(|partition| partition.moving.is_none()) {
-            let (bulk, first) = (is_bulk(partition), partition.replicas[0]);
-            let count = |node| leads.get(&(bulk, node)).copied().unwrap_or(0);
+        for (&id, partition) in self.partitions.iter_mut().filter(|(_, it)| it.moving.is_none()) {
+            let (sort, first) = (Sort::of(id, partition, in_use), partition.replicas[0]);
+            let count = |node| leads.get(&(sort, node)).copied().unwrap_or(0);
             let others =
                 partition.replicas.iter().copied().enumerate().filter(|(_, it)| willing.contains(it));
             if let Some((rank, best)) = others.min_by_key(|&(_, node)| count(node))
                 && (!willing.contains(&first) || count(first) > count(best) + 1)
             {
                 partition.replicas.swap(0, rank);
-                leads.entry((bulk, first)).and_modify(|count| *count -= 1);
-                *leads.entry((bulk, best)).or_default() += 1;
+                leads.entry((sort, first)).and_modify(|count| *count -= 1);
+                *leads.entry((sort, best)).or_default() += 1;
                 changed = true;
             }
         }
@@ -160,20 +177,21 @@ impl ClusterMap {
 
     /// Evens out who is second in line after each store, so that no one store gets all that another led.
     fn balance_transferees(&mut self) -> bool {
-        let key = |partition: &Partition, rank: usize| {
-            (is_bulk(partition), partition.replicas[0], partition.replicas[rank])
+        let in_use = self.most_in_use();
+        let key = |id, partition: &Partition, rank: usize| {
+            (Sort::of(id, partition, in_use), partition.replicas[0], partition.replicas[rank])
         };
         let has_choice = |partition: &Partition| partition.replicas.len() > 2 && partition.moving.is_none();
         let mut transferees = BTreeMap::<_, usize>::new();
-        for partition in self.partitions.values().filter(|partition| has_choice(partition)) {
-            *transferees.entry(key(partition, 1)).or_default() += 1;
+        for (&id, partition) in self.partitions.iter().filter(|(_, it)| has_choice(it)) {
+            *transferees.entry(key(id, partition, 1)).or_default() += 1;
         }
         let mut changed = false;
-        for partition in self.partitions.values_mut().filter(|partition| has_choice(partition)) {
-            let count = |rank| transferees.get(&key(partition, rank)).copied().unwrap_or(0);
+        for (&id, partition) in self.partitions.iter_mut().filter(|(_, it)| has_choice(it)) {
+            let count = |rank| transferees.get(&key(id, partition, rank)).copied().unwrap_or(0);
             if let Some(rank) = (2..partition.replicas.len()).find(|&rank| count(1) > count(rank) + 1) {
-                transferees.entry(key(partition, 1)).and_modify(|count| *count -= 1);
-                *transferees.entry(key(partition, rank)).or_default() += 1;
+                transferees.entry(key(id, partition, 1)).and_modify(|count| *count -= 1);
+                *transferees.entry(key(id, partition, rank)).or_default() += 1;
                 partition.replicas.swap(1, rank);
                 changed = true;
             }
@@ -226,9 +244,9 @@ impl<'a> Planner<'a> {
     fn new(map: &'a ClusterMap) -> Planner<'a> {
         let mut planner =
             Planner { map, load: Tally::new(), receiving: BTreeMap::new(), sending: BTreeMap::new() };
-        for partition in map.partitions.values() {
+        for (&id, partition) in &map.partitions {
             for node in partition.destination() {
-                *planner.load.entry((is_bulk(partition), node)).or_default() += 1;
+                *planner.load.entry((Sort::of(id, partition, map.most_in_use()), node)).or_default() += 1;
             }
             if let Some(learner) = partition.learner() {
                 planner.occupy(partition, learner);
@@ -248,32 +266,32 @@ impl<'a> Planner<'a> {
         doomed.max_by_key(|(_, store)| store.health).map(|(node, _)| node)
     }
 
-    fn repair(&mut self, partition: &Partition) -> Option<Move> {
+    fn repair(&mut self, sort: Sort, partition: &Partition) -> Option<Move> {
         let from = self.doomed(partition).filter(|_| partition.replicas.len() >= self.map.copies.into());
-        let to = self.best_place(partition, from)?;
-        self.begin(partition, Move { from, to })
+        let to = self.best_place(sort, partition, from)?;
+        self.begin(sort, partition, Move { from, to })
     }
 
-    fn balance(&mut self, partition: &Partition) -> Option<Move> {
-        let worst = |&from: &NodeId| (self.crowding(partition, Some(from), from), self.load(partition, from));
+    fn balance(&mut self, sort: Sort, partition: &Partition) -> Option<Move> {
+        let worst = |&from: &NodeId| (self.crowding(partition, Some(from), from), self.load(sort, from));
         let mut replicas = partition.replicas.clone();
         replicas.sort_by_key(|from| Reverse(worst(from)));
         let planned = replicas.iter().find_map(|from| {
-            let to = self.best_place(partition, Some(*from))?;
-            let afterwards = (self.crowding(partition, Some(*from), to), self.load(partition, to) + 1);
+            let to = self.best_place(sort, partition, Some(*from))?;
+            let afterwards = (self.crowding(partition, Some(*from), to), self.load(sort, to) + 1);
             (afterwards < worst(from)).then_some(Move { from: Some(*from), to })
         })?;
-        self.begin(partition, planned)
+        self.begin(sort, partition, planned)
     }
 
     /// The best store for a new replica, even if that store is busy. A move waits for it, or the replica would move
     /// twice.
-    fn best_place(&self, partition: &Partition, from: Option<NodeId>) -> Option<NodeId> {
+    fn best_place(&self, sort: Sort, partition: &Partition, from: Option<NodeId>) -> Option<NodeId> {
         let stores = self.map.stores.keys().copied();
         let free =
             stores.filter(|node| self.map.takes(*node, partition) && !partition.replicas.contains(node));
         free.min_by_key(|&to| {
-            (self.crowding(partition, from, to), self.load(partition, to), self.receiving.get(&to).copied())
+            (self.crowding(partition, from, to), self.load(sort, to), self.receiving.get(&to).copied())
         })
     }
 
@@ -288,11 +306,11 @@ impl<'a> Planner<'a> {
         )
     }
 
-    fn load(&self, partition: &Partition, node: NodeId) -> usize {
-        self.load.get(&(is_bulk(partition), node)).copied().unwrap_or(0)
+    fn load(&self, sort: Sort, node: NodeId) -> usize {
+        self.load.get(&(sort, node)).copied().unwrap_or(0)
     }
 
-    fn begin(&mut self, partition: &Partition, planned: Move) -> Option<Move> {
+    fn begin(&mut self, sort: Sort, partition: &Partition, planned: Move) -> Option<Move> {
         let is_busy =
             |moves: &BTreeMap<_, usize>, node| moves.get(&node).is_some_and(|&n| n >= MOVES_AT_A_STORE);
         // A partition without a majority has no leader, and its move would only keep other moves waiting.
@@ -303,9 +321,9 @@ impl<'a> Planner<'a> {
             return None;
         }
         self.occupy(partition, planned.to);
-        *self.load.entry((is_bulk(partition), planned.to)).or_default() += 1;
+        *self.load.entry((sort, planned.to)).or_default() += 1;
         if let Some(from) = planned.from {
-            self.load.entry((is_bulk(partition), from)).and_modify(|load| *load -= 1);
+            self.load.entry((sort, from)).and_modify(|load| *load -= 1);
         }
         Some(planned)
     }

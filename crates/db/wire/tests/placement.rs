@@ -191,3 +191,23 @@ fn what_one_store_leads_is_shared_out_when_it_fails() {
         [5, 5]
     );
 }
+
+#[test]
+fn spare_partitions_come_into_use_as_stores_join_and_every_store_leads_some() {
+    let stores = "aa bb cc".split(' ').zip(1..).map(store).collect();
+    let mut map = ClusterMap::bootstrap_with_spares(stores, 3, (16, 48), 0);
+    for (joining, in_use) in [("dd ee ff", 16), ("gg hh ii jj", 20), ("kk ll mm nn oo pp", 32)] {
+        join(&mut map, joining);
+        settle(&mut map);
+        assert_eq!(map.fit_for_new_work(PartitionKind::Work).len(), in_use);
+        for node in map.stores.keys() {
+            let replicas = || map.in_use().map(|id| &map.partitions[&id].replicas);
+            let [held, led] = [
+                replicas().filter(|it| it.contains(node)).count(),
+                replicas().filter(|it| it[0] == *node).count(),
+            ];
+            assert!(held.abs_diff(3 * in_use / map.stores.len()) <= 1, "{node:?} holds {held} of {in_use}");
+            assert!(led.abs_diff(in_use / map.stores.len()) <= 1, "{node:?} leads {led} of {in_use}");
+        }
+    }
+}

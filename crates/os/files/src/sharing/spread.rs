@@ -1,5 +1,5 @@
 //! Spreading a directory. When other partitions make most of its names, new names get their homes by hash, over all the
-//! work partitions.
+//! work partitions that are in use.
 //!
 //! No row moves. The names in use stay where they are, listed by hash, and every other name gets its home from its
 //! hash. The partition that made the directory drops requests for names that are no longer its own: news of the spread
@@ -11,9 +11,9 @@
 use crate::messages::FileMessage;
 use crate::tables::{Files, Key, in_directory};
 use smol_str::ToSmolStr;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_engine::Txn;
-use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::files::Spread;
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::{Inode, PartitionId};
@@ -36,7 +36,7 @@ impl Files {
         let visits = *visits;
         if visits >= Spread::AFTER_VISITS && visits.is_power_of_two() && !self.roll_calls.contains(&directory)
         {
-            let others: Vec<_> = txn.other_work_partitions().collect();
+            let others: Vec<_> = txn.others_in_use().collect();
             others.iter().for_each(|&other| txn.send(other, &FileMessage::RollCall(directory)));
             self.roll_calls.insert(directory, others);
         }
@@ -70,8 +70,10 @@ impl Files {
 
     fn spread(&mut self, txn: &mut Txn, directory: Inode, mut staying: Vec<u32>) {
         staying.sort_unstable();
-        let spread = Arc::new(Spread { over: txn.map().of_kind(PartitionKind::Work).collect(), staying });
+        // This partition may have been given work before it has heard that it is in use.
         let here = txn.here();
+        let over = BTreeSet::from_iter(txn.map().in_use().chain([here]));
+        let spread = Arc::new(Spread { over: over.into_iter().collect(), staying });
         for &partition in spread.over.iter().filter(|&&partition| partition != here) {
             txn.send(partition, &FileMessage::Spread(directory, spread.clone()));
         }

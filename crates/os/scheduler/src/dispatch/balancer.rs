@@ -18,7 +18,6 @@ use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 use tablestack_engine::{System, Txn};
-use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::{PartitionId, SessionId, codec};
 
 /// How many partitions are asked at a time. In a larger cluster they are asked in turn.
@@ -109,10 +108,7 @@ impl Scheduler {
             || (lacked.is_some() && lacked != balancer.lacked)
             || kinds != balancer.asked_kinds
         {
-            let others = txn
-                .map()
-                .of_kind(PartitionKind::Work)
-                .filter(|&other| other != here && !txn.is_stalled(other));
+            let others = txn.others_in_use().filter(|&other| !txn.is_stalled(other));
             let top_up = lacked.is_none().then(|| wants[0].slots);
             let queued = wants.iter().filter(|want| want.search.is_none());
             let priority = queued.map(|want| want.priority).max().unwrap_or(i8::MIN);
@@ -208,7 +204,7 @@ impl Scheduler {
     }
 
     fn has_turn_to_even_out(&self, system: &System, asker: PartitionId) -> bool {
-        let asked = system.map().of_kind(PartitionKind::Work).skip(1).take(ASKED_AT_ONCE).count();
+        let asked = system.others_in_use().take(ASKED_AT_ONCE).count();
         let turn = system.ticks() / WANT_TICKS + u64::from(system.here().0) + u64::from(asker.0);
         turn.is_multiple_of(asked.div_ceil(EVENING_AT_ONCE) as u64)
     }

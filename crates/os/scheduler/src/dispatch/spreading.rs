@@ -48,7 +48,7 @@ impl Scheduler {
         {
             return;
         }
-        let others = Vec::from_iter(txn.other_work_partitions().filter(|&other| !txn.is_stalled(other)));
+        let others = Vec::from_iter(txn.others_in_use().filter(|&other| !txn.is_stalled(other)));
         let first = (txn.ticks() as usize * TOLD_AT_ONCE + usize::from(txn.here().0)) % others.len().max(1);
         for &other in others.iter().cycle().skip(first).take(TOLD_AT_ONCE.min(others.len())) {
             txn.send(other, &SchedulerMessage::Load { tasks, workers });
