@@ -78,7 +78,10 @@ impl Quality {
 fn plan(file: &str, partitions: u16, mut take: impl FnMut(Placed)) -> Result<u64> {
     let mut planner = Planner::new(JobId(1), &(0..partitions).map(PartitionId).collect::<Vec<_>>());
     for block in parse_in_parallel(File::open(file)?, BLOCK_LINES) {
-        planner.add(block?, &Advice { spared: Vec::new(), may_wait: true })?.into_iter().for_each(&mut take);
+        planner
+            .add(block?, &Advice { spared: Vec::new(), may_wait: true, used: Vec::new() })?
+            .into_iter()
+            .for_each(&mut take);
     }
     Ok(planner.finish()?)
 }

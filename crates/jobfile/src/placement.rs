@@ -14,6 +14,7 @@
 //! 5. The rest go to the partition that has the least, in short runs.
 //!
 //! A partition that is behind with its work may be *spared* a block. It is charged its share all the same.
+//! A job may also *use* only some of its partitions. The others get tasks only by the first three rules.
 //!
 //! Groups are only a hint, and are ignored in a block whose ties plainly cut across them. An overloaded
 //! partition gets nothing by the first four rules. `journal/placement.md` has the figures.
@@ -75,10 +76,12 @@ pub(crate) struct Placement {
     directories: Vec<Option<Directory>>,
     /// How many tasks each partition has, which is also its next task's number.
     numbers: Vec<u32>,
-    /// The same, with those that it was spared; and the sum of that.
+    /// The same, with those that it was spared; and the sum of that over the partitions that are used.
     loads: Vec<u32>,
     placed: u64,
-    /// Ties go to the first partition from here on, so that small jobs do not all meet on one.
+    /// The partitions that are used, from `start` on. Ties go to the first, so that small jobs do not all meet on one.
+    used: Vec<Position>,
+    is_used: Vec<bool>,
     start: usize,
     /// The partition of the current run, and the load at which that ends.
     run: (Position, u32),
@@ -87,6 +90,7 @@ pub(crate) struct Placement {
 
 impl Placement {
     pub fn new(partitions: usize, rotation: usize) -> Placement {
+        let start = rotation % partitions;
         Placement {
             standings: Vec::new(),
             groups: Names::default(),
@@ -94,7 +98,9 @@ impl Placement {
             numbers: vec![0; partitions],
             loads: vec![0; partitions],
             placed: 0,
-            start: rotation % partitions,
+            used: (start..partitions).chain(0..start).map(|position| position as Position).collect(),
+            is_used: vec![true; partitions],
+            start,
             run: (0, 0),
             hubs: 0,
         }
@@ -131,11 +137,30 @@ impl Placement {
         block.names.iter().zip(indexes).map(place).collect()
     }
 
+    /// Uses these partitions from now on, or all if the list names none.
+    pub fn use_only(&mut self, wanted: &[Position]) {
+        let all = 0..self.loads.len();
+        let wants_all = !wanted.iter().any(|&position| all.contains(&position.into()));
+        let is_used = Vec::from_iter(all.clone().map(|it| wants_all || wanted.contains(&(it as Position))));
+        if is_used == self.is_used {
+            return;
+        }
+        // A partition that joins has nothing to make up for.
+        let mean = self.placed / self.used.len() as u64;
+        self.loads.fill(mean as u32);
+        let order = (self.start..all.end).chain(0..self.start);
+        self.used =
+            order.filter(|&position| is_used[position]).map(|position| position as Position).collect();
+        (self.is_used, self.placed, self.run) = (is_used, mean * self.used.len() as u64, (0, 0));
+    }
+
     /// Charges partitions their share of so many `tasks`, as if they had been given them.
     pub fn spare(&mut self, spared: &[Position], tasks: usize) {
-        let share = tasks.div_ceil(self.loads.len().saturating_sub(spared.len()).max(1)) as u32;
+        let share = tasks.div_ceil(self.used.len().saturating_sub(spared.len()).max(1)) as u32;
         for &position in spared {
-            if let Some(load) = self.loads.get_mut(usize::from(position)) {
+            if let Some(load) = self.loads.get_mut(usize::from(position))
+                && self.is_used[usize::from(position)]
+            {
                 (*load, self.placed) = ((*load + share).min(MAX_TASK_NUMBER), self.placed + u64::from(share));
             }
         }
@@ -212,23 +237,26 @@ impl Placement {
         // Collectors that all groups write to would otherwise all join the first group.
         if name.across_groups || (by.group.is_none() && name.times > FOLLOWERS.into()) {
             self.hubs += 1;
-            return ((self.start + self.hubs) % self.loads.len()) as Position;
+            return self.used[self.hubs % self.used.len()];
         }
         self.follow(by_index).unwrap_or_else(|| self.next_in_run())
     }
 
     /// Counts a task into its group, and returns the group's home if that has room for it.
     fn join_group(&mut self, key: Key, placed_at: Option<Position>) -> Option<Position> {
-        let (loads, start) = (&self.loads, self.start);
+        let (loads, used) = (&self.loads, &self.used);
         let group = self.groups.get_or_insert(key, Group::default());
-        let home = *group.home.get_or_insert_with(|| placed_at.unwrap_or_else(|| lightest(loads, start)));
+        let home = *group.home.get_or_insert_with(|| placed_at.unwrap_or_else(|| lightest(loads, used)));
         group.tasks = group.tasks.saturating_add(1);
         (group.tasks <= GROUP_TASKS && !self.is_overloaded(home)).then_some(home)
     }
 
     fn follow(&mut self, leader: Index) -> Option<Position> {
         let place = self.address(leader)?;
-        if place.followers == FOLLOWERS || self.is_overloaded(place.position) {
+        if place.followers == FOLLOWERS
+            || !self.is_used[usize::from(place.position)]
+            || self.is_overloaded(place.position)
+        {
             return None;
         }
         self.standings[leader as usize] =
@@ -241,8 +269,8 @@ impl Placement {
     fn next_in_run(&mut self) -> Position {
         let (position, ends_at) = self.run;
         if self.loads[position as usize] >= ends_at {
-            let length = (self.placed / (4 * self.loads.len() as u64)).clamp(1, LONGEST_RUN);
-            let position = lightest(&self.loads, self.start);
+            let length = (self.placed / (4 * self.used.len() as u64)).clamp(1, LONGEST_RUN);
+            let position = lightest(&self.loads, &self.used);
             self.run = (position, self.loads[position as usize] + length as u32);
         }
         self.run.0
@@ -251,19 +279,19 @@ impl Placement {
     /// Whether a partition is ahead of the mean by more than one whole group and a thirty-second.
     fn is_overloaded(&self, position: Position) -> bool {
         let excess = self.loads[position as usize].saturating_sub(GROUP_TASKS);
-        u64::from(excess) * self.loads.len() as u64 > self.placed + self.placed / 32
+        u64::from(excess) * self.used.len() as u64 > self.placed + self.placed / 32
     }
 
     fn put(&mut self, index: Index, position: Position) -> TaskAddress {
         let place = TaskAddress { position, number: self.numbers[position as usize], followers: 0 };
         self.numbers[position as usize] += 1;
         self.loads[position as usize] += 1;
-        self.placed += 1;
+        self.placed += u64::from(self.is_used[position as usize]);
         self.standings[index as usize] = Standing::Placed(place);
         place
     }
 }
 
-fn lightest(loads: &[u32], start: usize) -> Position {
-    (start..loads.len()).chain(0..start).min_by_key(|&position| loads[position]).unwrap_or(0) as Position
+fn lightest(loads: &[u32], used: &[Position]) -> Position {
+    used.iter().copied().min_by_key(|&position| loads[usize::from(position)]).unwrap_or(0)
 }

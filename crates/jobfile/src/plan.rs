@@ -111,7 +111,7 @@ pub fn whole(
 ) -> Result<Vec<Placed>, Error> {
     let (mut planner, mut placed) = (Planner::new(job, partitions), Vec::new());
     for block in blocks {
-        placed.extend(planner.add(block?, &Advice { spared: Vec::new(), may_wait: true })?);
+        placed.extend(planner.add(block?, &Advice { spared: Vec::new(), may_wait: true, used: Vec::new() })?);
     }
     planner.finish()?;
     Ok(placed)
@@ -141,6 +141,7 @@ impl Planner {
     /// Takes the file's next block, and returns those that can now be sent. After a flaw the planner is of no more use.
     pub fn add(&mut self, Parsed { block, bytes, .. }: Parsed, advice: &Advice) -> Result<Vec<Placed>, Flaw> {
         let indexes = self.graph.add(&block)?;
+        self.placement.use_only(&advice.used);
         if !self.lookahead.is_long() {
             self.placement.spare(&advice.spared, block.tasks.len());
         }

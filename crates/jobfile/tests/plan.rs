@@ -195,7 +195,10 @@ fn a_block_from_a_pipe_is_not_held_and_lets_go_of_those_before_it() {
     let file = Recipe::new(Shape::Shuffled, 5000, 1).to_vec();
     let (mut planner, mut blocks) = (Planner::new(JOB, &partitions(4)), parse(&file[..], 100).flatten());
     let mut add = |may_wait| {
-        planner.add(blocks.next().unwrap(), &Advice { spared: Vec::new(), may_wait }).unwrap().len()
+        planner
+            .add(blocks.next().unwrap(), &Advice { spared: Vec::new(), may_wait, used: Vec::new() })
+            .unwrap()
+            .len()
     };
     assert_eq!([true, true, false, false].map(&mut add), [0, 0, 3, 1]);
 }
@@ -224,7 +227,8 @@ fn a_partition_is_given_little_while_it_is_spared_and_does_not_make_up_for_it() 
     let (mut planner, mut given) = (Planner::new(JOB, &partitions(4)), [[0; 4]; 2]);
     for (number, block) in parse(&file[..], 4096).enumerate() {
         let half = usize::from(number >= 26);
-        let advice = Advice { spared: if half == 0 { vec![0] } else { Vec::new() }, may_wait: true };
+        let advice =
+            Advice { spared: if half == 0 { vec![0] } else { Vec::new() }, may_wait: true, used: Vec::new() };
         let placed = planner.add(block.unwrap(), &advice).unwrap();
         for chunk in placed.into_iter().flat_map(|block| block.chunks) {
             given[half][usize::from(chunk.partition.0 - 1)] += chunk.call.tasks.len();
@@ -243,4 +247,25 @@ fn a_line_that_is_longer_than_any_string_is_cut_into_calls_of_the_usual_size() {
     assert!(chunks.iter().all(|chunk| codec::encode(&chunk.call).len() <= CALL_BYTES));
     let paths = chunks.iter().flat_map(|chunk| &chunk.call.tasks).flat_map(|task| task.spec.reads.iter());
     assert_eq!(paths.count(), reads.len() / path.len() + 1);
+}
+
+#[test]
+fn a_job_keeps_to_the_partitions_that_it_uses_and_is_even_on_them_after_each_change() {
+    for shape in [Shape::Night, Shape::Chain] {
+        let file = Recipe::new(shape, 200_000, 1).to_vec();
+        let (mut planner, mut blocks) = (Planner::new(JOB, &partitions(8)), parse(&file[..], 4096).flatten());
+        for used in [vec![5, 2], vec![999], vec![0, 7, 3]] {
+            let (advice, mut given) = (Advice { spared: Vec::new(), may_wait: true, used }, [0; 8]);
+            let placed = blocks.by_ref().take(16).flat_map(|block| planner.add(block, &advice).unwrap());
+            for chunk in placed.flat_map(|block| block.chunks) {
+                given[usize::from(chunk.partition.0 - 1)] += chunk.call.tasks.len();
+            }
+            let is_used = |position: u16| advice.used == [999] || advice.used.contains(&position);
+            let share = 16 * 4096 / (0..8).filter(|&it| is_used(it)).count();
+            for (position, tasks) in (0..).zip(given) {
+                let expected = if is_used(position) { share } else { 0 };
+                assert!(tasks.abs_diff(expected) < share / 3, "{given:?} with {advice:?}");
+            }
+        }
+    }
 }

@@ -46,6 +46,10 @@ impl Estimator {
         self.tasks_read
     }
 
+    pub fn line_bytes(&self) -> u64 {
+        self.bytes_read / self.tasks_read.max(1)
+    }
+
     /// Counts one more block, and returns the estimate for the whole file.
     pub fn after_block(&mut self, tasks: u32, bytes: usize) -> Option<u64> {
         self.tasks_read += u64::from(tasks);

@@ -8,11 +8,12 @@
 //! | [pin](pinning) | the network | saves the block's hash on the map partition, far enough ahead to hide that round trip |
 //! | [place](placing) | one thread | checks the graph, and sorts the tasks into chunks |
 //! | encode | all cores | |
-//! | [send](window) | the network | also tells the pins which partitions are behind |
+//! | [send](window) | the network | also tells the pins which partitions are behind, and [how many are needed](breadth) |
 //!
 //! Nothing is said about a block before it is pinned, not even that it is invalid, so a
 //! different file under the name of an existing job can never harm that job.
 
+mod breadth;
 mod estimate;
 mod lane;
 mod pacing;
@@ -26,6 +27,7 @@ pub use pacing::Pace;
 use crate::jobs::NotFound;
 use crate::task::Owned;
 use crate::{Client, Error, Result};
+use breadth::Outlook;
 use futures::future::{BoxFuture, pending, try_join3};
 use futures::{FutureExt, Stream, StreamExt, executor, stream};
 use lane::Chunk;
@@ -41,7 +43,7 @@ use tablestack_jobfile::plan::{self, Parsed, Placed, Planner};
 use tablestack_jobfile::threads;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::jobs::{
-    GetJob, Job, JobRefusal, JobState, OpenJob, SealJob, Spared, StopJob, TOUCH_JOB_EVERY, TouchJob,
+    GetJob, Job, JobRefusal, JobState, OpenJob, SealJob, StopJob, TOUCH_JOB_EVERY, TouchJob,
 };
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
@@ -154,9 +156,10 @@ impl<'a> Submission<'a> {
         let job = self.job.id;
         let (pinned, to_place) = mpsc::unbounded_channel();
         let (placed, to_send) = mpsc::channel(BLOCKS_BETWEEN);
-        let (tell_behind, behind) = watch::channel(Spared::new());
+        let outlook = watch::Sender::new(Outlook { rate: self.pace.most_a_second(), ..Outlook::default() });
         let stages = try_join3(
-            Pinner::new(self.client, job, file_bytes, behind, Room::new(self.pace)).run(blocks, pinned),
+            Pinner::new(self.client, &self.job, file_bytes, &outlook, Room::new(self.pace))
+                .run(blocks, pinned),
             run(placing::place(
                 Handle::current(),
                 self.takes_tasks().then(|| self.client.clone()),
@@ -165,7 +168,7 @@ impl<'a> Submission<'a> {
                 placed,
             )
             .boxed()),
-            self.send_blocks(to_send, tell_behind),
+            self.send_blocks(to_send, &outlook),
         );
         let outcome = tokio::select! {
             biased;
@@ -200,7 +203,7 @@ impl<'a> Submission<'a> {
     async fn send_blocks(
         &self,
         mut placed: mpsc::Receiver<Placed>,
-        behind: watch::Sender<Spared>,
+        outlook: &watch::Sender<Outlook>,
     ) -> Result<(), Halt> {
         if !self.takes_tasks() {
             while placed.recv().await.is_some() {}
@@ -218,16 +221,22 @@ impl<'a> Submission<'a> {
             if let Some(turn) = pacer.turn(tasks) {
                 window.during(sleep_until(turn)).await?;
             }
-            while let Some(next_look) = pacer.hold(window.sightings()) {
-                window.ask_for_backlogs(&self.job.partitions);
+            let all = (0..).zip(self.job.partitions.iter().copied());
+            let (positions, used): (Vec<_>, Vec<_>) =
+                all.filter(|&(position, _)| outlook.borrow().uses(position)).unzip();
+            while let Some(next_look) = pacer.hold(window.sightings(&used), window.ended()) {
+                window.ask_for_backlogs(&window.with_unfinished(&used));
                 window.during(sleep_until(next_look)).await?;
             }
             window.add(chunks).await?;
-            let spared = pacing::behind(window.sightings(), self.job.block_lines);
+            let spared = pacing::behind(window.sightings(&used), self.job.block_lines);
             // A spared partition gets no chunks, so no answer would show that it has caught up. It must be asked.
-            let wanted: Vec<_> = spared.iter().map(|&at| self.job.partitions[usize::from(at)]).collect();
+            let wanted: Vec<_> = spared.iter().map(|&at| used[usize::from(at)]).collect();
             window.ask_for_backlogs(&wanted);
-            behind.send_replace(spared);
+            outlook.send_modify(|outlook| {
+                outlook.spared = spared.iter().map(|&at| positions[usize::from(at)]).collect();
+                outlook.rate = pacer.expected_rate();
+            });
         }
         Ok(window.drain().await?)
     }

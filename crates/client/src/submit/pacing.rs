@@ -19,7 +19,7 @@ use super::lane::Sighting;
 use std::num::NonZeroU32;
 use std::time::Duration;
 use tablestack_jobfile::BLOCK_LINES;
-use tablestack_protocol::jobs::Spared;
+use tablestack_protocol::jobs::Positions;
 use tokio::time::Instant;
 
 /// A paced file is cut into this many blocks a second, to keep its bursts small.
@@ -52,6 +52,8 @@ const STALLED_AFTER: Duration = Duration::from_millis(300);
 const BRISK_ENDS: u64 = 300;
 /// With so many unfinished tasks even a trickle holds a job back, or a slow job could fill the stores' memory.
 const TRICKLE_ALLOWANCE: u64 = 500_000;
+/// A job's rate is trusted once the stores have kept up with it, and no other job has competed, for this long.
+const STEADY_AFTER: Duration = Duration::from_secs(2);
 
 /// The default is as fast as the stores will take it.
 #[derive(Clone, Copy, Debug, Default)]
@@ -65,6 +67,10 @@ pub struct Pace {
 }
 
 impl Pace {
+    pub(super) fn most_a_second(&self) -> Option<u64> {
+        self.rate.map(|rate| rate.get().into())
+    }
+
     pub(super) fn block_lines(&self) -> u32 {
         let by_rate = self.rate.map_or(BLOCK_LINES, |rate| (rate.get() / PACED_BLOCKS).clamp(1, BLOCK_LINES));
         self.block_lines.map_or(by_rate, NonZeroU32::get)
@@ -80,6 +86,11 @@ pub(super) struct Pacer {
     sent: u64,
     ends: Ends,
     quickest_answer: Duration,
+    began_at: Instant,
+    /// When the submitter last held back, when most partitions last answered late, and when one last had another job.
+    held_at: Option<Instant>,
+    late_at: Option<Instant>,
+    rivalled_at: Option<Instant>,
 }
 
 /// How the job's tasks are ending.
@@ -117,7 +128,18 @@ impl Pacer {
     pub fn new(pace: Pace, saved_before: u64) -> Pacer {
         let now = Instant::now();
         let ends = Ends { count: 0, changed_at: now, stepped: (0, now), per_second: 0.0, measured: (0, now) };
-        Pacer { pace, saved_before, next_turn: None, sent: 0, ends, quickest_answer: Duration::MAX }
+        Pacer {
+            pace,
+            saved_before,
+            next_turn: None,
+            sent: 0,
+            ends,
+            quickest_answer: Duration::MAX,
+            began_at: now,
+            held_at: None,
+            late_at: None,
+            rivalled_at: None,
+        }
     }
 
     /// When the rate lets a block of so many tasks go, unless that is now.
@@ -133,14 +155,13 @@ impl Pacer {
     }
 
     /// When to look again, if the submitter should hold back. Workers move to where the backlog is, so
-    /// it is enough that most partitions are fed.
-    pub fn hold(&mut self, sightings: impl Iterator<Item = Sighting>) -> Option<Instant> {
+    /// it is enough that most of the partitions that the job uses are fed. `ended` counts its tasks on the others too.
+    pub fn hold(&mut self, sightings: impl Iterator<Item = Sighting>, ended: u64) -> Option<Instant> {
         let (now, all) = (Instant::now(), Vec::from_iter(sightings));
         self.quickest_answer = all.iter().filter_map(|it| it.took).fold(self.quickest_answer, Duration::min);
 
         let shares = |it: &Sighting| it.backlog.jobs.clamp(1, MOST_SHARES);
         let mean_shares = f64::from(all.iter().map(shares).sum::<u32>()) / all.len().max(1) as f64;
-        let ended = all.iter().map(|it| it.backlog.ended).sum();
         self.ends.note(ended, (BRISK_ENDS as f64 / mean_shares) as u64, now);
         let allowance =
             ((LEAST_ALLOWANCE as f64 / mean_shares) as u64).max(self.ends.expected_in(ALLOWED_TIME));
@@ -151,23 +172,38 @@ impl Pacer {
         let running: u64 = all.iter().map(|it| u64::from(it.backlog.running)).sum();
         let are_short = running < self.ends.expected_in(SHORT_TASK);
 
+        let is_late = |it: &&Sighting| it.took.is_some_and(|took| took - self.quickest_answer > LATE);
+        if 2 * all.iter().filter(is_late).count() > all.len() {
+            self.late_at = Some(now);
+        }
+        if all.iter().any(|it| it.backlog.jobs > 1 && it.backlog.ready > 0) {
+            self.rivalled_at = Some(now);
+        }
         let is_fed = |it: &&Sighting| {
             let (backlog, shares) = (it.backlog, shares(it));
-            let is_late = it.took.is_some_and(|took| took - self.quickest_answer > LATE);
-            let is_swamped = is_late && are_short && backlog.running >= MANY_RUNNING / shares;
+            let is_swamped = is_late(it) && are_short && backlog.running >= MANY_RUNNING / shares;
             backlog.ready >= (AMPLE_TASKS / shares).max(backlog.running / 4)
                 || (is_far_ahead && (backlog.ready >= FEW_READY / shares || is_swamped))
         };
         let advanced_at =
             if unfinished > TRICKLE_ALLOWANCE { self.ends.changed_at } else { self.ends.stepped.1 };
         let is_worked_off = now < advanced_at + STALLED_AFTER;
-        (self.pace.follow_workers && is_worked_off && 2 * all.iter().filter(is_fed).count() > all.len())
-            .then(|| now + LOOK_EVERY.mul_f64(mean_shares))
+        let holds =
+            self.pace.follow_workers && is_worked_off && 2 * all.iter().filter(is_fed).count() > all.len();
+        holds.then(|| *self.held_at.insert(now) + LOOK_EVERY.mul_f64(mean_shares))
+    }
+
+    /// How many tasks a second the job will reach, if its pace or its workers limit that, and it has them to itself.
+    pub fn expected_rate(&self) -> Option<u64> {
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < STEADY_AFTER);
+        let is_steady = is_recent(self.held_at) && !is_recent(self.late_at.or(Some(self.began_at)));
+        let measured = is_steady.then_some(self.ends.per_second as u64);
+        measured.or(self.pace.most_a_second()).filter(|_| !is_recent(self.rivalled_at))
     }
 }
 
 /// The partitions that have more to do than most: by a quarter, and by what one block may bring them.
-pub(super) fn behind(sightings: impl Iterator<Item = Sighting>, block_lines: u32) -> Spared {
+pub(super) fn behind(sightings: impl Iterator<Item = Sighting>, block_lines: u32) -> Positions {
     let unfinished: Vec<_> = sightings.map(|it| it.backlog.unfinished).collect();
     let mut sorted = unfinished.clone();
     sorted.sort_unstable();
@@ -181,6 +217,13 @@ mod tests {
     use super::*;
     use tablestack_protocol::tasks::Backlog;
     use tokio::time::{sleep, sleep_until};
+
+    impl Pacer {
+        fn look(&mut self, sightings: impl Iterator<Item = Sighting>) -> Option<Instant> {
+            let all = Vec::from_iter(sightings);
+            self.hold(all.iter().copied(), all.iter().map(|it| it.backlog.ended).sum())
+        }
+    }
 
     fn sighted(backlog: Backlog) -> Sighting {
         Sighting { backlog, took: None }
@@ -215,6 +258,11 @@ mod tests {
     };
 
     async fn holds(steady: Steady) -> bool {
+        run(steady).await.0
+    }
+
+    /// Whether the pacer holds back in the end, and the rate that it expects.
+    async fn run(steady: Steady) -> (bool, Option<u64>) {
         let Steady { unfinished, ends_a_second, ready, running, jobs, distance_ms, delay_ms } = steady;
         let (mut pacer, mut holds) = (Pacer::new(Pace { follow_workers: true, ..Pace::default() }, 0), false);
         pacer.turn(unfinished);
@@ -222,11 +270,20 @@ mod tests {
             let ended = u64::from(tenth * ends_a_second / 10);
             let took = Some(Duration::from_millis(distance_ms + delay_ms * u64::from(tenth > 0)));
             let backlog = Backlog { ready, running, ended, jobs, unfinished: 10_000_000 };
-            holds = pacer.hold([Sighting { backlog, took }].into_iter()).is_some();
+            holds = pacer.look([Sighting { backlog, took }].into_iter()).is_some();
             pacer.turn(ends_a_second / 10);
             sleep(Duration::from_millis(100)).await;
         }
-        holds
+        (holds, pacer.expected_rate())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rate_is_expected_only_of_a_job_that_its_own_workers_hold_back() {
+        let full_workers = Steady { ready: 50, delay_ms: 0, ..SWAMPED };
+        assert!(run(full_workers).await.1.unwrap().abs_diff(100_000) < 1000);
+        for steady in [SWAMPED, Steady { jobs: 2, ..full_workers }, Steady { ready: 0, ..full_workers }] {
+            assert_eq!(run(steady).await.1, None);
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -275,17 +332,17 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn it_holds_back_only_while_an_ample_backlog_is_worked_off() {
         let mut pacer = Pacer::new(Pace { follow_workers: true, ..Pace::default() }, 0);
-        assert_eq!(pacer.hold(backlogs([9000, 0, 0], 0)), None);
+        assert_eq!(pacer.look(backlogs([9000, 0, 0], 0)), None);
         for ended in 0..100 {
-            sleep_until(pacer.hold(backlogs([9000 + ended, 9000, 0], 100 * u64::from(ended))).unwrap()).await;
+            sleep_until(pacer.look(backlogs([9000 + ended, 9000, 0], 100 * u64::from(ended))).unwrap()).await;
         }
         let stalled_at = Instant::now();
-        while let Some(next_look) = pacer.hold(backlogs([8000, 9000, 0], 10_200)) {
+        while let Some(next_look) = pacer.look(backlogs([8000, 9000, 0], 10_200)) {
             sleep_until(next_look).await;
         }
         assert!(stalled_at.elapsed() <= STALLED_AFTER + LOOK_EVERY);
-        assert_eq!(pacer.hold(backlogs([9000; 3], 10_200)), None);
-        assert!(pacer.hold(backlogs([9000; 3], 10_500)).is_some());
+        assert_eq!(pacer.look(backlogs([9000; 3], 10_200)), None);
+        assert!(pacer.look(backlogs([9000; 3], 10_500)).is_some());
     }
 
     #[tokio::test(start_paused = true)]
@@ -293,7 +350,7 @@ mod tests {
         let pause = |jobs: [u32; 3]| {
             let backlogs = jobs.map(|jobs| Backlog { ready: 9000, jobs, ..Backlog::default() });
             let mut pacer = Pacer::new(Pace { follow_workers: true, ..Pace::default() }, 0);
-            pacer.hold(backlogs.into_iter().map(sighted)).unwrap() - Instant::now()
+            pacer.look(backlogs.into_iter().map(sighted)).unwrap() - Instant::now()
         };
         assert_eq!([[0; 3], [6; 3], [60; 3]].map(pause), [1, 6, MOST_SHARES].map(|jobs| LOOK_EVERY * jobs));
         assert_eq!([[10, 10, 1], [1, 10, 10]].map(pause), [LOOK_EVERY * 7; 2]);

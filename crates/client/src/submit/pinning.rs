@@ -5,6 +5,7 @@
 //! But a pin also fixes which partitions its block spares, and a long lead makes that advice stale. So the lead
 //! follows what was placed during the last few calls.
 
+use super::breadth::{Breadth, Outlook};
 use super::estimate::Estimator;
 use super::room::Room;
 use super::{Halt, Reading};
@@ -15,7 +16,7 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use tablestack_jobfile::plan::Parsed;
-use tablestack_protocol::jobs::{Advice, PinBlocks, Spared};
+use tablestack_protocol::jobs::{Advice, Job, PinBlocks};
 use tablestack_protocol::{JobId, PartitionId};
 use tokio::sync::{mpsc, watch};
 
@@ -73,27 +74,29 @@ pub(super) struct Pinner<'a> {
     estimator: Estimator,
     is_pipe: bool,
     room: Room,
-    behind: watch::Receiver<Spared>,
+    breadth: Breadth,
+    outlook: &'a watch::Sender<Outlook>,
     lead: Arc<watch::Sender<Lead>>,
 }
 
 impl<'a> Pinner<'a> {
     pub fn new(
         client: &'a Client,
-        job: JobId,
+        job: &Job,
         file_bytes: Option<u64>,
-        behind: watch::Receiver<Spared>,
+        outlook: &'a watch::Sender<Outlook>,
         room: Room,
     ) -> Self {
         let lead = Arc::new(watch::Sender::new(Lead { read: 0, placed: 0, limit: SHORTEST_LEAD }));
         Pinner {
             client,
-            job,
+            job: job.id,
             next_block: 0,
             estimator: Estimator::new(file_bytes),
             is_pipe: file_bytes.is_none(),
             room,
-            behind,
+            breadth: Breadth::new(job, &client.map()),
+            outlook,
             lead,
         }
     }
@@ -123,6 +126,9 @@ impl<'a> Pinner<'a> {
                     answer => break answer?.into_iter(),
                 }
             };
+            if let Some(last) = advice.as_slice().last() {
+                self.outlook.send_modify(|outlook| outlook.used.clone_from(&last.used));
+            }
             self.lead.send_modify(|lead| lead.fit(lead.placed - placed_before));
             for next in batch.drain(..) {
                 let next = match next {
@@ -147,7 +153,9 @@ impl<'a> Pinner<'a> {
         }
         self.next_block += hashes.len() as u32;
         let estimate = if last { Some(self.estimator.tasks_read()) } else { estimate };
-        let advice = Advice { spared: self.behind.borrow().clone(), may_wait: !self.is_pipe };
+        let Outlook { spared, rate, .. } = self.outlook.borrow().clone();
+        let used = self.breadth.choose(estimate, rate, self.estimator.line_bytes());
+        let advice = Advice { spared, may_wait: !self.is_pipe, used };
         PinBlocks { job: self.job, from, hashes, advice, last, estimate }
     }
 }

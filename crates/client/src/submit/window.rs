@@ -89,9 +89,22 @@ impl<'a> Window<'a> {
         Ok(())
     }
 
-    /// In the order of the job's partitions.
-    pub fn sightings(&self) -> impl Iterator<Item = Sighting> {
-        self.lanes.values().map(Lane::sighting)
+    pub fn sightings(&self, of: &[PartitionId]) -> impl Iterator<Item = Sighting> {
+        of.iter().map(|partition| self.lanes.get(partition).map(Lane::sighting).unwrap_or_default())
+    }
+
+    /// How many of the job's tasks have been seen to end.
+    pub fn ended(&self) -> u64 {
+        self.lanes.values().map(|lane| lane.sighting().backlog.ended).sum()
+    }
+
+    /// The partitions that are `used`, and those that still had tasks when they were last seen.
+    pub fn with_unfinished(&self, used: &[PartitionId]) -> Vec<PartitionId> {
+        let lanes = self
+            .lanes
+            .iter()
+            .filter(|(id, lane)| used.contains(id) || lane.sighting().backlog.unfinished > 0);
+        lanes.map(|(&id, _)| id).collect()
     }
 
     /// Asks each idle partition among `wanted` for its backlog. The request is an empty repeat of chunk 0, which

@@ -36,7 +36,8 @@ impl Run<Jobs> for PinBlocks {
         let row = rows.get_mut(&self.job).ok_or(JobRefusal::NoSuchJob)?;
         ensure(!row.job.grows, JobMisuse::Grows)?;
         ensure(self.hashes.len() <= PAGE_ROWS, JobMisuse::TooManyBlocks)?;
-        ensure(self.advice.spared.len() <= row.job.partitions.len(), JobMisuse::TooManySpared)?;
+        let listed = self.advice.spared.len().max(self.advice.used.len());
+        ensure(listed <= row.job.partitions.len(), JobMisuse::TooManySpared)?;
         // Otherwise this call has overtaken the one for the blocks before it.
         ensure(self.from <= row.blocks_pinned, Refusal::Busy)?;
         let end = self.from + self.hashes.len() as u32;

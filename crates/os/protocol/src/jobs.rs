@@ -36,15 +36,19 @@ pub const SUBMITTER_SILENCE: Duration = Duration::from_secs(15);
 
 pub type BlockHash = [u8; 16];
 
-/// Partitions that are behind, and are spared their share of a block: positions in the job's list.
-pub type Spared = Vec<u16>;
+/// Some of a job's partitions, by their positions in its list.
+pub type Positions = Vec<u16>;
 
 /// What a block's plan depends on, besides the file.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advice {
-    pub spared: Spared,
+    /// The partitions that are behind, and are spared their share of the block.
+    pub spared: Positions,
     /// Whether the block may wait for later lines. It may not if those come from a pipe, which can be silent for long.
     pub may_wait: bool,
+    /// The partitions that the job needs at present. An empty list stands for all.
+    #[serde(with = "Since::<12>")]
+    pub used: Positions,
 }
 
 /// Pins the hashes of blocks `from..`, or checks them against those pinned before. The answer is the advice for each
@@ -318,7 +322,7 @@ refusals! {
         EmptyBlocks,
         #[error("too many blocks are pinned at once")]
         TooManyBlocks,
-        #[error("more partitions are spared than the job has")]
+        #[error("more partitions are spared or used than the job has")]
         TooManySpared,
         #[error("a job is sealed after its last block is pinned")]
         SealedEarly,
