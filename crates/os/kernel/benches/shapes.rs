@@ -207,6 +207,7 @@ impl Cluster {
                     renewals: 0,
                     reports,
                     lent_amounts: Default::default(),
+                    widest_elsewhere: 0,
                 },
             );
         }

@@ -46,6 +46,9 @@ pub struct Exchange {
     /// All the memory and resources ever lent to this session.
     #[serde(with = "Since::<12>")]
     pub lent_amounts: Amounts,
+    /// The slots of the widest task that the worker runs for any other session. It decides which [gaps](crate::gaps) may be filled.
+    #[serde(with = "Since::<12>")]
+    pub widest_elsewhere: u32,
     /// How many slots' worth of reservations the worker wants at present.
     pub reserve: u32,
     /// The worker wants no more tasks from this session, and its slots back.

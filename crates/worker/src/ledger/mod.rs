@@ -328,10 +328,14 @@ impl<T: Task> Ledger<T> {
             self.sessions.iter().position(|session| session.due(linger).is_some_and(|due| due <= now))?;
         let more = self.to_lend(position);
         let has_later_stay = self.has(self.last_stay) || self.needs_a_stay();
+        let widest_elsewhere = self.sessions[..position].iter().flat_map(Session::running_widths).max();
         let session = &mut self.sessions[position];
         let reserve =
             if session.is_current() { self.pace.reserve(self.identity.slots, linger, now) } else { 0 };
-        Some(session.dispatch(more, reserve, session.id != self.last_stay && has_later_stay, now))
+        let mut dispatch =
+            session.dispatch(more, reserve, session.id != self.last_stay && has_later_stay, now);
+        dispatch.exchange.widest_elsewhere = widest_elsewhere.unwrap_or(0);
+        Some(dispatch)
     }
 
     /// The current session gets all the memory and resources that no other holds.

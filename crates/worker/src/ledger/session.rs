@@ -447,6 +447,7 @@ impl<T: Task> Session<T> {
             renewals: self.renewals,
             reports: packed.reports,
             lent_amounts: self.lent_amounts.clone(),
+            widest_elsewhere: 0,
         };
         Dispatch {
             partition: self.partition,
@@ -472,6 +473,7 @@ impl<T: Task> Session<T> {
             renewals: self.renewals,
             reports: Vec::new(),
             lent_amounts: self.lent_amounts.clone(),
+            widest_elsewhere: 0,
         };
         (self.opening.is_none() && !self.fenced).then(|| Dispatch {
             partition: self.partition,

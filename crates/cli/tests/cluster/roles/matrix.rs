@@ -179,6 +179,7 @@ fn a_worker_cannot_finish_anothers_task_even_with_the_same_credential() {
             renewals: 0,
             reports,
             lent_amounts: Default::default(),
+            widest_elsewhere: 0,
         };
         let (key, mut line) = (WorkerKey(7), Line::open(&access, Service::Requests).await?);
         let own_session = SessionProof { session: SessionId { worker: key.worker(), stay: 1 }, key };

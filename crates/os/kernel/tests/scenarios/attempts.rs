@@ -56,6 +56,7 @@ impl Workshop {
             renewals: 0,
             reports,
             lent_amounts: Default::default(),
+            widest_elsewhere: 0,
         };
         self.entry(0, Some(exchange.into()))
     }

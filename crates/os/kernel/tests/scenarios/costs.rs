@@ -200,6 +200,7 @@ fn a_cramped_partition_takes_only_so_many_new_workers() {
             renewals: 0,
             reports: vec![],
             lent_amounts: Default::default(),
+            widest_elsewhere: 0,
         }
     };
     let most = MAX_WORKER_ROWS / CRAMPED_DIVISOR;

@@ -219,6 +219,7 @@ impl Crew {
             renewals: 0,
             reports,
             lent_amounts,
+            widest_elsewhere: 0,
         };
         self.scenario.call(at, exchange).unwrap();
         self.scenario.databases[at].check().unwrap();

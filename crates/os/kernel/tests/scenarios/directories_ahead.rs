@@ -25,6 +25,7 @@ fn exchange(partition: usize, opening: Option<Opening>, reports: Vec<Report>) ->
         renewals: 0,
         reports,
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     }
 }
 

@@ -93,6 +93,7 @@ impl World {
             renewals: 0,
             reports,
             lent_amounts: Default::default(),
+            widest_elsewhere: 0,
         };
         self.call(at, exchange(Some(opening), false, Vec::new())).unwrap();
         let assignments = self.databases[at].os().scheduler.assignments(session, 0);

@@ -38,6 +38,7 @@ fn a_worker_that_lends_more_than_it_has_gets_no_session() {
         renewals: 0,
         reports: Vec::new(),
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     };
     assert!(scenario.call(1, exchange).is_err());
     assert!(scenario.databases[1].os().scheduler.sessions.is_empty());

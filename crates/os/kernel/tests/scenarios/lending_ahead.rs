@@ -26,6 +26,7 @@ fn exchange(opening: Option<Opening>, reports: Vec<Report>) -> Exchange {
         renewals: 0,
         reports,
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     }
 }
 

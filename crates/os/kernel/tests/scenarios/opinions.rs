@@ -69,6 +69,7 @@ impl Doubt {
             renewals: 0,
             reports,
             lent_amounts: Default::default(),
+            widest_elsewhere: 0,
         };
         self.scenario.call(at, exchange).unwrap();
     }

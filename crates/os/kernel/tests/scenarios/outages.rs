@@ -115,6 +115,7 @@ fn a_task_is_not_blamed_for_workers_that_are_lost_after_it_has_ended() {
             renewals: 0,
             reports,
             lent_amounts: Default::default(),
+            widest_elsewhere: 0,
         };
         scenario.call(HERE, exchange(Vec::new())).unwrap();
         let state = scenario.databases[HERE].os().scheduler.task(JOB, 0).unwrap().state;
@@ -275,6 +276,7 @@ fn a_stuck_commit_of_a_task_that_is_still_reserved_keeps_no_slots_either() {
         renewals: 0,
         reports,
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     };
     scenario.call(HERE, exchange(0, false, Vec::new())).unwrap();
     pass(scenario, HERE, 2);

@@ -35,6 +35,7 @@ fn exchange(
         renewals: 0,
         reports,
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     };
     scenario.call(at, exchange).unwrap();
     scenario.databases[at].os().scheduler.assignments(session, 0).pop()?.assignments.pop()

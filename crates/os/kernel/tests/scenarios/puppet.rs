@@ -87,6 +87,7 @@ impl Puppet {
             renewals: 0,
             reports,
             lent_amounts: Default::default(),
+            widest_elsewhere: 0,
         };
         scenario.call(self.at, exchange).unwrap();
         self.database(scenario).check().unwrap();

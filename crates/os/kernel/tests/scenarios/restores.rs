@@ -23,6 +23,7 @@ fn exchange(scenario: &mut Scenario, renewals: u64, reports: Vec<Report>) -> Res
         renewals,
         reports,
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     };
     scenario.call(1, exchange).map(|answer| codec::decode(&answer).unwrap())
 }

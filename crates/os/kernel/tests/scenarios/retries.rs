@@ -34,6 +34,7 @@ fn work(scenario: &mut Scenario, at: usize, outcome: &Outcome, tasks: Vec<NamedT
         renewals: 0,
         reports: vec![],
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     };
     let opening = Opening {
         worker: Worker {

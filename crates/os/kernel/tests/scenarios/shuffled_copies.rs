@@ -55,6 +55,7 @@ fn exchange(reports: Vec<Report>) -> Call {
         renewals: 0,
         reports,
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     }
     .into()
 }

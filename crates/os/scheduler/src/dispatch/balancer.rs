@@ -40,6 +40,8 @@ struct Movable {
     spare: bool,
     /// Whether it has wide tasks, and has not had a [`WIDE_TURN`] yet.
     is_descending: bool,
+    /// Whether it is kept for a wide task, and may go only to have its [gaps](super::gaps) filled.
+    is_for_gaps: bool,
 }
 
 impl Balancer {
@@ -142,12 +144,14 @@ impl Scheduler {
             let has_had_turn = session.next_lease_id > 0 && has_stayed;
             let is_kept = session.last_start < now && shortage.keeps(id);
             let movable = if spare { session.busy < session.capacity } else { has_had_turn && !is_kept };
-            movable.then_some(Movable {
+            let is_for_gaps = !movable && has_stayed && shortage.with_gaps.contains(&id);
+            (movable || is_for_gaps).then_some(Movable {
                 id,
                 capacity: session.capacity,
                 idle: session.capacity - session.busy,
                 spare,
                 is_descending: now.since(session.opened_at) < WIDE_TURN && session.has_wide_lease(),
+                is_for_gaps,
             })
         };
         let available =
@@ -172,6 +176,9 @@ impl Scheduler {
         let spare_share = want.slots.div_ceil(4).min(idle.div_ceil(2));
         let evens_out = self.has_turn_to_even_out(txn, from);
         let fair_share = |worker: &Movable| match own {
+            _ if worker.is_for_gaps => {
+                u64::from(want.width == 1 && want.needs.is_empty() && want.search.is_none())
+            }
             // It is given the workers whose slots come free, as they do.
             Some(own) if request.outranks(own.priority, false) => 0,
             Some(own) if want.priority > own.priority => want.slots.div_ceil(4).min(own.has.div_ceil(4)),

@@ -2,7 +2,8 @@
 //!
 //! A wide task often has to wait for the end of another, and does not need [all the slots](tablestack_protocol::gaps) that
 //! are free meanwhile. Tasks of one slot fill those *gaps*, ahead of their turns. They also go into reserves that are
-//! full of wide tasks, in proportion to the slots that those will leave over.
+//! full of wide tasks, in proportion to the slots that those will leave over. If a partition has no task for a gap, the
+//! [balancer](super::balancer) sends the worker to a partition that has.
 
 use super::pool::{Dispatch, Offer, TASKS_AN_ENTRY};
 use super::start::Start;
@@ -52,6 +53,7 @@ impl Scheduler {
             }
             turns.advance(self, is_leased);
         }
-        dispatch.pool = pool;
+        let unused = mem::replace(&mut dispatch.pool, pool).into_iter().take_while(|_| !is_reserved);
+        dispatch.shortage.with_gaps.extend(unused.map(|offer| offer.session));
     }
 }

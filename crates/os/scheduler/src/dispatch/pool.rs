@@ -20,6 +20,8 @@ pub(crate) struct Shortage {
     /// Some of the searches that lack slots.
     pub(crate) searches: Vec<(SearchId, Need)>,
     pub(crate) kept: Vec<Kept>,
+    /// The kept sessions whose [gaps](super::gaps) no task here has filled.
+    pub(super) with_gaps: Vec<SessionId>,
     /// The sessions with slots that are [held](super::claims).
     pub(crate) holding: Vec<SessionId>,
     pub(super) earmarks: BTreeMap<SessionId, Earmark>,

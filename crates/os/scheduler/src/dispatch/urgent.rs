@@ -30,7 +30,10 @@ impl Scheduler {
         let mut requests = mem::take(&mut self.balancer.requests);
         requests.retain_mut(|request| {
             if request.outranks(priority, has_claim) && request.is_live(txn.ticks()) {
-                dispatch.promise_to(request);
+                let width = request.want.width;
+                dispatch.promise_to(request, |id| {
+                    self.sessions.get(&id).map_or(width, |it| it.slots_to_keep(width))
+                });
             }
             request.want.slots > 0
         });
@@ -56,7 +59,11 @@ impl Scheduler {
 }
 
 impl Dispatch {
-    fn promise_to(&mut self, Request { from, want, .. }: &mut Request) {
+    fn promise_to(
+        &mut self,
+        Request { from, want, .. }: &mut Request,
+        slots_to_keep: impl Fn(SessionId) -> u32,
+    ) {
         while want.slots > 0 {
             let helps = |offer: &Offer| offer.may_be_claimed(want.width) && offer.free > want.gathered;
             let Some(emptiest) = self.pool.iter().position(helps) else { break };
@@ -65,7 +72,8 @@ impl Dispatch {
             self.promises.push((offer.session, *from));
             let (free, wanted) = (offer.free, want.slots.try_into().unwrap_or(u32::MAX));
             want.slots = want.slots.saturating_sub(free.max(want.width).into());
-            self.take_slots(emptiest, wanted.max(want.width));
+            let taken = if free < want.width { slots_to_keep(offer.session) } else { wanted.max(want.width) };
+            self.take_slots(emptiest, taken);
         }
     }
 }

@@ -40,6 +40,7 @@ impl Run<Scheduler> for Exchange {
         session.renew(cx.txn.ticks(), cx.txn.header().term);
         session.lent = session.lent.max(self.lent);
         session.reserve = self.reserve;
+        session.widest_elsewhere = self.widest_elsewhere;
         session.draining |= self.leaving;
         session.release_free_slots();
         let renewals = session.renewals;

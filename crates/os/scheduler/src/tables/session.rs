@@ -41,6 +41,9 @@ pub struct Session {
     pub busy_amounts: Amounts,
     /// How many slots' worth of reservations the worker wants.
     pub reserve: u32,
+    /// The slots of the widest task that the worker runs for other sessions.
+    #[serde(with = "Since::<12>")]
+    pub widest_elsewhere: u32,
     /// Its reservations, in the order in which they will get slots: by priority, and then by age.
     pub(crate) reservations: VecDeque<Reservation>,
     /// Its leases, with the reservations, in no order.
@@ -199,7 +202,7 @@ impl Session {
 
     /// How many free slots a task of this width needs while it waits here.
     pub(crate) fn slots_to_keep(&self, width: u32) -> u32 {
-        slots_to_keep(self.capacity, width, self.running_widths())
+        slots_to_keep(self.capacity, width, self.running_widths().chain([self.widest_elsewhere]))
     }
 
     pub(crate) fn has_wide_lease(&self) -> bool {

@@ -81,11 +81,13 @@ impl PartMut<'_> {
 
 impl Part {
     /// Drops a step's worth of rows, and returns the content that they referred to.
-    fn drop_some_rows(&mut self) -> Vec<Content> {
+    fn drop_some_rows(&mut self, txn: &mut Txn) -> Vec<Content> {
         let mut contents = Vec::new();
         let mut bags = 0..BAGS_A_CHORE;
         self.bags.drain_from(&(0, 0), |_| bags.next().is_some(), |_, bag| contents.extend(bag.contents()));
         let end = self.tasks.end().saturating_sub(ROWS_A_CHORE as u32);
+        txn.spend(self.tasks.iter_from(end).count() + bags.start * ROWS_A_CHORE / BAGS_A_CHORE);
+        txn.spend(self.growth.values.len().min(ROWS_A_CHORE));
         let last = self.tasks.iter_from(end).filter_map(|(_, task)| task.pending());
         contents.extend(last.flat_map(|pending| pending.bag.contents()));
         self.other_logs.drain_from(&(end, 0), |_| true, |_, row| contents.extend(row.log.contents()));
@@ -136,14 +138,13 @@ impl Scheduler {
     pub(crate) fn continue_removal(&mut self, txn: &mut Txn, job: JobId) {
         // A part may be told twice to go, and then the other chain of steps may have freed it.
         let Some(part) = self.parts.get_mut(&job) else { return };
-        let contents = part.drop_some_rows();
+        let contents = part.drop_some_rows(txn);
         if part.bags.is_empty() && part.growth.values.is_empty() && part.tasks.end() == 0 {
             self.activity.retired.add(&part.progress);
             self.parts.remove(&job);
         } else {
             txn.put_off(&SchedulerMessage::ContinueRemoval(job));
         }
-        txn.spend(ROWS_A_CHORE);
         txn.free(contents);
     }
 

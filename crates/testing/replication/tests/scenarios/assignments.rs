@@ -31,6 +31,7 @@ pub fn idle_worker() -> Cluster {
         renewals: 0,
         reports: Vec::new(),
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     };
     let exchange = cluster.call(A, HOME, exchange, &[]);
     cluster.answer(exchange).unwrap();

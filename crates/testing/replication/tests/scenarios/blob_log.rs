@@ -114,6 +114,7 @@ fn the_bytes_that_a_dead_worker_had_staged_do_not_stay_on_the_blob_log() {
         renewals: 0,
         reports,
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     };
     let call = cluster.call(A, HOME, exchange, bytes);
     cluster.answer(call).unwrap();

@@ -28,6 +28,7 @@ fn heartbeat() -> Exchange {
         renewals: 0,
         reports: Vec::new(),
         lent_amounts: Default::default(),
+        widest_elsewhere: 0,
     }
 }
 

@@ -140,7 +140,8 @@ fn short_tasks_of_any_partition_use_the_slots_that_long_wide_ones_leave_over() {
             start("wide", 200, 5, priority, 30_000).await;
             // They need 2 s of the six slots that are left over.
             let short = start("short", 120, 1, 0, 100).await;
-            let ended = client.jobs().wait(&short, |_| {}).await.unwrap();
+            let ended =
+                timeout(Duration::from_secs(20), client.jobs().wait(&short, |_| {})).await.unwrap().unwrap();
             let took = ended.finished_at.unwrap().since(ended.submitted_at);
             println!("{took:?}");
             assert!(took < Duration::from_secs(6), "{took:?} beside priority {priority}");

@@ -75,6 +75,7 @@ impl Shuffle {
             });
             let (leaving, goes_on, resend_from, renewals) = (false, false, None, 0);
             let exchange = Exchange {
+                widest_elsewhere: 0,
                 session: id,
                 opening,
                 lent,

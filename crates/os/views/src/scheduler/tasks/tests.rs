@@ -62,6 +62,7 @@ impl Scenario {
             renewals: 0,
             reports: Vec::new(),
             lent_amounts: Default::default(),
+            widest_elsewhere: 0,
         });
         let report = |lease_id: u32| {
             let failure =
@@ -81,6 +82,7 @@ impl Scenario {
             renewals: 0,
             reports,
             lent_amounts: Default::default(),
+            widest_elsewhere: 0,
         });
         self.database.check().unwrap();
     }
