@@ -70,6 +70,8 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Slots](moving-workers.md) | A whole worker stays at one partition at a time | reasoning |
 | [Reserves](reserves.md) | A worker holds tasks ahead of its slots, sizes that reserve in time, and returns what waits too long | measured |
 | [Memory, GPUs and labels](resources.md) | Workers lend them like slots. A large task earmarks amounts at every partition, and idles no core | measured in the simulator |
+| [Background work](chores.md) | Deleted rows are freed a little in each entry: the longest delay fell from 2.3 s to 62 ms | measured |
+| [How many partitions](partitions-in-use.md) | A cluster has spare partitions, and a small or slow job uses few | measured |
 | [The ready queues](ready-queues.md) | An index of all jobs' queues by footprint and owner, so that a job that waits costs nothing | measured |
 | [Spreading bulky tasks](spreading-bulky-tasks.md) | A job whose tasks move many bytes uses all workers, and other jobs stay packed | simulated |
 | [Wide tasks](wide-tasks.md) | A backlog of wide tasks runs widest first, and narrow ones fill the gaps | measured |

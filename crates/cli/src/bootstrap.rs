@@ -28,7 +28,7 @@ pub struct Partitioning {
     /// Copies of each partition [default: 3, or one on each store if there are fewer]
     #[arg(long, value_parser = value_parser!(u16).range(1..=9))]
     pub replicas: Option<u16>,
-    /// Partitions for tasks, mail, names and small files [default: 64, or one for each store if that is more; only two for each store are used, and at least 16]
+    /// Partitions for tasks, mail, names and small files [default: two for each store up to 64, at least 16, and at least one for each store; `init` adds spare ones, up to 64, for stores that join later]
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
     pub partitions: Option<u16>,
     /// Only to restore the backup of a cluster that began in format 11. `tablestack restore` says how many
@@ -179,6 +179,12 @@ impl NewCluster {
             moved: BTreeMap::new(),
         };
         Ok(NewCluster { authority, store_file })
+    }
+
+    /// For a cluster that will not outgrow its one machine.
+    pub fn without_spares(mut self) -> NewCluster {
+        self.store_file.spare_partitions = 0;
+        self
     }
 
     pub fn id(&self) -> &str {

@@ -88,6 +88,14 @@ impl Operator {
         })
     }
 
+    /// How many partitions have had at least half of an even share of the job. A small or slow job uses only a few.
+    pub async fn partitions_used(&self, job: &str, even_share: u64) -> anyhow::Result<usize> {
+        let query = format!(
+            "select 1 from tasks where job = '{job}' group by partition_id having 2 * count(*) >= {even_share}"
+        );
+        Ok(Client::connect(&self.access, self.patience).await?.rows(&query).await?.len())
+    }
+
     async fn time(&mut self, queries: Vec<String>) -> anyhow::Result<Option<Latencies>> {
         let mut times = Vec::new();
         for query in queries {

@@ -151,11 +151,13 @@ async fn bench(
     };
     eprintln!("{}", run.report);
     run.report.outcome()?;
+    let partitions = operator.partitions_used(job, run.report.tasks / run.report.partitions as u64).await?;
     let queries = operator.timings(job).await?;
     let verification = Verification::of(client, job, Input::open(&file)?, args.allowances.into()).await?;
     eprintln!("{verification}");
     let replicas = client.map().partitions.get(&Inode::ROOT.maker()).map_or(1, |first| first.replicas.len());
     let mut figures = figures(args, recipe, &run, replicas, &verification, &queries);
+    figures["conditions"]["partitions"] = json!(partitions);
     figures["conditions"]["cluster"] = json!(shape);
     Ok((figures, verification))
 }
@@ -239,7 +241,6 @@ fn figures(
             "rate": args.rate,
             "cores": thread::available_parallelism().ok(),
             "replicas": replicas,
-            "partitions": report.partitions,
             "fsync": true,
             "tls": true,
             "operator_query": !args.no_operator_query,

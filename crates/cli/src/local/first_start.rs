@@ -47,7 +47,8 @@ pub fn prepare(folder: &Path, shape: &Shape) -> anyhow::Result<()> {
         return Err(Exit::Usage.because(format!("{} exists already; choose another folder", taken.display())));
     }
     refuse_orphans(folder)?;
-    let new = NewCluster::plan(ports::choose(shape.stores as usize, folder)?, &[], shape.partitioning)?;
+    let new = NewCluster::plan(ports::choose(shape.stores as usize, folder)?, &[], shape.partitioning)?
+        .without_spares();
     noted.iter().filter(|data| data.exists()).try_for_each(fs::remove_dir_all)?;
     bootstrap::credentials_in(folder).try_for_each(|file| fs::remove_file(folder.join(file)))?;
 

@@ -1,0 +1,25 @@
+# A cluster has spare partitions, and a job uses only as many as it needs
+
+**Problem.** The number of partitions is fixed at the bootstrap, so a cluster of three stores could not grow into sixteen. But each partition that has work logs its own entries.
+A night of 100,000 tasks, paced at 5,000 a second on three stores, cost 178 µs of store CPU a task on 4 partitions, 348 on 16, and 514 on 64.
+
+## The cluster
+
+Only the last option was built.
+
+1. *Add partitions later.* A new one needs [a safe birth](membership.md) on empty disks.
+2. *Each job takes 16 of the 64.* Four jobs side by side would use them all. And a directory that spreads over 64 would have most of its names where its writers are not.
+3. *Only two partitions for each store are in use, and at least 16.* Chosen. A grown cluster then works like one that began at its size. The planner balances the partitions in use and the spare ones apart.
+
+No stored field is new: the count at the bootstrap was already in the map. Named mailboxes stay on those first partitions. A local cluster gets no spares, since it cannot gain machines.
+
+## The job
+
+Each pinned block says which partitions it uses, so a resumed submission places its tasks alike.
+
+- A small job gets one partition for eight tasks, and at least three.
+- A paced job, or one that its workers hold back, gets one for 7,500 tasks a second, and as many from each store. Long lines count as several tasks.
+- A job whose rate is unknown gets all. To begin narrow and widen would cost every fast job its first second.
+
+**The price.** Workers are shared evenly between the partitions that have a backlog. So beside a large job on 16 partitions, a job of 24 long tasks on three can hold a tenth of all slots, where it could hold half.
+That matters only on clusters of under 250 slots. A large job uses all partitions again as soon as it sees a rival.
