@@ -32,6 +32,9 @@ pub struct ClusterMap {
     /// The [format](Self::format), if the cluster has begun in a later one than the first rolling one, or was raised to one.
     #[serde(with = "Since::<12>")]
     pub raised_to: Option<Format>,
+    /// How many work partitions were [in use](Self::in_use) before the last restore, here or where the backup was taken.
+    #[serde(with = "Since::<12>")]
+    pub restored_in_use: u16,
 }
 
 /// A map's [history](crate::history) in a few bytes. The map that is computed from the stores' file has none yet.
@@ -282,6 +285,7 @@ impl ClusterMap {
             stores: (0..).map(node).zip(stores).collect(),
             copies: copies as u16,
             hashed_partitions: in_use,
+            restored_in_use: 0,
             revoked: BTreeSet::new(),
             bootstrap_folders: BTreeMap::new(),
             impositions: Vec::new(),
@@ -333,7 +337,13 @@ impl ClusterMap {
     }
 
     pub(crate) fn most_in_use(&self) -> usize {
-        (PARTITIONS_A_STORE * self.stores.len()).max(self.hashed_partitions.into())
+        (PARTITIONS_A_STORE * self.stores.len()).max(self.hashed_partitions.max(self.restored_in_use).into())
+    }
+
+    /// Prepares for the rows of a backup. Their keys keep their homes, and no partition that has work becomes spare.
+    pub fn place_rows_like(&mut self, origin: &ClusterMap) {
+        self.restored_in_use = self.in_use().count().max(origin.in_use().count()) as u16;
+        self.hashed_partitions = origin.hashed_partitions;
     }
 
     /// The partitions of a kind that have a majority of their stores up, or all of them if none has. None is spare.

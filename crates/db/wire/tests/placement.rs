@@ -211,3 +211,20 @@ fn spare_partitions_come_into_use_as_stores_join_and_every_store_leads_some() {
         }
     }
 }
+
+#[test]
+fn a_restore_into_fewer_stores_moves_no_key_and_leaves_no_partition_with_work_spare() {
+    let cluster = |stores: u32, in_use: u16| {
+        ClusterMap::bootstrap_with_spares(
+            (1..=stores).map(|number| store(("aa", number))).collect(),
+            3,
+            (in_use, 64 - in_use),
+            0,
+        )
+    };
+    let (mut origin, mut restored) = (cluster(9, 18), cluster(3, 16));
+    join(&mut origin, "bb cc");
+    restored.place_rows_like(&origin);
+    assert_eq!(restored.in_use().count(), 22);
+    assert!(["a", "b", "c", "d"].iter().all(|key| restored.home_of(key) == origin.home_of(key)));
+}

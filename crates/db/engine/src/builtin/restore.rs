@@ -32,6 +32,7 @@ impl Run<Builtin> for PlanRestore {
         require_fit(&self, txn)?;
         let (id, mut map) = (txn.backups.last_plan + 1, txn.map().clone());
         map.version += VERSIONS_SKIPPED;
+        map.place_rows_like(&self.origin);
         map.revoked.extend(&self.origin.revoked);
         map.raise(self.origin.format());
         for partition in map.partitions.values_mut() {
