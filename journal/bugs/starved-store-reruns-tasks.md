@@ -1,7 +1,5 @@
 # A starved store fails queries, and tasks run again
 
-**Still open**, as the known issue `starved-store-reruns-tasks`.
-
 **How it showed.** On separate machines at full load, where a host withheld 40% of one store's time. The first script paused a store nine tenths of the time, and never showed it.
 
 **What does not show it.** Fourteen more runs, with 50 workers, a night of 60,000 tasks, 24 programs and a `tablestack sql` each second. One store shared a core with up to 64 spinners, as a whole or with only its sockets',
@@ -16,3 +14,13 @@ The reruns were not traced. A worker ends its programs after 4.7 s without a ren
 
 **What was tried.** [Renewals are awaited for longer](late-renewals-thrown-away.md). An open session cannot move, and a longer wait would only move the point at which it fails.
 Against the reruns, [followers could depose a leader](../slow-stores.md) whose entries stay uncommitted. That changes elections, and was not built.
+
+**Fix.** Three rules.
+
+- *A timeout blames a partition only if the query's own store was listening.* A statement that misses a partition starts again, until its own deadline, if its process has stalled or its own store has not answered in time.
+  The first version watched only the process, and all eight sessions still failed: the script starves the store, and not its runners.
+- *A leader whose long pauses hold up its hand-over for half a second resigns*, so that its heartbeats stop and the followers elect.
+- *Waits of under 0.5 ms a turn are no starvation.* On separate machines, stores with little load had called themselves starved. We take the cause to be the network's tunnel, which runs on the same cores between turns of some
+  tens of microseconds. That is reasoning, and has not been run on separate machines again.
+
+The script is now `checks/attacks/starved-store`, and also requires that every session is answered afterwards. A transaction that has begun to read can still lose its snapshot, and gets the error that asks for a retry.

@@ -18,6 +18,9 @@ const INTERVAL: Duration = Duration::from_millis(400);
 const VITAL_THREADS: [&str; 3] = ["sockets", "replicas-", "writer-"];
 /// A thread is busy if it runs, or waits for a core, for this share of the time.
 const BUSY_SHARE: f64 = 0.5;
+/// Threads that wait less than this for each turn on a core are not starved, however short their turns are. Waits as short
+/// come of the work that the store causes itself, such as a network tunnel's.
+const HARMLESS_WAIT: Duration = Duration::from_micros(500);
 /// The unit of the times in `/proc/stat`.
 const JIFFY: Duration = Duration::from_millis(10);
 /// So many intervals are remembered. On a machine where all are crowded, one lucky interval must not attract a
@@ -29,6 +32,7 @@ const MEMORY: usize = 3;
 struct ThreadTimes {
     ran: Duration,
     waited: Duration,
+    turns: u64,
     is_vital: bool,
 }
 
@@ -77,10 +81,11 @@ impl Reading {
         let read = |thread: fs::DirEntry| {
             let file = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
             let (name, line) = (file("comm"), file("schedstat"));
-            let mut fields = line.split(' ').map(|nanos| Duration::from_nanos(nanos.parse().unwrap_or(0)));
+            let mut fields = line.split(' ').map(|count| count.trim().parse().unwrap_or(0));
             let times = ThreadTimes {
-                ran: fields.next().unwrap_or_default(),
-                waited: fields.next().unwrap_or_default(),
+                ran: Duration::from_nanos(fields.next().unwrap_or(0)),
+                waited: Duration::from_nanos(fields.next().unwrap_or(0)),
+                turns: fields.next().unwrap_or(0),
                 is_vital: VITAL_THREADS.iter().any(|start| name.starts_with(start)),
             };
             (thread.file_name(), times)
@@ -95,6 +100,7 @@ impl Reading {
             ThreadTimes {
                 ran: now.ran.saturating_sub(was.ran),
                 waited: now.waited.saturating_sub(was.waited),
+                turns: now.turns.saturating_sub(was.turns),
                 ..*now
             }
         };
@@ -129,6 +135,7 @@ impl Interval {
         let vital = || threads.iter().filter(|thread| thread.is_vital);
         let ran: Duration = vital().map(|thread| thread.ran).sum();
         let waited: Duration = vital().map(|thread| thread.waited).sum();
+        let turns: u64 = vital().map(|thread| thread.turns).sum();
         // The threads wait for each other too, above all when they wake together. So other programs are blamed only
         // for the share of the cores that they have used.
         let not_theirs = idle + threads.iter().map(|thread| thread.ran).sum::<Duration>();
@@ -138,7 +145,7 @@ impl Interval {
             is_busy: vital().any(|thread| thread.ran + thread.waited >= elapsed.mul_f64(BUSY_SHARE)),
             // Coarse steps spare a store at rest the news.
             crowding: crowding - crowding % (Cpu::HARMLESS / 4),
-            went_short: crowding > Cpu::HARMLESS && waited > elapsed,
+            went_short: crowding > Cpu::HARMLESS && waited > elapsed.max(HARMLESS_WAIT.mul_f64(turns as f64)),
         }
     }
 }
@@ -170,7 +177,7 @@ mod tests {
     /// Eight threads that together have run and waited for so many milliseconds.
     fn threads((ran, waited): (u64, u64), is_vital: bool) -> [ThreadTimes; 8] {
         let [ran, waited] = [ran, waited].map(|millis| Duration::from_millis(millis) / 8);
-        [ThreadTimes { ran, waited, is_vital }; 8]
+        [ThreadTimes { ran, waited, turns: 100, is_vital }; 8]
     }
 
     /// The verdicts on a store of two cores that are never idle, for so many milliseconds run and waited in each second.
@@ -197,6 +204,15 @@ mod tests {
         let threads = [threads((100, 0), true), threads((100, 7_000), false)].concat();
         let interval = Interval::of(&threads, Duration::ZERO, SECOND, 2);
         assert_eq!((interval.is_busy, interval.crowding), (false, 0));
+    }
+
+    #[test]
+    fn many_short_waits_are_no_starvation() {
+        let went_short = |turns| {
+            let threads = threads((600, 4_000), true).map(|thread| ThreadTimes { turns, ..thread });
+            Interval::of(&threads, Duration::ZERO, SECOND, 2).went_short
+        };
+        assert!(went_short(100) && !went_short(2_000));
     }
 
     #[test]

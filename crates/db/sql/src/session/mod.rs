@@ -151,7 +151,7 @@ impl Session {
     }
 
     async fn now(&self) -> Result<SystemTime> {
-        self.begun_at.get_or_try_init(|| self.cluster.now()).await.copied()
+        self.begun_at.get_or_try_init(|| self.cluster.despite_stalls(|| self.cluster.now())).await.copied()
     }
 
     /// What the client is told of an error.
@@ -317,13 +317,18 @@ impl Session {
 
     pub async fn query(&mut self, plan: &LogicalPlan) -> Result<Rows> {
         self.begin_reading().await;
-        let (cluster, isolation) = (&self.cluster, self.settings.isolation);
         match &self.transaction {
             Transaction::Reading { snapshot, .. } => return self.first_rows(plan, snapshot.clone()).await,
-            Transaction::Expired => return Err(Error::SnapshotTooOld(cluster.limits.timeout)),
+            Transaction::Expired => return Err(Error::SnapshotTooOld(self.cluster.limits.timeout)),
             Transaction::Failed => return Err(Error::TransactionFailed),
             Transaction::None | Transaction::Begun => {}
         }
+        self.cluster.despite_stalls(|| self.query_alone(plan)).await
+    }
+
+    /// Runs a query that is in no transaction.
+    async fn query_alone(&self, plan: &LogicalPlan) -> Result<Rows> {
+        let (cluster, isolation) = (&self.cluster, self.settings.isolation);
         let mut outcome = self.first_rows(plan, GlobalSnapshot::new(cluster.clone(), isolation)).await;
         for _ in 0..RESTARTS {
             if !matches!(outcome, Err(Error::SnapshotLost { .. })) {

@@ -3,6 +3,7 @@
 use super::detour::Dialer;
 use super::peers::{Broken, Line, Peers};
 use super::request::Request;
+use super::stalls::despite_stalls;
 use crate::error::{Error, Result};
 use crate::limits::Limits;
 use crate::sync::lock;
@@ -69,7 +70,7 @@ impl Cluster {
     ) -> Result<Cluster, AccessError> {
         let dialer = Dialer::new(Connector::new(access)?, home);
         dialer.learn(map);
-        let peers = Arc::new(Peers::new(dialer, limits.timeout));
+        let peers = Arc::new(Peers::new(dialer, home, limits.timeout));
         Ok(Cluster {
             home,
             peers,
@@ -88,6 +89,14 @@ impl Cluster {
             Driver::connect(Arc::new(self.peers.dialer.clone()), &self.first_addresses, options).await
         };
         Ok(self.driver.get_or_try_init(connect).await?)
+    }
+
+    /// See [`despite_stalls`].
+    pub(crate) async fn despite_stalls<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        despite_stalls(&self.peers.home_silences, attempt).await
     }
 
     pub(crate) fn work_for(&self, role: Role) {
@@ -165,7 +174,7 @@ impl Cut {
         while started.elapsed() < PATIENCE {
             let (mut named, mut failures) = (None, BTreeMap::new());
             for &store in &replicas {
-                let silent = |_| Err(self.cluster.peers.broken(store, "it does not answer"));
+                let silent = |_| Err(self.cluster.peers.silent(store, "it does not answer"));
                 match timeout(HOLD_WITHIN, self.hold_on(store, partition)).await.unwrap_or_else(silent) {
                     Ok(answer) => return self.require_order(partition, &answer).await.map(|()| store),
                     Err(lost @ Broken::Refused(Refusal::NoSnapshot)) => {

@@ -40,7 +40,7 @@ impl Epochs {
             return Ok(open);
         }
         let asked = Instant::now();
-        let outcome = self.open().await;
+        let outcome = self.cluster.despite_stalls(|| self.open()).await;
         *last = Some((asked, outcome.as_ref().map(Arc::downgrade).map_err(Error::clone)));
         outcome
     }

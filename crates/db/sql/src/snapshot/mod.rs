@@ -15,6 +15,7 @@ mod global;
 mod peers;
 mod question;
 mod request;
+mod stalls;
 
 pub use cluster::Cluster;
 pub use detour::Dialer;

@@ -9,6 +9,7 @@ use crate::error::Error;
 use crate::sync::lock;
 use bytes::Bytes;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_net::{Connection, Service};
@@ -49,6 +50,9 @@ impl Broken {
 
 pub struct Peers {
     pub dialer: Dialer,
+    home: NodeId,
+    /// How often the store that this process belongs to has not answered in time. It cannot be down, or cut off.
+    pub home_silences: AtomicU64,
     /// The other end closes a line that has been idle for longer than this.
     idle_limit: Duration,
     parked: Mutex<BTreeMap<NodeId, Vec<Parked>>>,
@@ -71,8 +75,15 @@ pub struct Line {
 }
 
 impl Peers {
-    pub fn new(dialer: Dialer, idle_limit: Duration) -> Peers {
-        Peers { dialer, idle_limit, parked: Mutex::default(), role: Mutex::new(Role::Store) }
+    pub fn new(dialer: Dialer, home: NodeId, idle_limit: Duration) -> Peers {
+        Peers {
+            dialer,
+            home,
+            home_silences: AtomicU64::new(0),
+            idle_limit,
+            parked: Mutex::default(),
+            role: Mutex::new(Role::Store),
+        }
     }
 
     /// No other lock is taken while this one is held.
@@ -92,7 +103,7 @@ impl Peers {
         let is_new = parked.is_none();
         let Dialed { connection, is_detour } = match parked {
             Some(connection) => Dialed { connection, is_detour: false },
-            None => self.dialer.dial(store, Service::Queries).await.map_err(|why| self.broken(store, why))?,
+            None => self.dial(store).await?,
         };
         let mut line = Line { store, connection, may_be_parked: !is_detour, role, peers: self.clone() };
         if is_new {
@@ -100,6 +111,14 @@ impl Peers {
         }
         line.send(request).await?;
         Ok(line)
+    }
+
+    async fn dial(&self, store: NodeId) -> Result<Dialed, Broken> {
+        let began = Instant::now();
+        self.dialer.dial(store, Service::Queries).await.map_err(|why| match began.elapsed() < SILENCE {
+            true => self.broken(store, why),
+            false => self.silent(store, why),
+        })
     }
 
     /// Sends a request that is answered in one piece.
@@ -117,6 +136,11 @@ impl Peers {
         lines.pop().map(|line| line.connection)
     }
 
+    pub fn silent(&self, store: NodeId, cause: impl ToString) -> Broken {
+        self.home_silences.fetch_add((store == self.home).into(), Relaxed);
+        self.broken(store, cause)
+    }
+
     /// Whatever broke one line has probably broken the parked ones too.
     pub fn broken(&self, store: NodeId, cause: impl ToString) -> Broken {
         lock(&self.parked).remove(&store);
@@ -128,7 +152,7 @@ impl Line {
     pub async fn send(&mut self, request: &Request) -> Result<(), Broken> {
         match timeout(SILENCE, self.connection.writer.send(request)).await {
             Ok(sent) => sent.map_err(|error| self.peers.broken(self.store, error)),
-            Err(_) => Err(self.peers.broken(self.store, "it does not listen")),
+            Err(_) => Err(self.peers.silent(self.store, "it does not listen")),
         }
     }
 
@@ -146,7 +170,7 @@ impl Line {
                 Ok(Ok(Reply::Refused(refusal))) => Err(Broken::Refused(refusal)),
                 Ok(Ok(Reply::Failed(error))) => Err(Broken::Failed(error)),
                 Ok(Err(error)) => Err(self.peers.broken(self.store, error)),
-                Err(_) => Err(self.peers.broken(self.store, "it has fallen silent")),
+                Err(_) => Err(self.peers.silent(self.store, "it has fallen silent")),
             };
         }
     }

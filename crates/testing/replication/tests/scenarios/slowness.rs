@@ -111,3 +111,24 @@ fn a_store_that_is_late_because_it_is_busy_leads_on_unless_it_is_far_more_crowde
     run_slowly(&mut cluster, A, false, 4.0);
     assert_eq!(cluster.leader(), Some(B));
 }
+
+/// Its heartbeats keep the followers from standing, and its threads take turns too rarely to hand over.
+#[test]
+fn a_leader_that_gets_one_turn_now_and_then_is_replaced_before_workers_give_up() {
+    for pause in [0.3, 0.5, 0.7, 0.9] {
+        let mut cluster = Cluster::of(3);
+        let (began, term) = (cluster.now, cluster.statuses(HOME)[&B].term);
+        let mut turns = 0;
+        while cluster.statuses(HOME)[&B].term == term {
+            let has_turn = cluster.now - began >= seconds(pause) * (turns + 1);
+            turns += u32::from(has_turn);
+            // What it says and hears waits for a turn of another thread.
+            cluster.heal();
+            cluster.delays.extend([(B, A), (C, A)].into_iter().filter(|_| turns % 2 == 1));
+            cluster.store(A).stalled = turns % 2 == 1;
+            cluster.store(A).paused = !has_turn;
+            cluster.step();
+            assert!(cluster.now - began < seconds(4.0), "pauses of {pause} s");
+        }
+    }
+}
