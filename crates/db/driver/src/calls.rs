@@ -9,7 +9,7 @@ use std::time::Duration;
 use tablestack_wire::builtin::AwaitAnswer;
 use tablestack_wire::cluster::AnnounceUnsureSave;
 use tablestack_wire::cost::Class;
-use tablestack_wire::frames::Ask;
+use tablestack_wire::frames::{Ask, Wait};
 use tablestack_wire::procedure::{Call, CallId, Invocation, Read};
 use tablestack_wire::{PartitionId, Refusal, codec};
 use tokio::time::{Instant, sleep_until, timeout};
@@ -25,8 +25,7 @@ pub struct Envelope {
     /// Shows that the caller is the [subscriber](Call::subscriber) that the call names. That subscriber's news then
     /// comes to [this driver](Driver::sibling_with_pushes).
     pub proof: Bytes,
-    /// The call is not urgent, and may wait for an entry that is written anyway.
-    pub can_wait: bool,
+    pub can_wait: Wait,
 }
 
 /// An idempotent call that is encoded once, however often it is [made](Driver::call_prepared).
@@ -256,7 +255,7 @@ mod tests {
             let (status, mut refusal, notes) = (status_of(address), Some(self.0.clone()), self.1.clone());
             connection(move |ask| match ask {
                 Ask::Call { can_wait, .. } => {
-                    notes.unbounded_send(can_wait).unwrap();
+                    notes.unbounded_send(can_wait == Wait::ForTick).unwrap();
                     refusal.take().map_or(Ok(Bytes::new()), Err)
                 }
                 _ => Ok(status.clone()),
@@ -330,7 +329,7 @@ mod tests {
         let options = Options { timeout: Duration::from_secs(10), seed: 0 };
         let network = Arc::new(RefusesOnce(refusal, notes));
         let driver = Driver::connect(network, &["store".into()], options).await.unwrap();
-        let envelope = Envelope { can_wait: true, ..Envelope::default() };
+        let envelope = Envelope { can_wait: Wait::ForTick, ..Envelope::default() };
         driver.send(PartitionId(1), TouchUploads { uploads: Vec::new() }, envelope).await.unwrap();
         noted.take(2).collect().await
     }

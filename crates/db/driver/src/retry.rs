@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::cluster::GetEpoch;
 use tablestack_wire::cost::Class;
-use tablestack_wire::frames::Ask;
+use tablestack_wire::frames::{Ask, Wait};
 use tablestack_wire::procedure::{Answer, Invocation};
 use tablestack_wire::{NodeId, PartitionId, Refusal, Stamp, Time, codec, limits};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -357,6 +357,6 @@ fn patience(ask: &Ask, is_growth: bool) -> (Duration, Duration) {
 /// connection, the leader cannot push to the subscriber until this heartbeat is handled.
 fn hurry(ask: &mut Ask) {
     if let Ask::Call { can_wait, .. } = ask {
-        *can_wait = false;
+        *can_wait = Wait::No;
     }
 }

@@ -20,6 +20,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 use tablestack_wire::content::{BeginUpload, NewContent, TouchUploads};
+use tablestack_wire::frames::Wait;
 use tablestack_wire::limits::{BLOCK_BYTES, MAX_LISTED_BLOCKS, PAGE_ROWS};
 use tablestack_wire::volumes::{NoteBlocks, VolumeId};
 use tablestack_wire::{PartitionId, Refusal, UploadId};
@@ -224,7 +225,7 @@ async fn keep_touching(driver: Driver, partition: PartitionId, begun: Arc<Mutex<
         let uploads = lock(&begun).clone();
         for uploads in uploads.chunks(PAGE_ROWS) {
             // If it is too late, the call that links the upload will be told.
-            let envelope = Envelope { can_wait: true, ..Envelope::default() };
+            let envelope = Envelope { can_wait: Wait::ForTick, ..Envelope::default() };
             let _ = driver.send(partition, TouchUploads { uploads: uploads.to_vec() }, envelope).await;
         }
     }

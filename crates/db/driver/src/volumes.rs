@@ -14,6 +14,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
+use tablestack_wire::frames::Wait;
 use tablestack_wire::limits::{MAX_BLOB_CONTENT_BYTES, PAGE_ROWS, SMALLEST_HELD_BYTES, TICK};
 use tablestack_wire::volumes::{OpenVolume, OpenedVolume, Secret, TouchVolumes};
 use tablestack_wire::{PartitionId, Refusal};
@@ -41,7 +42,7 @@ impl Driver {
     pub async fn close_volumes(&self) {
         let stocks = Vec::from_iter(lock(&self.shelves().0).values().map(|shelf| shelf.stock.clone()));
         stocks.iter().for_each(|stock| self.shelves().retire_all(stock.partition));
-        let _ = timeout(TEND_EVERY, join_all(stocks.iter().map(|stock| stock.tend(self, false)))).await;
+        let _ = timeout(TEND_EVERY, join_all(stocks.iter().map(|stock| stock.tend(self, Wait::No)))).await;
     }
 }
 
@@ -135,7 +136,7 @@ impl Stock {
     }
 
     /// Closes the volumes that are done with, and touches the others if that is due.
-    async fn tend(&self, driver: &Driver, can_wait: bool) {
+    async fn tend(&self, driver: &Driver, can_wait: Wait) {
         let (mut close, mut touch, asked_at) = (Vec::new(), Vec::new(), Instant::now());
         lock(&self.entries).retain(|entry| {
             let is_done = Arc::strong_count(&entry.volume) == 1
@@ -165,6 +166,6 @@ async fn keep(driver: Driver, stock: Arc<Stock>) {
             stock.restocked.notified().await;
         }
         sleep(TEND_EVERY).await;
-        stock.tend(&driver, true).await;
+        stock.tend(&driver, Wait::ForTick).await;
     }
 }

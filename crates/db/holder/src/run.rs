@@ -6,6 +6,7 @@ use std::io;
 use std::time::Duration;
 use tablestack_driver::{Driver, Envelope, Error};
 use tablestack_wire::cluster::StoreState;
+use tablestack_wire::frames::Wait;
 use tablestack_wire::holders::{Heartbeat, HolderRefusal, Life, Owners};
 use tablestack_wire::limits::{BEAT, BLOCK_BYTES, TICK};
 use tablestack_wire::{PartitionId, Refusal};
@@ -70,6 +71,7 @@ impl Holder {
             let beat = if self.disk_hangs() { None } else { self.heartbeat(bulletin).await };
             let outcome = match beat {
                 Some(beat) => {
+                    let can_wait = if can_wait { Wait::ForTick } else { Wait::No };
                     driver.send(PartitionId::MAP, beat, Envelope { can_wait, ..Envelope::default() }).await
                 }
                 None => Err(Refusal::Busy.into()),

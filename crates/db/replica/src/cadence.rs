@@ -1,64 +1,57 @@
-//! How often the leaders of one replica thread log an entry.
+//! When the leaders of one replica thread log an entry.
 //!
 //! An entry costs wake-ups, messages and syncs on three stores, however few calls it has. Left alone, a store with cores
-//! to spare spends them on small entries. So a busy thread lets calls gather for a few milliseconds. Then all its
-//! leaders log at once, and share the writes to the disk and to the followers. This is a group commit timer (Helland et
-//! al., 1987).
+//! to spare spends them on small entries. So a busy thread lets calls *gather*, and logs them at a steady pace. This is a
+//! group commit timer (Helland et al., 1987). It follows the cluster's clock, so all leaders log at the same instants.
+//! They then share syncs and packets, and a worker knows when to send.
 //!
-//! The time grows with the square of the load, so it is nothing until the thread's work is worth saving. It is also
-//! nothing for a few callers, however much they send: they may be waiting for their answers, and would send no more.
-//! Only vital calls count as load. A burst of new work comes in large calls anyway, and must not slow what is running.
+//! Only a caller knows whether a wait would slow it, so only calls that [say so](tablestack_wire::frames::Wait) gather,
+//! and only those count as load. Partition messages gather too, unless they are awaited.
 
-use crate::{Config, ConnectionId};
-use std::collections::BTreeSet;
+use crate::Config;
 use std::mem;
 use std::time::Duration;
+use tablestack_wire::Time;
 
-/// A shorter interval would not be worth the wake-up at its end.
-const SHORTEST: Duration = Duration::from_millis(1);
 /// The load is a moving average over about so many beats.
-const BEATS_AVERAGED: usize = 4;
+const BEATS_AVERAGED: f32 = 4.0;
 
 #[derive(Default)]
 pub(crate) struct Cadence {
-    /// Who has called since the last beat, up to a [crowd](Config::crowd), and the size of all those calls.
-    callers: BTreeSet<ConnectionId>,
-    bytes: usize,
-    /// Bytes of calls in a beat.
-    load: usize,
-    interval: Duration,
-    /// When calls were last logged.
-    logged_at: Duration,
+    /// The calls that could have gathered since the last beat.
+    calls: u32,
+    /// The same for an average beat.
+    load: f32,
+    /// When calls are next logged, if they gather.
+    gathers_until: Option<Duration>,
+    is_due: bool,
 }
 
 impl Cadence {
-    pub fn note_call(&mut self, config: &Config, caller: ConnectionId, bytes: usize) {
-        self.bytes += bytes;
-        if self.callers.len() < config.crowd {
-            self.callers.insert(caller);
-        }
+    pub fn note_call(&mut self) {
+        self.calls += 1;
     }
 
     /// Called at each beat.
-    pub fn review(&mut self, config: &Config) {
-        self.load = (self.load * (BEATS_AVERAGED - 1) + mem::take(&mut self.bytes)) / BEATS_AVERAGED;
-        let share = (self.load as f64 / config.gather_bytes as f64).min(1.0);
-        let interval = config.gather.mul_f64(share * share);
-        let is_crowded = mem::take(&mut self.callers).len() >= config.crowd;
-        self.interval = if is_crowded && interval >= SHORTEST { interval } else { Duration::ZERO };
+    pub fn review(&mut self) {
+        self.load += (mem::take(&mut self.calls) as f32 - self.load) / BEATS_AVERAGED;
     }
 
-    pub fn note_entry(&mut self, now: Duration) {
-        self.logged_at = now;
+    /// Called at the start of each poll. `time` is the cluster's.
+    pub fn advance(&mut self, config: &Config, now: Duration, time: Time) {
+        self.is_due = self.gathers_until.is_none_or(|until| now >= until);
+        if self.is_due {
+            let is_busy = self.load >= config.gather_from_calls as f32;
+            self.gathers_until = is_busy.then(|| now + time.until_multiple_of(config.gather));
+        }
     }
 
-    /// Until when calls gather, unless that time has come.
-    pub fn gathers_until(&self, now: Duration) -> Option<Duration> {
-        Some(self.logged_at + self.interval).filter(|&until| now < until)
+    pub fn gathers_until(&self) -> Option<Duration> {
+        self.gathers_until
     }
 
-    /// Whether a leader may log calls. It may in the same poll as another leader.
-    pub fn is_due(&self, now: Duration) -> bool {
-        now == self.logged_at || self.gathers_until(now).is_none()
+    /// Whether this poll logs what has gathered.
+    pub fn is_due(&self) -> bool {
+        self.is_due
     }
 }

@@ -1,6 +1,7 @@
 //! The timings and bounds that each store may set for itself.
 
 use std::time::Duration;
+use tablestack_wire::limits;
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -44,10 +45,8 @@ pub struct Config {
     pub entries_in_flight: u64,
     /// How long a replica thread lets calls [gather](crate::cadence) at most. This time is not rounded.
     pub gather: Duration,
-    /// The size of a thread's vital calls in one beat from which all calls gather for that long. Blobs do not count.
-    pub gather_bytes: usize,
-    /// Calls gather only if they come from this many connections in one beat.
-    pub crowd: usize,
+    /// Calls gather while a thread gets so many in a beat that may.
+    pub gather_from_calls: u32,
     /// An entry takes no more calls once it is this large.
     pub entry_bytes: usize,
     /// An entry is *full* once its vital calls come to this much without their blobs. They then take some milliseconds
@@ -136,9 +135,8 @@ impl Default for Config {
             dead_after: Duration::from_secs(300),
             hung_after: Duration::from_secs(15),
             entries_in_flight: 2,
-            gather: Duration::from_millis(12),
-            gather_bytes: 384 << 10,
-            crowd: 4,
+            gather: limits::GATHER,
+            gather_from_calls: 4,
             entry_bytes: 4 << 20,
             entry_work_bytes: 128 << 10,
             entry_growth_bytes: 256 << 10,

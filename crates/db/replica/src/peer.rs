@@ -25,9 +25,12 @@ pub struct PeerMessage {
 }
 
 impl PeerMessage {
-    /// Whether it has batches of partition messages, or an answer to those.
-    pub fn is_of_a_stream(&self) -> bool {
-        matches!(self.says, Says::Stream { .. })
+    /// Whether it can wait for as long as calls gather: batches that nobody awaits can, and answers to batches.
+    pub fn may_gather(&self) -> bool {
+        match &self.says {
+            Says::Stream { news: StreamNews::Batches(batches), .. } => batches.may_gather(),
+            says => matches!(says, Says::Stream { .. }),
+        }
     }
 }
 
@@ -205,8 +208,16 @@ pub(crate) struct Batches {
     pub end: u64,
     /// The sender is waiting for the receipt.
     pub urgent: bool,
+    /// They lead up to an [awaited](tablestack_engine::Message::is_awaited) message.
+    pub is_awaited: bool,
     /// An encoded invocation of `Deliver`, ready for the log.
     pub deliver: Bytes,
+}
+
+impl Batches {
+    pub fn may_gather(&self) -> bool {
+        !self.urgent && !self.is_awaited
+    }
 }
 
 /// Partition `of` has committed the batches below `next`.

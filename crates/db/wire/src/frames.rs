@@ -24,9 +24,8 @@ pub struct Request {
 pub enum Ask {
     Call {
         partition: PartitionId,
-        /// The call is not urgent, and may wait for an entry that is written anyway. A caller has no other say in its
-        /// turn: the store itself works out the call's [cost](crate::cost).
-        can_wait: bool,
+        /// A caller has no other say in its turn: the store itself works out the call's [cost](crate::cost).
+        can_wait: Wait,
         /// Shows that the caller is the [subscriber](crate::procedure::Call::subscriber) that the call names, if any.
         proof: Bytes,
         /// It goes into the log as it is.
@@ -47,6 +46,17 @@ pub enum Ask {
     Put { holder: HolderId, volume: VolumeId, secret: Secret, blocks: Vec<BlockAt> },
     /// A holder answers with the bare bytes, which it has checked against the checksum.
     Get { holder: HolderId, volume: VolumeId, offset: u32, len: u32, checksum: u32 },
+}
+
+/// How long a leader may hold a call back, so that it shares an entry with others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Wait {
+    #[default]
+    No,
+    /// Until an entry is written anyway, as for a heartbeat.
+    ForTick,
+    /// Until the cluster's time is next a multiple of [`GATHER`](crate::limits::GATHER).
+    ToGather,
 }
 
 /// A block on its way into a volume.

@@ -8,6 +8,8 @@ use std::time::Duration;
 
 /// How often a leader counts a tick into its log. Ticks are the only measure of silence.
 pub const TICK: Duration = Duration::from_millis(100);
+/// Busy leaders log the calls that can wait whenever the cluster's time is a multiple of this.
+pub const GATHER: Duration = Duration::from_micros(12_500);
 /// A leader forgets the connection of a subscriber that has had no call and no push for this long.
 pub const SUBSCRIPTION: Duration = Duration::from_secs(20);
 

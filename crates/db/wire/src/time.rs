@@ -15,6 +15,11 @@ use tablestack_schema::Row;
 pub struct Time(pub u64);
 
 impl Time {
+    /// How long it is until the next multiple of `period`.
+    pub fn until_multiple_of(self, period: Duration) -> Duration {
+        period - Duration::from_micros(self.0.checked_rem(period.as_micros() as u64).unwrap_or(0))
+    }
+
     pub fn after(self, duration: Duration) -> Time {
         Time(self.0.saturating_add(duration.as_micros() as u64))
     }

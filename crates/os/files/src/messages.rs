@@ -94,4 +94,8 @@ impl FileMessage {
 
 impl Message for FileMessage {
     const TO: ServiceId = FILES;
+
+    fn is_awaited(&self) -> bool {
+        !matches!(self, FileMessage::Purge(_))
+    }
 }

@@ -110,6 +110,10 @@ pub enum TurnMessage {
 impl engine::Message for TurnMessage {
     const TO: ServiceId = SCHEDULER;
     const NUMBER: u8 = 3;
+
+    fn is_awaited(&self) -> bool {
+        true
+    }
 }
 
 /// About a job's temporary outputs.

@@ -9,7 +9,7 @@ use tablestack_kernel::Os;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Exchange;
-use tablestack_protocol::frames::Ask;
+use tablestack_protocol::frames::{Ask, Wait};
 use tablestack_protocol::holders::Finding;
 use tablestack_protocol::mail::{RemoveMailbox, SendMail, Step};
 use tablestack_protocol::procedure::{CallId, Invocation};
@@ -64,7 +64,7 @@ impl Client {
         let role = role(choices, call.listed().signature.right);
         let mut ask = self.ask(partition, call, blob, now);
         if let Ask::Call { invocation, can_wait, .. } = &mut ask {
-            *can_wait = choices.one_in(8);
+            *can_wait = if choices.one_in(8) { Wait::ForTick } else { Wait::No };
             if choices.one_in(40) {
                 *invocation = Invocation(garble(&invocation.0, choices).into());
             }
@@ -94,7 +94,7 @@ impl Client {
 
         Ask::Call {
             partition,
-            can_wait: false,
+            can_wait: Wait::No,
             proof: proof.unwrap_or_default(),
             invocation: call.invocation(id),
             blob,

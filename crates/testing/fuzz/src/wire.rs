@@ -26,7 +26,7 @@ use tablestack_mail::MailMessage;
 use tablestack_net::{FrameReader, append_frame};
 use tablestack_protocol::cluster::StoreStatus;
 use tablestack_protocol::exchange::Assignments;
-use tablestack_protocol::frames::{Ask, Request, Response};
+use tablestack_protocol::frames::{Ask, Request, Response, Wait};
 use tablestack_protocol::interpreter::{ToInterpreter, ToWorker};
 use tablestack_protocol::procedure::Invocation;
 use tablestack_protocol::roles::Role;
@@ -95,7 +95,7 @@ fn invocation(bytes: &[u8]) {
     let invocation = Invocation(Bytes::copy_from_slice(bytes));
     weigh(&Ask::Read { partition, read: invocation.clone(), wait_ms: 0 }, bytes.len());
     weigh(
-        &Ask::Call { partition, can_wait: false, proof: Bytes::new(), invocation, blob: Bytes::new() },
+        &Ask::Call { partition, can_wait: Wait::No, proof: Bytes::new(), invocation, blob: Bytes::new() },
         bytes.len(),
     );
 }

@@ -167,9 +167,9 @@ impl Scenario {
         Scenario { heavy: true, config, workers: vec![(4, 64); 3], submitters: 2, ..self }
     }
 
-    /// Leaders let calls gather nearly all the time.
+    /// Leaders let calls gather all the time.
     pub fn with_gathering(self) -> Scenario {
-        Scenario { config: Config { crowd: 1, gather_bytes: 16, ..self.config }, ..self }
+        Scenario { config: Config { gather_from_calls: 0, ..self.config }, ..self }
     }
 
     /// There are separate holders, and most of the file clients' files are large.
@@ -272,7 +272,7 @@ impl Scenario {
             (self.duels, " --duels"),
             (self.races, " --races"),
             (self.melees, " --melees"),
-            (self.config.crowd == 1, " --gathering"),
+            (self.config.gather_from_calls == 0, " --gathering"),
             (self.uneven, " --uneven"),
             (self.needs, " --needs"),
             (self.giants, " --giants"),

@@ -12,6 +12,7 @@ use tablestack_client::{Envelope, cipher};
 use tablestack_protocol::capture::Capture;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::exchange::LeaseProof;
+use tablestack_protocol::frames::Wait;
 use tablestack_protocol::logs::{LOG_PAGE_BYTES, Pages, SaveLog, kept_pages};
 use tablestack_protocol::{PartitionId, codec};
 use tokio::time::{Instant, sleep, timeout};
@@ -91,8 +92,11 @@ impl LiveLog {
         }
         let LeaseProof { session_proof, lease_id } = self.proof;
         let call = SaveLog { session: session_proof.session, lease_id, streams };
-        let envelope =
-            Envelope { blob: blob.into_bytes(), proof: codec::encode(&session_proof.key), can_wait: false };
+        let envelope = Envelope {
+            blob: blob.into_bytes(),
+            proof: codec::encode(&session_proof.key),
+            can_wait: Wait::No,
+        };
         match self.workshop.client.send(self.partition, call, envelope).await {
             Ok(()) => self.saved.iter().zip(sizes).for_each(|(saved, size)| saved.store(size, Relaxed)),
             Err(error) => tracing::debug!(%error, "cannot save a running task's log"),

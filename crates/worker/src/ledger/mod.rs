@@ -20,6 +20,7 @@
 //! Free slots do not wait for that. While a partition is silent, the worker looks for a *refuge*, which is another that
 //! answers. If it has one when the leases may have ended, a new incarnation takes the free slots there.
 
+mod linger;
 mod pace;
 mod reserve;
 mod session;
@@ -30,6 +31,7 @@ mod tests;
 pub use session::Dispatch;
 
 use crate::piece::Piece;
+use linger::Linger;
 use pace::Pace;
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -41,8 +43,6 @@ use tablestack_protocol::resources::Equipment;
 use tablestack_protocol::{Inode, Name, PartitionId, SessionId, Time};
 use tokio::time::Instant;
 
-/// How long a worker with [`CROWD`] or more running tasks holds a report back, so that others share its round trip.
-const LINGER: Duration = Duration::from_millis(4);
 /// A worker with fewer running tasks than this reports at once: another is unlikely to end soon, and the job may
 /// well be waiting for just this one.
 const CROWD: usize = 8;
@@ -91,6 +91,8 @@ pub struct Ledger<T> {
     /// An operator has dismissed it, and waits to see in its last stay's row that it leaves.
     owes_farewell: bool,
     pace: Pace,
+    /// See [`Linger::departure`]. It follows the cluster's clock with each exchange.
+    departure: Option<Instant>,
 }
 
 impl<T: Task> Ledger<T> {
@@ -115,6 +117,7 @@ impl<T: Task> Ledger<T> {
             leaving: false,
             owes_farewell: false,
             pace: Pace::default(),
+            departure: None,
         }
     }
 
@@ -311,7 +314,7 @@ impl<T: Task> Ledger<T> {
     }
 
     /// An exchange that is due, if there is one. `time` is the cluster's.
-    pub fn dispatch(&mut self, now: Instant, time: impl FnOnce() -> Time) -> Option<Dispatch> {
+    pub fn dispatch(&mut self, now: Instant, time: impl Fn() -> Time) -> Option<Dispatch> {
         self.sessions.retain(|session| !session.is_over(now));
         self.reopen_at = self.reopen_at.filter(|&at| now < at);
         if self.may_open() {
@@ -326,14 +329,18 @@ impl<T: Task> Ledger<T> {
         let linger = self.linger();
         let position =
             self.sessions.iter().position(|session| session.due(linger).is_some_and(|due| due <= now))?;
+        self.departure = Some(Linger::departure(now, time()));
         let more = self.to_lend(position);
         let has_later_stay = self.has(self.last_stay) || self.needs_a_stay();
         let widest_elsewhere = self.sessions[..position].iter().flat_map(Session::running_widths).max();
         let session = &mut self.sessions[position];
-        let reserve =
-            if session.is_current() { self.pace.reserve(self.identity.slots, linger, now) } else { 0 };
-        let mut dispatch =
-            session.dispatch(more, reserve, session.id != self.last_stay && has_later_stay, now);
+        let reserve = if session.is_current() {
+            self.pace.reserve(self.identity.slots, linger.longest(), now)
+        } else {
+            0
+        };
+        let goes_on = session.id != self.last_stay && has_later_stay;
+        let mut dispatch = session.dispatch(more, reserve, goes_on, self.pace.are_tasks_long(), now);
         dispatch.exchange.widest_elsewhere = widest_elsewhere.unwrap_or(0);
         Some(dispatch)
     }
@@ -402,8 +409,12 @@ impl<T: Task> Ledger<T> {
         self.sessions.push(session);
     }
 
-    fn linger(&self) -> Duration {
-        if self.running() >= CROWD { LINGER } else { Duration::ZERO }
+    fn linger(&self) -> Linger {
+        match self.departure {
+            _ if self.running() < CROWD => Linger::None,
+            Some(departure) if self.pace.are_tasks_long() => Linger::ForDeparture(departure),
+            _ => Linger::Briefly,
+        }
     }
 
     fn session(&mut self, id: SessionId) -> Option<&mut Session<T>> {

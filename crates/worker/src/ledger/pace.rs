@@ -13,6 +13,8 @@ const MEMORY: Duration = Duration::from_millis(500);
 const NEW_ROUND_TRIP: f64 = 0.25;
 /// The margin, in standard deviations of a Poisson count.
 const MARGIN: f64 = 2.0;
+/// Beside a task of this length, the wait for a leader's next entry is about a tenth.
+const LONG_TASK: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Pace {
@@ -37,6 +39,11 @@ impl Pace {
 
     pub fn note_round_trip(&mut self, took: Duration) {
         self.round_trip += NEW_ROUND_TRIP * (took.min(RESERVE_PATIENCE).as_secs_f64() - self.round_trip);
+    }
+
+    /// Whether the tasks that have ended lately were long enough for their reports to gather at the leader.
+    pub fn are_tasks_long(&self) -> bool {
+        self.held > self.freed * LONG_TASK.as_secs_f64()
     }
 
     /// The reserve for a worker with so many `slots`, whose reports wait for `linger`.

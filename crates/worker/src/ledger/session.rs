@@ -1,6 +1,7 @@
 //! The worker's side of one session: what it has lent, heard and started, and what it has yet to say.
 
 use super::Task;
+use super::linger::Linger;
 use super::reserve::Reserve;
 use crate::outfit::Gpus;
 use crate::piece::{self, Piece, Receipt};
@@ -12,6 +13,7 @@ use tablestack_client::content::batch_len;
 use tablestack_protocol::exchange::{
     Assignment, Assignments, Blame, Exchange, Opening, Outcome, Report, WorkerKey,
 };
+use tablestack_protocol::frames::Wait;
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::resources::{Amounts, Needs};
@@ -100,8 +102,7 @@ pub struct Dispatch {
     /// Shows that the session is this worker's own.
     pub proof: Bytes,
     pub blob: Bytes,
-    /// Whether the exchange is only a heartbeat, which may wait at the leader until the next tick.
-    pub can_wait: bool,
+    pub can_wait: Wait,
     pub receipts: Vec<Receipt>,
 }
 
@@ -412,8 +413,9 @@ impl<T: Task> Session<T> {
     }
 
     /// When the next exchange should go, if news may wait for `linger`.
-    pub fn due(&self, linger: Duration) -> Option<Instant> {
-        let news = if self.urgent { Some(self.sent_at) } else { self.news_since.map(|since| since + linger) };
+    pub fn due(&self, linger: Linger) -> Option<Instant> {
+        let news =
+            if self.urgent { Some(self.sent_at) } else { self.news_since.map(|since| linger.end(since)) };
         let heartbeat = self.sent_at + HEARTBEAT;
         match self.in_flight {
             None => Some(news.map_or(heartbeat, |news| news.min(heartbeat))),
@@ -424,14 +426,25 @@ impl<T: Task> Session<T> {
     }
 
     /// The next exchange, which lends `more` slots and asks for a `reserve` of that size.
-    pub fn dispatch(&mut self, more: u64, reserve: u32, goes_on: bool, now: Instant) -> Dispatch {
-        let can_wait = !self.urgent && self.news_since.is_none();
+    pub fn dispatch(
+        &mut self,
+        more: u64,
+        reserve: u32,
+        goes_on: bool,
+        may_gather: bool,
+        now: Instant,
+    ) -> Dispatch {
+        let can_wait = match self.news_since {
+            None if !self.urgent => Wait::ForTick,
+            Some(_) if !self.urgent && may_gather => Wait::ToGather,
+            _ => Wait::No,
+        };
         let count = batch_len(self.unsent.iter().map(|piece| piece.size));
         let packed = piece::pack(self.unsent.drain(..count).collect());
         self.lent += more;
         (self.sent_at, self.said_leaving) = (now, self.leaving);
         self.in_flight = Some(match packed.reports[..] {
-            _ if can_wait => InFlight::Heartbeat,
+            _ if can_wait == Wait::ForTick => InFlight::Heartbeat,
             [Report { lease_id, part, .. }] => InFlight::Report { lease_id, part },
             _ => InFlight::News,
         });
@@ -480,7 +493,7 @@ impl<T: Task> Session<T> {
             exchange,
             proof: self.proof.clone(),
             blob: Bytes::new(),
-            can_wait: true,
+            can_wait: Wait::ForTick,
             receipts: Vec::new(),
         })
     }

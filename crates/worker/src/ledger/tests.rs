@@ -1,5 +1,6 @@
 //! Scenario tests of one worker with sixteen slots, in which the test plays the partitions.
 
+use super::linger::LINGER;
 use super::*;
 use session::HOLD;
 use std::cell::Cell;
@@ -8,6 +9,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::exchange::{Assignment, Exchange, Outcome};
+use tablestack_protocol::frames::Wait;
+use tablestack_protocol::limits::GATHER;
 use tablestack_protocol::limits::{HEARTBEAT, RESERVE_PATIENCE, SELF_FENCE};
 use tablestack_protocol::{JobId, LeaseId};
 
@@ -179,7 +182,7 @@ fn a_new_worker_lends_all_its_slots_and_then_only_beats() {
 
     scenario.pass(HEARTBEAT);
     let beat = scenario.send().unwrap();
-    assert_eq!((beat.can_wait, beat.exchange.lent), (true, SLOTS));
+    assert_eq!((beat.can_wait, beat.exchange.lent), (Wait::ForTick, SLOTS));
     assert!(beat.exchange.opening.is_none());
 }
 
@@ -187,9 +190,9 @@ fn a_new_worker_lends_all_its_slots_and_then_only_beats() {
 fn a_lone_report_goes_at_once_and_overtakes_a_heartbeat_but_not_another_report() {
     let (mut scenario, session) = Scenario::running(0..2);
     scenario.pass(HEARTBEAT);
-    assert!(scenario.send().unwrap().can_wait);
+    assert_eq!(scenario.send().unwrap().can_wait, Wait::ForTick);
     scenario.finish(session, 0);
-    assert!(!scenario.send().unwrap().can_wait);
+    assert_ne!(scenario.send().unwrap().can_wait, Wait::ForTick);
 
     scenario.finish(session, 1);
     assert!(scenario.send().is_none());
@@ -219,6 +222,22 @@ fn a_crowded_worker_gathers_its_reports() {
     assert!(scenario.send().is_none());
     scenario.pass(LINGER / 2);
     assert_eq!(reports(&scenario.exchange()), [(0, false), (1, false)]);
+}
+
+#[test]
+fn only_the_reports_of_long_tasks_gather_and_they_leave_just_before_the_leaders_log() {
+    let (mut scenario, session) = Scenario::running(0..SLOTS);
+    scenario.finish(session, 0);
+    scenario.pass(LINGER);
+    assert_eq!(scenario.send().unwrap().can_wait, Wait::No);
+
+    let (mut scenario, session) = Scenario::running(0..SLOTS);
+    scenario.pass(8 * GATHER);
+    scenario.finish(session, 0);
+    scenario.pass(GATHER / 2);
+    assert!(scenario.send().is_none());
+    scenario.pass(GATHER / 4);
+    assert_eq!(scenario.send().unwrap().can_wait, Wait::ToGather);
 }
 
 #[test]
@@ -390,7 +409,7 @@ fn renewals_keep_the_leases_of_a_session_whose_exchange_waits_each_from_when_it_
     let step = SELF_FENCE / 4;
     for _ in 0..10 {
         let (renewal, sent_at) = (scenario.ledger.renewal(session).unwrap(), scenario.now);
-        assert!(renewal.can_wait && renewal.exchange.reports.is_empty());
+        assert!(renewal.can_wait == Wait::ForTick && renewal.exchange.reports.is_empty());
         scenario.pass(step);
         scenario.ledger.renewed(session, sent_at, scenario.now);
         assert!(scenario.send().is_none());

@@ -14,7 +14,7 @@ use crate::harness::{Cluster, Outcome};
 use bytes::Bytes;
 use tablestack::bootstrap::StoreFile;
 use tablestack_net::{Access, ConnectError, Connection, Connector, Role, Service};
-use tablestack_protocol::frames::{Ask, Request, Response, Tell};
+use tablestack_protocol::frames::{Ask, Request, Response, Tell, Wait};
 use tablestack_protocol::procedure::{Answer, Invocation};
 use tablestack_protocol::{PartitionId, Stamp};
 
@@ -68,7 +68,7 @@ impl Line {
 }
 
 fn call(partition: PartitionId, invocation: Invocation, proof: Bytes) -> Ask {
-    Ask::Call { partition, can_wait: false, proof, invocation, blob: Bytes::new() }
+    Ask::Call { partition, can_wait: Wait::No, proof, invocation, blob: Bytes::new() }
 }
 
 fn block_on<T>(work: impl Future<Output = T>) -> T {

@@ -5,7 +5,7 @@ use crate::harness::{Cluster, eventually};
 use tablestack_net::{ConnectError, Connector, Role};
 use tablestack_protocol::admin::Revoke;
 use tablestack_protocol::cluster::StoreStatus;
-use tablestack_protocol::frames::Ask;
+use tablestack_protocol::frames::{Ask, Wait};
 use tablestack_protocol::limits::MAX_OBSERVER_TUNNELS;
 use tablestack_protocol::procedure::Invocation;
 use tablestack_protocol::{NodeId, PartitionId, Refusal, codec};
@@ -29,7 +29,7 @@ fn tunnels_lead_only_to_other_stores_lend_no_rights_and_are_bounded_and_revoked(
     let invocation = Invocation::new(None, &Revoke(honest.credential().unwrap()));
     let (partition, (proof, blob)) = (PartitionId::MAP, Default::default());
     let revoked =
-        runtime.block_on(lines[0].ask(Ask::Call { partition, can_wait: false, proof, invocation, blob }));
+        runtime.block_on(lines[0].ask(Ask::Call { partition, can_wait: Wait::No, proof, invocation, blob }));
     assert!(matches!(revoked, Err(Refusal::Forbidden { .. })));
 
     assert!(matches!(open(&rogue, 3), Err(ConnectError::Refused(Refusal::Full(_)))));

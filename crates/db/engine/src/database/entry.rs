@@ -41,10 +41,16 @@ impl Database {
         self.format().during(|| self.close_entry())
     }
 
+    /// The partitions to which the last entry has sent an [awaited](crate::Message::is_awaited) message.
+    pub fn awaited_at(&self) -> &[PartitionId] {
+        &self.txn.awaited_at
+    }
+
     fn open_entry(&mut self, header: Header) {
         // Reads and pushes may have made reports. Only the leader runs those, so they must not reach the tables.
         invariant::take_reports();
         self.txn.swelling.begin();
+        self.txn.awaited_at.clear();
         let before = *self.header();
         let stamp = header.stamp.at_least(before.stamp);
         self.txn.system.header = Header { stamp, ..header };

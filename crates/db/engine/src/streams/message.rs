@@ -20,6 +20,11 @@ pub trait Message: Serialize + DeserializeOwned {
     const TO: ServiceId;
     /// Tells it from that service's other types of message.
     const NUMBER: u8 = 0;
+
+    /// Whether others stand in line until it arrives. A busy receiver then logs it at once, and not with its next calls.
+    fn is_awaited(&self) -> bool {
+        false
+    }
 }
 
 /// Who sent a message, and when.

@@ -40,6 +40,8 @@ pub struct Txn {
     pub(crate) wanted_repair: Option<u32>,
     /// Who is to get a push after this entry, and from where.
     pub(crate) notices: Vec<(Subscriber, u64)>,
+    /// The partitions to which this entry has sent an [awaited](Message::is_awaited) message.
+    pub(crate) awaited_at: Vec<PartitionId>,
     /// The rows that this entry's messages have worked through.
     pub(crate) effort: usize,
     /// The rows of chores that this entry does beyond the usual.
@@ -105,6 +107,9 @@ impl Txn {
     /// message to this partition itself is handled when the entry's calls have run, or in a later entry.
     #[inline]
     pub fn send(&mut self, to: PartitionId, message: &impl Message) {
+        if message.is_awaited() && !self.awaited_at.contains(&to) {
+            self.awaited_at.push(to);
+        }
         self.system.streams.send(to, message);
     }
 

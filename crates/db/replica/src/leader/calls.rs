@@ -74,6 +74,8 @@ pub(super) struct Queues {
     unhurried: Queue,
     lookups: Queue,
     growth: Queue,
+    /// Whether some call is to be logged as soon as the pipeline has room.
+    is_due: bool,
 }
 
 #[derive(Default)]
@@ -117,6 +119,11 @@ impl Queue {
 
 impl Queues {
     pub fn push(&mut self, cx: &Context, class: Class, call: Queued) -> Result<(), Refusal> {
+        self.gather(cx, class, call).map(|()| self.make_due())
+    }
+
+    /// Like [`push`](Self::push), but the call waits until the queues are [made due](Self::make_due).
+    pub fn gather(&mut self, cx: &Context, class: Class, call: Queued) -> Result<(), Refusal> {
         match class {
             Class::Vital => self.vital.push(cx, call),
             Class::Lookup => self.lookups.push(cx, call),
@@ -126,6 +133,14 @@ impl Queues {
 
     pub fn push_unhurried(&mut self, cx: &Context, call: Queued) -> Result<(), Refusal> {
         self.unhurried.push(cx, call)
+    }
+
+    pub fn make_due(&mut self) {
+        self.is_due = self.is_pressing();
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.is_due
     }
 
     /// Whether any call deserves an entry of its own.
@@ -151,6 +166,7 @@ impl Queues {
         self.unhurried.give(&mut batch, config.entry_bytes, usize::MAX);
         self.lookups.give(&mut batch, growth_bytes, usize::MAX);
         self.growth.give(&mut batch, growth_bytes, usize::MAX);
+        self.is_due &= self.is_pressing();
         batch.calls
     }
 

@@ -30,6 +30,7 @@ use tablestack_engine::{Database, Header};
 use tablestack_tables::Sample;
 use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::cost::{Class, Cost};
+use tablestack_wire::frames::Wait;
 use tablestack_wire::membership::TendMap;
 use tablestack_wire::procedure::Invocation;
 use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal, limits};
@@ -48,7 +49,7 @@ pub(crate) struct ClientCall {
     pub asker: Asker,
     pub cost: Cost,
     pub reservation: Reservation,
-    pub can_wait: bool,
+    pub can_wait: Wait,
     pub invocation: Invocation,
     pub blob: Bytes,
 }
@@ -162,13 +163,14 @@ impl Leader {
         {
             return Err(shortage.into());
         }
-        if cost.class == Class::Vital && !can_wait {
-            cx.cadence.note_call(&cx.config, asker.connection, invocation.0.len());
+        if can_wait == Wait::ToGather {
+            cx.cadence.note_call();
         }
         let caller = Caller::Client { asker, subscriber: cost.subscriber, _reservation: reservation };
         let queued = Queued { caller, invocation: invocation.0, blob, weight: cost.weight };
         match cost.class {
-            Class::Vital if can_wait => self.queues.push_unhurried(cx, queued)?,
+            Class::Vital if can_wait == Wait::ForTick => self.queues.push_unhurried(cx, queued)?,
+            class if can_wait == Wait::ToGather => self.queues.gather(cx, class, queued)?,
             class => self.queues.push(cx, class, queued)?,
         }
         if let Some(subscriber) = cost.subscriber {
@@ -179,8 +181,12 @@ impl Leader {
 
     pub fn take_batches(&mut self, cx: &Context, from: Route, batches: Batches) {
         let caller = Caller::Stream(streams::Delivery::new(from, &batches));
+        let may_gather = batches.may_gather();
         // If the queue is full, the sender will try again.
-        let _ = self.queues.push(cx, Class::Vital, Queued::bare(caller, batches.deliver));
+        let _ = self.queues.gather(cx, Class::Vital, Queued::bare(caller, batches.deliver));
+        if !may_gather {
+            self.queues.make_due();
+        }
     }
 
     pub fn connection_closed(&mut self, connection: ConnectionId) {
@@ -224,8 +230,10 @@ impl Leader {
         while self.queues.is_backed_up(&cx.config) && self.pipeline.has_room_for_a_full_entry(cx) {
             self.propose(cx, raft, database);
         }
-        while self.pipeline.len() < limit && self.wants_entry(database) && cx.cadence.is_due(cx.now) {
-            cx.cadence.note_entry(cx.now);
+        if cx.cadence.is_due() {
+            self.queues.make_due();
+        }
+        while self.pipeline.len() < limit && self.wants_entry(cx, database) {
             self.propose(cx, raft, database);
         }
         if self.snapshots.are_awaited() && self.logged_epoch < cx.stamp().epoch && may_jump {
@@ -272,10 +280,12 @@ impl Leader {
             && !database.awaits_tick()
     }
 
-    fn wants_entry(&self, database: &Database) -> bool {
+    fn wants_entry(&self, cx: &Context, database: &Database) -> bool {
         // A leader that is soon replaced must still have counted the time before its election.
         let owes_interregnum = self.interregnum > 0 && database.header().term < self.term;
-        self.queues.is_pressing() || self.pipeline.is_empty() && (owes_interregnum || database.has_chores())
+        let has_own_work =
+            cx.cadence.is_due() && self.pipeline.is_empty() && (owes_interregnum || database.has_chores());
+        self.queues.is_due() || has_own_work
     }
 
     /// Logs one entry, with as many of the waiting calls as it takes.
@@ -360,7 +370,7 @@ impl Leader {
         }
         self.routes.push(cx, database, &self.blob_log, notices);
         declined.into_iter().for_each(|subscriber| self.routes.forget(subscriber));
-        self.senders.wake();
+        self.senders.wake(database.awaited_at());
     }
 
     /// Answers everybody who still waits.

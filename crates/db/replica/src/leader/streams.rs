@@ -45,6 +45,8 @@ struct Sender {
     silent: BTreeSet<NodeId>,
     misses: u32,
     flow: Flow,
+    /// Whether an unsent batch has an [awaited](tablestack_engine::Message::is_awaited) message.
+    is_awaited: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -62,7 +64,8 @@ impl Senders {
         Senders { source, streams: BTreeMap::new(), awake: true }
     }
 
-    pub fn wake(&mut self) {
+    pub fn wake(&mut self, awaited_at: &[PartitionId]) {
+        awaited_at.iter().for_each(|&to| self.streams.entry(to).or_default().is_awaited = true);
         self.awake = true;
     }
 
@@ -211,7 +214,9 @@ impl Sender {
         }
         self.in_flight.push_back((end, deliver.len()));
         self.bytes += deliver.len();
-        Batches { source, attempt: self.attempt, end, urgent, deliver }
+        let is_awaited = self.is_awaited;
+        self.is_awaited &= end < outbox.end();
+        Batches { source, attempt: self.attempt, end, urgent, is_awaited, deliver }
     }
 }
 

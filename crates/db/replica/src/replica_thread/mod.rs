@@ -333,15 +333,17 @@ impl ReplicaThread {
     pub fn poll(&mut self, now: Duration, effects: &mut Vec<Effect>) {
         let cx = &mut self.cx;
         cx.now = now;
-        cx.ticks = self.ticker.advance(now);
-        cx.beat = now >= self.next_beat;
+        cx.cadence.advance(&cx.config, now, cx.clock.stamp(now).time);
+        // Timers keep to the cadence, so that ticks, heartbeats and receipts go with the calls.
+        cx.ticks = if cx.cadence.is_due() { self.ticker.advance(now) } else { 0 };
+        cx.beat = cx.cadence.is_due() && now >= self.next_beat;
         if cx.beat {
             cx.pace.watch_beat(now, self.next_beat);
             // Beats that were lost in a pause are never made up. Each tick comes with a beat.
             self.next_beat = self.ticker.next.min(now + cx.config.beat);
             cx.pace.review(now);
             cx.clock.regulate(&cx.map, cx.node, now);
-            cx.cadence.review(&cx.config);
+            cx.cadence.review();
         }
         if cx.beat && (!cx.has_greeted || cx.lacks_answers) {
             self.greet();
@@ -399,13 +401,13 @@ impl ReplicaThread {
         if has_work || self.can_release_held() {
             return self.cx.now;
         }
-        self.cx.cadence.gathers_until(self.cx.now).map_or(self.next_beat, |until| until.min(self.next_beat))
+        self.cx.cadence.gathers_until().unwrap_or(self.next_beat)
     }
 
-    /// Whether calls and batches of partition messages would only gather until the [next poll](Self::next_poll). The
+    /// Whether the calls and the batches that may gather would do so until the [next poll](Self::next_poll). The
     /// host then need not poll for them.
     pub fn is_gathering(&self) -> bool {
-        self.cx.cadence.gathers_until(self.cx.now).is_some()
+        self.cx.cadence.gathers_until().is_some()
     }
 
     /// The cluster's time, as of the last input or poll.

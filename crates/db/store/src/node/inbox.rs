@@ -17,7 +17,7 @@ use tablestack_replica::{
     Checkpoint, ConnectionId, Cpu, Entry, LogRead, PeerMessage, ReplicaThread, Shortage, Weighed,
 };
 use tablestack_wire::cluster::ClusterMap;
-use tablestack_wire::frames::Ask;
+use tablestack_wire::frames::{Ask, Wait};
 use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -61,11 +61,12 @@ pub enum Input {
 }
 
 impl Input {
-    /// Whether all that it asks for is a place in an entry.
-    fn is_for_the_log(&self) -> bool {
+    fn may_gather(&self) -> bool {
         match self {
-            Input::Request(_, weighed) => matches!(weighed.request.ask, Ask::Call { .. }),
-            Input::Peer(message) => message.is_of_a_stream(),
+            Input::Request(_, weighed) => {
+                matches!(weighed.request.ask, Ask::Call { can_wait: Wait::ToGather | Wait::ForTick, .. })
+            }
+            Input::Peer(message) => message.may_gather(),
             _ => false,
         }
     }
@@ -89,7 +90,7 @@ struct Queue {
     paid: [usize; 2],
     /// Whether the replica thread lets calls gather.
     is_gathering: bool,
-    /// Whether any of the inputs is not for the log.
+    /// Whether any of the inputs may not gather.
     has_other: bool,
 }
 
@@ -144,7 +145,7 @@ impl Inbox {
 
     fn push_paid(&self, input: Input, payer: Payer, cost: usize) {
         let mut queue = self.queue.lock();
-        queue.has_other |= !input.is_for_the_log();
+        queue.has_other |= !input.may_gather();
         queue.inputs.push(input);
         queue.paid[payer as usize] += cost;
         if queue.is_pressing() {

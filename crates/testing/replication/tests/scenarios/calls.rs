@@ -6,7 +6,7 @@ use crate::{A, B, C, HOME};
 use bytes::Bytes;
 use tablestack_kernel::OS;
 use tablestack_protocol::cluster::{HoldUnsureSaves, OpenEpoch, Resource};
-use tablestack_protocol::frames::{Ask, Request};
+use tablestack_protocol::frames::{Ask, Request, Wait};
 use tablestack_protocol::mail::{Body, Receive, RemoveMailbox, SendMail};
 use tablestack_protocol::procedure::{CallId, Invocation};
 use tablestack_protocol::streams::{Deliver, Trim};
@@ -48,7 +48,7 @@ fn a_reassured_save_passes_a_hold_and_is_one_call_with_its_unsure_tries() {
             bodies: vec![Body::Inline(word.into())],
         };
         let (invocation, proof, blob) = (Invocation::new(Some(id), &mail), Bytes::new(), Bytes::new());
-        let call = cluster.ask(A, Ask::Call { partition: HOME, can_wait: false, proof, invocation, blob });
+        let call = cluster.ask(A, Ask::Call { partition: HOME, can_wait: Wait::No, proof, invocation, blob });
         cluster.answer(call).map(drop)
     };
     assert_eq!(send(&mut cluster, early, "early"), Ok(()));
@@ -190,8 +190,13 @@ fn a_frame_that_was_refused_is_not_acted_on_when_it_comes_again() {
     };
     let id = Some(CallId { at: cluster.stamp.time, nonce: 0 });
     let invocation = Invocation::new(id, &call);
-    let ask =
-        Ask::Call { partition: HOME, can_wait: false, proof: Bytes::new(), invocation, blob: Bytes::new() };
+    let ask = Ask::Call {
+        partition: HOME,
+        can_wait: Wait::No,
+        proof: Bytes::new(),
+        invocation,
+        blob: Bytes::new(),
+    };
     cluster.replica_thread(A).set_shortage(Some(short_of_disk(A)));
     let id = cluster.ask(A, ask.clone());
     assert!(matches!(cluster.answer(id), Err(Refusal::Full(_))));

@@ -8,7 +8,7 @@ use tablestack_protocol::codec;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::exchange::{Exchange, WorkerKey};
 use tablestack_protocol::files::{FileOp, Transact};
-use tablestack_protocol::frames::{Ask, Request};
+use tablestack_protocol::frames::{Ask, Request, Wait};
 use tablestack_protocol::mail::{Body, Inbox, Receive, SendMail};
 use tablestack_protocol::procedure::{Answer, Call, CallId, Invocation, Procedure};
 use tablestack_protocol::repair::Phase;
@@ -38,16 +38,16 @@ impl Cluster {
     }
 
     pub fn call<C: Call>(&mut self, node: NodeId, partition: PartitionId, call: C, blob: &[u8]) -> u64 {
-        let ask = self.asking_for(partition, call, blob, false);
+        let ask = self.asking_for(partition, call, blob, Wait::No);
         self.ask(node, ask)
     }
 
     pub fn call_in_no_hurry<C: Call>(&mut self, node: NodeId, partition: PartitionId, call: C) -> u64 {
-        let ask = self.asking_for(partition, call, &[], true);
+        let ask = self.asking_for(partition, call, &[], Wait::ForTick);
         self.ask(node, ask)
     }
 
-    fn asking_for<C: Call>(&self, partition: PartitionId, call: C, blob: &[u8], can_wait: bool) -> Ask {
+    fn asking_for<C: Call>(&self, partition: PartitionId, call: C, blob: &[u8], can_wait: Wait) -> Ask {
         let id = CallId { at: self.stamp.time, nonce: (self.serial + 1).into() };
         let is_exchange = C::SIGNATURE.id == Exchange::SIGNATURE.id;
         let proof = if is_exchange { codec::encode(&WORKER_KEY) } else { Bytes::new() };

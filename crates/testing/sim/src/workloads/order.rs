@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tablestack_client::Client;
 use tablestack_engine::Database;
 use tablestack_protocol::content::TouchUploads;
-use tablestack_protocol::frames::{Ask, Request};
+use tablestack_protocol::frames::{Ask, Request, Wait};
 use tablestack_protocol::procedure::Invocation;
 use tablestack_protocol::{Epoch, Stamp, Time};
 use tablestack_sim_core::record::{count, ensure};
@@ -44,7 +44,8 @@ pub async fn forge_stamps(sim: &Arc<Sim>) {
         let Ok(mut connection) = sim.plug(place).connect(&store.address).await else { continue };
         for (id, &partition) in (1..).zip(map.partitions.keys()) {
             let (invocation, blob) = (invocation.clone(), Default::default());
-            let ask = Ask::Call { partition, can_wait: false, proof: Default::default(), invocation, blob };
+            let ask =
+                Ask::Call { partition, can_wait: Wait::No, proof: Default::default(), invocation, blob };
             let _ = connection.requests.send(Request { id, stamp: END, ask }).await;
         }
     }

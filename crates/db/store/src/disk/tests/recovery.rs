@@ -16,7 +16,7 @@ use tablestack_replica::{
 use tablestack_tables::Tables;
 use tablestack_wire::cluster::FolderId;
 use tablestack_wire::content::TouchUploads;
-use tablestack_wire::frames::{Ask, Request};
+use tablestack_wire::frames::{Ask, Request, Wait};
 use tablestack_wire::procedure::Invocation;
 use tablestack_wire::roles::Role;
 use tablestack_wire::{NodeId, PartitionId, Stamp};
@@ -151,7 +151,7 @@ pub fn content(block: usize, size: usize) -> Vec<u8> {
 fn call_with_blob(partition: PartitionId, block: usize, size: usize) -> Weighed {
     let invocation = Invocation::new(None, &TouchUploads { uploads: Vec::new() });
     let blob = content(block, size).into();
-    let ask = Ask::Call { partition, can_wait: false, proof: Default::default(), invocation, blob };
+    let ask = Ask::Call { partition, can_wait: Wait::No, proof: Default::default(), invocation, blob };
     Weighed::new(&BARE, Role::Submitter, Request { id: block as u64, stamp: Stamp::default(), ask })
 }
 
