@@ -69,6 +69,7 @@ fn write_header(header: &mut [u8], body: &[u8]) {
 pub struct FrameReader<R> {
     source: R,
     buffer: Vec<u8>,
+    idle_bytes: usize,
     /// How much of the buffer has been handed out.
     consumed: usize,
     /// Whether the buffer was made for the next frame alone.
@@ -87,6 +88,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         FrameReader {
             source,
             buffer: Vec::new(),
+            idle_bytes: IDLE_BYTES,
             consumed: 0,
             is_for_block: false,
             untold: Duration::ZERO,
@@ -97,6 +99,15 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
 
     pub(crate) fn into_source(self) -> R {
         self.source
+    }
+
+    pub(crate) fn map_source(self, change: impl FnOnce(R) -> R) -> Self {
+        FrameReader { source: change(self.source), ..self }
+    }
+
+    /// For a connection on which large frames keep coming: an empty buffer of up to so many `bytes` is kept.
+    pub fn keep_buffer(&mut self, bytes: usize) {
+        self.idle_bytes = bytes;
     }
 
     /// Waits for the next frame and decodes it. Cancelling this loses nothing.
@@ -188,7 +199,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     fn make_room(&mut self, missing: usize) {
         self.buffer.drain(..self.consumed);
         self.consumed = 0;
-        release_if_idle(&mut self.buffer);
+        release_if_idle(&mut self.buffer, self.idle_bytes);
         if self.buffer.capacity() - self.buffer.len() < missing.min(READ_BYTES) {
             let Some(start) = start_of_block(&self.buffer) else {
                 return self.buffer.reserve_exact(missing.min(7 * self.buffer.len()) + READ_BYTES);
@@ -236,8 +247,8 @@ fn encoded_len(len: usize) -> [u8; 3] {
     [len as u8 | 0x80, (len >> 7) as u8 | 0x80, (len >> 14) as u8]
 }
 
-fn release_if_idle(buffer: &mut Vec<u8>) {
-    if buffer.is_empty() && buffer.capacity() > IDLE_BYTES {
+fn release_if_idle(buffer: &mut Vec<u8>, idle_bytes: usize) {
+    if buffer.is_empty() && buffer.capacity() > idle_bytes {
         *buffer = Vec::new();
     }
 }
@@ -315,8 +326,9 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     pub async fn send_framed(&mut self, frames: &[u8]) -> Result<(), FrameError> {
         self.sink.write_all(&self.buffer).await?;
         self.buffer.clear();
-        release_if_idle(&mut self.buffer);
+        release_if_idle(&mut self.buffer, IDLE_BYTES);
         self.sink.write_all(&std::mem::take(&mut self.block)).await?;
+        release_if_idle(&mut self.buffer, IDLE_BYTES);
         self.sink.write_all(frames).await?;
         Ok(self.sink.flush().await?)
     }

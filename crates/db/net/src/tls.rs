@@ -15,6 +15,7 @@ use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
+use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::{FORMAT_VERSION, Format, NodeId, Refusal};
@@ -111,6 +112,26 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Has the current runtime watch the socket from now on, so that the connection waits for no thread of the runtime
+    /// that made it. Frames that were pushed and not flushed are dropped. For lack of a descriptor, the old runtime goes
+    /// on watching.
+    pub fn adopt(self) -> Connection {
+        let mut writer = None;
+        let reader = self.reader.map_source(|source| {
+            let mut stream = source.unsplit(self.writer.into_sink());
+            let socket = stream.get_mut().0.get_mut();
+            if let Ok(copy) =
+                socket.as_fd().try_clone_to_owned().and_then(|it| TcpStream::from_std(it.into()))
+            {
+                *socket = copy;
+            }
+            let (source, sink) = tokio::io::split(stream);
+            writer = Some(FrameWriter::new(sink));
+            source
+        });
+        Connection { reader, writer: writer.expect("the source has been changed"), ..self }
+    }
+
     /// Leaves TLS without a word, and drops whatever is buffered. So nothing may be on its way.
     pub fn into_socket(self) -> TcpStream {
         match self.reader.into_source().unsplit(self.writer.into_sink()) {

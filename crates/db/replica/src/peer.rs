@@ -15,6 +15,7 @@ use std::time::Duration;
 use tablestack_engine::Room;
 use tablestack_tables::{Delta, Sample};
 use tablestack_wire::cluster::{ClusterMap, FolderId, History};
+use tablestack_wire::frames::Wait;
 use tablestack_wire::membership::MoveReport;
 use tablestack_wire::{Name, NodeId, PartitionId};
 
@@ -25,11 +26,13 @@ pub struct PeerMessage {
 }
 
 impl PeerMessage {
-    /// Whether it can wait for as long as calls gather: batches that nobody awaits can, and answers to batches.
-    pub fn may_gather(&self) -> bool {
+    /// Whether the host may leave it until the replica thread is polled anyway.
+    pub fn can_wait(&self) -> Wait {
         match &self.says {
-            Says::Stream { news: StreamNews::Batches(batches), .. } => batches.may_gather(),
-            says => matches!(says, Says::Stream { .. }),
+            Says::Stream { news: StreamNews::Batches(batches), .. } if !batches.may_gather() => Wait::No,
+            Says::Stream { .. } => Wait::ToGather,
+            Says::Delta(part) if !part.is_last => Wait::ToGather,
+            _ => Wait::No,
         }
     }
 }

@@ -21,6 +21,8 @@ pub enum Purpose {
     Fetch,
     /// Questions for pages of this partition's checkpoint.
     Pages(PartitionId),
+    /// A link whose messages are mostly for the replica thread that runs this partition.
+    LinkFor(PartitionId),
 }
 
 /// A checkpoint for a replica that is far behind.

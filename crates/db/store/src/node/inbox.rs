@@ -4,22 +4,21 @@
 //! TCP. Clients and peers pay from separate allowances, so that a heartbeat never waits for a submitter. Other inputs
 //! mostly answer something that the replica thread asked for, which bounds them.
 //!
-//! While the replica thread lets calls gather, they do not wake it.
+//! While the replica thread lets calls gather, they do not wake it. Heartbeats never do.
 
 use super::outbox::Outbox;
-use parking_lot::{Condvar, Mutex};
+use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::mem;
 use std::sync::Arc;
-use std::time::Instant;
 use tablestack_engine::{Database, Room};
 use tablestack_replica::{
     Checkpoint, ConnectionId, Cpu, Entry, LogRead, PeerMessage, ReplicaThread, Shortage, Weighed,
 };
 use tablestack_wire::cluster::ClusterMap;
-use tablestack_wire::frames::{Ask, Wait};
+use tablestack_wire::frames::{Ask, Request, Wait};
 use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore, oneshot};
 
 /// The size of each allowance.
 const INBOX_BYTES: usize = 32 << 20;
@@ -60,14 +59,28 @@ pub enum Input {
     SnapshotsReleased(Epoch),
 }
 
+/// Whether an input wakes the replica thread.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Haste {
+    #[default]
+    None,
+    UnlessGathering,
+    Now,
+}
+
 impl Input {
-    fn may_gather(&self) -> bool {
-        match self {
-            Input::Request(_, weighed) => {
-                matches!(weighed.request.ask, Ask::Call { can_wait: Wait::ToGather | Wait::ForTick, .. })
+    fn haste(&self) -> Haste {
+        let can_wait = match self {
+            Input::Request(_, Weighed { request: Request { ask: Ask::Call { can_wait, .. }, .. }, .. }) => {
+                *can_wait
             }
-            Input::Peer(message) => message.may_gather(),
-            _ => false,
+            Input::Peer(message) => message.can_wait(),
+            _ => Wait::No,
+        };
+        match can_wait {
+            Wait::No => Haste::Now,
+            Wait::ToGather => Haste::UnlessGathering,
+            Wait::ForTick => Haste::None,
         }
     }
 }
@@ -80,7 +93,7 @@ pub enum Payer {
 
 pub struct Inbox {
     queue: Mutex<Queue>,
-    arrived: Condvar,
+    arrived: Notify,
     allowances: [Semaphore; 2],
 }
 
@@ -90,20 +103,20 @@ struct Queue {
     paid: [usize; 2],
     /// Whether the replica thread lets calls gather.
     is_gathering: bool,
-    /// Whether any of the inputs may not gather.
-    has_other: bool,
+    /// That of the most pressing input.
+    haste: Haste,
 }
 
 impl Queue {
     fn is_pressing(&self) -> bool {
-        self.has_other || !self.is_gathering && !self.inputs.is_empty()
+        self.haste >= if self.is_gathering { Haste::Now } else { Haste::UnlessGathering }
     }
 }
 
 impl Default for Inbox {
     fn default() -> Inbox {
         let allowances = [(); 2].map(|()| Semaphore::new(INBOX_BYTES));
-        Inbox { queue: Mutex::default(), arrived: Condvar::new(), allowances }
+        Inbox { queue: Mutex::default(), arrived: Notify::new(), allowances }
     }
 }
 
@@ -115,7 +128,13 @@ impl Inbox {
     /// Waits for room. An input that is larger than the whole allowance waits for all of it.
     pub async fn send(&self, input: Input, payer: Payer, bytes: usize) {
         let cost = (bytes + INPUT_BYTES).min(INBOX_BYTES);
-        if let Ok(permit) = self.allowances[payer as usize].acquire_many(cost as u32).await {
+        let allowance = &self.allowances[payer as usize];
+        // Each wait counts against the task's turn, of which a link gets only one between two polls.
+        let permit = match allowance.try_acquire_many(cost as u32) {
+            Ok(permit) => Ok(permit),
+            Err(_) => allowance.acquire_many(cost as u32).await,
+        };
+        if let Ok(permit) = permit {
             permit.forget();
             self.push_paid(input, payer, cost);
         }
@@ -129,14 +148,24 @@ impl Inbox {
         }
     }
 
-    /// Waits for a pressing input or for the deadline, and then swaps all inputs into the empty `inputs`.
-    pub fn take(&self, inputs: &mut Vec<Input>, deadline: Instant, is_gathering: bool) {
+    /// Says whether calls gather from now on. Returns whether an input is pressing.
+    pub fn set_gathering(&self, is_gathering: bool) -> bool {
         let mut queue = self.queue.lock();
         queue.is_gathering = is_gathering;
-        if !queue.is_pressing() {
-            self.arrived.wait_until(&mut queue, deadline);
+        queue.is_pressing()
+    }
+
+    /// Waits for a pressing input.
+    pub async fn pressed(&self) {
+        while !self.queue.lock().is_pressing() {
+            self.arrived.notified().await;
         }
-        queue.has_other = false;
+    }
+
+    /// Swaps all inputs into the empty `inputs`.
+    pub fn take(&self, inputs: &mut Vec<Input>) {
+        let mut queue = self.queue.lock();
+        queue.haste = Haste::None;
         mem::swap(&mut queue.inputs, inputs);
         let paid = mem::take(&mut queue.paid);
         drop(queue);
@@ -145,10 +174,11 @@ impl Inbox {
 
     fn push_paid(&self, input: Input, payer: Payer, cost: usize) {
         let mut queue = self.queue.lock();
-        queue.has_other |= !input.may_gather();
+        let was_pressing = queue.is_pressing();
+        queue.haste = queue.haste.max(input.haste());
         queue.inputs.push(input);
         queue.paid[payer as usize] += cost;
-        if queue.is_pressing() {
+        if queue.is_pressing() && !was_pressing {
             drop(queue);
             self.arrived.notify_one();
         }

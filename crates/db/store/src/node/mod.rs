@@ -76,6 +76,8 @@ pub struct Node {
 #[derive(Default)]
 pub struct Port {
     pub inbox: Inbox,
+    /// Set once the replica thread runs links.
+    pub runtime: OnceLock<Handle>,
     pub report: Mutex<Report>,
     pub suspicions: Suspicions,
     /// How long each write to its log took.

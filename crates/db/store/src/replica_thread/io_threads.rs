@@ -177,7 +177,7 @@ mod tests {
         flip_byte(&disk.log_file(), disk.position_of(0));
         purge();
         let mut inputs = Vec::new();
-        port.inbox.take(&mut inputs, Instant::now(), false);
+        port.inbox.take(&mut inputs);
         assert!(matches!(inputs[..], [Input::LogDamaged(WORK)]) && port.suspicions.take_for_log());
 
         append(&port.disk.wait().log, last, last + 1..last + 3);

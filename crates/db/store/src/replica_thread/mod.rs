@@ -1,7 +1,8 @@
 //! The loop of a replica thread: it feeds inputs to the replicas, and passes their effects to the threads and futures
 //! that may wait for a disk or a socket.
 //!
-//! The loop takes all inputs that have arrived at once, so the busier it is, the larger its batches.
+//! The loop takes all inputs that have arrived at once, so the busier it is, the larger its batches. It takes turns
+//! with the thread's [links](Links), as one task of a runtime that has no other thread.
 
 mod io_threads;
 mod writer;
@@ -14,15 +15,17 @@ use crate::sockets::{Links, send_checkpoint};
 use crate::tidy;
 use io_threads::{DiskWork, IoThreads, Save};
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tablestack_replica::{ConnectionId, Effect, ReplicaThread};
 use tablestack_wire::PartitionId;
+use tokio::runtime::Builder;
+use tokio::task::yield_now;
+use tokio::time::sleep;
 
 /// The longest sleep, which keeps a deadline of "never" within what a clock can count.
 const LONGEST_SLEEP: Duration = Duration::from_secs(1);
-/// Links are few and busy, so they keep large buffers.
-const LINK_IDLE_BYTES: usize = 4 << 20;
 const REPORT_INTERVAL: Duration = Duration::from_millis(5);
 
 struct Host<'a> {
@@ -62,11 +65,21 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
     starts
         .into_iter()
         .for_each(|(partition, start)| replica_thread.start(origin.elapsed(), partition, start));
+    let runtime = Builder::new_current_thread().enable_all().build().map_err(StoreError::NoThread)?;
+    port.runtime.get_or_init(|| runtime.handle().clone());
+    // Only a spawned task can be woken by another without a system call.
+    let task = runtime.spawn(serve(node.clone(), number, origin, replica_thread));
+    runtime.block_on(task).expect("a panic ends the process");
+    Ok(())
+}
+
+async fn serve(node: Arc<Node>, number: usize, origin: Instant, replica_thread: ReplicaThread) {
+    let (node, port) = (&node, &node.replica_threads[number]);
     let mut host = Host {
         node,
         replica_thread,
         clients: HashMap::new(),
-        links: Links::new(node.clone(), LINK_IDLE_BYTES),
+        links: Links::of_replica_thread(node.clone(), node.layout.replica_threads[number][0]),
         io_threads: IoThreads::start(node, number),
         disk_work: Vec::new(),
         filled: Vec::new(),
@@ -76,6 +89,7 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
 
     let (mut inputs, mut effects) = (Vec::new(), Vec::new());
     let mut reported = Duration::ZERO;
+    let mut alarm = pin!(sleep(Duration::ZERO));
     loop {
         let now = origin.elapsed();
         inputs.drain(..).for_each(|input| host.give(now, input));
@@ -102,7 +116,20 @@ pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
             tidy::if_due();
         }
         let deadline = origin + host.replica_thread.next_poll().min(now + LONGEST_SLEEP);
-        port.inbox.take(&mut inputs, deadline, host.replica_thread.is_gathering());
+        if port.inbox.set_gathering(host.replica_thread.is_gathering()) || deadline <= Instant::now() {
+            // The links send what they have been given, and read what has come.
+            yield_now().await;
+        } else {
+            if alarm.deadline() != deadline.into() {
+                alarm.as_mut().reset(deadline.into());
+            }
+            tokio::select! {
+                biased;
+                () = port.inbox.pressed() => {}
+                () = &mut alarm => {}
+            }
+        }
+        port.inbox.take(&mut inputs);
     }
 }
 

@@ -108,7 +108,10 @@ async fn serve_store(node: Arc<Node>, id: ConnectionId, mut connection: Connecti
                 "store {from} runs `{application}`, and this one `{ours}`; run the same program on all"
             );
         }
-        Ok(Hello { from, purpose: Purpose::Link, .. }) => links::receive(&node, from, connection).await,
+        Ok(Hello { from, purpose: Purpose::Link, .. }) => links::receive(node, from, None, connection).await,
+        Ok(Hello { from, purpose: Purpose::LinkFor(partition), .. }) => {
+            links::receive(node, from, Some(partition), connection).await
+        }
         Ok(Hello { from, purpose: Purpose::CatchUp(offer), .. }) => {
             catch_up::receive_checkpoint(&node, from, offer, connection);
         }
