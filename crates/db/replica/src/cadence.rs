@@ -6,42 +6,65 @@
 //! They then share syncs and packets, and a worker knows when to send.
 //!
 //! Only a caller knows whether a wait would slow it, so only calls that [say so](tablestack_wire::frames::Wait) gather,
-//! and only those count as load. Partition messages gather too, unless they are awaited.
+//! and only those count as load. So do partition messages, unless they are awaited, or come of calls that cannot wait.
 
 use crate::Config;
 use std::mem;
 use std::time::Duration;
 use tablestack_wire::Time;
+use tablestack_wire::frames::Wait;
 
 /// The load is a moving average over about so many beats.
 const BEATS_AVERAGED: f32 = 4.0;
 
 #[derive(Default)]
 pub(crate) struct Cadence {
-    /// The calls that could have gathered since the last beat.
-    calls: u32,
-    /// The same for an average beat.
-    load: f32,
+    /// The calls that may gather, those that cannot wait, and the deliveries of batches that may gather.
+    patient: Rate,
+    hurried: Rate,
+    deliveries: Rate,
     /// When calls are next logged, if they gather.
     gathers_until: Option<Duration>,
     is_due: bool,
 }
 
+#[derive(Default)]
+struct Rate {
+    this_beat: u32,
+    mean: f32,
+}
+
 impl Cadence {
-    pub fn note_call(&mut self) {
-        self.calls += 1;
+    pub fn note_call(&mut self, can_wait: Wait) {
+        match can_wait {
+            Wait::ToGather => self.patient.this_beat += 1,
+            Wait::No => self.hurried.this_beat += 1,
+            Wait::ForTick => {}
+        }
+    }
+
+    pub fn note_delivery(&mut self) {
+        self.deliveries.this_beat += 1;
+    }
+
+    /// Whether most of the latest calls could not wait. Their partition messages then cannot either.
+    pub fn is_hurried(&self) -> bool {
+        let lately = |rate: &Rate| rate.mean * BEATS_AVERAGED + rate.this_beat as f32;
+        lately(&self.hurried) > lately(&self.patient) + 0.5
     }
 
     /// Called at each beat.
     pub fn review(&mut self) {
-        self.load += (mem::take(&mut self.calls) as f32 - self.load) / BEATS_AVERAGED;
+        for rate in [&mut self.patient, &mut self.hurried, &mut self.deliveries] {
+            rate.mean += (mem::take(&mut rate.this_beat) as f32 - rate.mean) / BEATS_AVERAGED;
+        }
     }
 
     /// Called at the start of each poll. `time` is the cluster's.
     pub fn advance(&mut self, config: &Config, now: Duration, time: Time) {
         self.is_due = self.gathers_until.is_none_or(|until| now >= until);
         if self.is_due {
-            let is_busy = self.load >= config.gather_from_calls as f32;
+            let is_busy = self.patient.mean + self.deliveries.mean >= config.gather_from_calls as f32;
             self.gathers_until = is_busy.then(|| now + time.until_multiple_of(config.gather));
         }
     }

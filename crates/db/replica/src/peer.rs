@@ -211,7 +211,7 @@ pub(crate) struct Batches {
     pub end: u64,
     /// The sender is waiting for the receipt.
     pub urgent: bool,
-    /// They lead up to an [awaited](tablestack_engine::Message::is_awaited) message.
+    /// They lead up to an [awaited](tablestack_engine::Message::is_awaited) message, or come of calls that cannot wait.
     pub is_awaited: bool,
     /// An encoded invocation of `Deliver`, ready for the log.
     pub deliver: Bytes,

@@ -581,7 +581,7 @@ fn a_worker_asks_for_a_reserve_only_while_its_tasks_are_short_and_keep_ending() 
         scenario.pass(length);
         (0..SLOTS).for_each(|lease_id| scenario.finish(session, lease_id));
         scenario.on_assignments(assignments(session, SLOTS..2 * SLOTS));
-        scenario.pass(LINGER);
+        scenario.pass(GATHER);
         let at_once = scenario.exchange().reserve;
         scenario.pass(4 * HEARTBEAT);
         [at_once, scenario.exchange().reserve].map(|reserve| reserve > 0)

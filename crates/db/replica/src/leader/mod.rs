@@ -163,8 +163,8 @@ impl Leader {
         {
             return Err(shortage.into());
         }
-        if can_wait == Wait::ToGather {
-            cx.cadence.note_call();
+        if cost.class == Class::Vital {
+            cx.cadence.note_call(can_wait);
         }
         let caller = Caller::Client { asker, subscriber: cost.subscriber, _reservation: reservation };
         let queued = Queued { caller, invocation: invocation.0, blob, weight: cost.weight };
@@ -179,12 +179,14 @@ impl Leader {
         Ok(())
     }
 
-    pub fn take_batches(&mut self, cx: &Context, from: Route, batches: Batches) {
+    pub fn take_batches(&mut self, cx: &mut Context, from: Route, batches: Batches) {
         let caller = Caller::Stream(streams::Delivery::new(from, &batches));
         let may_gather = batches.may_gather();
         // If the queue is full, the sender will try again.
         let _ = self.queues.gather(cx, Class::Vital, Queued::bare(caller, batches.deliver));
-        if !may_gather {
+        if may_gather {
+            cx.cadence.note_delivery();
+        } else {
             self.queues.make_due();
         }
     }

@@ -214,7 +214,7 @@ impl Sender {
         }
         self.in_flight.push_back((end, deliver.len()));
         self.bytes += deliver.len();
-        let is_awaited = self.is_awaited;
+        let is_awaited = self.is_awaited || cx.cadence.is_hurried();
         self.is_awaited &= end < outbox.end();
         Batches { source, attempt: self.attempt, end, urgent, is_awaited, deliver }
     }
