@@ -73,7 +73,7 @@ impl Senders {
         if !mem::take(&mut self.awake) && !cx.beat {
             return;
         }
-        for (to, outbox) in database.outboxes().filter(|(_, outbox)| outbox.first() < outbox.end()) {
+        for (to, outbox) in database.outboxes().filter(|(_, outbox)| !outbox.is_empty()) {
             let sender = self.streams.entry(to).or_default();
             sender.received = sender.received.max(outbox.first());
             if cx.beat {
@@ -149,7 +149,8 @@ impl Senders {
     /// The call that drops from the outboxes what has been received, if anything has.
     pub fn trim(&self, database: &Database) -> Option<Trim> {
         let received = |to| self.streams.get(&to).map_or(0, |sender| sender.received);
-        let trimmable = database.outboxes().filter(|(to, outbox)| received(*to) > outbox.first());
+        let trimmable =
+            database.outboxes().filter(|(to, outbox)| !outbox.is_empty() && received(*to) > outbox.first());
         let delivered: Vec<_> = trimmable.map(|(to, _)| (to, received(to))).collect();
         (!delivered.is_empty()).then_some(Trim { delivered })
     }
