@@ -160,7 +160,6 @@ mod tests {
     use super::*;
     use crate::disk::tests::flip_byte;
     use crate::disk::tests::recovery::{Disk, LARGE, SMALL, WORK, append, fill_a_file};
-    use std::time::Instant;
     use tablestack_wire::NodeId;
 
     fn open(disk: &Disk) -> Port {
