@@ -158,6 +158,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [A program's log](logs.md) | Its end in a row, and the rest on the tape | reasoning |
 | [Python functions](python-functions.md) | Warm interpreters, with many more slots than those | measured |
 | [A function's clean start](functions-start-clean.md) | Undo what a task has left, or else end its interpreter: about 55 µs a call | measured |
+| [What Python's users expect](python-expectations.md) | Sources travel with the job, arguments go in pieces, and a worker opens files for a function | measured in part |
 | [A Snakemake job's attempts](snakemake-attempts.md) | The plugin copies `update` outputs, and a launcher brings the submitter's environment | reasoning |
 | [Slurm's commands](slurm-commands.md) | Each user has one growing job, each `sbatch` adds a task, and SQL lists them | reasoning |
 | [Drivers for SQL](sql-drivers.md) | One URL for libpq, SQLAlchemy and asyncpg, and four tables of `pg_catalog` | tried with each driver |
@@ -168,6 +169,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Temporary outputs](temporary-outputs.md) | A ticket for each goes round the partitions, and is held where a reader is pending | reasoning |
 | [Reusing outputs](reuse.md) | A program's outputs bear a hash of their making, and the worker compares it | reasoning |
 | [Decoding text](decoding-text.md) | One decoder for every file that people write, and no guessing of encodings | measured |
+| [The mount as a shared folder](shared-folder.md) | Links and modes hang off a row's mark, an append renumbers blocks, and a path's directories are read together | measured |
 | [The order of a mount's saves](mount-order.md) | The later write wins, and a save that an outage puts off holds back its session | reasoning |
 | [Locks across mounts](mount-locks.md) | Rows under a lease, whose expiry fences the holder's changes | reasoning |
 | [`ctime`, and the times of directories](mount-times.md) | `stat` compares a digest of the names, so tasks pay nothing | reasoning |

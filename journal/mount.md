@@ -21,6 +21,8 @@ Modes would have added to every file's row, and are not kept. [`ctime` and direc
 **`rmdir`.** To list and then delete could take a file that was confirmed in between, so the directory is
 [watched while it is listed](removing-directories.md).
 
+[Links, modes and cheap appends](shared-folder.md) came later too.
+
 **Measured** once each, with three stores on one machine whose load from other work was about 115 on 32 cores.
 
 | | through the mount | `fs put`, `fs get` |

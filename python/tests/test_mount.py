@@ -63,3 +63,17 @@ def test_a_function_that_drops_the_error_of_a_close_fails(mounted, tmp_path):
             subprocess.run([*fs, "mv", "/out", "/rotated"], check=True)
         with pytest.raises(tablestack.TaskFailed, match="could not save"):
             future.result()
+
+
+def test_fsspec_takes_a_link_neither_for_an_empty_file_nor_for_an_empty_directory(mounted):
+    cluster, folder, _ = mounted
+    files = cluster.files
+    files.pipe("/linked/real/empty", b"")
+    (folder / "linked/link").symlink_to("real")
+    assert files.ls("/linked", detail=False) == ["/linked/link", "/linked/real"]
+    assert (files.size("/linked/real/empty"), files.size("/linked/link")) == (0, None)
+    for look, below in (files.cat, ""), (files.find, ""), (files.glob, "/*"), (files.exists, "/empty"):
+        with pytest.raises((OSError, tablestack.Error), match="is a symbolic link"):
+            look(f"/linked/link{below}")
+    files.rm("/linked/link")
+    assert files.find("/linked") == ["/linked/real/empty"]

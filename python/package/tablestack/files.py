@@ -141,9 +141,28 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
         try:
-            return details_of(path, self._connection.stat(path))
+            details = details_of(path, self._connection.stat(path))
         except NotADirectoryError as error:
+            self._require_no_link_towards(path)
             raise FileNotFoundError(errno.ENOENT, error.strerror) from None
+        if details["type"] == "file" and not details["size"] and self._why_special(path):
+            # Some readers never open a file whose size is 0.
+            details["size"] = None
+        return details
+
+    def _why_special(self, path: str) -> str | None:
+        """Why this cannot be read, if it is a link or a pipe that a mount has made."""
+        try:
+            self._connection.open(path)
+        except OSError as error:
+            return error.strerror if error.errno == errno.EINVAL else None
+        return None
+
+    def _require_no_link_towards(self, path: str) -> None:
+        """It raises no `OSError`, which fsspec would take for a missing file or an empty directory."""
+        for each in lineage(path):
+            if why := self._why_special(each):
+                raise Error(why)
 
     def _kind(self, path: str) -> str | None:
         """fsspec's own `exists` takes any error for a no, and so an outage for a missing file."""
@@ -174,6 +193,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
                 details_of(posixpath.join(path, name), stat) for name, stat in self._connection.entries(path)
             ]
         except NotADirectoryError:
+            self._require_no_link_towards(path)
             found = [self.info(path)]
         except OSError as error:
             if error.errno != errno.ESTALE:
