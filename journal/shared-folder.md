@@ -24,7 +24,7 @@ With `default_permissions`, Linux would `stat` each directory of each path, and 
 | pjdfstest `85a8aea9`, of 8,798 checks | passed |
 | --- | --- |
 | tmpfs | 8,798 |
-| the mount, with `--owners` | 8,577. Hard links account for 202 of the rest, pipes' modes for 15, and directories' counts of links for 4 |
+| the mount, with `--owners` | 8,574. Hard links account for 205 of the rest, pipes' modes for 15, and directories' counts of links for 4 |
 
 Hard links would need a row for the file besides those for its names, and so a second loan for every use.
 

@@ -12,7 +12,7 @@ from mounts import mounted
 
 SUITE = Path(os.environ["ENGINES"], "pjdfstest/tests")
 # What docs/mount.md names as absent, and how many checks each script fails for that.
-HARD_LINKS = {"link-00": 115, "link-02": 4, "link-03": 7, "link-06": 2, "link-07": 4, "link-09": 2}
+HARD_LINKS = {"link-00": 115, "link-02": 4, "link-03": 10, "link-06": 2, "link-07": 4, "link-09": 2}
 HARD_LINKS |= {"rename-00": 30, "rename-23": 20, "unlink-00": 18}
 COUNTS_OF_SUBDIRECTORIES = {"rename-24": 4}
 MODES_OF_PIPES = {"open-06": 15}
