@@ -126,7 +126,9 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             | StoreError::RemovedSince { .. }
             | StoreError::Credentials(_),
         )) => outcome.or_exit(Exit::Usage),
-        Err(Some(StoreError::Restored)) => Err(start_again()).context(StoreError::Restored),
+        Err(Some(cause @ (StoreError::Restored | StoreError::PageLost(_)))) => {
+            Err(start_again()).context(cause.to_string())
+        }
         _ => outcome,
     }
 }

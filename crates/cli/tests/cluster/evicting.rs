@@ -88,3 +88,25 @@ fn damaged_pages_are_fetched_from_other_replicas_and_written_anew() {
     eventually("it is mended", || cluster.log("store-2").contains("mended the checkpoint"));
     assert!(is_running(cluster.node("store-2").pid.unwrap()));
 }
+
+#[test]
+fn a_store_that_was_away_is_not_sent_the_history_that_it_has() {
+    let cluster = with_old_job(&["--partitions=1", "--kept-log=1K"]);
+    let away = STORES.into_iter().find(|&store| store != cluster.leader(1)).unwrap();
+    let mut round = 0;
+    // In the first round the store's checkpoint may be from before the job's end.
+    eventually("less than a quarter of the pages is sent", || {
+        round += 1;
+        cluster.kill(&[away]);
+        cluster.put_pieces(&format!("/new/{round}"), &noise(round, 2 << 20));
+        cluster.heal();
+        let log = cluster.log(away);
+        let figure = |line: &str, name| line.split(name).nth(1)?.split(' ').next()?.parse::<u64>().ok();
+        let mut sizes = log
+            .lines()
+            .filter_map(|line| figure(line, " page_bytes=").zip(figure(line, " sent_page_bytes=")));
+        sizes.any(|(all, sent)| all > 100_000 && sent < all / 4)
+    });
+    rebuild_from(&cluster, away);
+    cluster.verify("old");
+}

@@ -34,6 +34,8 @@ pub enum StoreError {
     Superseded(PathBuf),
     #[error("a backup has been restored into the cluster; start the store again")]
     Restored,
+    #[error("{0}, and no other replica has sent the page; start the store again")]
+    PageLost(String),
     #[error(transparent)]
     Credentials(#[from] AccessError),
     #[error("{0}")]

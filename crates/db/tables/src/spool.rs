@@ -3,10 +3,10 @@
 use crate::branch::Outline;
 use crate::checkpoint::{Bundle, LoadError, Place, Sink, Source};
 use crate::pieces::unpack;
-use std::mem;
+use std::{mem, slice};
 
-/// A source that writes each page of a stream to a disk as it passes. Tables that are loaded from it have their branches
-/// closed, just as if they were loaded from that disk.
+/// A source that writes each page of a stream to a disk as it passes, unless the page is there already. Tables that are
+/// loaded from it have their branches closed, just as if they were loaded from that disk.
 pub struct Spool<'a> {
     stream: &'a mut dyn Source,
     disk: &'a mut dyn Sink,
@@ -23,8 +23,10 @@ impl<'a> Spool<'a> {
 
 impl Source for Spool<'_> {
     fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
-        let page = if mem::take(&mut self.is_unread) { &self.page } else { self.stream.next_page()?.1 };
-        Ok((self.disk.put(page), page))
+        let (place, page) =
+            if mem::take(&mut self.is_unread) { (None, &self.page[..]) } else { self.stream.next_page()? };
+        let kept = place.filter(|place| self.disk.keep(slice::from_ref(place)));
+        Ok((kept.or_else(|| self.disk.put(page)), page))
     }
 
     fn next_bundle(&mut self) -> Result<Option<Bundle>, LoadError> {

@@ -4,7 +4,7 @@
 //! damaged page by its hash, and they look through their latest checkpoints. The reader goes on with the answer, and the
 //! next checkpoint writes the damaged pack anew.
 //!
-//! If no other replica has the page, a query fails. A procedure can neither fail nor do without, so its store stops. The next
+//! If no other replica has the page, a query fails. A procedure can neither fail nor do without, so its store starts again. The
 //! start sets the checkpoint aside, and the replica catches up.
 
 use crate::QUERY_THREADS;
@@ -26,7 +26,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// A connection is kept for this long, since damage seldom hits only one page.
 const KEPT_IDLE: Duration = Duration::from_secs(10);
 /// The page may be newer than the other replicas' checkpoints, so a reader that needs it asks for a while.
-const ATTEMPTS: u32 = 30;
+const ATTEMPTS: u32 = 6;
 const PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Clone)]
@@ -69,6 +69,8 @@ impl Mender for FromPeers {
             return thread::sleep(PAUSE);
         }
         let marked = Checkpoints::check_at_next_start(&node.folder.checkpoints(*partition));
+        let error = if error.is_damage() { StoreError::PageLost(error.to_string()) } else { error };
+        tracing::error!(%partition, "stopping: {error}");
         node.stop(marked.err().unwrap_or(error));
         loop {
             thread::park();

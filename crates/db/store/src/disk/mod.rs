@@ -61,7 +61,7 @@ pub use folder::{Folder, Layout};
 pub use inheritance::hand_over_bulk_segments;
 pub use live_spans::LiveSpans;
 pub use log::Log;
-pub use packs::{Mender, Packs, PageHash};
+pub use packs::{Mender, PackReader, Packs, PageHash, PageIndex};
 pub use recovery::{Partition, ReplicaThreadDisk, Verified};
 pub use runs::runs;
 pub use segments::Span;

@@ -19,7 +19,7 @@ pub(super) enum Item {
 }
 
 impl Item {
-    fn pages(&self) -> Result<Vec<StoredPage>> {
+    pub fn pages(&self) -> Result<Vec<StoredPage>> {
         match self {
             Item::Page(page) => Ok(vec![page.clone()]),
             Item::Bundle(bundle) => Ok(bundle.open()?.1),

@@ -33,7 +33,7 @@ pub struct PageAddress {
 }
 
 /// What a page holds. Equal rows are packed to equal bytes, so this names the page on every replica.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PageHash {
     pub len: u32,
     /// An XXH3 with the top bit set. Format 11 wrote a CRC-32 here, which has the same encoding.

@@ -5,16 +5,18 @@
 //!
 //! - `files` has the files, and checks each read.
 //! - `places` has what tables hold in place of evicted pages, and `contents` lists those of a whole checkpoint.
-//! - `writer` and `reader` are a checkpoint's sink and source.
+//! - `writer` and `reader` are a checkpoint's sink and source, and `index` finds the pages that two replicas share.
 
 mod contents;
 mod files;
+mod index;
 mod places;
 mod reader;
 mod writer;
 
 pub use contents::Contents;
 pub use files::{Mender, Pack, Packs, PageAddress, PageHash};
+pub use index::PageIndex;
 pub use places::BundleAddress;
 pub use reader::PackReader;
 pub use writer::PackWriter;

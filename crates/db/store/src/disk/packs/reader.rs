@@ -1,6 +1,7 @@
 //! Reading the pages of one checkpoint, in order.
 
 use super::contents::{Contents, Item};
+use super::files::PageHash;
 use super::places::StoredPage;
 use crate::error::Result;
 use bytes::Bytes;
@@ -17,6 +18,28 @@ pub struct PackReader {
     page: Bytes,
 }
 
+/// A page of which only the hash is known without a read.
+pub enum Unread {
+    Outline(Bytes),
+    Page(StoredPage),
+}
+
+impl Unread {
+    pub fn hash(&self) -> PageHash {
+        match self {
+            Unread::Outline(outline) => PageHash::of(outline),
+            Unread::Page(page) => page.address.hash,
+        }
+    }
+
+    pub fn read(self) -> Result<(Option<Place>, Bytes)> {
+        match self {
+            Unread::Outline(outline) => Ok((None, outline)),
+            Unread::Page(page) => page.read_anywhere().map(|bytes| (Some(Arc::new(page) as Place), bytes)),
+        }
+    }
+}
+
 impl PackReader {
     pub fn new(contents: Arc<Contents>) -> PackReader {
         PackReader { contents, position: 0, bundled: Default::default(), page: Bytes::new() }
@@ -27,29 +50,30 @@ impl PackReader {
         self.contents.bytes()
     }
 
-    pub fn next(&mut self) -> Result<Option<(Option<Place>, &[u8])>> {
-        let page = match (self.bundled.next(), self.contents.items.get(self.position)) {
-            (Some(page), _) => page,
-            (None, Some(Item::Page(page))) => {
-                self.position += 1;
-                page.clone()
-            }
-            (None, Some(Item::Bundle(bundle))) => {
+    pub fn next_unread(&mut self) -> Result<Option<Unread>> {
+        if let Some(page) = self.bundled.next() {
+            return Ok(Some(Unread::Page(page)));
+        }
+        let Some(item) = self.contents.items.get(self.position) else { return Ok(None) };
+        self.position += 1;
+        Ok(Some(match item {
+            Item::Page(page) => Unread::Page(page.clone()),
+            Item::Bundle(bundle) => {
                 let (outline, pages) = bundle.open()?;
-                (self.page, self.bundled, self.position) = (outline, pages.into_iter(), self.position + 1);
-                return Ok(Some((None, &self.page)));
+                self.bundled = pages.into_iter();
+                Unread::Outline(outline)
             }
-            (None, None) => return Ok(None),
-        };
-        self.page = page.read_anywhere()?;
-        Ok(Some((Some(Arc::new(page)), &self.page)))
+        }))
     }
 }
 
 impl Source for PackReader {
     fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
-        let page = self.next().map_err(|error| LoadError::Damaged(error.to_string()))?;
-        page.ok_or_else(|| LoadError::Damaged("it ends early".into()))
+        let read = self.next_unread().and_then(|page| page.map(Unread::read).transpose());
+        let read = read.map_err(|error| LoadError::Damaged(error.to_string()))?;
+        let (place, page) = read.ok_or_else(|| LoadError::Damaged("it ends early".into()))?;
+        self.page = page;
+        Ok((place, &self.page))
     }
 
     fn next_bundle(&mut self) -> Result<Option<Bundle>, LoadError> {

@@ -213,3 +213,16 @@ fn a_start_reads_no_page_of_a_large_checkpoint_unless_damage_has_stopped_the_sto
     Checkpoints::check_at_next_start(folder.path()).unwrap();
     assert!(open(folder.path()).is_err_and(|error| error.is_damage()));
 }
+
+#[test]
+fn received_pages_that_are_here_already_are_not_written_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut checkpoints, table) = first_checkpoint(folder.path());
+    let whole = pack_bytes(folder.path());
+    let (mut pages, mut disk) = (checkpoints.pages(&mark(0)).unwrap(), checkpoints.receiver());
+    let received: Table = load_new(&mut Spool::new(&mut pages, &mut disk)).unwrap();
+    disk.close().unwrap();
+    checkpoints.write(&mark(1), &received).unwrap();
+    assert!(pack_bytes(folder.path()) < whole + whole / 20);
+    assert_holds(folder.path(), 1, &table);
+}

@@ -31,7 +31,7 @@ impl<'a> Pace<'a> {
         Pace {
             rate: config.catch_up_rate.max(LEAST_RATE) as f64,
             logged,
-            // Every transfer brings all pages again. They must take no more than a quarter of the kept log.
+            // A transfer may bring all pages again. They must take no more than a quarter of the kept log.
             bytes_per_logged: 1.0 + 4.0 * page_bytes as f64 / config.kept_log_bytes.max(1) as f64,
             allowance: 0.0,
             topped_up: (Instant::now(), logged.load(Ordering::Relaxed)),

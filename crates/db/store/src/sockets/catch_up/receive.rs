@@ -6,9 +6,10 @@
 use super::room::Room;
 use super::stream::{Failure, Piece, Request, Stream};
 use crate::damage;
-use crate::disk::{Gap, Partition, Verified};
+use crate::disk::{Gap, PageIndex, Partition, Verified};
 use crate::node::{Input, Miss, Node, Offer};
 use bytes::Bytes;
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{iter, thread};
@@ -32,6 +33,12 @@ struct Receiver<'a> {
     files: &'a Partition,
     mark: Mark,
     page: Bytes,
+    /// The pages of this replica's own checkpoint.
+    own_pages: PageIndex,
+    /// The next pages. The sender sends those that are `None`.
+    offered: VecDeque<Option<(Place, Bytes)>>,
+    /// How many bytes of pages have been received.
+    sent_page_bytes: usize,
     /// How many bytes of the blob log have been received.
     blob_log_bytes: usize,
 }
@@ -42,7 +49,10 @@ pub fn receive_checkpoint(node: &Arc<Node>, from: NodeId, offer: Offer, connecti
     node.spawn(format!("receive-{partition}"), move |node| {
         let Some(files) = node.files(partition) else { return Ok(()) };
         let stream = Stream { node, connection };
-        let mut receiver = Receiver { stream, files, mark, page: Bytes::new(), blob_log_bytes: 0 };
+        let own_pages = PageIndex::new(files.saved.lock().contents.clone());
+        let (page, offered, sent_page_bytes, blob_log_bytes) = Default::default();
+        let mut receiver =
+            Receiver { stream, files, mark, page, own_pages, offered, sent_page_bytes, blob_log_bytes };
         match receiver.run(from, page_bytes) {
             Ok(()) => {}
             Err(Failure::Disk(error)) => return Err(error),
@@ -77,8 +87,8 @@ impl Receiver<'_> {
         node.inbox_of(partition)
             .push(Input::CheckpointReceived(Checkpoint { mark: self.mark.clone(), database }));
         drop(verified);
-        let blob_log_bytes = self.blob_log_bytes;
-        tracing::info!(%partition, index, page_bytes, blob_log_bytes, "received a checkpoint from store {from}");
+        let Receiver { sent_page_bytes, blob_log_bytes, .. } = *self;
+        tracing::info!(%partition, index, page_bytes, sent_page_bytes, blob_log_bytes, "received a checkpoint from store {from}");
         let done = self.stream.send(&Request::Done);
         // The old tables are in memory too, until the replica has installed these or declined them.
         while in_use.strong_count() > 0 {
@@ -98,6 +108,9 @@ impl Receiver<'_> {
 
     fn receive_pages(&mut self, room: &mut Room) -> Result<Database, Failure> {
         let is_for_disk = room.make_for_pages()?;
+        while !self.own_pages.build_some() {
+            self.ask(&Request::Wait)?;
+        }
         self.ask(&Request::Pages)?;
         let mut database = Database::blank(self.stream.node.settings.application);
         if is_for_disk {
@@ -110,9 +123,25 @@ impl Receiver<'_> {
             database.load(self)?;
         }
         match self.stream.receive()? {
-            Piece::End => Ok(database),
+            Piece::End if self.offered.is_empty() => Ok(database),
             _ => Err(Failure::Stream("it has too many pages".into())),
         }
+    }
+
+    /// The checkpoint's next page, with its place if it was here already.
+    fn receive_page(&mut self) -> Result<(Option<Place>, Bytes), Failure> {
+        let ends_early = || Failure::Stream("it ends early".into());
+        if self.offered.is_empty() {
+            let Piece::Hashes(hashes) = self.stream.receive()? else { return Err(ends_early()) };
+            self.offered = self.own_pages.look_up(&hashes).into();
+            self.ask(&Request::Lacks(self.offered.iter().map(Option::is_none).collect()))?;
+        }
+        if let Some((place, page)) = self.offered.pop_front().flatten() {
+            return Ok((Some(place), page));
+        }
+        let Piece::Page(page) = self.stream.receive()? else { return Err(ends_early()) };
+        self.sent_page_bytes += page.len();
+        Ok((None, page))
     }
 
     /// Fetches the database's extents that the blob log here lacks.
@@ -156,7 +185,9 @@ impl Receiver<'_> {
                     self.blob_log_bytes += bytes.len();
                 }
                 Piece::Lacking(extent) => lacking.push(extent),
-                Piece::Page(_) => return Err(Failure::Stream("it has too many pages".into())),
+                Piece::Page(_) | Piece::Hashes(_) => {
+                    return Err(Failure::Stream("it has too many pages".into()));
+                }
                 Piece::End => break,
             }
         }
@@ -172,11 +203,9 @@ impl Receiver<'_> {
 
 impl Source for Receiver<'_> {
     fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
-        match self.stream.receive().map_err(|failure| LoadError::Damaged(failure.to_string()))? {
-            Piece::Page(page) => self.page = page,
-            _ => return Err(LoadError::Damaged("it ends early".into())),
-        }
-        Ok((None, &self.page))
+        let (place, page) = self.receive_page().map_err(|failure| LoadError::Damaged(failure.to_string()))?;
+        self.page = page;
+        Ok((place, &self.page))
     }
 }
 

@@ -3,7 +3,7 @@
 use super::pace::Pace;
 use super::stream::{Failure, Piece, Request, Stream};
 use crate::damage::note_damage;
-use crate::disk::{Gap, Partition, runs};
+use crate::disk::{Gap, PackReader, Partition, runs};
 use crate::node::{Input, Node, Offer, Purpose};
 use bytes::Bytes;
 use std::sync::Arc;
@@ -11,6 +11,9 @@ use tablestack_replica::Mark;
 use tablestack_wire::NodeId;
 use tablestack_wire::content::{Address, Extent};
 use tablestack_wire::limits::BLOCK_BYTES;
+
+/// How many bytes of pages are offered at a time. The receiver keeps in memory those that it has.
+const OFFERED_BYTES: u32 = 8 << 20;
 
 struct Sender<'a> {
     stream: Stream<'a>,
@@ -43,11 +46,8 @@ fn send(node: &Node, files: &Partition, to: NodeId, mark: &Mark) -> Result<(), F
     loop {
         match sender.stream.receive()? {
             Request::Wait => continue,
-            Request::Pages => {
-                while let Some((_, page)) = pages.next()? {
-                    sender.push(Piece::Page(Bytes::copy_from_slice(page)))?;
-                }
-            }
+            Request::Pages => while sender.push_some_pages(&mut pages)? {},
+            Request::Lacks(_) => return Err(Failure::Stream("it was offered no pages".into())),
             Request::Extents(extents) => sender.push_extents(extents)?,
             Request::Done => return Ok(()),
         }
@@ -56,6 +56,28 @@ fn send(node: &Node, files: &Partition, to: NodeId, mark: &Mark) -> Result<(), F
 }
 
 impl Sender<'_> {
+    /// Offers the next pages, and sends those that the receiver lacks. Returns whether there were any.
+    fn push_some_pages(&mut self, pages: &mut PackReader) -> Result<bool, Failure> {
+        let (mut offered, mut bytes) = (Vec::new(), 0);
+        while bytes < OFFERED_BYTES
+            && let Some(page) = pages.next_unread()?
+        {
+            bytes += page.hash().len;
+            offered.push(page);
+        }
+        if offered.is_empty() {
+            return Ok(false);
+        }
+        self.push(Piece::Hashes(offered.iter().map(|page| page.hash()).collect()))?;
+        let Request::Lacks(lacks) = self.stream.receive()? else {
+            return Err(Failure::Stream("it has not said which pages it lacks".into()));
+        };
+        for (page, _) in offered.into_iter().zip(lacks).filter(|&(_, lacks)| lacks) {
+            self.push(Piece::Page(page.read()?.1))?;
+        }
+        Ok(true)
+    }
+
     fn push_extents(&mut self, extents: Vec<Extent>) -> Result<(), Failure> {
         for mut run in runs(extents.into_iter()) {
             let (bytes, changed) = self.files.blob_log.read_run(&run);
@@ -100,7 +122,7 @@ impl Sender<'_> {
     fn push(&mut self, piece: Piece) -> Result<(), Failure> {
         let writer = &mut self.stream.connection.writer;
         writer.push(&piece)?;
-        if matches!(piece, Piece::End) || writer.pending() >= BLOCK_BYTES {
+        if matches!(piece, Piece::End | Piece::Hashes(_)) || writer.pending() >= BLOCK_BYTES {
             self.pace.spend(writer.pending());
             self.stream.flush()?;
         }

@@ -1,5 +1,6 @@
 //! What the two ends of a transfer say, and the connection that they say it on.
 
+use crate::disk::PageHash;
 use crate::error::StoreError;
 use crate::node::Node;
 use bytes::Bytes;
@@ -24,6 +25,8 @@ pub enum Request {
     Extents(Vec<Extent>),
     /// The replica has the checkpoint.
     Done,
+    /// Answers [`Piece::Hashes`], and says for each of those pages whether it must be sent.
+    Lacks(Vec<bool>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,6 +37,8 @@ pub enum Piece {
     Lacking(Extent),
     /// Ends the answer to one request.
     End,
+    /// The next pages of the checkpoint.
+    Hashes(Vec<PageHash>),
 }
 
 #[derive(Debug, thiserror::Error)]
