@@ -34,3 +34,19 @@ Stores already ignore each other while their maps differ by an imposition, and t
 The switch is made at a store's start, by renaming folders. A running store therefore replaces itself with `exec`, and a crash takes the same path.
 
 The number of partitions cannot change, since ids and hashes name partitions.
+
+## Trials
+
+All used development builds, with folders in memory, at a load of 70 to 200. A night of 300,000 tasks ran on three stores, alternately alone and with backups back to back, 14 to 20 of them.
+
+| pair | tasks a second, alone | with backups | stores' CPU, alone | with backups |
+| --- | --- | --- | --- | --- |
+| 1 | 9,485 at a load of 74 | 5,256 at a load of 195 | 44.7 s | 62.3 s |
+| 2 | 14,090 | 14,131 | 48.4 s | 54.0 s |
+| 3 | 13,331 | 9,629 | 47.4 s | 59.6 s |
+
+These are too noisy to show that a night keeps 75% of its rate. Nothing paces a backup but its few reads in flight.
+
+The finished night had 258 MiB. A first backup took 2.3 s. A second took 1.1 s and wrote 67 KiB. The restore onto five stores took 3.9 s, and was verified.
+
+Two fault trials with `--backups --holders 4 --trial-faults 14 --rate 400` passed. The simulator has the pin, and not the restore, which needs a store's folders.

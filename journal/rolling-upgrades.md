@@ -17,3 +17,8 @@ A later release can move guarded behaviour into a frozen crate, and then upgrade
 Instead the codec marks a whole value if it has written a field from after format 12. Marking every value would have changed the hashes that are taken of encodings, such as a cluster's history. In a build of format 12 all this compiles to nothing.
 
 **Found on the way.** Three things would have broken the first build of format 13. `Occasion::Upgraded` would have run format 11's conversions again. Format 12's partition messages would have been translated as format 11's. The hash of a task's needs would have changed.
+
+**Trial.** `checks/upgrade/roll.py` ran two development builds under a night of 60,000 tasks, at a load of about 200. None of 661 calls failed, the longest took 1.58 s with its process's start, and no task ran again.
+The first try failed, since the made-up release had grown a row without keeping its leaf size. Its store refused the old checkpoints. Only development builds check that.
+
+The trial leaves out mounts, Python, and a new field in a worker's exchange. The marks have no test in a build of format 12, which cannot make one.

@@ -19,7 +19,7 @@ from pathlib import Path
 
 LONGEST_PAUSE_S = 3.0
 STORES = ["store-1", "store-2", "store-3"]
-# Their names hash to all partitions.
+# Twice as many as there are work partitions.
 MAILBOXES = [f"box-{number}" for number in range(8)]
 
 

@@ -36,6 +36,8 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             sleep(Duration::from_millis(100)).await;
         }
     };
-    block_on(async { Ok(timeout(global.timeout, settle).await.ok()) })?;
+    if contents.lost_values == 0 {
+        block_on(async { Ok(timeout(global.timeout, settle).await.ok()) })?;
+    }
     report(global, "Restored", &contents, None)
 }

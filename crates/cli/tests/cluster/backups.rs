@@ -1,5 +1,6 @@
 //! `backup` of a running cluster, and `restore` into an empty one.
 
+use crate::damage::{CONTENT, Spot};
 use crate::driving::Background;
 use crate::harness::*;
 use serde_json::Value;
@@ -41,7 +42,14 @@ fn size_of(folder: &str) -> usize {
 
 #[test]
 fn a_running_job_goes_on_to_the_right_digest_in_a_cluster_of_another_shape() {
-    let old = with_files(&["--stores=2", "--holders=2", "--workers=1", "--slots=4"]);
+    let old = with_files(&[
+        "--stores=2",
+        "--holders=2",
+        "--workers=1",
+        "--slots=4",
+        "--evict-above=1M",
+        "--checkpoint-after=64K",
+    ]);
     let job = old.run(&["generate", "night", "--tasks=1500", "--seed=1"]).ok().stdout;
     fs::write(old.path("night.jsonl"), &job).unwrap();
     old.run(&["submit", &old.path("night.jsonl"), "--name=night"]).ok();
@@ -209,4 +217,19 @@ fn a_stores_folder_that_goes_back_without_the_holders_gives_errors_and_no_wrong_
     assert!(cluster.get("/new") == noise(5, MIB));
     assert_has_files(&cluster);
     assert!(cluster.run(&["fs", "get", "/deleted", "-"]).fails(1, "is damaged").stdout.is_empty());
+}
+
+#[test]
+fn bytes_that_the_cluster_has_lost_are_reported_and_keep_nothing_else_out_of_a_backup() {
+    let (old, new) = (with_files(&TINY), Cluster::start(&TINY));
+    for (path, bytes) in [("/lost-small", noise(3, 3000)), ("/lost-large", noise(4, MIB))] {
+        old.put(path, &bytes);
+        assert!(Spot::find(&old, "store-1", CONTENT, &bytes[..64]).damage());
+    }
+    old.run(&["backup", &old.path("backup")]).fails(0, "lacks 2 pieces");
+    new.run(&["restore", &old.path("backup")]).fails(0, "lacks 2 pieces");
+    assert_has_files(&new);
+    for path in ["/lost-small", "/lost-large"] {
+        assert!(new.run(&["fs", "get", path, "-"]).fails(1, "is damaged").stdout.is_empty());
+    }
 }

@@ -176,6 +176,22 @@ fn a_cluster_that_was_killed_goes_on() {
 }
 
 #[test]
+fn the_backup_of_an_upgraded_cluster_goes_on() {
+    let (old, expected) = (Cluster::recorded("killed"), expected("killed"));
+    old.heal();
+    old.take_backup();
+    old.kill_all();
+    let refusal = Cluster::start(&["--stores=1", "--workers=0"]).restore_from(&old).stderr;
+    let advised = refusal.split_once("make a new cluster with ").unwrap().1.replace("s ", "s=");
+    let new =
+        Cluster::start(&Vec::from_iter(advised.split_whitespace().chain(["--stores=1", "--workers=0"])));
+    new.restore_from(&old).ok();
+    let found = read_files(&new, "/plain/");
+    assert!(found.contains_key("/plain/on-two-stores") && found.contains_key("/plain/sizes/9500000"));
+    assert!(found.iter().all(|(path, content)| expected.files.get(path) == Some(content)), "{found:?}");
+}
+
+#[test]
 fn a_store_that_loses_its_disk_during_the_upgrade_catches_up() {
     let cluster = Cluster::recorded("killed");
     fs::remove_dir_all(cluster.path("store-2")).unwrap();

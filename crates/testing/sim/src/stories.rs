@@ -1,5 +1,6 @@
 //! Bugs that need a whole cluster, and that seeds have found, as scripted tests that need no luck.
 
+mod backups;
 mod holders;
 mod needs;
 mod reassignment;

@@ -49,8 +49,9 @@ impl Database {
 
     /// All the blocks that the partition owns, in order of address.
     pub fn places_of_blocks(&self) -> impl Iterator<Item = Place> {
-        let live = self.volumes.volume_blocks.iter().filter(|(_, row)| !row.is_freed);
-        let extents = live.map(|&(address, row)| Extent { address, len: row.len, checksum: row.checksum });
+        let live =
+            self.volumes.volume_blocks.copies_from_floor(Address::default()).filter(|(_, row)| !row.is_freed);
+        let extents = live.map(|(address, row)| Extent { address, len: row.len, checksum: row.checksum });
         extents.filter_map(|extent| Some(self.place_of(extent)?.0))
     }
 
