@@ -44,6 +44,10 @@ pub fn run_if_called() -> Option<ExitCode> {
     let mut arguments = env::args_os();
     let program = PathBuf::from(arguments.next()?);
     let command = COMMANDS.into_iter().find(|name| program.ends_with(name))?;
+    // Clearing huge pages would be half of such a short command's work. But the program of `srun` would inherit this.
+    if command != "srun" {
+        let _ = nix::sys::prctl::set_thp_disable(true);
+    }
     let cluster = env::var_os("TABLESTACK_CLUSTER").filter(|it| !it.is_empty()).map(PathBuf::from);
     let global = Global { cluster, timeout: tablestack_slurm::PATIENCE, json: false };
     Some(tablestack_slurm::run(command, arguments.collect(), &global))
