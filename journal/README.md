@@ -173,6 +173,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [The order of a mount's saves](mount-order.md) | The later write wins, and a save that an outage puts off holds back its session | reasoning |
 | [Locks across mounts](mount-locks.md) | Rows under a lease, whose expiry fences the holder's changes | reasoning |
 | [`ctime`, and the times of directories](mount-times.md) | `stat` compares a digest of the names, so tasks pay nothing | reasoning |
+| [A profile-guided build](profile-guided.md) | One script builds twice. It has not been run to its end | reasoned |
 | [One wheel](wheel.md) | A small build backend runs maturin twice, and joins the wheels | measured |
 | [Roles](roles.md) | Checked at the socket, and revoked through the map | reasoning |
 | [Private content](private-content.md) | Messages, values and logs on a blob log are encrypted under a key in their row | reasoning |

@@ -20,6 +20,8 @@ Under load a partition logs about 80 entries a second, which would free fewer fi
 | before | 2.5 s | 2,226 ms | 2,316 ms | 38 ms |
 | after | 10.9 s | 35 ms | 62 ms | 31 ms |
 
+Removing a job of 4M tasks was measured at a load of over 130. The longest delay fell from 3,725 ms to 300, where the same runs had 427 and 117 without a removal. So the bound of 100 ms is not shown for jobs.
+
 **The price** is that memory and disk come back four times as slowly. Slow syncs slow that further, since an idle partition does one stint for each commit.
 
 **What remains.** A commit of a million files is [still one piece](large-transactions.md). In `bench/background commit` it held other tasks up for 356 ms in one run.

@@ -40,5 +40,8 @@ In single runs, an array of 20,000 took 1.5 s to submit and 0.7 s to cancel.
 **The goal of 30 ms for `sbatch` is not shown.** The release build, with the stores on a busy disk and a load of 80 to 105, had medians of 152 and 44 ms on an almost empty queue, and 49 and 48 ms with 7,128 jobs waiting.
 So the length of the queue makes no visible difference. Starting the binary took 12 ms of that, and the rest includes two commits in a row: the counter's and the task's. No quiet machine was at hand.
 
+Half of `sbatch`'s CPU time went into clearing the allocator's huge pages. With `MIMALLOC_ALLOW_THP=0` and 10,000 jobs waiting, a call took 20 ms of CPU time against 72, side by side at a load of 300.
+The commands now turn huge pages off as they start. That comes after the first allocations, so it may gain less, and it has not been timed.
+
 **Faults**, in one run of the debug build. Four loops submitted 1,244 jobs while each store in turn was killed and started again. No command failed, each job ran once, and none of 180 calls of `squeue` omitted a job.
 The commands are not part of `scripts/faults`.
