@@ -21,7 +21,7 @@ These are CPU ms a MiB for files of 375 kB with fsync, as means of two runs on a
 | MinIO 4+2, one process | ?; 31 | ?; 8.1 | 8.8 |
 | Garage 2.2 | ?; 76 | ?; 6.0 | 70 |
 
-The peers had no TLS, and SeaweedFS synced one copy of three. They have not been run against the finished product.
+The peers had no TLS, and SeaweedFS synced one copy of three. [A later run](holders-finished.md#other-systems) has the finished product.
 Erasure coding lost. Against a copy on the writer's own machine it saves only a sixth of the traffic. It doubles the syncs, needs four connections for a read, and cannot run on three stores.
 
 ## The writer and the reader
