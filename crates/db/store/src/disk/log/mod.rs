@@ -184,13 +184,17 @@ impl Log {
         self.free_files(!thrifty, |_, live| {
             let total = self.index.lock().total();
             let is_worth_copying = live < FEW_BYTES || total.bytes > WORST_RATIO * total.live + slack;
-            live == 0 || is_worth_copying && total.bytes > FILE_BYTES && self.has_room_to_move()
+            live == 0 || is_worth_copying && total.bytes > FILE_BYTES && self.has_room_for(live)
         })
     }
 
     /// Whether the disk has room for the copy of a file.
     pub fn has_room_to_move(&self) -> bool {
-        free_disk(&self.folder).is_none_or(|free| free > 2 * FILE_BYTES)
+        self.has_room_for(FILE_BYTES)
+    }
+
+    fn has_room_for(&self, copies: u64) -> bool {
+        free_disk(&self.folder).is_none_or(|free| free > 2 * copies + FEW_BYTES)
     }
 
     /// Copies all entries that are still held, and deletes every file that there was.
