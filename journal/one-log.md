@@ -35,6 +35,9 @@ It also hastens no checkpoint. It copies the few entries that keep a file.
 | one log | 12 | 4,567 |
 | and 4 ms between batches | 9 | 4,371 |
 
+The last row is not adopted. It was measured before [the beat](beat.md), and not with jobs that wait for each commit.
+An unpaced night of 1M then wrote 4,750 bytes a task by `bench`, in one run. By the time the cluster stopped, the writer had written 4,320, and checkpoints 780. Those are the next thing to cut.
+
 **Cost.**
 
 - Damage to an entry now harms one partition. But damage to a batch's directory, if a start meets it before the scrub, costs the store all logs that reach back that far, and not one thread's.

@@ -37,8 +37,10 @@ impl Tenure {
         Tenure { life: (random & RANDOM).max(1), ..Tenure::default() }
     }
 
+    /// Whether another process has been seen to beat on. After a power cut every holder waits for a dead one, and must
+    /// take blocks meanwhile.
     pub fn is_kept_out(&self) -> bool {
-        !self.has_begun && self.rivals_beats > 0
+        !self.has_begun && self.rivals_beats > 1
     }
 
     /// Takes in the answer to a heartbeat.
@@ -90,7 +92,10 @@ mod tests {
         let mut tenure = Tenure::new(5);
         assert_eq!(tenure.hear(row(9, 100)), Claim::Raised);
         (0..50).for_each(|_| assert_eq!(tenure.hear(row(9, 100)), Claim::Waiting));
-        assert!(tenure.life > 9 && tenure.is_kept_out());
+        assert!(tenure.life > 9 && !tenure.is_kept_out());
+        let mut beside_a_rival = tenure;
+        assert_eq!(beside_a_rival.hear(row(9, 120)), Claim::Waiting);
+        assert!(beside_a_rival.is_kept_out());
         assert_eq!(tenure.hear(row(tenure.life, 180)), Claim::Accepted);
         assert!(!tenure.is_kept_out());
         assert_eq!(tenure.hear(row(tenure.life + 1, 300)), Claim::Replaced);
