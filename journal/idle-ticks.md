@@ -25,3 +25,9 @@ separate wake-up. At full size the cluster idles on 3.1 to 3.2 cores, of which t
   waiting heartbeat only 100 ms before its worker starts asking who leads. Hence two.
 - *Let idle partitions sleep altogether,* with one heartbeat for each pair of stores. It needs a second failure
   detector, and was not needed.
+
+## In step
+
+Each thread counted its ticks from its own start, so no two shared a sync. A thread now begins at a multiple of 100 ms of the wall clock, and stays in step until a long pause. The watch for starvation also reads the counts of vital threads only. Neither has been timed.
+
+Leaders at rest still log on odd or on even ticks, as it happens. One early entry would bring them all to the even ones. That was built, and is not adopted: the scenarios that count ticks and that time a catch-up failed with it. With only the ticks held to fixed instants, the second still failed, and a scenario of restores met `Repairing`.

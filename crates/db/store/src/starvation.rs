@@ -62,10 +62,13 @@ struct Judge {
 }
 
 pub async fn watch(node: Arc<Node>) {
-    let (mut judge, mut before, mut told) = (Judge::default(), Reading::now(), Cpu::default());
+    // The threads that have just been started have yet to name themselves.
+    tokio::time::sleep(INTERVAL).await;
+    let (mut judge, mut before, mut told) =
+        (Judge::default(), Reading::after(&BTreeMap::new()), Cpu::default());
     loop {
         tokio::time::sleep(INTERVAL).await;
-        let now = Reading::now();
+        let now = Reading::after(&before.threads);
         let cores = thread::available_parallelism().map_or(1, usize::from);
         let idle = now.idle.saturating_sub(before.idle);
         let cpu = judge.judge(Interval::of(&now.threads_since(&before), idle, now.at - before.at, cores));
@@ -77,20 +80,28 @@ pub async fn watch(node: Arc<Node>) {
 }
 
 impl Reading {
-    fn now() -> Reading {
+    /// Most threads are not vital, and only their names are ever read.
+    fn after(before: &BTreeMap<OsString, ThreadTimes>) -> Reading {
         let read = |thread: fs::DirEntry| {
             let file = |name| fs::read_to_string(thread.path().join(name)).unwrap_or_default();
-            let (name, line) = (file("comm"), file("schedstat"));
+            let is_vital = |name: String| VITAL_THREADS.iter().any(|start| name.starts_with(start));
+            let id = thread.file_name();
+            if !before.get(&id).map_or_else(|| is_vital(file("comm")), |known| known.is_vital) {
+                return (id, ThreadTimes::default());
+            }
+            let line = file("schedstat");
             let mut fields = line.split(' ').map(|count| count.trim().parse().unwrap_or(0));
-            let times = ThreadTimes {
-                ran: Duration::from_nanos(fields.next().unwrap_or(0)),
-                waited: Duration::from_nanos(fields.next().unwrap_or(0)),
-                turns: fields.next().unwrap_or(0),
-                is_vital: VITAL_THREADS.iter().any(|start| name.starts_with(start)),
-            };
-            (thread.file_name(), times)
+            let [ran, waited, turns] = [(); 3].map(|()| fields.next().unwrap_or(0));
+            let [ran, waited] = [ran, waited].map(Duration::from_nanos);
+            (id, ThreadTimes { ran, waited, turns, is_vital: true })
         };
-        let threads = fs::read_dir("/proc/self/task").into_iter().flatten().flatten().map(read).collect();
+        let mut threads: BTreeMap<_, _> =
+            fs::read_dir("/proc/self/task").into_iter().flatten().flatten().map(read).collect();
+        // All other threads count as one, which has no id.
+        let ran = process_time()
+            .unwrap_or_default()
+            .saturating_sub(threads.values().map(|thread| thread.ran).sum());
+        threads.insert(OsString::new(), ThreadTimes { ran, ..ThreadTimes::default() });
         Reading { at: Instant::now(), threads, idle: idle_time().unwrap_or_default() }
     }
 
@@ -106,6 +117,13 @@ impl Reading {
         };
         self.threads.iter().map(since).collect()
     }
+}
+
+/// How long all threads have run, by the fields `utime` and `stime`.
+fn process_time() -> Option<Duration> {
+    let stat = fs::read_to_string("/proc/self/stat").ok()?;
+    let times = stat.rsplit_once(") ")?.1.split(' ').skip(11).take(2);
+    Some(JIFFY.mul_f64(times.map(|jiffies| jiffies.parse::<f64>().ok()).sum::<Option<f64>>()?))
 }
 
 /// The sum over the cores that this process may use.

@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tablestack_replica::{ConnectionId, Effect, ReplicaThread};
 use tablestack_wire::PartitionId;
+use tablestack_wire::limits::TICK;
 use tokio::runtime::Builder;
 use tokio::task::yield_now;
 use tokio::time::sleep;
@@ -89,7 +90,9 @@ async fn serve(node: Arc<Node>, number: usize, origin: Instant, replica_thread: 
 
     let (mut inputs, mut effects) = (Vec::new(), Vec::new());
     let mut reported = Duration::ZERO;
-    let mut alarm = pin!(sleep(Duration::ZERO));
+    // Ticks count from the first poll. They then fall on the same instants on all threads and stores, and share syncs.
+    let mut alarm = pin!(sleep(wall_clock().until_multiple_of(TICK)));
+    alarm.as_mut().await;
     loop {
         let now = origin.elapsed();
         inputs.drain(..).for_each(|input| host.give(now, input));
