@@ -22,7 +22,9 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Backups](backups.md) | A pin puts off frees in the rows. A restore stages replicas, and commits by imposing a map | reasoning; measured |
 | [The large files of format 11 become volumes](inherited-volumes.md) | Renaming segments, and why old entries travel without their bytes | reasoning; tried on real folders |
 | [Batching](batching.md) | Two entries in flight, and no timer | reasoning |
-| [The beat](beat.md) | Not yet adopted: gathering from a third of the load saves a sixth of a paced night's store CPU. Lingering workers, naps and threads for peers gained little | rivals |
+| [A steady pace](steady-pace.md) | Workers with long tasks let their calls gather, and all leaders log at the same instants | reasoning |
+| [Own links](own-links.md) | A replica thread runs its links to other stores itself, which saves seven wake-ups an entry | reasoning |
+| [The beat](beat.md) | Not adopted: gathering from a third of the load saves a sixth of a paced night's store CPU. Lingering workers, naps and threads for peers gained little | rivals |
 | [Gathering](gathering.md) | Under load, calls wait up to 12 ms for their entry, which saves up to a third of a store's CPU. One sync for a commit writes half as much again, and lost | rivals |
 | [TLS records](tls-records.md) | A record layer of our own saved too little; only a cheaper exchange and cipher stay | measured |
 | [Admission](admission.md) | The store weighs each call before it is logged, and admits a share of its memory at a time | reasoning |

@@ -1,6 +1,6 @@
 # Calls could gather from a third of the load
 
-**Not yet adopted.** The choice below is one number, `gather_bytes` in [gathering](gathering.md). It has passed the replication tests, and awaits the simulator and the failover trials.
+> Not adopted: [callers now say what may gather](steady-pace.md).
 
 **Problem.** A night that does not saturate the stores costs them far more a task: 110 µs when paced, against 63 at full rate. The timer reached its 12 ms only at about 15,000 tasks a second on a thread.
 An earlier spike of a fixed beat saved a fifth, but slowed jobs that borrow names by over a third.

@@ -1,6 +1,6 @@
 # Under load, calls gather for up to 12 ms
 
-> This overturns the "no timer" of [batching](batching.md), and halves the socket threads of [a store's threads](threads-and-connections.md).
+> The timer has since [been replaced](steady-pace.md). This overturns the "no timer" of [batching](batching.md), and halves the socket threads of [a store's threads](threads-and-connections.md).
 
 **Problem.** More than half of a store's time went outside the services, and the less a store had to do, the more a task cost: 44 µs with its cores saturated,
 and 85 with cores to spare. A profile put the difference in the operating system. On this virtual machine a write with its sync takes 110 to 125 µs of CPU however small it is,

@@ -23,4 +23,4 @@ Against the reruns, [followers could depose a leader](../slow-stores.md) whose e
 - *Waits of under 0.5 ms a turn are no starvation.* On separate machines, stores with little load had called themselves starved. We take the cause to be the network's tunnel, which runs on the same cores between turns of some
   tens of microseconds. That is reasoning, and has not been run on separate machines again.
 
-The script is now `checks/attacks/starved-store`, and also requires that every session is answered afterwards. A transaction that has begun to read can still lose its snapshot, and gets the error that asks for a retry.
+The script is now `checks/attacks/starved-store`, and also requires that every session is answered afterwards. It passed four tries of four. Its reruns were always rare, so those tries say little about the second rule. A transaction that has begun to read can still lose its snapshot, and gets the error that asks for a retry.
