@@ -26,6 +26,6 @@ That is one pair on a noisy machine, so only the count is firm.
 **What remains.** Under a load of 50 to 200, `shuffled` of 1M still has elections, and the operator's query fails, as it did before. [Threads for peers](beat.md) did not cure that.
 Beside eight spinners, under a load of 200, a store had made three hand-overs after 10 s, the first after 3 s. The old rules made five within 2 s, and 18 others that had no fault behind them.
 
-[A store with next to no CPU](bugs/starved-store-reruns-tasks.md) resigns if it cannot hand over. Time that a hypervisor withholds is not counted.
+[A store with next to no CPU](bugs/starved-store-reruns-tasks.md) still needs time of its own to hand over. Time that a hypervisor withholds is not counted.
 
 After [links had moved to the replica threads](own-links.md), one trial of a development build with no fault, beside two others on a busy machine, still had three hand-overs for slowness. The first came in its fourth second. The cause was not traced.

@@ -15,12 +15,13 @@ The reruns were not traced. A worker ends its programs after 4.7 s without a ren
 **What was tried.** [Renewals are awaited for longer](late-renewals-thrown-away.md). An open session cannot move, and a longer wait would only move the point at which it fails.
 Against the reruns, [followers could depose a leader](../slow-stores.md) whose entries stay uncommitted. That changes elections, and was not built.
 
-**Fix.** Three rules.
+**Fix.** Two rules.
 
 - *A timeout blames a partition only if the query's own store was listening.* A statement that misses a partition starts again, until its own deadline, if its process has stalled or its own store has not answered in time.
   The first version watched only the process, and all eight sessions still failed: the script starves the store, and not its runners.
-- *A leader whose long pauses hold up its hand-over for half a second resigns*, so that its heartbeats stop and the followers elect.
 - *Waits of under 0.5 ms a turn are no starvation.* On separate machines, stores with little load had called themselves starved. We take the cause to be the network's tunnel, which runs on the same cores between turns of some
   tens of microseconds. That is reasoning, and has not been run on separate machines again.
 
-The script is now `checks/attacks/starved-store`, and also requires that every session is answered afterwards. It passed four tries of four. Its reruns were always rare, so those tries say little about the second rule. A transaction that has begun to read can still lose its snapshot, and gets the error that asks for a retry.
+The script is now `checks/attacks/starved-store`, and also requires that every session is answered afterwards. It passed four tries of four. Its reruns were always rare, and were never traced, so those tries say little about them. A hand-over now needs turns of [one thread](../own-links.md), and no longer of the socket threads too. A transaction that has begun to read can still lose its snapshot, and gets the error that asks for a retry.
+
+**A wrong guess.** A leader whose pauses held up its hand-over was made to resign. In 32 scripted patterns of rare turns it was replaced after 0.9 to 3.6 s, with or without that rule, so the rule went again.

@@ -152,10 +152,6 @@ impl Pace {
         self.pause.is_some()
     }
 
-    pub fn has_paused_beyond(&self, time: Duration) -> bool {
-        self.pause.is_some_and(|pause| pause.ended >= time)
-    }
-
     /// The length of its pauses, if this store has stuttered lately.
     pub fn stutter(&self) -> Option<Duration> {
         self.stutter.map(|pause| pause.length)

@@ -8,8 +8,6 @@
 //! 4. this store does not hear the partition's learner, though that is up;
 //! 5. the map's preferred replica has kept up for a while, which keeps the stores evenly loaded.
 //!
-//! A transfer takes the leader's threads several turns. A leader that gets too few turns for that resigns instead.
-//!
 //! Load is no reason, since it would follow the leadership. Between "much slower" and "fast enough to lead again" lies a wide gap,
 //! so the leadership does not flap.
 
@@ -40,8 +38,6 @@ pub(super) struct LeadershipTransfer {
     /// An attempt holds up all calls, so after one that failed they are let through for a while.
     not_before: Duration,
     must_resign: bool,
-    /// While it gives way because of long pauses: when an election would be quicker than going on with that.
-    resign_at: Option<Duration>,
 }
 
 struct Attempt {
@@ -84,7 +80,6 @@ impl LeadershipTransfer {
             attempt: None,
             not_before: cx.now,
             must_resign: false,
-            resign_at: None,
         }
     }
 
@@ -129,8 +124,6 @@ impl LeadershipTransfer {
             let rescuer = self.rescuer(cx, raft, followers).map(|to| (to, false));
             // With a stuck disk the configuration would never settle.
             self.must_resign = rescuer.is_some() && !settled;
-            self.must_resign |= self.resign_at.is_some_and(|at| cx.pace.has_paused_beyond(at));
-            self.resign_at.take_if(|_| self.attempt.is_none());
             let may_choose = self.attempt.is_none() && cx.now >= self.not_before;
             if settled
                 && let Some((to, orderly)) = rescuer
@@ -203,7 +196,6 @@ impl LeadershipTransfer {
         if let Some(pause) = cx.pace.stutter().filter(|&pause| is_steady && pause > excused) {
             tracing::info!(?pause, "this store stutters; transferring a leadership to store {transferee}");
             cx.pace.mark_slow(cx.now);
-            self.resign_at = (pause >= cx.config.election / 4).then_some(cx.now + cx.config.election / 2);
             return Some((transferee, false));
         }
         if cx.pace.cpu.is_starved_beside(its.standing.cpu) && is_steady {

@@ -112,7 +112,7 @@ fn a_store_that_is_late_because_it_is_busy_leads_on_unless_it_is_far_more_crowde
     assert_eq!(cluster.leader(), Some(B));
 }
 
-/// Its heartbeats keep the followers from standing, and its threads take turns too rarely to hand over.
+/// Its heartbeats keep the followers from standing, so it must hand over in the few turns that it gets.
 #[test]
 fn a_leader_that_gets_one_turn_now_and_then_is_replaced_before_workers_give_up() {
     for pause in [0.3, 0.5, 0.7, 0.9] {
