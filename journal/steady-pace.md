@@ -25,6 +25,8 @@ Such a load makes batches large by itself, so these pairs show little.
 | the night on 4 partitions, paced at 25,000 | 142; 138 | 11,600; 11,900 |
 | the same at 15,000 | 152; 138 | 8,800; 9,200 |
 | `monorepo` of 70,000 | 538; 638 | 2,090; 1,800 |
+| later, at a load of 25 to 60: the night at 15,000, twice | 206; 190, and 183; 154 | 10,200; 11,400, and 13,200; 13,100 |
+| likewise `monorepo` of 20,000, twice | 613; 580, and 605; 559 | 4,400; 4,670, and 4,610; 4,990 |
 | one chain of 1,000 | 960; 700 | 860; 1,110 |
 
 **The price.** Floods of tasks under 50 ms no longer gather, however many there are. In the night, a quarter of all entries were logged between two instants, for a submitter's call, an urgent exchange or a message about names.
