@@ -11,6 +11,10 @@ impl Files {
             let has_one_copy = lent.holders.len() == 1 && !self.names.entries().contains(key);
             check!(has_one_copy, "{key:?} is lent exclusively, and has a copy");
         }
+        for (key, lent) in self.lent.iter() {
+            let mut readers = self.other_readers(self.names.entries().get(key), here);
+            check!(!readers.any(|it| lent.holders.contains(&it)), "a holder of {key:?} has a reader bit");
+        }
         for ((key, _), request) in self.lock_requests.iter().filter(|(_, request)| request.waiting) {
             let is_coming =
                 self.home(key) == here || self.names.loans().contains(key) || self.held_up.contains(key);
@@ -45,11 +49,11 @@ impl Files {
             ("loans", self.names.loans().len()),
             ("held-up names", self.held_up.len() + self.held_up_askers.len()),
             ("second-hand names", self.names.second_hand().len() + self.passed_on.len()),
-            ("read locks", self.names.read_locks().len()),
+            ("reader bits", self.readers.bits.len() + self.readers.walkers.len()),
+            ("revoked names", self.names.revoked().len()),
             ("parked transactions", self.parked.len()),
             ("lock requests", self.lock_requests.len()),
             // The root is never deleted.
-            ("read-locked directories", self.read_locked.iter().filter(|row| row.0 != Inode::ROOT).count()),
             ("spreads", self.spreads.iter().filter(|row| row.0 != Inode::ROOT).count()),
             ("directories", self.visits.iter().filter(|row| row.0 != Inode::ROOT).count()),
         ]

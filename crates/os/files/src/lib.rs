@@ -23,8 +23,8 @@ mod tables;
 mod temporaries;
 mod transaction;
 
-pub use messages::FileMessage;
-pub use namespace::{Attempt, Committed, Inputs, Namespace, Unapplied};
+pub use messages::{FileMessage, Walk};
+pub use namespace::{Attempt, Committed, Inputs, Namespace, Starter, Unapplied};
 pub use repair::RepairMessage;
 pub use tables::*;
 pub use temporaries::Removal;
@@ -54,7 +54,7 @@ impl Service for Files {
             Occasion::FinishInRepair => self.drop_scratch(),
             Occasion::Tick => {
                 self.return_idle_loans(txn);
-                self.return_idle_read_locks(txn);
+                self.review_readers(txn);
                 if txn.is_time_for(REVIEW_STALLS_EVERY_TICKS) {
                     self.review_stalls(txn);
                     self.review_top(txn);
@@ -62,10 +62,8 @@ impl Service for Files {
             }
             Occasion::Resume => self.resume(txn),
             Occasion::Finish => self.settle_loans(txn),
-            Occasion::Begin
-            | Occasion::Upgraded { .. }
-            | Occasion::Raised { .. }
-            | Occasion::Elected { .. } => {}
+            Occasion::Upgraded { .. } => self.ask_again(),
+            Occasion::Begin | Occasion::Raised { .. } | Occasion::Elected { .. } => {}
         }
     }
 
@@ -96,26 +94,30 @@ impl Files {
     /// Keeps a partition that seems down from stalling more than what needs it.
     fn review_stalls(&mut self, txn: &mut Txn) {
         let is_stalled = txn.other_work_partitions().any(|it| txn.is_stalled(it));
-        if !is_stalled && self.held_up.is_empty() && self.held_up_askers.is_empty() {
+        let may_wait_for_walk = || {
+            self.parked
+                .iter()
+                .map_while(|(it, parked)| it.is_old(txn).then_some(parked))
+                .any(|it| it.looking > 0)
+        };
+        if !is_stalled && !may_wait_for_walk() && self.held_up.is_empty() && self.held_up_askers.is_empty() {
             return;
         }
         self.review_recalls(txn);
-        self.let_go_while_stalled(txn);
+        self.let_go_while_stalled(txn, is_stalled);
         self.tell_what_is_held_up(txn);
         self.expire_calls(txn);
     }
 
     /// Goes on with the transactions whose last missing row has arrived, oldest first.
     fn resume(&mut self, txn: &mut Txn) {
-        let mut complete = self.take_prepared(txn);
+        let mut complete = self.take_answered(txn);
         complete.extend(self.grant_lock_requests(txn.here()));
         complete.sort_unstable_by_key(|&(timestamp, _)| timestamp);
         for (timestamp, purpose) in complete {
             match purpose {
                 Purpose::Call { id, ops } => self.resume_call(txn, timestamp, id, ops),
-                Purpose::Start { job, task } => {
-                    self.woken.push(Woken::Start { job, task, parked: Some(timestamp) })
-                }
+                Purpose::Start { job, task } => self.wake_start(timestamp, job, task),
                 Purpose::Commit { session, lease_id } => self.woken.push(Woken::Commit { session, lease_id }),
                 Purpose::Removal { job, output } => {
                     self.woken.push(Woken::Removal { job, output, parked: timestamp })

@@ -1,10 +1,9 @@
 //! What partitions tell each other about names.
 
-use crate::tables::{Asker, Demand, Key, Need, TxnTimestamp};
+use crate::tables::{Asker, Demand, Key, Need, Trail, TxnTimestamp};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_engine::Message;
-use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::FILES;
@@ -25,17 +24,24 @@ pub enum FileMessage {
     /// Asks a name's home to lend it to these partitions.
     Offer(Key, Vec<PartitionId>),
 
-    /// Asks a name's home for a copy.
-    LookUp(Key, Asker),
-    Found {
-        asker: Asker,
-        directory: Inode,
-        file: Option<(Inode, Content)>,
+    /// Asks the receiver to follow a path as far as it can.
+    Walk(Walk),
+    /// The walk has ended. It is `whole` if its transaction will miss nothing on that path.
+    Walked {
+        timestamp: TxnTimestamp,
+        trail: Trail,
+        is_whole: bool,
     },
-    /// Gives the receiver a read lock on a directory. It comes before the first copy of a name from that directory.
-    ReadLock(Inode),
-    RecallReadLock(Inode),
-    ReturnReadLock(Inode),
+    /// No walk that the receiver has begun so far holds for this node's name.
+    Revoke(Inode),
+    /// Asks the receiver to give up its walks up to this one.
+    Expire {
+        last_walk: u64,
+        is_overdue: bool,
+    },
+    Expired {
+        last_walk: u64,
+    },
 
     /// Asks a name's home for an intent.
     Prepare(Key, Need, Asker),
@@ -78,6 +84,19 @@ pub enum FileMessage {
     },
     RecallSecondHand(Key),
     ReturnSecondHand(Key),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Walk {
+    /// The transaction that waits for the trail.
+    pub(crate) timestamp: TxnTimestamp,
+    pub(crate) trail: Trail,
+    /// What it needs of the directories on the way, and of the last name.
+    pub(crate) needs: (Need, Need),
+    /// So many of the first names are to be lent to its partition.
+    pub(crate) loans_wanted: u8,
+    /// Whether the walk has gone after its next name already, to a partition that had borrowed the name exclusively.
+    pub(crate) has_chased: bool,
 }
 
 impl FileMessage {

@@ -1,10 +1,10 @@
 //! What the file service offers to other services.
 //!
-//! A caller sees transactions that succeed, are refused or must wait. It sees no loan, lock, copy or cache. The file
+//! A caller sees transactions that succeed, are refused or must wait. It sees no loan, lock or cache. The file
 //! service never calls back: when a wait ends, the caller finds that among the [`Woken`].
 
 use crate::sharing::likely_readers;
-use crate::tables::{Files, Input, Purpose, ReadSet, Temporary, TxnTimestamp, Woken};
+use crate::tables::{Files, Purpose, ReadSet, Temporary, Trail, TxnTimestamp, Woken};
 use crate::transaction::{Changes, Plan, Stop};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -53,6 +53,20 @@ pub struct Committed {
     pub temporaries: Vec<Temporary>,
 }
 
+/// A task that is about to start.
+pub struct Starter<'a> {
+    pub job: JobId,
+    pub task: TaskNumber,
+    /// Set if it waits for its inputs.
+    pub parked: Option<TxnTimestamp>,
+    /// What its walks have brought back so far.
+    pub trails: &'a [Trail],
+    /// Whether it wants the times of its inputs.
+    pub with_times: bool,
+    /// It is refused if one of these exists.
+    pub outputs: &'a [Path],
+}
+
 /// An attempt that has ended.
 pub struct Attempt<'a, D> {
     pub job: JobId,
@@ -62,6 +76,8 @@ pub struct Attempt<'a, D> {
     /// Set if its commit has been tried before.
     pub parked: Option<TxnTimestamp>,
     pub inputs: &'a Inputs,
+    /// What the task's walks have brought back before it started.
+    pub trails: &'a [Trail],
     /// Whether its job reuses outputs, and so replaces the stale ones.
     pub reuses: bool,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
@@ -75,53 +91,56 @@ impl<'a> From<&'a mut Files> for Namespace<'a> {
 }
 
 impl Namespace<'_> {
-    /// Finds the files that a task reads. `reads` gives each path, with what the task has [learned](Woken::Learned) of
-    /// it. It refuses a task if one of its `outputs` exists.
-    pub fn find_inputs<'p, R: Iterator<Item = (&'p str, &'p Input)>>(
+    /// Finds the files that a task `reads`. `consumed` gives the paths that it has declared it will move or delete.
+    pub fn find_inputs<'p, R: Iterator<Item = &'p str>>(
         &mut self,
         txn: &mut Txn,
-        (job, task): (JobId, TaskNumber),
-        parked: Option<TxnTimestamp>,
+        Starter { job, task, parked, trails, with_times, outputs }: Starter<'p>,
         reads: impl Fn() -> R,
-        with_times: bool,
-        outputs: &'p [Path],
+        consumed: impl FnOnce() -> Vec<Path>,
     ) -> Result<Inputs, Unapplied> {
         let (mut found, mut times) = (SmallVec::<[_; 8]>::new(), Vec::new());
-        let planned = self.0.plan(txn, parked, None, |plan| {
+        let mut planned = self.0.plan(txn, parked, None, Some(trails), |plan| {
             found.clear();
             times.clear();
-            for (path, known) in reads() {
-                // A copy has no time, so the name is borrowed instead.
-                let known = if with_times { &Input::ToBorrow } else { known };
-                if let Some((inode, content, time)) = plan.read(path, known) {
-                    found.push((inode, content));
-                    times.extend(time.filter(|_| with_times));
-                }
+            for (inode, content, time) in reads().filter_map(|path| plan.read(path)) {
+                found.push((inode, content));
+                times.extend(with_times.then_some(time));
             }
             outputs.iter().for_each(|path| plan.require_vacant(path.as_str()));
         });
+        if let Err(Stop::Missing(missing)) = &mut planned {
+            missing.take(consumed);
+        }
         let changes = self.settle(txn, planned, parked, Purpose::Start { job, task })?;
         let read_set = self.0.apply(txn, changes).read_set;
         self.0.unpark(txn, parked);
         Ok(Inputs { files: Arc::from(&found[..]), times: with_times.then(|| times.into()), read_set })
     }
 
+    /// Adds the trails with which a task was [woken](Woken::Start) to those in its row, and drops the expired ones.
+    pub fn keep_trails(&self, kept: &mut Box<[Trail]>, mut new: Vec<Trail>) {
+        new.extend(std::mem::take(kept).into_iter().filter(|trail| !self.0.names.has_expired(trail.serial)));
+        *kept = new.into();
+    }
+
     /// Checks that an attempt's `reads` still name its inputs, and makes its changes, all or none. This is optimistic
     /// validation (Kung and Robinson, 1981).
     ///
     /// If it succeeds, the content in `ops` belongs to the file service.
-    pub fn commit<'p, R: Iterator<Item = (&'p str, &'p Input)>>(
+    pub fn commit<'p, R: Iterator<Item = &'p str>>(
         &mut self,
         txn: &mut Txn,
         attempt: Attempt<impl Iterator<Item = PartitionId> + Clone>,
         reads: impl Fn() -> R,
         ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
     ) -> Result<Committed, Unapplied> {
-        let Attempt { job, task, session, lease_id, parked, inputs, reuses, dependants } = attempt;
-        let inputs_stand = self.0.names.cache().holds(&inputs.read_set, txn.ticks());
+        let Attempt { job, task, session, lease_id, parked, inputs, trails, reuses, dependants } = attempt;
+        let inputs_stand = self.0.names.cache().holds(&inputs.read_set, txn.ticks())
+            && !self.0.names.has_expired(inputs.read_set.oldest_walk);
         let writer = (job, TaskRef { partition: txn.here(), number: task });
         let mut changed = None;
-        let planned = self.0.plan(txn, parked, Some(writer), |plan| {
+        let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
             if reuses {
                 let is_program = ops.clone().any(|op| matches!(op, FileOp::Seal { .. }));
                 plan.replace_stale(inputs.files.iter().map(|(inode, _)| *inode).collect(), is_program);
@@ -146,19 +165,25 @@ impl Namespace<'_> {
         });
         let mut changes = self.settle(txn, planned, parked, Purpose::Commit { session, lease_id })?;
         let temporaries = std::mem::take(&mut changes.temporaries);
+        // Tasks elsewhere will walk through the new directories, and look for their names at home.
+        let are_walked = dependants
+            .clone()
+            .is_some_and(|it| it.clone().next().is_some() && !are_mostly_here(it, txn.here()));
+        let directories = changes.directories().take_while(|_| are_walked && parked.is_some());
+        let homeward: SmallVec<[_; 4]> =
+            changes.removed().chain(directories).take(FILES_SENT_HOME).cloned().collect();
         let readers =
             dependants.and_then(|it| readers_of_new_files(&changes, it, txn.here(), parked.is_some()));
         let leaving: Vec<_> = changes.files().take_while(|_| readers.is_some()).cloned().collect();
-        let removed: SmallVec<[_; 4]> = changes.removed().take(FILES_SENT_HOME).cloned().collect();
         let remote = self.0.apply(txn, changes).remote;
         self.0.unpark(txn, parked);
-        removed.into_iter().take_while(|_| remote).for_each(|key| self.0.pass_around(txn, key, &[]));
         if let Some(readers) = readers {
             for directory in written_directories(ops).take_while(|_| !readers.is_empty()) {
                 self.0.pass_around_directories(txn, directory, &readers);
             }
             leaving.into_iter().for_each(|key| self.0.pass_around(txn, key, &readers));
         }
+        homeward.into_iter().take_while(|_| remote).for_each(|key| self.0.pass_around(txn, key, &[]));
         Ok(Committed { is_remote: remote, temporaries })
     }
 
@@ -230,13 +255,11 @@ impl Namespace<'_> {
 /// its position.
 fn find_changed_input<'p>(
     plan: &mut Plan<'_, 'p>,
-    reads: impl Iterator<Item = (&'p str, &'p Input)>,
+    reads: impl Iterator<Item = &'p str>,
     inputs: &Inputs,
 ) -> Option<usize> {
-    reads.zip(&*inputs.files).position(|((path, known), (given, _))| {
-        // Only a task that has yet to start asks for copies. A commit borrows.
-        let known = if let Input::Unknown = known { &Input::ToBorrow } else { known };
-        plan.read(path, known).is_none_or(|(inode, ..)| inode != *given) && !plan.is_blocked()
+    reads.zip(&*inputs.files).position(|(path, (given, _))| {
+        plan.read(path).is_none_or(|(inode, ..)| inode != *given) && !plan.is_blocked()
     })
 }
 

@@ -105,7 +105,7 @@ impl Files {
         id: CallId,
         ops: Vec<FileOp<Content>>,
     ) -> Result<Vec<Option<Node>>, Refusal> {
-        let answer = match self.plan(txn, parked, None, |plan| ops.iter().for_each(|op| plan.add(op))) {
+        let answer = match self.plan(txn, parked, None, None, |plan| ops.iter().for_each(|op| plan.add(op))) {
             Ok(changes) => Ok(self.apply(txn, changes).answers),
             Err(Stop::Refused(error)) => {
                 txn.free(ops.iter().filter_map(FileOp::content));

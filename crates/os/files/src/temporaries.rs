@@ -31,18 +31,19 @@ impl Namespace<'_> {
             FileOp::Delete { path: output.path.clone(), recursive: true },
         ];
         let steps = &steps[usize::from(!output.has_moved)..];
-        let removal = match self.0.plan(txn, parked, None, |plan| steps.iter().for_each(|it| plan.add(it))) {
-            Ok(changes) => {
-                self.0.apply(txn, changes);
-                Removal::Ended
-            }
-            Err(Stop::Refused(_)) if output.has_moved => Removal::Ended,
-            Err(Stop::Refused(_)) => Removal::Moved(Temporary { has_moved: true, ..output }),
-            Err(Stop::Missing(missing)) => {
-                self.0.park(txn, parked, Purpose::Removal { job, output }, missing.borrowing_all());
-                return Removal::Parked;
-            }
-        };
+        let removal =
+            match self.0.plan(txn, parked, None, None, |plan| steps.iter().for_each(|it| plan.add(it))) {
+                Ok(changes) => {
+                    self.0.apply(txn, changes);
+                    Removal::Ended
+                }
+                Err(Stop::Refused(_)) if output.has_moved => Removal::Ended,
+                Err(Stop::Refused(_)) => Removal::Moved(Temporary { has_moved: true, ..output }),
+                Err(Stop::Missing(missing)) => {
+                    self.0.park(txn, parked, Purpose::Removal { job, output }, missing.borrowing_all());
+                    return Removal::Parked;
+                }
+            };
         self.0.unpark(txn, parked);
         removal
     }

@@ -27,7 +27,7 @@ impl Upgrade for Os {
 
     /// It has an arm for each message that the live services no longer read as it was sent. [`format11::decode`] reads those.
     fn translate(message: RawMessage) -> Option<Vec<Translation>> {
-        if is_about_loss(message) {
+        if is_about_loss(message) || is_about_copies(message) {
             return Some(Vec::new());
         }
         Some(vec![match format11::decode(message)? {
@@ -58,6 +58,16 @@ fn repair_if_recovered(old: &format11::Partition, txn: &mut Txn) {
     } else if own > 0 || has_heard || old.txn.content.is_miscounted() || old.txn.content.is_in_doubt() {
         txn.ask_for_repair(0);
     }
+}
+
+/// Whether the message is about a copy of a name, or the read lock that covered it. Each partition drops all of those as it
+/// is upgraded, and a reader is upgraded before anybody can see what it has committed.
+fn is_about_copies(message: RawMessage) -> bool {
+    use format11::files::FileMessage::*;
+    matches!(
+        format11::decode(message),
+        Some(LookUp(..) | Found { .. } | ReadLock(_) | RecallReadLock(_) | ReturnReadLock(_))
+    )
 }
 
 /// Whether the message only sorted out an unsafe recovery, as the repair does too.

@@ -2,7 +2,9 @@
 
 tablestack_wire::planted_bugs! {
     WriteSharedName,
-    WriteLockedName,
+    WriteWalkedName,
+    SkipRevocation,
+    SkipExpiry,
     PrepareContestedName,
     AcceptStaleAttempt,
     SkipFence,

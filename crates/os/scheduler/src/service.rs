@@ -238,10 +238,9 @@ impl Scheduler {
     fn resume(&mut self, cx: &mut Context) {
         for woken in cx.files.take_woken() {
             match woken {
-                Woken::Learned { job, task, position, input } => {
-                    self.if_open(job, |part| _ = part.learn_input(task, position, input))
+                Woken::Start { job, task, parked, trails } => {
+                    self.resume_start(cx, parked, job, task, trails)
                 }
-                Woken::Start { job, task, parked } => self.resume_start(cx, parked, job, task),
                 Woken::Commit { session, lease_id } => self.resume_commit(cx, session, lease_id),
                 Woken::Removal { job, output, parked } => self.resume_removal(cx, job, output, parked),
             }

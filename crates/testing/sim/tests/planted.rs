@@ -22,7 +22,8 @@ fn is_caught(bug: impl Debug, promise: Promise, climate: Climate, faults: &[Faul
             climate,
             bytes: is_about_volumes(),
             holders: if is_about_volumes() { 5 } else { 0 },
-            duels: OsBug::WriteLockedName.is_planted(),
+            duels: OsBug::WriteWalkedName.is_planted(),
+            melees: OsBug::SkipRevocation.is_planted() || OsBug::SkipExpiry.is_planted(),
             uneven: OsBug::StartWithoutSlots.is_planted() || OsBug::KeepReservations.is_planted(),
             longest_fault: Duration::from_secs(14),
             lanes: vec![faults.to_vec()],
@@ -77,7 +78,9 @@ planted! {
     a_batch_counts_once: DbBug::SkipStreamDedup breaks SNAPSHOT in Storm with BadWeather;
     a_message_counts_once: DbBug::SkipDedupTable breaks MAIL in Storm with BadWeather;
     a_shared_name_is_not_written: OsBug::WriteSharedName breaks FILES in Calm with;
-    a_locked_name_is_not_written: OsBug::WriteLockedName breaks RIGHT_RESULTS in Calm with;
+    a_walked_name_is_not_written: OsBug::WriteWalkedName breaks RIGHT_RESULTS in Calm with;
+    a_reader_hears_of_a_revocation: OsBug::SkipRevocation breaks RIGHT_RESULTS in Calm with;
+    an_expired_trail_is_given_up: OsBug::SkipExpiry breaks SNAPSHOT in Calm with;
     a_contested_name_is_not_prepared: OsBug::PrepareContestedName breaks RIGHT_RESULTS in Calm with;
     a_stale_attempt_is_fenced: OsBug::AcceptStaleAttempt breaks RIGHT_RESULTS in Storm with BadWeather;
     a_worker_stops_before_its_lease_ends: OsBug::SkipFence breaks ONE_LEASE in Storm with IsolateWorker;

@@ -17,10 +17,10 @@ impl Files {
         if !Bug::SkipRecount.is_planted() {
             self.lent = Default::default();
         }
-        (self.read_locked, self.roll_calls, self.passed_on) = Default::default();
+        (self.readers, self.roll_calls, self.passed_on) = Default::default();
         (self.held_up, self.held_up_askers) = Default::default();
         (self.walked, self.older_names) = Default::default();
-        self.names.drop_copies();
+        self.names.drop_copies(|last_walk| txn.repair.leap(last_walk));
     }
 
     /// Takes a message from before the repair, or a loan that comes back. Only names and deletions still matter.
@@ -52,7 +52,14 @@ impl Files {
     /// Tasks may still wait for their inputs, if no job was cancelled. Their requests were dropped, so they ask again.
     pub(super) fn resume_sharing(&mut self) {
         self.walked = Default::default();
+        self.ask_again();
+    }
+
+    /// Looks again at all that waits, after a repair or an upgrade has dropped some of what it waited for.
+    pub(crate) fn ask_again(&mut self) {
         self.touched = self.lock_requests.iter().map(|((key, _), _)| key.clone()).collect();
-        self.stop_all_looking();
+        let asked_for = self.lent.iter().filter(|(_, lent)| !lent.requests.is_empty());
+        self.touched.extend(asked_for.map(|(key, _)| key.clone()));
+        self.give_up_walks();
     }
 }

@@ -1,8 +1,8 @@
 //! Lending ahead, a kind of prefetching: the name of a new file is lent to the partitions that are about to read it,
 //! with the directories above it.
 //!
-//! A reader that had to ask would resolve the path a name at a time: two hops for each, or four where the writer still
-//! has the only copy. Names that are lent ahead all travel at once, with the news that the writer is done. They are
+//! A reader that had to ask would wait for a walk, which takes two hops or more.
+//! Names that are lent ahead all travel at once, with the news that the writer is done. They are
 //! ordinary shared loans, so a wrong guess costs a recall at most.
 
 use crate::messages::FileMessage;
@@ -41,7 +41,7 @@ impl Files {
             let Some(node) = node.filter(|node| node.is_directory()) else { return };
             directory = node.inode;
             let is_new = |reader: &PartitionId| {
-                self.lent_ahead.insert(xxh3_64_with_seed(&reader.0.to_le_bytes(), directory.0))
+                self.lent_ahead.count(xxh3_64_with_seed(&reader.0.to_le_bytes(), directory.0)) == 1
             };
             let readers: Vec<_> = readers.iter().copied().filter(is_new).collect();
             if !readers.is_empty() {
@@ -88,10 +88,7 @@ impl Files {
             let lent = self.lent.get_or_insert_with(&key, Lent::default);
             lent.holders.push(reader);
             lent.recalled = None;
-            txn.send(
-                reader,
-                &FileMessage::Lend { key: key.clone(), exclusive: false, node: Some(node.clone()) },
-            );
+            self.send_loan(txn, reader, key.clone(), false, Some(node.clone()));
         }
     }
 }

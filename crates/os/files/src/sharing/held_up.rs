@@ -1,4 +1,4 @@
-//! Names that are *held up*: a partition that seems down has them, or a read lock on their directory.
+//! Names that are *held up*: a partition that seems down has them.
 //!
 //! Only a name's home can see that. It tells each partition that waits for the name, and tells it again when that is
 //! over. In between, that partition's writers stand back, so that its readers can [overtake](super::lend) as others do.
@@ -15,7 +15,6 @@ impl Files {
     /// Whether a name is held up that is at home here, or of which this partition has given second-hand copies.
     fn is_held_up(&self, system: &System, key: &Key) -> bool {
         self.lent.get(key).is_some_and(|lent| lent.holders.iter().any(|&holder| system.is_stalled(holder)))
-            || self.is_read_lock_held_up(system, key)
             || self
                 .second_hand_readers(key)
                 .any(|(reader, is_recalled)| is_recalled && system.is_stalled(reader))
@@ -25,13 +24,6 @@ impl Files {
     /// Whether a name is at home here, and its holder has said that it cannot get its second-hand copies back.
     pub(super) fn is_held_up_at_maker(&self, system: &System, key: &Key) -> bool {
         self.held_up.contains(key) && self.home(key) == system.here() && self.lent.contains(key)
-    }
-
-    /// Whether the read locks that cover a file have been recalled from a reader that seems down.
-    pub(super) fn is_read_lock_held_up(&self, system: &System, key: &Key) -> bool {
-        let readers = self.read_locked.get(&key.directory).filter(|read_locked| read_locked.broken);
-        readers.is_some_and(|it| it.readers.iter().any(|&reader| system.is_stalled(reader)))
-            && self.is_read_locked(key.directory, self.names.entries().get(key))
     }
 
     /// Whether a transaction waits for a partition that seems down, directly or by way of a name's home.

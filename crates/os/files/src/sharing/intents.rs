@@ -41,7 +41,7 @@ impl Files {
         }
         let node = self.names.entries().get(&key);
         let is_contested = self.is_contested(&key) && !Bug::PrepareContestedName.is_planted();
-        if is_contested || self.is_read_locked(key.directory, node) {
+        if is_contested || self.other_readers(node, coordinator).next().is_some() {
             self.on_borrow(txn, coordinator, key, Demand { timestamp: asker.timestamp, need });
             return txn.send(coordinator, &FileMessage::Denied(asker));
         }
@@ -50,6 +50,7 @@ impl Files {
             Lent { holders: smallvec![coordinator], exclusive: true, is_intent: true, ..Lent::default() };
         self.lent.insert(key.clone(), lent);
         let (directory, is_new_name) = (key.directory, node.is_none());
+        self.revoke(txn, node.as_ref(), coordinator);
         txn.send(coordinator, &FileMessage::Prepared { asker, key, node });
         if is_new_name {
             self.count_visit(txn, directory);
@@ -81,8 +82,8 @@ impl Files {
         }
     }
 
-    /// The commits whose last intent has been answered in this entry.
-    pub(crate) fn take_prepared(&mut self, txn: &mut Txn) -> Vec<(TxnTimestamp, Purpose)> {
+    /// The transactions whose last intent or walk has been answered in this entry.
+    pub(crate) fn take_answered(&mut self, txn: &mut Txn) -> Vec<(TxnTimestamp, Purpose)> {
         let mut answered = std::mem::take(&mut self.answered);
         answered.sort_unstable();
         answered.dedup();

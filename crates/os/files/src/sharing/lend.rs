@@ -5,7 +5,7 @@
 //! holder, and a younger request waits. Unlike in the paper, the wounded transaction is not restarted: it has written
 //! nothing yet, so it only gives up that row and asks for it again.
 //!
-//! There is one exception. While a recall of the row or of a read lock waits for a holder that seems down, no writer can
+//! There is one exception. While a recall of the row waits for a holder that seems down, no writer can
 //! have the row anyway. Readers then *overtake*, and are recalled in their turn once that holder is heard again.
 
 use super::purge::destroy;
@@ -22,13 +22,12 @@ impl Lent {
 }
 
 impl Files {
-    /// Whether a shared row, or a read lock that covers it, has been recalled from a holder that seems down.
+    /// Whether a shared row has been recalled from a holder that seems down.
     fn may_be_overtaken(&self, system: &System, key: &Key, lent: &Lent) -> bool {
         let holds_up = |holder: &PartitionId| system.is_stalled(*holder) && !lent.overtakers.contains(holder);
         !lent.exclusive
-            && (lent.recalled.is_some()
-                && (lent.holders.iter().any(holds_up) || self.is_held_up_at_maker(system, key))
-                || self.is_read_lock_held_up(system, key))
+            && lent.recalled.is_some()
+            && (lent.holders.iter().any(holds_up) || self.is_held_up_at_maker(system, key))
     }
 
     /// Whether anybody holds or awaits a name that is at home here.
@@ -44,7 +43,7 @@ impl Files {
         if !self.is_contested(&key) {
             let node = self.names.entries().get(&key);
             let exclusive = demand.need.is_exclusive(node.is_some());
-            if !(exclusive && self.is_read_locked(key.directory, node)) {
+            if !exclusive || self.other_readers(node, borrower).next().is_none() {
                 return self.lend(txn, key, node.cloned(), borrower, exclusive);
             }
         }
@@ -119,16 +118,14 @@ impl Files {
             if !lent.overtakers.contains(&reader) {
                 lent.overtakers.push(reader);
             }
-            txn.send(reader, &FileMessage::Lend { key: key.clone(), exclusive: false, node: node.clone() });
+            self.send_loan(txn, reader, key.clone(), false, node.clone());
         }
     }
 
     /// Serves the requests that can be served, and recalls the row for the oldest that cannot.
     fn serve_in_order(&mut self, txn: &mut Txn, key: &Key, own: Option<Demand>) {
-        if own.is_some_and(|own| own.need == Need::Write)
-            && self.is_read_locked(key.directory, self.names.entries().get(key))
-        {
-            self.recall_read_lock(txn, key.directory);
+        if own.is_some_and(|own| own.need == Need::Write) {
+            self.lend_to_readers(txn, key, txn.here());
         }
         while let Some(lent) = self.lent.get(key) {
             let next = lent.requests.first().copied();
@@ -148,11 +145,12 @@ impl Files {
             if own_is_first.is_some_and(|own| exclusive || own.need.is_exclusive(exists)) {
                 return;
             }
+            if exclusive && self.other_readers(node, borrower).next().is_some() {
+                self.lend_to_readers(txn, key, borrower);
+                continue;
+            }
             if lent.conflicts_with(exclusive) {
                 return self.recall(txn, key, demand.timestamp);
-            }
-            if exclusive && self.is_read_locked(key.directory, node) {
-                return self.recall_read_lock(txn, key.directory);
             }
             self.lend(txn, key.clone(), node.cloned(), borrower, exclusive);
         }
@@ -169,16 +167,13 @@ impl Files {
         if exclusive && node.is_some() {
             self.names.write(&key, None);
         }
-        txn.send(borrower, &FileMessage::Lend { key, exclusive, node });
+        self.send_loan(txn, borrower, key, exclusive, node);
         if is_new_name {
             self.count_visit(txn, directory);
         }
     }
 
     pub(super) fn recall(&mut self, txn: &mut Txn, key: &Key, timestamp: TxnTimestamp) {
-        if self.is_read_lock_held_up(txn, key) {
-            return;
-        }
         let Some(lent) = self.lent.get_mut(key).or_broken("a name that is recalled is lent") else { return };
         // An intent ends without a recall. But only a message that goes unconfirmed shows that its holder is down.
         if lent.is_intent {

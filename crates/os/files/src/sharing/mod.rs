@@ -4,26 +4,27 @@
 //! [borrows](borrow) the rows that its transactions miss, and their homes [lend](lend) them. When two transactions want
 //! one row the older gets it, and the younger has nothing to undo.
 //!
-//! A loan is too costly for a name that one task uses once. To read the file, that task gets a [copy](copies) instead,
-//! and a [read lock](read_locks) on the whole directory keeps the copy valid. To change the name, its commit has an
+//! A loan is too costly for a name that one task uses once. That task sends a [walk](walks) along its path instead, and
+//! the homes note its partition among the [readers] of each name. To change a name, its commit has an
 //! [intent](intents) at the home. If either fails, the task borrows. Names that many tasks are about to read are lent
 //! [ahead](ahead). A busy directory [spreads](spread), and a deleted one is [purged](purge).
 //! A partition that is down may [hold names up](held_up), but not those at the [top] of all paths.
 
 mod ahead;
 mod borrow;
-mod copies;
 mod held_up;
 mod intents;
 mod lend;
 mod purge;
-mod read_locks;
+mod readers;
 mod spread;
 mod top;
+mod walks;
 
 pub(crate) use ahead::likely_readers;
 pub(crate) use intents::release;
 pub(crate) use purge::destroy;
+pub(crate) use walks::Way;
 
 use crate::messages::FileMessage;
 use crate::tables::{Files, take_distinct};
@@ -39,11 +40,11 @@ impl Files {
             FileMessage::Return(key, node) => self.on_return(txn, from, key, node),
             FileMessage::Offer(key, readers) => self.offer(txn, key, &readers),
 
-            FileMessage::LookUp(key, asker) => self.on_look_up(txn, from, key, asker),
-            FileMessage::Found { asker, directory, file } => self.on_found(txn, from, asker, directory, file),
-            FileMessage::ReadLock(directory) => self.on_read_lock(from, directory, txn.ticks()),
-            FileMessage::RecallReadLock(directory) => self.return_read_lock(txn, from, directory),
-            FileMessage::ReturnReadLock(directory) => self.on_read_lock_return(from, directory),
+            FileMessage::Walk(walk) => self.on_walk(txn, walk),
+            FileMessage::Walked { timestamp, trail, is_whole } => self.on_walked(timestamp, trail, is_whole),
+            FileMessage::Revoke(inode) => self.names.revoke(inode),
+            FileMessage::Expire { last_walk, is_overdue } => self.on_expire(txn, from, last_walk, is_overdue),
+            FileMessage::Expired { last_walk } => self.on_expired(txn, from, last_walk),
 
             FileMessage::Prepare(key, need, asker) => self.on_prepare(txn, from, key, need, asker),
             FileMessage::Prepared { asker, key, node } => self.on_prepared(txn, from, asker, key, node),

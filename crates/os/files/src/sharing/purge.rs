@@ -47,6 +47,8 @@ impl Files {
         let nodes = self.names.remove_some(directory, ROWS_A_CHORE);
         txn.spend(nodes.len());
         nodes.into_iter().for_each(|node| destroy(txn, node));
+        // A writer may have been parked in this entry, for the readers of a name that has now gone.
+        self.touch_lock_requests_in(directory);
 
         if in_directory(self.names.entries(), &first).next().is_some() {
             return txn.put_off(&FileMessage::ContinuePurge(directory));
@@ -57,6 +59,5 @@ impl Files {
                 lent.purged = true;
             }
         }
-        self.forget_read_lock(directory);
     }
 }

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use std::cmp::Ordering;
+use std::time::Duration;
+use tablestack_engine::System;
 use tablestack_protocol::{Inode, Name, PartitionId, Time};
 use tablestack_tables::{Row, Tree};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -88,6 +90,13 @@ pub struct TxnTimestamp {
     pub(crate) parked_on: PartitionId,
     /// Tells it from others that began to wait there at that time.
     pub serial: u64,
+}
+
+impl TxnTimestamp {
+    /// Whether the transaction has waited for as long as it takes a partition to seem down.
+    pub(crate) fn is_old(&self, system: &System) -> bool {
+        system.now().since(self.parked_at) > Duration::from_secs(2)
+    }
 }
 
 /// Sums up one partition's lock requests for a row: the oldest timestamp, and the greatest need.

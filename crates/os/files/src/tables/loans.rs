@@ -10,7 +10,7 @@ use tablestack_tables::Row;
 /// How many ticks a loan may lie unused. Shared loans of directories stay longer: they are few, and many paths need
 /// them.
 const IDLE_TICKS: u64 = 20;
-pub(crate) const IDLE_DIRECTORY_TICKS: u64 = 300;
+const IDLE_DIRECTORY_TICKS: u64 = 300;
 
 /// The home's side of a loan.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Row)]
@@ -110,24 +110,6 @@ pub struct HeldUp {
     pub home: PartitionId,
     /// Whether the home has a file or directory of that name.
     pub name_exists: bool,
-}
-
-/// The home's side of a directory's read locks.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, Row)]
-pub struct Readers {
-    /// The partitions that hold a read lock on the directory.
-    pub readers: SmallVec<[PartitionId; 4]>,
-    /// Whether its read locks were recalled. It then gives out no more.
-    pub broken: bool,
-}
-
-/// The reader's side.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
-pub struct ReadLock {
-    /// Tells this read lock from every other that the partition has held.
-    pub serial: u64,
-    /// Roughly the tick at which the last copy arrived under it.
-    pub(crate) used: u64,
 }
 
 /// What a repair has found out about a directory.

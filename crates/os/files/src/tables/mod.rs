@@ -5,18 +5,19 @@ mod loans;
 mod names;
 mod path_cache;
 mod recent;
+mod trails;
 mod waiting;
 
 pub(crate) use key::take_distinct;
 pub use key::{Demand, Key, Need, TxnTimestamp, in_directory};
-pub use loans::{Held, HeldUp, Lent, Loan, LoanState, ReadLock, Readers, SecondHand};
-pub(crate) use loans::{IDLE_DIRECTORY_TICKS, Walked};
+pub use loans::{Held, HeldUp, Lent, Loan, LoanState, SecondHand};
+pub(crate) use loans::Walked;
 pub use names::Names;
 pub(crate) use path_cache::{PathCache, ReadSet};
+pub(crate) use trails::{Generation, TRAIL_NAMES};
+pub use trails::{Readers, Step, Trail};
 pub(crate) use waiting::ParkedCalls;
-pub use waiting::{
-    Asker, FileCopy, Input, Intent, IntentState, LockRequest, Parked, Purpose, Temporary, Woken,
-};
+pub use waiting::{Asker, Intent, IntentState, LockRequest, Parked, Purpose, Temporary, Woken};
 
 use recent::Recent;
 use std::sync::Arc;
@@ -34,9 +35,9 @@ pub struct Files {
     /// The names whose home the partition is, and that others hold or have asked for.
     #[table(name = "lent_names", key(..))]
     pub lent: Tree<Key, Lent>,
-    /// The directories on which other partitions hold read locks, and those whose read locks were recalled.
-    #[table(name = "read_locked_directories", key(directory))]
-    pub read_locked: Tree<Inode, Readers>,
+    #[tables]
+    #[since(12)]
+    pub readers: Readers,
     /// The transactions that wait for names.
     #[table(name = "parked_transactions", key(..))]
     pub parked: Tree<TxnTimestamp, Parked>,
@@ -80,10 +81,11 @@ pub struct Files {
     pub(crate) inodes_made: u64,
     /// How often a transaction has had to wait for names.
     pub(crate) transactions_parked: u64,
-    /// The serial number of the partition's latest read lock.
-    pub(crate) read_locks_received: u64,
-    /// Hashes of the names that were looked up lately.
-    pub(crate) looked_up: Recent,
+    /// Until this tick, a very large transaction keeps the partition's walks from expiring.
+    #[since(12)]
+    pub(crate) walks_kept_until: u64,
+    /// Hashes of the names and paths that tasks have missed lately.
+    pub(crate) missed: Recent,
     /// Hashes of the directories that were lent ahead lately, with their readers.
     pub(crate) lent_ahead: Recent,
     /// Where the search for idle loans goes on.
@@ -148,7 +150,7 @@ impl Files {
             }
             let node = self.names.entries().get(key);
             let is_shared = lent.is_some() && !Bug::WriteSharedName.is_planted()
-                || need == Need::Write && self.is_read_locked(key.directory, node);
+                || need == Need::Write && self.other_readers(node, here).next().is_some();
             (AtHand { node, fresh_until: u64::MAX }, !is_shared)
         } else if let Some(held) = self.names.loans().get(key).and_then(Loan::held) {
             let writable = held.exclusive && self.second_hand_readers(key).next().is_none();
@@ -171,16 +173,14 @@ impl Files {
             .map_while(move |((of, reader), recalled)| (of == key).then_some((*reader, *recalled)))
     }
 
-    /// Whether others may have copies of `node`, whose name is at home here in `directory`.
-    pub(crate) fn is_read_locked(&self, directory: Inode, node: Option<&Node>) -> bool {
-        node.is_some_and(|node| !node.is_directory())
-            && self.read_locked.get(&directory).is_some_and(|read_locked| !read_locked.readers.is_empty())
-            && !Bug::WriteLockedName.is_planted()
-    }
-
-    /// Whether the read lock under which a copy came is still held.
-    pub(crate) fn is_good(&self, copy: &FileCopy, directory: Inode) -> bool {
-        self.names.read_locks().get(&(directory, copy.home)).is_some_and(|lock| lock.serial == copy.read_lock)
+    /// The partitions other than `writer` whose trails may rely on the name of `node`, which is at home here.
+    pub(crate) fn other_readers(
+        &self,
+        node: Option<&Node>,
+        writer: PartitionId,
+    ) -> impl Iterator<Item = PartitionId> {
+        let inode = node.map(|node| node.inode).filter(|_| !Bug::WriteWalkedName.is_planted());
+        inode.into_iter().flat_map(|inode| self.readers.of(inode)).filter(move |&reader| reader != writer)
     }
 
     /// The lock requests for a row, oldest first.

@@ -1,19 +1,21 @@
 //! The names that a partition can use, and the one path by which they change.
 //!
-//! A name is at hand in one of four ways: it is at home here, it is borrowed, a task has a copy under a read lock, or
+//! A name is at hand in one of four ways: it is at home here, it is borrowed, it lies on a task's trail, or
 //! there is a second-hand copy.
-//! The [path cache](super::path_cache) must hear whenever such a name changes or leaves. So those four tables are
+//! The [path cache](super::path_cache) must hear whenever such a name changes or leaves. So those tables are
 //! private to this module, and each function that writes one tells the cache.
 
 use super::key::{Key, TxnTimestamp};
-use super::loans::{Held, Loan, LoanState, ReadLock, SecondHand};
+use super::loans::{Held, Loan, LoanState, SecondHand};
 use super::path_cache::PathCache;
 use std::mem;
+use tablestack_protocol::Inode;
 use tablestack_protocol::files::Node;
-use tablestack_protocol::{Inode, PartitionId};
 use tablestack_tables::{Tables, Tree};
 
+/// The counters of the walks by which the partition's tasks find paths.
 #[derive(Clone, Default, Tables)]
+#[variables(name = "walks")]
 pub struct Names {
     /// The files and directories whose home the partition is, except those that are lent exclusively.
     #[table(name = "names", key(..))]
@@ -21,12 +23,22 @@ pub struct Names {
     /// The names that the partition has borrowed, or has asked for.
     #[table(key(..))]
     loans: Tree<Key, Loan>,
-    /// The read locks that the partition holds on directories elsewhere.
-    #[table(key(directory, home))]
-    read_locks: Tree<(Inode, PartitionId), ReadLock>,
+    /// The nodes for whose names the partition's walks no longer hold, up to the walk with this serial number.
+    #[table(name = "revoked_names", key(inode), value(last_walk))]
+    #[since(12)]
+    revoked: Tree<Inode, u64>,
     /// The names of directories at the top that the partition has from their makers, while their home seems down.
     #[table(name = "second_hand_names", key(..))]
     second_hand: Tree<Key, SecondHand>,
+    /// The serial number of the partition's latest walk.
+    #[since(12)]
+    last_walk: u64,
+    /// The walks up to this one no longer hold.
+    #[since(12)]
+    last_expired: u64,
+    /// Where the search for revocations that no longer matter goes on.
+    #[since(12)]
+    next_revocation: Inode,
     #[scratch]
     cache: PathCache,
 }
@@ -40,8 +52,8 @@ impl Names {
         &self.loans
     }
 
-    pub fn read_locks(&self) -> &Tree<(Inode, PartitionId), ReadLock> {
-        &self.read_locks
+    pub(crate) fn revoked(&self) -> &Tree<Inode, u64> {
+        &self.revoked
     }
 
     pub fn second_hand(&self) -> &Tree<Key, SecondHand> {
@@ -118,30 +130,49 @@ impl Names {
         true
     }
 
-    /// Sets or removes a read lock, and returns whether there was one before.
-    pub(crate) fn write_read_lock(
-        &mut self,
-        directory: Inode,
-        home: PartitionId,
-        lock: Option<ReadLock>,
-    ) -> bool {
-        let before = match lock {
-            Some(lock) => self.read_locks.insert((directory, home), lock),
-            None => self.read_locks.remove(&(directory, home)),
-        };
-        if before.is_some_and(|before| lock.is_none_or(|lock| lock.serial != before.serial)) {
-            self.cache.invalidate(&Key::first_in(directory));
-        }
-        before.is_some()
+    /// Returns the serial number of a new walk.
+    pub(crate) fn count_walk(&mut self) -> u64 {
+        self.last_walk = self.last_walk.saturating_add(1);
+        self.last_walk
+    }
+
+    pub(crate) fn has_expired(&self, walk: u64) -> bool {
+        walk <= self.last_expired
+    }
+
+    /// Whether this node still has the name under which a walk found it, and was noted as its reader.
+    pub fn still_holds(&self, inode: Inode, walk: u64) -> bool {
+        !self.has_expired(walk) && self.revoked.get(&inode).is_none_or(|&last| last < walk)
+    }
+
+    /// This covers the walks that are still under way, since their answers come on other streams than a revocation.
+    pub(crate) fn revoke(&mut self, inode: Inode) {
+        self.revoked.insert(inode, self.last_walk);
+        self.cache.invalidate(&Key::first_in(inode));
+    }
+
+    pub(crate) fn expire_walks(&mut self, last: u64) {
+        self.last_expired = self.last_expired.max(last);
+        self.last_walk = self.last_walk.max(last);
+    }
+
+    /// Looks at up to `most` revocations, and drops those whose walks have all expired.
+    pub(crate) fn drop_old_revocations(&mut self, most: usize) {
+        let mut rows = self.revoked.iter_from(&self.next_revocation);
+        let reviewed = rows.by_ref().take((self.revoked.len() / 16).clamp(most / 32, most));
+        let old = Vec::from_iter(reviewed.filter(|&&(_, last)| self.has_expired(last)).map(|row| row.0));
+        self.next_revocation = rows.map(|row| row.0).next().unwrap_or_default();
+        old.iter().for_each(|inode| _ = self.revoked.remove(inode));
     }
 
     pub(crate) fn cache(&self) -> &PathCache {
         &self.cache
     }
 
-    /// Drops all read locks and second-hand copies, without telling anybody.
-    pub(crate) fn drop_copies(&mut self) {
-        (self.read_locks, self.second_hand) = Default::default();
+    /// Gives up all walks and second-hand copies, without telling anybody. `leap` skips the serial numbers that may be in use.
+    pub(crate) fn drop_copies(&mut self, leap: impl FnOnce(u64) -> u64) {
+        self.expire_walks(leap(self.last_walk));
+        (self.revoked, self.second_hand) = Default::default();
         self.cache = self.cache.clone();
     }
 

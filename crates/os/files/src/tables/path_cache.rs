@@ -50,6 +50,8 @@ pub(crate) struct ReadSet {
     invalidations: u64,
     /// The read set expires at this tick, because a lookup must then note that it has used a loan.
     until: u64,
+    /// The oldest walk that it relies on, or `u64::MAX`. Whoever keeps such a read set must see that the walk has not expired.
+    pub oldest_walk: u64,
     marks: SmallVec<[u16; 16]>,
 }
 
@@ -78,7 +80,12 @@ impl PathCache {
 
     /// A read set that relies on nothing yet.
     pub fn read_set(&self) -> ReadSet {
-        ReadSet { invalidations: self.invalidations, until: u64::MAX, marks: SmallVec::new() }
+        ReadSet {
+            invalidations: self.invalidations,
+            until: u64::MAX,
+            oldest_walk: u64::MAX,
+            marks: SmallVec::new(),
+        }
     }
 
     pub fn holds(&self, read_set: &ReadSet, ticks: u64) -> bool {
@@ -96,7 +103,8 @@ impl PathCache {
     }
 
     pub fn remember(&mut self, path: &str, inode: Inode, read_set: &ReadSet, ticks: u64) {
-        if ticks >= read_set.until || path.len() > LONGEST_PATH {
+        // A trail serves only its own task. A replica without the cache could not use it for others.
+        if ticks >= read_set.until || read_set.oldest_walk < u64::MAX || path.len() > LONGEST_PATH {
             return;
         }
         self.directories.resize_with(DIRECTORIES, Directory::default);
@@ -111,9 +119,15 @@ impl ReadSet {
         self.marks.push(mark(key));
     }
 
+    pub fn rely_on_walk(&mut self, inode: Inode, walk: u64) {
+        self.oldest_walk = self.oldest_walk.min(walk);
+        self.marks.push(mark(&Key::first_in(inode)));
+    }
+
     /// Adds the names of `other`, which must hold now.
     pub fn include(&mut self, other: &ReadSet) {
         self.until = self.until.min(other.until);
+        self.oldest_walk = self.oldest_walk.min(other.oldest_walk);
         self.marks.extend_from_slice(&other.marks);
     }
 }

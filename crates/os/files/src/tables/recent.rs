@@ -4,16 +4,19 @@
 use serde::{Deserialize, Serialize};
 
 const PLACES: usize = 1 << 12;
+const COUNT_MASK: u16 = 7;
 
-/// Keeps 16 bits of each hash. A new hash evicts whatever was in its place.
+/// Keeps 13 bits of each hash, and a count. A new hash evicts whatever was in its place.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Recent(Vec<u16>);
 
 impl Recent {
-    /// Returns whether the hash seems new.
-    pub fn insert(&mut self, hash: u64) -> bool {
+    /// How often the hash seems to have come, with this time. The count stops at 7.
+    pub fn count(&mut self, hash: u64) -> u16 {
         self.0.resize(PLACES, 0);
-        let (position, tag) = (hash as usize % PLACES, (hash >> 48) as u16);
-        std::mem::replace(&mut self.0[position], tag) != tag
+        let (place, tag) = (&mut self.0[hash as usize % PLACES], (hash >> 48) as u16 & !COUNT_MASK);
+        let before = if *place & !COUNT_MASK == tag { *place & COUNT_MASK } else { 0 };
+        *place = tag | (before + 1).min(COUNT_MASK);
+        *place & COUNT_MASK
     }
 }

@@ -1,11 +1,12 @@
 //! The rows of transactions that wait for names, and what their owners are told when the wait ends.
 
 use super::key::{Demand, Key, Need, TxnTimestamp};
+use super::trails::Trail;
 use serde::{Deserialize, Serialize};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileOp, Node, VersionId};
 use tablestack_protocol::procedure::CallId;
-use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, Path, SessionId, TaskNumber};
+use tablestack_protocol::{Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber};
 use tablestack_tables::Row;
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
@@ -16,7 +17,7 @@ pub struct Parked {
     pub keys: Vec<Key>,
     /// How many of its lock requests are still waiting for their rows.
     pub missing: u32,
-    /// How many of its inputs are being looked up.
+    /// How many of its walks are under way.
     pub looking: u32,
     /// The names that a commit has asked their homes to prepare.
     pub intents: Vec<Intent>,
@@ -27,6 +28,15 @@ pub struct Parked {
     pub(crate) lasting: usize,
     /// The step from which it will look ahead, or 0 if it need not.
     pub(crate) unseen_from: usize,
+    /// What its walks have brought back.
+    #[serde(with = "Since::<12>")]
+    pub trails: Vec<Trail>,
+    /// Whether one of those has stopped short.
+    #[serde(with = "Since::<12>")]
+    pub(crate) has_gaps: bool,
+    /// How many of its whole plans have sent walks.
+    #[serde(with = "Since::<12>")]
+    pub(crate) rounds: u8,
 }
 
 impl Parked {
@@ -40,6 +50,9 @@ impl Parked {
             borrows_all: false,
             lasting: 0,
             unseen_from: 0,
+            trails: Vec::new(),
+            has_gaps: false,
+            rounds: 0,
         }
     }
 
@@ -131,36 +144,16 @@ impl ParkedCalls {
 /// the same entry, in order.
 #[derive(Clone, Debug)]
 pub enum Woken {
-    /// The input at this position has been looked up. The task is to keep `input`, and pass it with its reads.
-    Learned { job: JobId, task: TaskNumber, position: u32, input: Input },
-    /// The task's awaited inputs have arrived. If it is still `parked`, it must look for them again, or be unparked.
-    Start { job: JobId, task: TaskNumber, parked: Option<TxnTimestamp> },
+    /// The task's awaited inputs have arrived, and it is to [keep](crate::Namespace::keep_trails) the `trails`. If it is still
+    /// `parked`, it must look for its inputs again, or be unparked.
+    Start { job: JobId, task: TaskNumber, parked: Option<TxnTimestamp>, trails: Vec<Trail> },
     /// The names that the commit missed have arrived. It must be tried again, or be unparked.
     Commit { session: SessionId, lease_id: LeaseId },
     /// The name of a temporary output has arrived. Its deletion must be tried again.
     Removal { job: JobId, output: Temporary, parked: TxnTimestamp },
 }
 
-/// What a task knows about one of its inputs.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub enum Input {
-    #[default]
-    Unknown,
-    /// The input must be borrowed: its lookup gave no copy, or was not worth making.
-    ToBorrow,
-    Copied(FileCopy),
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FileCopy {
-    pub home: PartitionId,
-    /// The serial number of the read lock that covers this copy. No other directory's lock has that number.
-    pub read_lock: u64,
-    pub inode: Inode,
-    pub content: Content,
-}
-
-/// Which input or intent of which parked transaction a question or an answer is about.
+/// Which intent of which parked transaction a question or an answer is about.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Asker {
     pub(crate) timestamp: TxnTimestamp,

@@ -35,6 +35,13 @@ impl Changes {
         files.map(|(key, _)| key)
     }
 
+    /// The keys of the directories that these changes make or move, below the top.
+    pub fn directories(&self) -> impl Iterator<Item = &Key> {
+        let directories =
+            self.rows.list.iter().filter(|(_, node)| node.as_ref().is_some_and(Node::is_directory));
+        directories.map(|(key, _)| key).filter(|key| key.directory != Inode::ROOT)
+    }
+
     /// The keys of the names that these changes delete or move away.
     pub fn removed(&self) -> impl Iterator<Item = &Key> {
         self.rows.list.iter().filter(|(_, node)| node.is_none()).map(|(key, _)| key)

@@ -14,22 +14,24 @@ mod plan;
 pub(crate) use changes::Changes;
 pub(crate) use plan::{Plan, Stop};
 
-use crate::tables::{Files, PathCache, TxnTimestamp};
+use crate::tables::{Files, PathCache, Trail, TxnTimestamp};
 use tablestack_engine::System;
 use tablestack_protocol::{JobId, TaskRef};
 
 impl Files {
     /// Plans a transaction, whose steps `give` adds. `parked` identifies it if it has waited before.
+    /// Only a task has `trails`, and only a task sends walks.
     #[inline]
     pub(crate) fn plan<'p>(
         &mut self,
         system: &System,
         parked: Option<TxnTimestamp>,
         writer: Option<(JobId, TaskRef)>,
+        trails: Option<&[Trail]>,
         give: impl FnMut(&mut Plan<'_, 'p>),
     ) -> Result<Changes, Stop> {
         let mut cache = self.names.swap_cache(PathCache::default());
-        let planned = Plan::new(self, &mut cache, system, writer).run(parked, give);
+        let planned = Plan::new(self, &mut cache, system, writer).run(parked, trails, give);
         self.names.swap_cache(cache);
         planned
     }

@@ -11,18 +11,21 @@
 //! hand.
 
 use crate::messages::FileMessage;
-use crate::sharing::release;
+use crate::sharing::{Way, release};
 use crate::tables::{
-    Asker, Files, Intent, Key, LockRequest, Need, Parked, Purpose, TxnTimestamp, take_distinct,
+    Asker, Files, Intent, Key, LockRequest, Need, Parked, Purpose, TxnTimestamp, Woken, take_distinct,
 };
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use tablestack_engine::{OrBroken, Txn};
-use tablestack_protocol::PartitionId;
+use tablestack_protocol::{JobId, PartitionId, Path, TaskNumber};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub(super) const MISSES_AT_ONCE: usize = 16 << 10;
 /// A commit that misses more names than this borrows them, since its intents are searched one by one.
 pub(super) const MAX_INTENTS: usize = 64;
 /// The loans of a transaction with this many lock requests linger, since it may take longer than an idle loan lasts.
+/// So do the trails of this many walks.
 const LINGERING_FROM_LOCK_REQUESTS: usize = 1 << 10;
 /// How much longer they stay. They can be recalled like any other.
 const LINGER_TICKS: u64 = 200;
@@ -33,8 +36,8 @@ pub(crate) struct Missing {
     pub(super) rows: Vec<(Key, Need)>,
     /// Which of those are names that a step changes, and not only directories on the way. It stops at [`MAX_INTENTS`].
     pub(super) changed: Vec<Key>,
-    /// A task's inputs that may be [looked up](crate::sharing) instead, with their positions.
-    pub(super) inputs: Vec<(Key, u32)>,
+    /// The ends of a task's paths, along which it may send [walks](crate::sharing).
+    pub(super) ways: Vec<Way>,
     /// The first step that was not looked at, or 0 if there is none.
     pub(super) unseen_from: usize,
     /// Whether these rows were found by looking ahead.
@@ -43,7 +46,22 @@ pub(crate) struct Missing {
 
 impl Missing {
     pub(super) fn count(&self) -> usize {
-        self.rows.len() + self.inputs.len()
+        self.rows.len() + self.ways.len()
+    }
+
+    pub(super) fn add_row(&mut self, key: &Key, need: Need) {
+        if self.rows.last().is_none_or(|last| (&last.0, last.1) != (key, need)) {
+            self.rows.push((key.clone(), need));
+        }
+    }
+
+    /// Has the walks to these paths bring exclusive loans, which the task's commit would otherwise have to wait for.
+    pub fn take(&mut self, paths: impl FnOnce() -> Vec<Path>) {
+        if !self.ways.is_empty() {
+            let hashes = BTreeSet::from_iter(paths().iter().map(|path| xxh3_64(path.as_str().as_bytes())));
+            let taken = self.ways.iter_mut().filter(|way| hashes.contains(&way.path_hash));
+            taken.for_each(|way| way.needs.1 = Need::Write);
+        }
     }
 
     /// Has the changed names borrowed like the others, so that they can stay here afterwards.
@@ -62,7 +80,7 @@ impl Files {
         purpose: Purpose,
         missing: Missing,
     ) -> TxnTimestamp {
-        let Missing { mut rows, changed, inputs, unseen_from, is_ahead } = missing;
+        let Missing { mut rows, changed, ways, unseen_from, is_ahead } = missing;
         self.transactions_parked += 1;
         let new =
             TxnTimestamp { parked_at: txn.now(), parked_on: txn.here(), serial: self.transactions_parked };
@@ -75,13 +93,17 @@ impl Files {
             parked.borrows_all = before.borrows_all || !before.intents.is_empty();
             parked.keys = before.keys;
             parked.lasting = before.lasting;
+            (parked.trails, parked.rounds) = (before.trails, before.rounds);
         }
-        for (key, position) in inputs {
-            if self.look_up(txn, &key, Asker { timestamp, position }) {
-                parked.looking += 1;
-            } else {
-                rows.push((key, Need::Read));
+        for way in ways {
+            match self.begin_walk(txn, timestamp, way) {
+                Ok(()) => parked.looking += 1,
+                Err(way) => rows.push((way.first.clone(), way.first_need())),
             }
+        }
+        parked.rounds += u8::from(parked.looking > 0 && !is_ahead);
+        if parked.looking as usize >= LINGERING_FROM_LOCK_REQUESTS {
+            self.walks_kept_until = txn.ticks() + LINGER_TICKS;
         }
         let may_prepare = !parked.borrows_all && changed.len() < MAX_INTENTS && unseen_from == 0 && !is_ahead;
         if may_prepare && let Some(intents) = self.prepare(txn, timestamp, &changed, &rows) {
@@ -126,6 +148,19 @@ impl Files {
         Some(intents)
     }
 
+    /// Hands a task its trails. If those are all that it has missed, it need not be planned again until it starts.
+    pub(crate) fn wake_start(&mut self, timestamp: TxnTimestamp, job: JobId, task: TaskNumber) {
+        let Some(parked) = self.parked.get_mut(&timestamp).or_broken("a task that is woken is parked") else {
+            return;
+        };
+        let trails = std::mem::take(&mut parked.trails);
+        let is_done = parked.keys.is_empty() && parked.unseen_from == 0 && !parked.has_gaps;
+        if is_done {
+            self.parked.remove(&timestamp);
+        }
+        self.woken.push(Woken::Start { job, task, parked: (!is_done).then_some(timestamp), trails });
+    }
+
     /// Ends a transaction's wait, if it is parked, and gives up its intents and lock requests.
     pub(crate) fn unpark(&mut self, txn: &mut Txn, timestamp: Option<TxnTimestamp>) {
         if let Some(timestamp) = timestamp
@@ -139,14 +174,15 @@ impl Files {
 
     /// Drops the granted lock requests and intents of transactions that wait for a partition that seems down. They keep
     /// their timestamps, and request again whatever their next plan misses.
-    pub(crate) fn let_go_while_stalled(&mut self, txn: &mut Txn) {
+    pub(crate) fn let_go_while_stalled(&mut self, txn: &mut Txn, is_any_stalled: bool) {
         let can_let_go = |parked: &Parked| {
             let has_rows = parked.keys.len() > parked.missing as usize;
             has_rows || parked.intents.iter().any(|intent| intent.held().is_some())
         };
-        // A lookup's home is not on record. But a home that is up answers at once, and each input has only one.
+        // Nobody here knows where a walk has got to. But homes that are up pass it on at once.
         let stalled = self.parked.iter().filter(|(timestamp, parked)| {
-            can_let_go(parked) && (parked.looking > 0 || self.waits_for_outage(txn, *timestamp, parked))
+            let is_walk_stuck = parked.looking > 0 && (is_any_stalled || timestamp.is_old(txn));
+            can_let_go(parked) && (is_walk_stuck || self.waits_for_outage(txn, *timestamp, parked))
         });
         for timestamp in stalled.map(|row| row.0).collect::<Vec<_>>() {
             self.let_go(txn, timestamp);

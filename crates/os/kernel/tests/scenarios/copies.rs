@@ -99,17 +99,14 @@ fn a_task_runs_again_if_its_own_input_was_replaced() {
 }
 
 #[test]
-fn a_write_wakes_if_the_read_lock_comes_back_in_the_entry_that_parked_it() {
+fn a_write_wakes_if_the_reader_bits_expire_in_the_entry_that_parked_it() {
     let mut scenario = start(&["/d/a"]);
     finish(&mut scenario);
-    for _ in 0..2 {
-        scenario.databases[READER].begin(Header { ticks: u8::MAX, ..Header::default() });
-        scenario.databases[READER].finish();
-    }
-    let read_lock_comes_back = scenario.delivery(READER, HOME);
-    scenario.entry(HOME, [write("/d/a").into(), Call::from(read_lock_comes_back)]);
-    let files = &scenario.databases[HOME].os().files;
-    assert!(files.read_locked.is_empty() && files.parked.is_empty());
+    scenario.entry_with(HOME, Header { ticks: u8::MAX, ..Header::default() }, None::<Call>);
+    scenario.deliver(HOME, READER);
+    let has_expired = scenario.delivery(READER, HOME);
+    let answers = scenario.entry(HOME, [write("/d/a").into(), Call::from(has_expired)]);
+    assert!(answers[0].is_err() && scenario.databases[HOME].os().files.parked.is_empty());
 }
 
 #[test]

@@ -53,5 +53,6 @@ mod versions;
 mod volume_moves;
 mod volume_placement;
 mod volume_reviews;
+mod walks;
 mod watches;
 mod widths;

@@ -456,7 +456,7 @@ fn readers_overtake_a_writer_on_their_own_partition() {
 }
 
 #[test]
-fn readers_overtake_a_writer_that_waits_for_a_read_lock() {
+fn readers_overtake_a_writer_that_waits_for_a_walker() {
     for writer in [ROOT, HERE] {
         let scenario = &mut two_directories();
         let spec = Spec { reads: ["/up/f"].into_iter().collect(), ..Spec::default() };
@@ -464,7 +464,8 @@ fn readers_overtake_a_writer_that_waits_for_a_read_lock() {
         scenario.call(DOWN, Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
         Puppet::hire(scenario, DOWN, 1);
         scenario.drain(ALL);
-        assert_eq!(scenario.databases[DOWN].os().files.names.read_locks().len(), 1);
+        let reader = scenario.databases[DOWN].os().scheduler.task(JOB, 0).unwrap();
+        assert_eq!(reader.pending().unwrap().trails.len(), 1);
 
         transact(scenario, writer, rename("/up/f", "/up/g")).unwrap_err();
         let id = scenario.last_call();
@@ -740,13 +741,13 @@ fn only_its_maker_keeps_a_directory_at_the_top_from_being_moved() {
 }
 
 #[test]
-fn fewer_tasks_fetch_their_inputs_at_once_if_those_lie_deep() {
+fn as_many_tasks_fetch_their_inputs_at_once_if_those_lie_deep() {
     let scenario = &mut two_directories();
     let paths = [0, 1, 2, 3].map(|number| format!("/down/{number}{}/f", "/sub".repeat(9)));
     paths.iter().for_each(|path| _ = ask(scenario, ALL, DOWN, write(path, false)).unwrap());
     submit(scenario, JOB, 600, &paths.each_ref().map(String::as_str));
     let worker = Puppet::hire(scenario, HERE, 1000);
-    assert_eq!(parked(scenario, HERE), 64);
+    assert_eq!(parked(scenario, HERE), 600);
     scenario.drain(ALL);
     assert_eq!(worker.leases(scenario).len(), 600);
 }

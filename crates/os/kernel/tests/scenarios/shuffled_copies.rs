@@ -7,8 +7,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
 use tablestack_engine::streams::{Messages, RawMessage};
-use tablestack_engine::{Database, Header};
-use tablestack_files::{FileMessage, Input, Key};
+use tablestack_engine::{Database, Header, Service};
+use tablestack_files::{FileMessage, Key};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Worker};
 use tablestack_protocol::files::{FileOp, Node, Transact};
@@ -279,9 +279,8 @@ impl Shuffle {
             if task(&after[at], lease).unwrap().state == TaskState::Done {
                 let reads = reads(&before[at], lease);
                 assert!(inputs_stand(before, lease, &reads), "{lease:?} was done on stale {reads:?}");
-                let is_copy = |input: &Input| matches!(input, Input::Copied(_));
                 let task = task(&before[at], lease).unwrap();
-                self.done_on_copies += u32::from(task.pending().unwrap().inputs.iter().any(is_copy));
+                self.done_on_copies += u32::from(!task.pending().unwrap().trails.is_empty());
             }
         }
     }
@@ -329,13 +328,7 @@ impl Shuffle {
             self.settle();
         }
         for files in self.scenario.databases.iter().map(|database| &database.os().files) {
-            let left = [
-                files.names.entries().len(),
-                files.lent.len(),
-                files.read_locked.len(),
-                files.names.read_locks().len(),
-            ];
-            assert_eq!(left, [0; 4]);
+            assert!(files.census().iter().all(|&(_, rows)| rows == 0), "{:?}", files.census());
         }
     }
 }

@@ -82,6 +82,7 @@ impl Scheduler {
             lease_id,
             parked: finished.parked,
             inputs: &lease.inputs,
+            trails: &pending.trails,
             reuses: part.reuses,
             dependants: is_done.then(|| pending.dependants().map(|task| task.partition)),
         };

@@ -47,7 +47,7 @@ impl PartMut<'_> {
         let read = self.unfinished(number).and_then(|(_, pending)| self.reads(number, pending).nth(position));
         let is_changed =
             |path: &&str| ops.iter().flat_map(FileOp::paths).any(|changed| changed.as_str() == *path);
-        let contested = read.map(|(path, _)| path).filter(is_changed).map(Name::new);
+        let contested = read.filter(is_changed).map(Name::new);
         let Some(path) = contested.filter(|path| self.is_open() && has_queue_in_reach(txn, path)) else {
             self.file_turns.end(txn, self.job, number);
             return self.repeat_attempt(txn, number, LOST);
@@ -76,7 +76,7 @@ impl FileTurns {
         };
         let guarded = ops.flat_map(FileOp::paths).find(is_guarded)?;
         let (_, pending) = part.unfinished(number)?;
-        part.reads(number, pending).position(|(path, _)| path == guarded.as_str())
+        part.reads(number, pending).position(|path| path == guarded.as_str())
     }
 
     /// A task that has lost during its turn on this path keeps its place.

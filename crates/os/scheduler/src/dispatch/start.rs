@@ -4,19 +4,14 @@ use crate::context::Context;
 use crate::messages::notify;
 use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
 use tablestack_engine::{OrBroken, Txn};
-use tablestack_files::{Input, Inputs, TxnTimestamp, Unapplied};
+use tablestack_files::{Inputs, Starter, Trail, TxnTimestamp, Unapplied};
 use tablestack_protocol::codec;
 use tablestack_protocol::files::FileError;
-use tablestack_protocol::procedures::directories_of_paths;
 use tablestack_protocol::tasks::{Kind, Spec, TaskState, Work};
 use tablestack_protocol::{JobId, PartitionId, Path, SessionId, TaskNumber, WorkerId};
 
 /// How many tasks may be fetching their inputs, however many slots are free.
-const MAX_FETCHING: u64 = 512;
-/// A path is borrowed a directory at a time, and each time its task is planned anew. So fewer tasks fetch if they have more
-/// than so many directories to pass in all, but never fewer than [`MIN_FETCHING`].
-const DIRECTORIES_FETCHED: u64 = 2048;
-const MIN_FETCHING: u64 = 64;
+const MAX_FETCHING: u64 = 4096;
 /// How many of a program's outputs must be seen not to exist before it starts. Its commit checks them all.
 const OUTPUTS_CHECKED: usize = 10_000;
 
@@ -105,6 +100,7 @@ impl Scheduler {
         parked: Option<TxnTimestamp>,
         job: JobId,
         number: TaskNumber,
+        trails: Vec<Trail>,
     ) {
         self.staging = self.staging.saturating_sub(1);
         let is_open = self.is_open(job);
@@ -114,6 +110,7 @@ impl Scheduler {
         part.count_fetch(cx.txn, -1);
         if let Some(pending) = part.tasks.edit(number).pending_mut() {
             pending.has_fetched = true;
+            cx.files.keep_trails(&mut pending.trails, trails);
         }
         if parked.is_none() {
             part.requeue(number);
@@ -132,13 +129,12 @@ impl Scheduler {
     }
 
     /// Whether a job has so many tasks fetching their inputs that no more may begin to. They hold no slots, so without
-    /// this its whole backlog would borrow names at once. The `next` task stands for them all. Jobs that fetch share the
+    /// this its whole backlog would look for names at once. Jobs that fetch share the
     /// bounds equally, and each may have one such task.
-    pub(super) fn fetches_enough(&self, txn: &Txn, job: JobId, next: TaskNumber, limit: u64) -> bool {
+    pub(super) fn fetches_enough(&self, txn: &Txn, job: JobId, _next: TaskNumber, limit: u64) -> bool {
         let Some(part) = self.parts.get(&job) else { return false };
         let fetching = u64::from(part.fetching(txn.ticks())) * u64::from(self.fetching_jobs.max(1));
         fetching >= limit.min(MAX_FETCHING)
-            || fetching >= MIN_FETCHING && fetching * part.directories_to_pass(next) >= DIRECTORIES_FETCHED
     }
 
     pub(super) fn count_fetching_jobs(&mut self, txn: &Txn) {
@@ -174,7 +170,15 @@ impl PartMut<'_> {
         let outputs =
             if is_program && !self.reuses { self.first_outputs(number, &pending.spec) } else { Vec::new() };
         let reads = || self.reads(number, pending);
-        match cx.files.find_inputs(cx.txn, (self.job, number), parked, reads, is_program, &outputs) {
+        let starter = Starter {
+            job: self.job,
+            task: number,
+            parked,
+            trails: &pending.trails,
+            with_times: is_program,
+            outputs: &outputs,
+        };
+        match cx.files.find_inputs(cx.txn, starter, reads, || consumed_paths(&pending.spec)) {
             Ok(inputs) => Some(Found::Inputs(inputs)),
             Err(Unapplied::Parked(_)) => Some(Found::Parked),
             Err(Unapplied::Refused(error)) => {
@@ -197,7 +201,7 @@ impl PartMut<'_> {
         is_reserved: bool,
     ) -> Option<u32> {
         let (_, pending) = self.unfinished(number)?;
-        let reads = self.reads(number, pending).map(|(path, _)| path);
+        let reads = self.reads(number, pending);
         cx.files.expect_outputs(cx.txn, reads, pending.dependants().map(|task| task.partition));
         let messages =
             if pending.spec.in_steps { self.set_aside_for_step(number)? } else { pending.unread() };
@@ -234,13 +238,6 @@ impl Part {
         program.outputs.into_iter().take(OUTPUTS_CHECKED).map(|(_, path)| path).collect()
     }
 
-    /// About how many directories lie on the way to a task's first inputs.
-    fn directories_to_pass(&self, number: TaskNumber) -> u64 {
-        let Some((_, pending)) = self.unfinished(number) else { return 0 };
-        let paths = self.reads(number, pending).map(|(path, _)| path).take(MIN_FETCHING as usize);
-        directories_of_paths(paths) as u64
-    }
-
     /// The lease after a step belongs to the same attempt.
     fn count_attempt(&mut self, number: TaskNumber) {
         let task = self.tasks.edit(number);
@@ -253,16 +250,17 @@ impl Part {
             task.attempts = task.attempts.saturating_add(1);
         }
     }
+}
 
-    /// Keeps what a parked task has learnt of the read at `position`.
-    pub(crate) fn learn_input(&mut self, number: TaskNumber, position: u32, input: Input) -> Option<()> {
-        let (_, pending) = self.unfinished(number)?;
-        let reads = pending.inputs.is_empty().then(|| self.reads(number, pending).count());
-        let pending = self.tasks.edit(number).pending_mut().or_broken("a parked task is not done")?;
-        if let Some(reads) = reads {
-            pending.inputs = vec![Input::Unknown; reads].into();
+/// The paths that a task has declared it will move or delete.
+fn consumed_paths(spec: &Spec) -> Vec<Path> {
+    match Kind::of(&spec.work)
+        .filter(|&kind| kind == Kind::Sim && spec.section.is_none())
+        .map(|_| spec.work.decode())
+    {
+        Some(Ok(Work::Sim { outputs, .. })) => {
+            outputs.renames.into_iter().map(|(from, _)| from).chain(outputs.deletes).collect()
         }
-        *pending.inputs.get_mut(position as usize).or_broken("a task looks up only its own reads")? = input;
-        Some(())
+        _ => Vec::new(),
     }
 }

@@ -4,7 +4,6 @@ use super::part::Part;
 use super::roster::{Chain, Roster};
 use super::task::{Pending, Task};
 use std::iter;
-use tablestack_files::Input;
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::tasks::{TaskReport, TaskState};
 use tablestack_protocol::{Name, TaskNumber, Time, WorkerId};
@@ -62,15 +61,10 @@ impl Part {
         started.chain(taken.filter_map(row))
     }
 
-    /// A task's reads, each with what it knows of that file.
-    pub fn reads<'a>(
-        &'a self,
-        number: TaskNumber,
-        pending: &'a Pending,
-    ) -> impl Iterator<Item = (&'a str, &'a Input)> {
+    /// The paths that a task reads.
+    pub fn reads<'a>(&'a self, number: TaskNumber, pending: &'a Pending) -> impl Iterator<Item = &'a str> {
         let sections = pending.spec.section.into_iter().flat_map(move |_| self.sections.of(number));
-        let paths = pending.spec.reads.iter().chain(sections.flat_map(|section| section.reads.iter()));
-        paths.zip(pending.inputs.iter().chain(iter::repeat(&Input::Unknown)))
+        pending.spec.reads.iter().chain(sections.flat_map(|section| section.reads.iter()))
     }
 
     pub fn report(&self, number: TaskNumber, task: &Task) -> TaskReport {

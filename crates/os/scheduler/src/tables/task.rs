@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tablestack_engine::System;
-use tablestack_files::Input;
+use tablestack_files::Trail;
 use tablestack_protocol::exchange::{Probation, Worked};
 use tablestack_protocol::growing::NamedTask;
 use tablestack_protocol::limits::{MAX_LOSSES, POISON_LOSSES};
@@ -79,8 +79,9 @@ pub struct Pending {
     /// The open bag, with the messages that arrived last.
     #[column(secret)]
     pub(crate) bag: Bag,
-    /// What it has learnt of its reads by looking them up. Empty until then.
-    pub inputs: Box<[Input]>,
+    /// What its walks have seen of the paths that it reads.
+    #[serde(with = "Since::<12>")]
+    pub trails: Box<[Trail]>,
     /// Whether it has waited for the names of its inputs before.
     pub has_fetched: bool,
     /// The fields that few tasks need: those for steps, failures and withdrawal.

@@ -209,7 +209,7 @@ impl Part {
     fn declared_reads(&self, number: TaskNumber) -> Vec<Read> {
         let task = self.tasks.get(number).filter(|task| task.is_defined());
         let Some(pending) = task.and_then(|task| task.pending()) else { return Vec::new() };
-        let mut reads = Vec::from_iter(self.reads(number, pending).map(|(path, _)| (false, path.into())));
+        let mut reads = Vec::from_iter(self.reads(number, pending).map(|path| (false, path.into())));
         let work = match pending.spec.section {
             None => pending.spec.work.decode(),
             Some(_) => {

@@ -26,7 +26,7 @@ view! {
         task: Text = row.task_id()?,
         /// How many of its lock requests still wait.
         missing: Integer = row.parked.missing,
-        /// How many of a task's inputs are being looked up at their homes, which takes no lock request.
+        /// How many of a task's paths are being walked at their homes, which takes no lock request.
         looking: Integer = row.parked.looking,
         /// How many names a commit has asked their homes to prepare, which takes none either.
         preparing: Integer = row.parked.intents.len() as u32,

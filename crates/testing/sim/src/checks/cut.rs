@@ -8,7 +8,7 @@ use crate::sim::os;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tablestack_engine::Database;
-use tablestack_files::{FileMessage, Files, Input, Key};
+use tablestack_files::{FileMessage, Files, Key};
 use tablestack_mail::MailMessage;
 use tablestack_protocol::files::Node;
 use tablestack_protocol::resources::Amounts;
@@ -23,7 +23,7 @@ pub fn check_cut(cut: &Cut) {
     check_amounts(&cut.snapshots);
     check_mail(cut);
     check_loans(&cut.snapshots, &in_flight);
-    check_copies(&cut.snapshots);
+    check_trails(&cut.snapshots, &in_flight);
     check_tree(&cut.snapshots, &in_flight);
 }
 
@@ -120,34 +120,34 @@ fn check_loans(snapshots: &[Arc<Database>], in_flight: &[InFlight<FileMessage>])
     }
 }
 
-/// A directory's read lock is known at its home. The home has every file that was copied under the lock, until the
-/// directory is purged.
-fn check_copies(snapshots: &[Arc<Database>]) {
+/// Each name for which a trail still holds is at its home, which knows of the reader, until its directory is purged.
+fn check_trails(snapshots: &[Arc<Database>], in_flight: &[InFlight<FileMessage>]) {
     let files_of = |partition: PartitionId| &os(&snapshots[usize::from(partition.0)]).files;
+    // A loan follows each of these, so nobody can have changed the name yet.
+    let revoked = BTreeSet::from_iter(in_flight.iter().filter_map(|it| match it.message {
+        FileMessage::Revoke(inode) => Some((it.to, inode)),
+        _ => None,
+    }));
     for snapshot in snapshots {
-        let live = os(snapshot)
-            .files
-            .names
-            .read_locks()
-            .iter()
-            .filter(|((directory, _), _)| lives(snapshots, *directory));
-        let mut directories = BTreeMap::new();
-        for &((directory, home), read_lock) in live {
-            let read_locked = files_of(home).read_locked.get(&directory);
-            let is_known =
-                read_locked.is_some_and(|read_locked| read_locked.readers.contains(&snapshot.here()));
-            ensure!(SNAPSHOT, is_known, "partition {home} does not know of a read lock on {directory}");
-            directories.insert(read_lock.serial, directory);
-        }
-        for part in os(snapshot).scheduler.parts.values() {
-            let tasks = part.tasks.iter_from(0).filter_map(|(number, task)| Some((number, task.pending()?)));
-            for (path, input) in tasks.flat_map(|(number, pending)| part.reads(number, pending)) {
-                let Input::Copied(copy) = input else { continue };
-                let Some(&directory) = directories.get(&copy.read_lock) else { continue };
-                let key = Key { directory, name: path.rsplit('/').next().unwrap_or_default().into() };
-                let inode = files_of(copy.home).names.entries().get(&key).map(|node| node.inode);
-                ensure!(SNAPSHOT, inode == Some(copy.inode), "{path} has changed under its read lock");
-                count("check: copies of names");
+        let (here, os) = (snapshot.here(), os(snapshot));
+        let tasks = os.scheduler.parts.values().flat_map(|part| part.tasks.iter_from(0));
+        let of_tasks = tasks.filter_map(|(_, task)| task.pending()).flat_map(|pending| &pending.trails);
+        for trail in of_tasks.chain(os.files.parked.iter().flat_map(|(_, parked)| &parked.trails)) {
+            for step in trail.steps().filter(|step| lives(snapshots, step.directory)) {
+                let holds = |&inode: &Inode| {
+                    os.files.names.still_holds(inode, trail.serial) && !revoked.contains(&(here, inode))
+                };
+                let Some(inode) = step.inode.filter(holds) else { continue };
+                let key = Key { directory: step.directory, name: step.name.into() };
+                let home = files_of(files_of(key.directory.maker()).home(&key));
+                let found = home.names.entries().get(&key).map(|node| node.inode);
+                ensure!(SNAPSHOT, found == Some(inode), "{key:?} has changed under a trail");
+                ensure!(
+                    SNAPSHOT,
+                    home.readers.of(inode).any(|it| it == here),
+                    "{key:?} has an unknown reader"
+                );
+                count("check: names on trails");
             }
         }
     }

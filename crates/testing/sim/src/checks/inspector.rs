@@ -60,8 +60,8 @@ fn describe(message: RawMessage) -> Option<&'static str> {
         return Some("stream: a task was doomed");
     }
     Some(match message.decode()? {
-        FileMessage::LookUp(..) => "stream: a name was looked up",
-        FileMessage::RecallReadLock(..) => "stream: a read lock was recalled",
+        FileMessage::Walk(..) => "stream: a path was walked",
+        FileMessage::Revoke(..) => "stream: a reader bit was revoked",
         FileMessage::Borrow(..) => "stream: a name was asked for",
         FileMessage::Prepared { .. } => "stream: an intent was granted",
         FileMessage::Denied(..) => "stream: an intent was denied",

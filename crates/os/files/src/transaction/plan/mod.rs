@@ -3,16 +3,21 @@
 mod mounts;
 mod paths;
 mod seals;
+mod trails;
 
 use super::changes::Changes;
 use super::parked::{MISSES_AT_ONCE, Missing};
-use crate::tables::{Files, Input, Intent, Key, Need, PathCache, TxnTimestamp};
+use crate::tables::{Files, Intent, Key, Need, PathCache, Trail, TxnTimestamp};
 use std::collections::BTreeSet;
 use tablestack_engine::System;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{Appends, FileError, FileOp, Mark, Node, Revision, VersionId};
 use tablestack_protocol::unix::Unix;
 use tablestack_protocol::{Inode, JobId, Path, TaskRef, Time};
+use trails::Trails;
+
+/// After so many rounds of walks, a transaction borrows what it still misses.
+const MAX_ROUNDS: u8 = 4;
 
 /// Why a transaction cannot take effect now.
 pub(crate) enum Stop {
@@ -53,6 +58,10 @@ pub(crate) struct Plan<'a, 'p> {
     writer: Option<(JobId, TaskRef)>,
     /// The names that were prepared for this transaction.
     intents: &'a [Intent],
+    trails: Trails<'a>,
+    may_walk: bool,
+    /// Whether the present step reads a task's input.
+    is_reading: bool,
     changes: Changes,
     missing: Missing,
     /// How many steps the plan has been given, and how many of the first it skips because it is looking ahead.
@@ -91,6 +100,9 @@ impl<'a, 'p> Plan<'a, 'p> {
                 ..Changes::default()
             },
             intents: &[],
+            trails: Trails::default(),
+            may_walk: false,
+            is_reading: false,
             steps: 0,
             left_out: 0,
             files,
@@ -116,11 +128,15 @@ impl<'a, 'p> Plan<'a, 'p> {
     pub(super) fn run(
         mut self,
         timestamp: Option<TxnTimestamp>,
+        trails: Option<&'a [Trail]>,
         mut give: impl FnMut(&mut Plan<'a, 'p>),
     ) -> Result<Changes, Stop> {
+        (self.may_walk, self.trails.lists[0]) = (trails.is_some(), trails.unwrap_or_default());
         if let Some(parked) = timestamp.and_then(|timestamp| self.files.parked.get(&timestamp)) {
             self.left_out = parked.unseen_from;
             self.intents = &parked.intents;
+            self.trails.lists[1] = &parked.trails;
+            self.may_walk &= parked.rounds < MAX_ROUNDS;
             self.changes.prepared_for = timestamp.filter(|_| !parked.intents.is_empty());
         }
         if self.left_out > 0 {
@@ -128,7 +144,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             if self.missing.count() > 0 {
                 return Err(Stop::Missing(Missing { is_ahead: true, ..self.missing }));
             }
-            self = Plan::new(self.files, self.path_cache, self.system, self.writer);
+            let anew = Plan::new(self.files, self.path_cache, self.system, self.writer);
+            self = Plan { trails: self.trails, may_walk: self.may_walk, ..anew };
         }
         give(&mut self);
         match self.refusal {
@@ -144,33 +161,37 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     /// Reads the file at `path`, which is a task's input. A task's inputs must be the plan's first steps. If this
-    /// returns `None`, [`run`](Plan::run) says why. The file's time is returned too, unless a copy was read.
-    pub fn read(&mut self, path: &'p str, known: &Input) -> Option<(Inode, Content, Option<Time>)> {
-        self.step(|plan| {
-            let key = plan.locate(path, Need::Read)?;
-            let found = match known {
-                Input::Copied(copy) if plan.files.is_good(copy, key.directory) => {
-                    plan.changes.read_set.rely_on(&Key::first_in(key.directory), u64::MAX);
-                    return Ok((copy.inode, copy.content.clone(), None));
-                }
-                Input::Unknown => plan.get_at_hand(&key, Need::Read).inspect_err(|_| {
-                    plan.missing.inputs.push((key.clone(), plan.steps as u32 - 1));
-                })?,
-                _ => plan.get(&key, Need::Read)?,
-            };
+    /// returns `None`, [`run`](Plan::run) says why. The file's time is returned too.
+    pub fn read(&mut self, path: &'p str) -> Option<(Inode, Content, Time)> {
+        self.is_reading = true;
+        let file = self.step(|plan| {
+            let key = plan.locate(path, (Need::Read, Need::Read))?;
+            if let Some((inode, step)) = plan.follow_trail(key.directory, &key.name)
+                && let Some((content, time)) = step.file
+            {
+                plan.changes.read_set.rely_on_walk(inode, step.serial);
+                return Ok((inode, content.clone(), *time));
+            }
+            let found = plan.get_at_hand(&key, Need::Read).inspect_err(|_| {
+                plan.miss_way(key.clone(), path, path.len() - key.name.len(), (Need::Read, Need::Read))
+            })?;
             let found = found.ok_or_else(|| FileError::NotFound(path.into()))?;
             plan.changes.read_set.rely_on(&key, found.fresh_until);
             let Node { inode, created_at, .. } = found.node;
-            Ok((inode, found.node.into_bytes(path)?, Some(created_at)))
-        })
+            Ok((inode, found.node.into_bytes(path)?, created_at))
+        });
+        self.is_reading = false;
+        file
     }
 
     /// Refuses the plan if no new file could be made at `path`. It changes nothing.
     pub fn require_vacant(&mut self, path: &'p str) {
-        self.step(|plan| match plan.locate(path, Need::Read).and_then(|key| plan.get(&key, Need::Create)) {
-            Ok(Some(_)) => Err(FileError::Exists(path.into()).into()),
-            Ok(None) | Err(Halt::Refused(FileError::NotFound(_))) => Ok(()),
-            Err(halt) => Err(halt),
+        self.step(|plan| {
+            match plan.locate(path, (Need::Read, Need::Create)).and_then(|key| plan.get(&key, Need::Create)) {
+                Ok(Some(_)) => Err(FileError::Exists(path.into()).into()),
+                Ok(None) | Err(Halt::Refused(FileError::NotFound(_))) => Ok(()),
+                Err(halt) => Err(halt),
+            }
         });
     }
 
@@ -258,7 +279,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         if *path == Path::root() {
             return if existing_ok { Ok(()) } else { Err(exists()) };
         }
-        let key = self.locate(path.as_str(), Need::Create)?;
+        let key = self.locate(path.as_str(), (Need::Create, Need::Create))?;
         if !existing_ok && self.has_stale(&key, true)? {
             self.delete(path, true)?;
         }
@@ -408,7 +429,8 @@ impl<'a, 'p> Plan<'a, 'p> {
         is_file: bool,
         replace: bool,
     ) -> Result<(Key, Option<Heritage>), Halt> {
-        let key = self.locate(path.as_str(), Need::Create)?;
+        let last = if replace { Need::Write } else { Need::Create };
+        let key = self.locate(path.as_str(), (Need::Create, last))?;
         let replace = is_file && (replace || self.has_stale(&key, false)?);
         match self.get_last(&key, if replace { Need::Write } else { Need::Create })?.map(|found| found.node) {
             None if self.in_directory.is_some() => Err(FileError::NotFound(path.to_string()).into()),

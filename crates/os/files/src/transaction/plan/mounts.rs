@@ -38,7 +38,7 @@ impl<'p> Plan<'_, 'p> {
         let extended = node.content.as_ref().and_then(|head| self.system.plan_extension(head, tail));
         let (content, extension) = extended.ok_or_else(|| FileError::NotExtensible(path.to_string()))?;
         // Like any write, this ends the watches on the way to the file.
-        self.locate(path.as_str(), Need::Create)?;
+        self.locate(path.as_str(), (Need::Create, Need::Write))?;
         self.changes.extensions.push(extension);
         self.add_version(key, content, Heritage::of(&node));
         Ok(())

@@ -1,4 +1,4 @@
-//! How a plan finds names: among its own changes first, and then in the rows at hand.
+//! How a plan finds names: among its own changes first, and then in the rows at hand. A task also has [trails](super::trails).
 //!
 //! A path is resolved a name at a time, from the nearest directory that is in the path cache.
 
@@ -10,26 +10,32 @@ use tablestack_protocol::{Inode, Name, path};
 
 impl<'p> Plan<'_, 'p> {
     pub(super) fn existing(&mut self, path: &'p str, need: Need) -> Result<(Key, Found), Halt> {
-        let key = self.locate(path, Need::Read)?;
+        let key = self.locate(path, (Need::Read, need))?;
         let node = self.get_last(&key, need)?.ok_or_else(|| FileError::NotFound(path.into()))?;
         Ok((key, node))
     }
 
-    /// The key of `path`. With [`Need::Create`], parents that are missing are made, and their watches end.
-    pub(super) fn locate(&mut self, path: &'p str, parents: Need) -> Result<Key, Halt> {
+    /// The key of `path`. `needs` is what the step needs of the parents, and what it will need of the last name.
+    /// With [`Need::Create`], parents that are missing are made, and their watches end.
+    pub(super) fn locate(&mut self, path: &'p str, needs @ (parents, _): (Need, Need)) -> Result<Key, Halt> {
         let (parent, name) = path::split(path).ok_or(FileError::Root)?;
         if let Some(directory) = self.in_directory {
             return Ok(Key { directory, name: Name::new(name) });
         }
         if self.last_directory.0 != parent || self.has_passed_watch && parents == Need::Create {
-            self.last_directory = (parent, self.resolve(parent, path, parents)?);
+            self.last_directory = (parent, self.resolve(parent, path, needs)?);
         }
         Ok(Key { directory: self.last_directory.1, name: Name::new(name) })
     }
 
     /// Finds `directory`, which is on the way to `path`, and relies on the names that lead to it. It starts from the
     /// nearest ancestor in the path cache.
-    fn resolve(&mut self, directory: &str, path: &str, parents: Need) -> Result<Inode, Halt> {
+    fn resolve(
+        &mut self,
+        directory: &str,
+        path: &str,
+        needs @ (parents, _): (Need, Need),
+    ) -> Result<Inode, Halt> {
         let (mut inode, mut read_set, mut end) = (Inode::ROOT, self.path_cache.read_set(), 0);
         let ancestors = path::ancestors(directory);
         for ancestor in ancestors.take_while(|ancestor| !ancestor.is_empty() && !self.avoids_path_cache) {
@@ -45,9 +51,17 @@ impl<'p> Plan<'_, 'p> {
         }
         for part in directory[end..].split('/').skip(1) {
             end += 1 + part.len();
+            // A trail comes before a loan, or a loan that arrived after the start would count as used only where the read set is lost.
+            if let Some((next, step)) = self.follow_trail(inode, part).filter(|(_, step)| step.file.is_none())
+            {
+                read_set.rely_on_walk(next, step.serial);
+                inode = next;
+                continue;
+            }
             let key = Key { directory: inode, name: Name::new(part) };
             let so_far = directory.get(..end).unwrap_or(directory);
-            let found = self.get(&key, parents)?;
+            let found = self.get_at_hand(&key, parents);
+            let found = found.inspect_err(|_| self.miss_way(key.clone(), path, end - part.len(), needs))?;
             read_set.rely_on(&key, found.as_ref().map_or(0, |found| found.fresh_until));
             inode = match found {
                 Some(Found { node, .. }) if node.watch().is_some() => {
@@ -89,11 +103,7 @@ impl<'p> Plan<'_, 'p> {
     }
 
     pub(super) fn get(&mut self, key: &Key, need: Need) -> Result<Option<Found>, Halt> {
-        self.get_at_hand(key, need).inspect_err(|_| {
-            if self.missing.rows.last().is_none_or(|last| (&last.0, last.1) != (key, need)) {
-                self.missing.rows.push((key.clone(), need));
-            }
-        })
+        self.get_at_hand(key, need).inspect_err(|_| self.missing.add_row(key, need))
     }
 
     pub(super) fn get_at_hand(&mut self, key: &Key, need: Need) -> Result<Option<Found>, Halt> {

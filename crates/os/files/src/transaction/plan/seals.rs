@@ -27,7 +27,7 @@ impl<'p> Plan<'_, 'p> {
 
     /// The task must have made the node at `path`, or have reused and sealed it, in this transaction.
     pub(super) fn declare_temporary(&mut self, path: &'p Path) -> Result<(), Halt> {
-        let key = self.locate(path.as_str(), Need::Read)?;
+        let key = self.locate(path.as_str(), (Need::Read, Need::Read))?;
         let is_own = |node: &&Node| node.writer() == self.writer || node.sealed().is_some();
         let node = self.changes.rows.get(&key).and_then(Option::as_ref).filter(is_own);
         let mut node = node.ok_or_else(|| FileError::NotAnOutput(path.to_string()))?.clone();

@@ -33,6 +33,7 @@ pub struct Files {
     pub lent: Tree<Key, Lent>,
     /// The directories on which other partitions hold read locks, and those whose read locks were recalled.
     #[table]
+    #[dropped]
     pub read_locked: Tree<Inode, Readers>,
     /// The transactions that wait for names.
     #[table]
@@ -95,6 +96,7 @@ pub struct Files {
     /// How often a transaction has had to wait for names.
     pub(crate) transactions_parked: u64,
     /// The serial number of the partition's latest read lock.
+    #[dropped]
     pub(crate) read_locks_received: u64,
     /// Hashes of the names that were looked up lately.
     pub(crate) looked_up: Recent,

@@ -23,6 +23,7 @@ pub struct Names {
     loans: Tree<Key, Loan>,
     /// The read locks that the partition holds on directories elsewhere.
     #[table]
+    #[dropped]
     read_locks: Tree<(Inode, PartitionId), ReadLock>,
     /// The names of directories at the top that the partition has from their makers, while their home seems down.
     #[table]

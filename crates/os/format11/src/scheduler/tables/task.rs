@@ -72,6 +72,7 @@ pub struct Pending {
     /// The open bag, with the messages that arrived last.
     pub(crate) bag: Bag,
     /// What it has learnt of its reads by looking them up. Empty until then.
+    #[serde(serialize_with = "tablestack_wire::format::dropped")]
     pub inputs: Box<[Input]>,
     /// Whether it has waited for the names of its inputs before.
     pub has_fetched: bool,
