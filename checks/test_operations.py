@@ -91,7 +91,7 @@ def test_new_work_keeps_off_a_partition_without_a_majority(outage):
     assert len(reachable) >= 2
     for path in reachable:
         outage.run("fs", "stat", path)
-        outage.run("fs", "put", "-", f"{path}-neighbour", input="a new name under a read lock")
+        outage.run("fs", "put", "-", f"{path}-neighbour", input="a new name beside an input")
 
 
 @pytest.mark.parametrize("workers", ["stopped", "running"])

@@ -1,6 +1,6 @@
 # A task reads a foreign file by a copy, under a seal
 
-> Since then, the only reader of a file in a directory whose seal was broken [borrows it exclusively](intents.md).
+> Since then, the only reader of a file in a directory whose seal was broken [borrows it exclusively](intents.md). Later, [walks](walks.md) replaced all of this.
 
 **Problem.** [Five shapes](other-shapes.md) ran at 38 to 49% of the night's rate. In each, nearly every name is used on another partition than its home, and each
 use cost [a loan](borrowing-names.md): three records, a row on each side for two seconds, a claim, and about fifty lookups. In the kernel's
