@@ -53,6 +53,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Lending ahead](lending-ahead.md) | A new file's name travels with the news of it: from 98 and 86 ms at p99 to 66 and 31 | rivals |
 | [Directories ahead](directories-ahead.md) | So do the directories above it: one hop instead of up to five, which halves the p99 on separate machines | rivals |
 | [Copies and seals](copies-and-seals.md) | Inputs are copied under one promise for their directory. With placement, half the work in the worst shapes | rivals |
+| [Walks](walks.md) | A task sends its path to the homes, which note a bit for its partition. It returns nothing | spiked rivals; counted in the kernel |
 | [Intents](intents.md) | A commit prepares its foreign names at their homes, and borrows only what is contested | rivals |
 | [Turns on a file](file-turns.md) | Tasks that lose a race to replace one file queue for it, so each needs two or three attempts | reasoning |
 | [Very large transactions](large-transactions.md) | They borrow in stretches. Their commit is still one piece | measured |

@@ -9,7 +9,6 @@
 #![allow(clippy::disallowed_methods, reason = "a benchmark reads the clock")]
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 use tablestack_engine::streams::{Messages, RawMessage};
 use tablestack_engine::{Database, Header};
@@ -267,6 +266,8 @@ impl Cluster {
             Work::Collect { outputs } => (0, outputs),
             Work::Exec(_) | Work::Python { .. } => unreachable!("no shape has programs"),
         };
+        let ends = self.reports.entry(self.round + 1 + sleep_ms / ROUND_MS).or_default();
+        let reports = ends.entry((partition, session)).or_default();
         let mut report = Report {
             lease_id: assignment.lease_id,
             part: 0,
@@ -277,10 +278,10 @@ impl Cluster {
         if matches!(&assignment.particulars, Particulars::Step(step) if !step.last) {
             report.outcome = Some(Outcome::Stepped { state: vec![0; 32].into() });
         } else {
-            // No two values of a call may overlap.
-            static VALUES: AtomicU16 = AtomicU16::new(0);
-            let offset = || u32::from(VALUES.fetch_add(1, Ordering::Relaxed)) << 16;
-            let content =
+            // The values of a call must not overlap, and must come in order.
+            let mut values = reports.iter().map(|earlier| earlier.effects.files.len() as u32).sum::<u32>()..;
+            let mut offset = || values.next().unwrap_or(0) << 16;
+            let mut content =
                 |size| NewContent::InBlob { offset: offset(), len: size as u32, checksum: u32::MAX };
             let Effects { files, sends, .. } = &mut report.effects;
             files.extend(outputs.writes.into_iter().map(|(path, size)| FileOp::Write {
@@ -301,7 +302,6 @@ impl Cluster {
             sends.extend(assignment.receivers.into_iter().zip(outputs.sends).map(send));
             report.outcome = Some(Outcome::Done { result: [0; 32] });
         }
-        let ends = self.reports.entry(self.round + 1 + sleep_ms / ROUND_MS).or_default();
-        ends.entry((partition, session)).or_default().push(report);
+        reports.push(report);
     }
 }
