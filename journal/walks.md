@@ -24,9 +24,12 @@ The spikes ignore expiry, outages and races. **Only reader bits were made right*
 
 | | simulated seconds: before | after | partition messages a task: before | after |
 | --- | --- | --- | --- | --- |
+| `night` | | 2.4 | 0.8 | 1.0 |
+| `telemetry` | 8.6 | 1.2 | 35 | 17.2 |
 | `studio` | 7.6 | 3.1 | 17 | 13.9 |
 | `monorepo` | | 2.0 | | 18.7 |
 | `checkpoints` | | 2.6 | | 12.4 |
+| `object-store` | | 3.2 | | 16.7 |
 | `foreign-reads` | | 2.4 | | 8.7 |
 
 **Not measured:** the finished design on real stores, and each of its parts alone. **Not built:** gathering a worker's fetches, one message for each home, and planning a start only once.

@@ -10,8 +10,8 @@ mod waiting;
 
 pub(crate) use key::take_distinct;
 pub use key::{Demand, Key, Need, TxnTimestamp, in_directory};
-pub use loans::{Held, HeldUp, Lent, Loan, LoanState, SecondHand};
 pub(crate) use loans::Walked;
+pub use loans::{Held, HeldUp, Lent, Loan, LoanState, SecondHand};
 pub use names::Names;
 pub(crate) use path_cache::{PathCache, ReadSet};
 pub(crate) use trails::{Generation, TRAIL_NAMES};
