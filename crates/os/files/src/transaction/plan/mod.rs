@@ -7,14 +7,14 @@ mod trails;
 
 use super::changes::Changes;
 use super::parked::{MISSES_AT_ONCE, Missing};
-use crate::tables::{Files, Intent, Key, Need, PathCache, Trail, TxnTimestamp};
+use crate::tables::{Files, Intent, Key, Need, PathCache, Step, Trail, TxnTimestamp};
+use hashbrown::HashTable;
 use std::collections::BTreeSet;
 use tablestack_engine::System;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{Appends, FileError, FileOp, Mark, Node, Revision, VersionId};
 use tablestack_protocol::unix::Unix;
 use tablestack_protocol::{Inode, JobId, Path, TaskRef, Time};
-use trails::Trails;
 
 /// After so many rounds of walks, a transaction borrows what it still misses.
 const MAX_ROUNDS: u8 = 4;
@@ -36,6 +36,14 @@ struct Found {
 struct Heritage {
     first: Inode,
     unix: Option<Box<Unix>>,
+}
+
+/// The trails that a plan may use: those in its task's row, and those that came while it was parked.
+#[derive(Default)]
+struct Trails<'a> {
+    lists: [&'a [Trail]; 2],
+    /// The latest step to each name. It is filled when it is first needed.
+    steps: Option<HashTable<Step<'a>>>,
 }
 
 /// Why one step stopped.

@@ -8,14 +8,6 @@ use hashbrown::HashTable;
 use tablestack_protocol::{Inode, path};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// The trails that a plan may use: those in its task's row, and those that came while it was parked.
-#[derive(Default)]
-pub(super) struct Trails<'a> {
-    pub lists: [&'a [Trail]; 2],
-    /// The latest step to each name. It is filled when it is first needed.
-    steps: Option<HashTable<Step<'a>>>,
-}
-
 fn hash(step: &Step) -> u64 {
     xxh3_64_with_seed(step.name.as_bytes(), step.directory.0)
 }
