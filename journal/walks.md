@@ -32,6 +32,17 @@ The spikes ignore expiry, outages and races. **Only reader bits were made right*
 | `object-store` | | 3.2 | | 16.7 |
 | `foreign-reads` | | 2.4 | | 8.7 |
 
-**Not measured:** the finished design on real stores, and each of its parts alone. **Not built:** gathering a worker's fetches, one message for each home, and planning a start only once.
+**Measured** once on three stores, side by side: `tablestack bench --job FILE --workers 300`, with 60,000 tasks. These were development builds, at a load of 110 to 230, so the figures are rough. Every run was verified.
+
+| | tasks a second: before | after | store µs a task: before | after |
+| --- | --- | --- | --- | --- |
+| `monorepo` | 1,554 | 3,137 | 2,273 | 929 |
+| `telemetry` | 6,081 | 9,185 | 1,042 | 729 |
+| `studio` | 7,928 | 9,349 | 500 | 374 |
+| `foreign-reads` | 8,178 | 8,353 | 551 | 463 |
+
+The target was three times the rate, and no job reached it.
+
+**Not measured:** release builds, separate machines, and each part of the design alone. **Not built:** gathering a worker's fetches, one message for each home, and planning a start only once.
 
 **What failed.** In the first draft, two of the four places that send a name did not revoke the receiver's bit, and a task committed on a replaced file. The kernel's tests caught that at once.
