@@ -100,6 +100,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Files' bytes](bytes-to-disk.md) | Written once when the disk is busy, and twice when it has time | rivals |
 | [Checkpoints](checkpoints.md) | Only changed pages are written | reasoning |
 | [One log for a store](one-log.md) | One writer, one log and one file of blobs: a third of the writers' CPU, and fewer bytes | rivals |
+| [Sixteen stores again](sixteen-stores-again.md) | The beat and the single log save an eighth of the CPU there, and gain no clear rate | measured |
 | [Spare log files](spare-log-files.md) | A busy log writes over its old files: 5 to 23% faster, on a noisy host | rivals |
 | [Uploads](upload-throttle.md) | A worker sends only what the stores take: from 187 to 263 MB/s | measured |
 | [Bytes across many stores](bytes-across-stores.md) | One connection to a follower was the limit. From 185 to 290 MB/s a store | rivals |
