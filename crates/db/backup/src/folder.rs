@@ -95,6 +95,13 @@ impl Index {
     }
 }
 
+/// What the folder has of one partition as a backup begins.
+pub struct Earlier {
+    pub index: Index,
+    /// The packs that are at least half used. What is live in the others is written anew, which frees them.
+    pub dense: BTreeSet<u32>,
+}
+
 /// It is locked for as long as this lives.
 pub struct Folder {
     path: PathBuf,
@@ -153,22 +160,17 @@ impl Folder {
     }
 
     /// What a new backup need not copy again. It comes from the newest index, even if that one's backup never finished.
-    ///
-    /// Packs that are less than half used are left out. What is live in them is copied anew, which frees them.
-    pub fn reusable(&self, partition: PartitionId, cluster: u64) -> Result<Index> {
+    pub fn reusable(&self, partition: PartitionId, cluster: u64) -> Result<Earlier> {
         let folder = self.of(partition);
         let files = packs::numbered(&folder)?.into_iter().rev().map(|(_, path)| path);
         let indexes = files.filter(|path| path.extension().is_some_and(|kind| kind == INDEX));
         let mut indexes = indexes.filter_map(|path| Some(read::<Index>(&path).ok()?.0));
-        let mut index = indexes.find(|index| index.cluster == cluster).unwrap_or_default();
+        let index = indexes.find(|index| index.cluster == cluster).unwrap_or_default();
         let mut dense = index.used_bytes();
         dense.retain(|&pack, used| {
             packs::file(&folder, pack, PACK).metadata().is_ok_and(|file| *used >= file.len() / 2)
         });
-        index.pages.retain(|page| dense.contains_key(&page.location.pack));
-        index.blobs.retain(|blob| dense.contains_key(&blob.location.pack));
-        index.blocks.retain(|block| dense.contains_key(&block.location.pack));
-        Ok(index)
+        Ok(Earlier { index, dense: dense.into_keys().collect() })
     }
 
     /// Deletes a partition's packs and indexes, but for those with these numbers.

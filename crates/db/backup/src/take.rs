@@ -2,7 +2,7 @@
 
 use crate::context::{Cluster, Progress, in_parallel};
 use crate::error::{At, Error, Result};
-use crate::folder::{Contents, Folder, Index, Manifest, Part, cluster_of};
+use crate::folder::{Contents, Earlier, Folder, Index, Manifest, Part, cluster_of};
 use crate::packs::{PackWriter, Value};
 use crate::pins::Pins;
 use crate::rows::{Copier, Snapshot};
@@ -73,7 +73,9 @@ fn prepare(cluster: &Cluster, folder: &Folder, path: &Path, rereads: bool) -> Re
         private::create_folder(&own).at(&own)?;
         // No new file may take the number of one that the manifest names, even if that one has gone missing.
         let packs = PackWriter::new(&own, earlier.get(&partition).map_or(0, |part| part.index))?;
-        Ok(Copier::new(partition, &own, packs, &folder.reusable(partition, cluster_of(&map))?.pages, rereads))
+        let Earlier { mut index, dense } = folder.reusable(partition, cluster_of(&map))?;
+        index.pages.retain(|page| dense.contains(&page.location.pack));
+        Ok(Copier::new(partition, &own, packs, &index.pages, rereads))
     })
 }
 

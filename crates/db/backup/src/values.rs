@@ -2,12 +2,13 @@
 
 use crate::context::{Cluster, Progress};
 use crate::error::{At, Result};
-use crate::folder::Index;
+use crate::folder::{Earlier, Index};
 use crate::packs::{PackReader, Value};
 use crate::pins::Pins;
 use crate::rows::{Copier, Lists};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_driver::task::Owned;
 use tablestack_driver::{Driver, Error};
@@ -37,11 +38,11 @@ pub struct Values<'a> {
 
 impl Values<'_> {
     /// Returns an index that lacks only the pages.
-    pub fn copy(&mut self, lists: Lists, earlier: &Index) -> Result<Index> {
+    pub fn copy(&mut self, lists: Lists, earlier: &Earlier) -> Result<Index> {
         let (mut index, folder) = (Index::default(), self.copier.folder.clone());
         for frame in lists.read().at(&folder)? {
             match frame.at(&folder)? {
-                Saved::Blobs(extents) => self.copy_blobs(extents, &earlier.blobs, &mut index.blobs)?,
+                Saved::Blobs(extents) => self.copy_blobs(extents, earlier, &mut index.blobs)?,
                 Saved::Blocks(places) => self.copy_blocks(places, earlier, &mut index)?,
                 _ => {}
             }
@@ -51,14 +52,14 @@ impl Values<'_> {
         Ok(index)
     }
 
-    fn copy_blobs(
-        &mut self,
-        mut extents: Vec<Extent>,
-        earlier: &[Value],
-        into: &mut Vec<Value>,
-    ) -> Result<()> {
-        let mut packs = PackReader::new(&self.copier.folder);
-        extents.retain(|&extent| !self.reuse(extent, earlier, &mut packs, into));
+    fn copy_blobs(&mut self, named: Vec<Extent>, earlier: &Earlier, into: &mut Vec<Value>) -> Result<()> {
+        let (mut packs, mut extents) = (PackReader::new(&self.copier.folder), Vec::new());
+        for extent in named {
+            match self.reuse(extent, &earlier.index.blobs, &earlier.dense, &mut packs)? {
+                Some(value) => into.push(value),
+                None => extents.push(extent),
+            }
+        }
         let mut bytes = 0;
         let batches = extents.split_inclusive(|extent| {
             bytes += extent.len as usize;
@@ -68,34 +69,45 @@ impl Values<'_> {
         self.keep(batches.map(|batch| fetch(driver.clone(), partition, batch.into())), FETCHES_AT_ONCE, into)
     }
 
-    fn copy_blocks(&mut self, places: Vec<Place>, earlier: &Index, into: &mut Index) -> Result<()> {
+    fn copy_blocks(&mut self, places: Vec<Place>, earlier: &Earlier, into: &mut Index) -> Result<()> {
         let (mut packs, mut reads) = (PackReader::new(&self.copier.folder), Vec::new());
         for blocks in places.chunk_by(|one, next| one.volume == next.volume) {
             let (volume, reader) = (blocks[0].volume, Arc::new(VolumeReader::new(self.cluster)));
             into.locks.insert(volume.serial, volume.lock);
-            let is_known = earlier.locks.get(&volume.serial) == Some(&volume.lock);
+            let is_known = earlier.index.locks.get(&volume.serial) == Some(&volume.lock);
+            let known = if is_known { &earlier.index.blocks[..] } else { &[] };
             for &place in blocks {
                 let (extent, reader) = (Extent::from(place), reader.clone());
-                if !(is_known && self.reuse(extent, &earlier.blocks, &mut packs, &mut into.blocks)) {
-                    reads.push(async move { Ok(vec![(extent, if_any(reader.read(place).await)?)]) });
+                match self.reuse(extent, known, &earlier.dense, &mut packs)? {
+                    Some(value) => into.blocks.push(value),
+                    None => reads.push(async move { Ok(vec![(extent, if_any(reader.read(place).await)?)]) }),
                 }
             }
         }
         self.keep(reads.into_iter(), BLOCKS_AT_ONCE, &mut into.blocks)
     }
 
-    /// Lists a value where an earlier backup has put it. Returns whether that could be done.
+    /// Finds a value that an earlier backup has copied, and moves it if its pack is not among the `dense` ones.
+    ///
+    /// The cluster is never asked for what the folder has intact, since the folder may have the last copy.
     fn reuse(
-        &self,
+        &mut self,
         extent: Extent,
-        earlier: &[Value],
+        known: &[Value],
+        dense: &BTreeSet<u32>,
         packs: &mut PackReader,
-        into: &mut Vec<Value>,
-    ) -> bool {
-        let found = earlier.binary_search_by_key(&extent, |value| value.extent).ok().map(|at| earlier[at]);
-        let found = found.filter(|value| !self.rereads || packs.value(value).is_ok());
-        into.extend(found);
-        found.inspect(|_| self.progress.advance(extent.len.into())).is_some()
+    ) -> Result<Option<Value>> {
+        let Ok(at) = known.binary_search_by_key(&extent, |value| value.extent) else { return Ok(None) };
+        let mut value = known[at];
+        let moves = !dense.contains(&value.location.pack);
+        if moves || self.rereads {
+            let Ok(bytes) = packs.value(&value) else { return Ok(None) };
+            if moves {
+                value.location = self.copier.packs.append(&bytes)?;
+            }
+        }
+        self.progress.advance(extent.len.into());
+        Ok(Some(value))
     }
 
     /// Runs so many `reads` at once, and writes what they bring. Each is a task, so none waits for this thread's disk.
