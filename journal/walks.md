@@ -41,6 +41,9 @@ The spikes ignore expiry, outages and races. **Only reader bits were made right*
 | `studio` | 7,928 | 9,349 | 500 | 374 |
 | `foreign-reads` | 8,178 | 8,353 | 551 | 463 |
 
+**The pair is not clean:** only the build without walks had [the beat](beat.md). In three pairs on a night of 150,000 tasks, the build with walks cost more: 423, 568 and 179 µs, against 278, 523 and 130.
+The beat may explain that, but nobody has checked.
+
 The target was three times the rate, and no job reached it.
 
 **Not measured:** release builds, separate machines, and each part of the design alone. **Not built:** gathering a worker's fetches, one message for each home, and planning a start only once.
