@@ -8,6 +8,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
+use tablestack_wire::backup::{BackupRefusal, CloseForRestore};
 
 const MIB: usize = 1 << 20;
 const TINY: [&str; 3] = ["--stores=1", "--partitions=2", "--workers=0"];
@@ -232,4 +233,38 @@ fn bytes_that_the_cluster_has_lost_are_reported_and_keep_nothing_else_out_of_a_b
     for path in ["/lost-small", "/lost-large"] {
         assert!(new.run(&["fs", "get", path, "-"]).fails(1, "is damaged").stdout.is_empty());
     }
+}
+
+#[test]
+fn a_later_backup_keeps_the_last_copy_of_what_the_cluster_has_lost() {
+    let flags = ["--stores=1", "--partitions=1", "--workers=0"];
+    let (old, new) = (with_files(&flags), Cluster::start(&flags));
+    old.put("/more", &noise(3, 8 * MIB));
+    old.take_backup();
+    old.run(&["fs", "rm", "/more"]).ok();
+    eventually("most of the pack is unused", || old.take_backup()["bytes"].as_u64().unwrap() < 4 << 20);
+    assert!(size_of(&old.path("backup")) > 11 * MIB);
+    for bytes in [noise(1, 3000), noise(2, 3 * MIB + 5)] {
+        assert!(Spot::find(&old, "store-1", CONTENT, &bytes[..64]).damage());
+    }
+    assert_eq!(old.take_backup()["lost_values"], 0);
+    assert!(size_of(&old.path("backup")) < 4 * MIB);
+    new.restore_from(&old).ok();
+    assert_has_files(&new);
+}
+
+#[test]
+fn a_restore_that_was_overtaken_closes_no_partition_of_the_restored_cluster() {
+    let (old, new) = (Cluster::start(&TINY), Cluster::start(&TINY));
+    old.take_backup();
+    new.restore_from(&old).ok();
+    new.with_client(async |client| {
+        for &partition in client.map().partitions.keys() {
+            assert!(
+                client.call(partition, CloseForRestore::Close).await.unwrap_err().is(BackupRefusal::NotNew)
+            );
+        }
+        Ok(())
+    });
+    new.put("/still-serves", b"");
 }

@@ -88,7 +88,7 @@ impl Database {
         }
     }
 
-    /// Lets only an empty partition be closed, and keeps a closed one empty.
+    /// Lets only an empty partition of a new cluster be closed, and keeps a closed one empty.
     #[inline]
     pub(super) fn guard_restore(&self, procedure: ProcedureId, arguments: &Decoded) -> Result<(), Refusal> {
         if self.backups.is_closed && procedure != CommitRestore::SIGNATURE.id {
@@ -99,6 +99,8 @@ impl Database {
         if procedure == CloseForRestore::SIGNATURE.id
             && arguments.as_ref().is_ok_and(|call| call.downcast_ref() != Some(&CloseForRestore::Reopen))
         {
+            // Another restore may have finished since the caller checked, and this one could then never end.
+            ensure(self.map().impositions.is_empty(), BackupRefusal::NotNew)?;
             let mut rows = self.application.services.iter().flat_map(|it| it.census(self.tables.as_ref()));
             if let Some((kind, _)) = rows.find(|&(_, count)| count > 0) {
                 return Err(BackupRefusal::NotEmpty(self.here(), kind.into()).into());
