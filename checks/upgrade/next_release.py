@@ -54,7 +54,9 @@ def main(folder: Path) -> None:
         if anchor.encode() not in files[name]:
             sys.exit(f"{name} no longer has `{anchor}`; bring this script up to date")
         files[name] = files[name].replace(anchor.encode(), f"{anchor} {addition}".encode(), 1)
-    for stale in [path for path in folder.glob("crates/**/*.rs") if str(path.relative_to(folder)) not in files]:
+    for stale in [
+        path for path in folder.glob("crates/**/*.rs") if str(path.relative_to(folder)) not in files
+    ]:
         stale.unlink()
     for name, content in files.items():
         copy = folder / name
