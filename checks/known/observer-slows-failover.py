@@ -23,7 +23,7 @@ NAMES, LANES, SPINNERS = 4096, 4, 28
 FILES, TRANSACT, PEEK = 2, 0, 5
 NUMBER = rb"[\x80-\xff]*[\0-\x7f]"
 # A stamp, the kind of frame and an id, and then the start of the answer.
-ANSWER = re.compile(rb"(?s)%s%s\0%s(..)" % (NUMBER, NUMBER, NUMBER))
+ANSWER = re.compile(rb"(?s)%s\0%s(..)" % (3 * NUMBER, NUMBER))
 NOT_LEADER, SUCCESS, PARKED = b"\1\0", b"\0", b"\1\6"
 taken, over = threading.Event(), threading.Event()
 
