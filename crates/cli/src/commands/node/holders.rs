@@ -81,13 +81,24 @@ pub async fn separate(survey: &Survey, global: &Global) -> Vec<Listed> {
 
 impl Named {
     pub async fn find(client: &Client, names: &[String]) -> anyhow::Result<Named> {
+        Named::find_with(client, names, false).await
+    }
+
+    /// A holder whose disk was replaced leaves a dead namesake. A drain means the live one, but a removal could mean either.
+    pub async fn find_live(client: &Client, names: &[String]) -> anyhow::Result<Named> {
+        Named::find_with(client, names, true).await
+    }
+
+    async fn find_with(client: &Client, names: &[String], prefers_live: bool) -> anyhow::Result<Named> {
         let mut named = Named::default();
         let (stores, others): (Vec<_>, Vec<_>) = names.iter().partition(|name| store_number(name).is_ok());
         named.stores.extend(stores.into_iter().flat_map(|name| store_number(name)));
         if !others.is_empty() {
             let all = list(client, PartitionId::MAP).await?;
-            named.holders =
-                others.into_iter().map(|name| find_holder(&all, name)).collect::<anyhow::Result<_>>()?;
+            named.holders = others
+                .into_iter()
+                .map(|name| find_holder(&all, name, prefers_live))
+                .collect::<anyhow::Result<_>>()?;
         }
         Ok(named)
     }
@@ -147,10 +158,14 @@ pub async fn settle(client: &Client) -> anyhow::Result<()> {
 }
 
 /// A machine whose disk was replaced has two holders of one name. The id tells them apart.
-fn find_holder(all: &[(HolderId, Holder)], name: &str) -> anyhow::Result<HolderId> {
+fn find_holder(all: &[(HolderId, Holder)], name: &str, prefers_live: bool) -> anyhow::Result<HolderId> {
     let named =
         all.iter().filter(|(id, row)| id.store().is_none() && (row.name == name || id.to_string() == name));
-    let (removed, present): (Vec<_>, Vec<_>) = named.partition(|(_, row)| row.state == StoreState::Removed);
+    let (removed, mut present): (Vec<_>, Vec<_>) =
+        named.partition(|(_, row)| row.state == StoreState::Removed);
+    if prefers_live && present.iter().any(|(_, row)| row.health != Health::Dead) {
+        present.retain(|(_, row)| row.health != Health::Dead);
+    }
     match (&present[..], &removed[..]) {
         ([(id, _)], _) | ([], [(id, _), ..]) => Ok(*id),
         ([], []) => {

@@ -57,12 +57,12 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             Verb::List => list(&Survey::take(&global.access()?, global.timeout).await?, global).await,
             Verb::Drain(Nodes { nodes }) => {
                 let client = &global.client().await?;
-                let named = Named::find(client, &nodes).await?;
+                let named = Named::find_live(client, &nodes).await?;
                 explaining(&global.access()?, drain(client, &named, Until::NothingCanMove)).await
             }
             Verb::Undrain(Nodes { nodes }) => {
                 let client = &global.client().await?;
-                set(client, &Named::find(client, &nodes).await?, StoreState::Active).await
+                set(client, &Named::find_live(client, &nodes).await?, StoreState::Active).await
             }
             Verb::Remove { nodes, accept_data_loss } => {
                 explaining(&global.access()?, remove(global, &nodes.nodes, accept_data_loss)).await
