@@ -58,8 +58,8 @@ pub fn scan(folder: &Path, salt: Salt, first: u64, end: Option<u64>, afresh: boo
         found.push(batch);
         (serial, offset) = (serial + 1, next);
     }
-    let damaged =
-        || Err(StoreError::damaged(&path, format!("what was saved cannot be read from byte {offset} on")));
+    let what = if has_bad_sector { "a sector" } else { "what was saved" };
+    let damaged = || Err(StoreError::damaged(&path, format!("{what} cannot be read from byte {offset} on")));
     if let Some(end) = end {
         return if serial == end { Ok(found) } else { damaged() };
     }
