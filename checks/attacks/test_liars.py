@@ -29,7 +29,7 @@ def test_no_worker_finishes_renews_or_overhears_for_another(unstarted):
     partition, lease = session["partition_id"], session["next_lease_id"] - 1
     name = numbers(session["worker"], session["stay"])
     no_amounts = numbers(0, 0)
-    renewal = name + numbers(0, session["lent"]) + no_amounts + numbers(0, False, False, 0, 0)
+    renewal = name + numbers(0, session["lent"]) + no_amounts + numbers(0, 0, False, False, 0, 0)
     done = numbers(lease, 0, 0, 0, 0, 0, 1, 0) + bytes(32) + numbers(0)
 
     def lie():
