@@ -133,7 +133,9 @@ impl Files {
             self.offer(txn, key.clone(), &[reader]);
         }
         let lent = self.lent.get(&key);
-        if let Some(&holder) = lent.filter(|lent| lent.exclusive).and_then(|lent| lent.holders.first())
+        // A name that others have asked for is being recalled already. A chase would only wait, unseen, behind that.
+        let unasked_for = lent.filter(|lent| lent.exclusive && lent.requests.is_empty());
+        if let Some(&holder) = unasked_for.and_then(|lent| lent.holders.first())
             && !txn.is_stalled(holder)
             && !std::mem::replace(&mut walk.has_chased, true)
         {
