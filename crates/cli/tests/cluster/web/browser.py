@@ -83,12 +83,12 @@ def await_report(job, **outcome):
     eventually(outcome, lambda: outcome.items() <= json.loads(tablestack("job", "show", job)).items())
 
 
-def sign_in():
+def sign_in(health):
     browser.get(ORIGIN)
     expect("body", "^Sign in with the link")
     browser.get_log("browser")
     browser.get(LINK)
-    expect("#health", "healthy")
+    expect("#health", health)
     assert browser.current_url == ORIGIN + "/" and browser.execute_script("return document.cookie") == ""
 
 
@@ -302,5 +302,6 @@ options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
 with open(f"{FOLDER}/nodes.json") as nodes:
     stores = [node for node in json.load(nodes) if node["role"] == "store"]
 with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as browser:
-    sign_in()
-    globals()[sys.argv[1]]()
+    scenario = globals()[sys.argv[1]]
+    sign_in("a task fits no worker" if scenario is read_a_jobs_page else "healthy")
+    scenario()
