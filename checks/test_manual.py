@@ -1,13 +1,13 @@
-"""The guarantees name their scripts, and the names must stay true."""
+"""The guide to the checks names each script, and the names must stay true."""
 
 import re
 from pathlib import Path
 
-GUARANTEES = Path(__file__).parent.parent / "docs" / "guarantees.md"
+GUIDE = Path(__file__).parent / "README.md"
 
 
-def test_the_guarantees_name_each_script_and_no_other():
-    named = re.findall(r"\[`(\w+)`]\(\.\./checks/(\S*test_\w+\.py)\)", GUARANTEES.read_text())
+def test_the_guide_names_each_script_and_no_other():
+    named = re.findall(r"\[`(\w+)`]\((\S*test_\w+\.py)\)", GUIDE.read_text())
     here = Path(__file__).parent
     scripts = [
         (name, str(file.relative_to(here)))

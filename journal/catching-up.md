@@ -31,3 +31,9 @@ in which 12 MiB were logged against a `--kept-log` of 2M, and the test saw over 
 So option 1 came back with a bound: the kept log doubles with each transfer in a row, six times at most, and not on a store that is short of room.
 
 **The price.** The stream is requests and answers of 32 MiB each, so it pauses for a round trip and a read between them. A link that cannot carry the rate and the writes together still never converges.
+
+## The rates, and how much log is kept
+
+A replica that is only a little behind is sent the log instead of a copy, at `--catch-up-rate`, or as fast as possible if commits wait for it.
+A leader keeps up to twice `--kept-log` (1G) of each partition's log for that. If a replica needs one copy after another, because each takes longer than that log lasts,
+the leader keeps twice as much each time, up to 64 times as much. It goes back to the usual ten minutes after the last copy, and whenever its store is short of disk or memory.

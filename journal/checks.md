@@ -1,6 +1,6 @@
 # The rounds of the independent check
 
-Every run of [the trials, scripts and attacks](../docs/guarantees.md), and what it found.
+Every run of [the trials, scripts and attacks](../checks/README.md), and what it found.
 
 Oldest first. All but the separate machines ran on one 32-core machine, at load averages of up to 670, so the times are pessimistic. Each run was made once on its commit, and a seed that had
 failed was run again only after a fix, unless the table says otherwise. [Another page](bugs.md) tells each bug.

@@ -45,3 +45,21 @@ while its checkpoint was on its way. So a start only looks for holes and short f
 The scrub reads through the page cache, so it sees the disk only once a page has left that. It
 checks the entries that a log holds, and not those that wait to be purged; damage there is found at the next
 start, and costs the whole log. Writes wait while a mended log moves to new files.
+
+## The cases in full
+
+| damaged | found while running | found at a start |
+| --- | --- | --- |
+| blob log | The bytes are copied from another replica. | The same. Bytes of an entry that is not known to be committed count as the log's. |
+| volume | The blocks are copied from its other holders. Volumes have a scrub of their own, at 32 MiB a second. | The same. A holder serves at once, and reads its volumes back meanwhile, at 256 MiB a second. `status` exits with 1 until it has. |
+| checkpoint | It is rewritten from memory, and evicted pages are copied from another replica. | It is set aside in `damaged/`, and the replica catches up. A start leaves the pages of a checkpoint over 16 MiB to the scrub. |
+| log | A checkpoint replaces the entries. The log moves to new files once the disk has room for a copy. | It is set aside in `damaged/`, and the affected replicas catch up. |
+| map | It is rewritten from memory, as are the identity and the log's salt. | The store uses the bootstrap map until it hears a newer one. Replicas that had moved to the store catch up anew. |
+
+**After every start** a store reads all its blob logs at the disk's speed, and copies what is missing from other replicas. During this *refill* the replicas vote and serve, but `status` calls them behind.
+If the only good copy is on a store that does not answer, readers wait as in any outage.
+
+**After a move** the old store may have the last good copy of some bytes. It keeps its blob log until all the partition's voters have everything, and a new replica does not vote while it lacks bytes that a running voter may have.
+`node remove` waits for these copies. If a store that is gone may have had the last copy, the command needs `--accept-data-loss`.
+
+A store also stops if an entry is damaged before it is applied.

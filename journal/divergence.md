@@ -44,3 +44,7 @@ its own, and only one that a majority outvotes gives way.
 
 **Limits.** A wrong row can be served until the pass reaches it. A leader's wrong row in a page that changes meanwhile reaches all followers by a patch. Of a page of more than 4 MiB only the start is compared.
 The simulator fails on any misfit or dispute that ends in a divergence, and so shows that equal logs give equal samples.
+
+## What a majority can get wrong
+
+A majority that goes wrong *in the same way* outvotes the sound replica, whose rows are then lost. That replica logs an error and counts it in `divergences_total`.

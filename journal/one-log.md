@@ -43,3 +43,9 @@ An unpaced night of 1M then wrote 4,750 bytes a task by `bench`, in one run. By 
 - Damage to an entry now harms one partition. But damage to a batch's directory, if a start meets it before the scrub, costs the store all logs that reach back that far, and not one thread's.
 - Each entry with shared blobs takes about 60 bytes of memory for as long as those live, and a line in a list on the disk. If that list is damaged while the store is down, up to 64 MiB must come from other replicas.
 - The map partition's writes wait for the others'.
+
+## What is on the disk
+
+An idle log shrinks to a few files of 16 MiB. A busy store keeps the small files of all partitions together, in `blob_logs/shared/`. A checkpoint stays until no query reads it.
+
+A task of [the night](../docs/night.md) costs about 1.4 kB on each replica. A large file is written once. A lightly loaded store writes small files twice, to answer sooner.

@@ -43,3 +43,7 @@ The files' names and checksums are regular, so real rows pack less well. Raft, s
 ## Not built
 
 - A hint covers a file's first block. A reader that misses a later block is found out only by trying.
+
+## When old volumes move
+
+Old volumes move to a holder that has a fifth more of its disk free than their own holders have.

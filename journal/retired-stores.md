@@ -30,5 +30,18 @@ So replicas that have cleared each other while a store of their map was silent a
 believe the cluster. Ordering maps by more than a number would have touched every message. Instead the number leaps: by 2¹⁶ when the map partition's voters change, by 2²⁸ when a store is
 removed, and by 2⁴⁴ at a forcing.
 
-**What is left** is in [the guarantees](../docs/guarantees.md#what-all-promises-assume). A client that lists only stores which the retired ones know, and that like them
+**What is left** is [listed below](#which-clients-can-be-misled). A client that lists only stores which the retired ones know, and that like them
 reaches no current store, hears just what it would if those stores were dead. It must then be served.
+
+## Which clients can be misled
+
+Stores that a partition has *moved away from* can revive it, if they boot from disks that do not know of the move. That takes all of them being out of the cluster's reach: no current store gets a message
+through to them within 0.4 s of their start, and none that their map names answers within 2 s. They stop as soon as one does, and what they have saved meanwhile is kept in their folders, and never mixed with the cluster's log. Until then they serve stale reads, and accept writes that the cluster will not have, to these clients only:
+- one that starts, lists no store that they have never heard of, and gets no answer within 0.25 s from a current store that their map names (of which it asks six at most). To it, that store is simply dead.
+  If its file has other names for the stores than the map's, only the length of its list can tell it;
+- one that has run since before the move, had no connection to any store while that went on, and gets no such answer from a current store that their map or its access file names.
+  A connected client is sent the new map, even while it is idle, and then uses no store whose map is far behind;
+- psql, a browser or Prometheus that is pointed straight at one of them. `tablestack sql --url` and `tablestack dashboard` name only current stores.
+
+That is the known issue `retired-stores-revive`, and no rule can close it. Those stores and that client hold the same bytes, and hear the same messages, as after a power cut in a cluster that never moved, and then they must serve.
+A store that has heard of its removal leaves [a mark beside its folder](bugs/older-folder-revives-a-removed-store.md), and then starts from no older folder in that place. But one that was down has none, and an older image of the whole disk takes it back.

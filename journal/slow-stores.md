@@ -32,3 +32,19 @@ Followers could instead depose a leader whose entries stay uncommitted, which ne
 
 **A wrong guess.** The first story let a stalled disk through every 100 ms, in step with the ticks. Every write then
 took 5 ms, and the store was rightly thought fast.
+
+## The thresholds
+
+Each store times its own disk and its best link. A store is slow if it stays three times slower than a follower (and
+15 ms more) for 1.5 seconds, or for less if it is far slower. It then transfers its leaderships, and logs `this store is slow`. As a follower it
+delays nothing. It gets its leaderships back when it has been fast for five seconds, but no sooner than ten seconds after it lost them,
+and each relapse doubles that wait. If it will not get better, drain it.
+
+A store also transfers its leaderships if it is paused again and again, for 0.6 seconds in all, while a follower is not. It logs `this store stutters`.
+
+A thin link shows in a leader's commits, if not in its pings. So a commit that is over 0.2 seconds late counts as slowness too.
+
+A store is *starved* if, for 0.8 seconds, its threads wait for other programs longer than they run, and over 0.5 ms for each turn. If they wait over three times as much as a follower's too, it transfers its leaderships,
+and logs `this store is starved of CPU`. Its SQL sessions wait, up to `--sql-timeout`. Time that a hypervisor withholds is not seen in this way.
+
+Load moves no leader: a store that is busy, and about as crowded as its follower, may be a second late.

@@ -37,3 +37,24 @@ when an attempt after its first has saved blocks and then found the stores full 
 **Left.** That last peak is 39% over the limit, and close to the 1,500 MiB of which the limit is 70%. It passed within seconds, and what it consisted of was not looked into.
 A follower that takes patches keeps its pages packed, and so reports more room than it would have as a leader. Staging counts as a row each directory that a
 report *may* make. The commit itself is [still one piece](large-transactions.md).
+
+## The rules on room in full
+
+| on any replica | the partition |
+| --- | --- |
+| memory over `--memory-limit`, or free disk under `--disk-reserve` | refuses new jobs, files, renames and messages, and names the store. Tasks' uploads of large files wait. |
+| memory an eighth over the limit, or free disk under half the reserve | also starts no tasks, and other partitions hold back tasks that would send to it. Running tasks finish. Of [effects](../docs/limits.md#a-tasks-effects) over 4 KiB the partition takes 2 MiB in all, and the other such tasks run again later. |
+
+A holder refuses blocks that would take its `--disk-reserve`. Inside a store it stops at a quarter more than that, so that work without large files goes on.
+
+You can always delete files and remove jobs, and work then resumes by itself. Deleting needs room for a new checkpoint, so each replica thread's largest checkpoint counts twice.
+
+**Uploads.** Room is reserved before an upload of over 16 MiB, unless that is under a thousandth of the holders' capacity. A program reserves for all its outputs together, waits for room without end, and fails only if they could never fit.
+A function reserves file by file. It might write without end, so if it holds a quarter of the capacity it waits only 45 s for more, or five minutes with a tenth. It then runs again, and fails the second time.
+
+**Replicas.** A replica moves only to a store with enough memory, and room above the reserve. `status` names a store that declines, and the store is asked again every half minute.
+A returning voter may use three quarters of the reserve to catch up; if that is too little, it stays behind and logs how much it needs. If the partition needs its vote, the voter takes only the rows,
+and fetches files' bytes as deletions make room. Catching up leaves the last quarter of the reserve free, or 256 MiB if that is less.
+
+**Memory.** A store that is short of memory evicts all saved rows and compresses the others, so its refusals mostly pass within seconds. A page of over 4 MiB stays in memory.
+A full store stays within about a quarter above its limit, even while it starts, becomes leader, receives checkpoints or is queried.

@@ -18,3 +18,17 @@ Each had its own table, timer and way to end. A fourth table queued their tasks 
 A scout that starts with other files is now dismissed.
 
 **Not done.** A task's inputs are still compared with the table when its turn comes, and not when it becomes ready: a backlog of millions must not hold names.
+
+## What waits for a partition that is down
+
+**While a partition has no majority**, a new job and new large files keep off it, once the map has called its
+stores silent (three seconds) and the client has heard that (up to two more). A job that was open before has tasks there, which wait. Its submitter goes on with the
+other partitions, and holds up to 1 GiB for that one. At the end of the file it waits only for `--timeout`; submit again then.
+The names that this partition had [borrowed](../docs/architecture.md#names) from others wait too. Nor can anybody replace, move or delete a file
+that its tasks had looked up in the minute before, or a directory on the way to that file. New names can still be made beside them.
+A task whose files wait for the partition holds no slot, so other tasks go on. Only a job with 4,096 such commits on one partition, or 65,536 such tasks that have yet to start, starts no more there.
+A command that waits for it keeps nobody from reading, and lets go of its other names. The cluster drops such a command after 10 s, and a client that still waits sends it again.
+So one that has timed out can take effect for about 10 s more; or for five minutes, if it saves a file of over 64 KiB.
+No directory spreads meanwhile.
+A path needs the partitions that made the directories on it. Partition 1 has the names in `/`, but a directory at the top that another has made stays within reach without it.
+In return, such a directory cannot be moved or deleted while its maker is down.

@@ -30,3 +30,18 @@ loopback that took in over 500 MiB of noise, which the test of abused ports caug
 
 The first page said "0.5 s left" of a night that had minutes to go, since it knew only the tasks submitted so far. `jobs` now
 says whether a job is `sealed`, and the number of its tasks is [estimated](job-estimates.md).
+
+## What each panel reads
+
+| panel | shows |
+| --- | --- |
+| charts | the last 15 minutes of the table `activity` |
+| time left | an estimate from the last 30 seconds. It says *about* while [the number of tasks is estimated](job-estimates.md) too |
+| workers | a square for each worker, the busiest first |
+| lag | the entries that a partition's slowest replica has yet to receive |
+| failures | the latest 20 of each of three jobs, with the end of their output |
+| console | your own query, up to 5,000 rows or 1 MiB |
+
+While the page is visible, it takes two snapshots every two seconds, and reads only counts. The list of failures reads tasks' rows, for at most a twentieth of the time.
+
+A panel that is eight seconds old, or whose query failed, is marked *stale*, and a banner says why. Banners also name full stores, and partitions that lack a replica.
