@@ -39,3 +39,21 @@ in use stay, listed by hash, and all new ones are placed by hash.
 
 **A wrong guess.** We took a loan for cheap enough. That held for the night, but jobs that read nearly all their files from other partitions
 [ran at under half its rate](other-shapes.md).
+
+## How it works in format 12
+
+A parked transaction has a *timestamp*, and a *lock request* on each row that it missed. When two want one row, the older takes it from the younger, and the younger waits for the older.
+This is *wound-wait* (Rosenkrantz, Stearns and Lewis, 1978), so there is no deadlock. Here a wounded transaction need not abort, since it has written nothing yet.
+The rows come to the transaction, so no transaction is ever half done. While a recall waits for a holder that seems down, readers overtake the writer.
+The home tells those who wait that the name is [*held up*](../crates/os/files/src/sharing/held_up.rs). A transaction that waits for a partition that is down lets go of its other names,
+and a client's call then *expires*: it is refused for good, and a caller that still waits makes it anew.
+
+Every path begins in the root, whose home is partition 1. So the partition that made a directory [at the top](../crates/os/files/src/sharing/top.rs) keeps a *standing* loan of its name.
+While the home seems down, it gives *second-hand* copies to those who ask, and neither changes the name nor returns its loan until they are back.
+
+A task's input mostly needs no loan. Its partition sends the rest of the path on a [*walk*](../crates/os/files/src/sharing/walks.rs) from home to home, and the task keeps the *trail* of inodes that comes back.
+Each home sets that partition's [*reader bit*](../crates/os/files/src/sharing/readers.rs) on the names that were passed, and changes none of them until the partition has given up its trails. Bits expire together after some seconds, and a longer task walks again as it commits.
+A file that its reader has declared it will move or delete comes as an exclusive loan.
+And where many tasks wait for one new file, its name is *lent ahead*, with the news that its writer is done.
+
+However a name is at hand, it changes by [one path](../crates/os/files/src/tables/names.rs), which also keeps the path cache true.

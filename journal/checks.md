@@ -44,7 +44,7 @@ failed was run again only after a fix, unless the table says otherwise. [Another
 In all trials up to `d80a0e3` the slowest reassignment took 7.3 s. The longest stall of a partition that kept its majority was 5.5 s, in a rolling restart in seeds 14041 and 14071, whose stores were slow for a minute for a reason that was not found.
 Before those it was 3.8 s, and a few others were over the target of 3 s too.
 On `9b5724a` a leader's death stalled writes for 0.27 s at the median and 0.96 s at worst, and its pause for 1.1 s and 1.5 s. Few programs and functions are running when a worker is lost:
-75 of that round's 3,720 ran again. [The simulator's page](../docs/simulator.md#the-latest-sweep) has its sweep of 100,000 seeds.
+75 of that round's 3,720 ran again. [The simulator's entry](simulator.md#a-sweep-of-100000-seeds) has its sweep of 100,000 seeds.
 
 ## The histories
 

@@ -54,3 +54,15 @@ Other changes lie between the two commits, so not all of the loss need be this r
 | 16, 1, 4,096 | 15.0M; 15.0M; 17.9M | 12.7M; 13.9M; 14.9M | 7% |
 
 Messages between tasks travel in exchanges, and do not pay it. A way to win it back would be to send the read and the save together, and have the leader hold the save for the read's answer. That is not built.
+
+## How it works in format 12
+
+A client can carry a cause from one partition to another. So a call carries the newest epoch and time that its process has heard of, and a leader refuses the call until the leader
+has heard as much from a store. Before a client saves anything it also asks partition 0 for the current epoch, so what separate
+processes do one after another is in order too. A worker does the same before it reports a program's result. If partition 0 does not answer, the client tells the partition that its save is *unsure*, and goes on.
+A query that finds a new one in its snapshot has the partition hold them back for a second, renews the holds that it has lately needed elsewhere, and begins again.
+
+The cluster's *clock* never goes back. It moves up to the second highest of the stores' wall clocks, so one wall clock that is wrong changes nothing. Only a cluster's sole store believes its own.
+While the clock is over 50 ms ahead of that wall clock, it runs an eighth slow, and measured durations are that much too short. A lead of over a day is kept. Leases count ticks and snapshots count epochs,
+so neither is affected. `status` warns when any wall clock differs from the cluster's by over a second.
+Files show the *date*, which is the clock's time unless that is over a second ahead. Then the date is set back to the wall clocks, and follows them until the lead is gone. Each entry logs the lead. Saves are ordered by the clock, never by the date.

@@ -67,3 +67,31 @@ The rates follow the disk more than the code, so the higher median is no claim. 
 A task's mail is now copied into its receiver's bag as it arrives, undecoded, which pays for part of the encoding of the partition's own messages.
 
 **A trap that we did not foresee.** A tree's leaves hold `4096 / size_of` rows, so a new column can change where replicas cut them, and then their pages differ. Such a table pins its leaves, and [the format's test](versioned-formats.md) says to what.
+
+## How it works in format 12
+
+A procedure gets its own service's tables, and a [`Txn`](../crates/db/engine/src/txn/mod.rs) for all else: the time, the outboxes, values stored out of line, and the table of events.
+It checks first and writes afterwards, so there is no undo. The log's *entries* hold many calls each, and a service can do work once for a whole entry:
+
+```text
+ Begin ─▶ call, call, a batch of messages, call ─▶ Tick ─▶ Resume ─▶ Finish ─▶ answers, pushes and batches leave
+                                                           ▲    │
+                                                           └────┘ the partition's messages to itself, up to a budget
+```
+
+Work for which nobody waits, such as freeing deleted rows, is put off as [*chores*](../crates/db/engine/src/streams/chores.rs). Each entry does a few hundred rows of those.
+
+Most rows are in no cache when a call needs them. So calls are decoded a group at a time, and a service may [warm](../crates/db/tables/src/warm.rs) the cache for a whole group of calls or messages
+before the first runs. This is *group prefetching* (Chen et al., 2004).
+
+Any replica that runs the entries gets the same tables, because time too comes from the log. The leader stamps each entry with the time, and with the *ticks* that have passed, one every 100 ms.
+
+A call that a client repeats takes effect once, because the partition keeps the first answer to each call id in its *dedup table*. That does the work of Raft's client sessions (Ongaro, 2014, section 6.3).
+
+A row that must exist and does not is a *broken invariant*. A panic would stop every replica at the same entry, for good. So the procedure gives up that step,
+and the partition records an event, which `status` reports from then on. In tests it does panic.
+
+A service can also have the leader *push* news to a *subscriber*, over the connection of that subscriber's last call.
+
+Each is a crate, and [the kernel](../crates/os/kernel/src/lib.rs) hands each only its own tables. A task's commit spans three services, in one transaction. So the scheduler also gets
+a `Namespace` and a `Post`, through which it calls the file and mail services and sees none of their tables. Those never call back: the scheduler asks what they have woken.

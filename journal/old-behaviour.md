@@ -36,3 +36,44 @@ So an unchanged table needs no conversion code, and a grown row needs no pinned 
 A killed cluster must open too. Stores stop at different entries, so the next release would have to find the furthest checkpoint among all of them. And a stopping store would answer nothing for up to 5 s, with its connections open.
 
 The checkpoint at a clean stop is [an untested patch](spikes/last-checkpoints.patch) on `22eda35`.
+
+## Editing beside frozen code
+
+These were the rules for writing format 12, whose predecessor is frozen. They will apply again to the next release that freezes one. At the handover, tables and columns are matched by their order.
+
+| to | do this |
+| --- | --- |
+| change what a procedure does | Edit it in place |
+| add a column, or a field of a nested type or of a partition message | Give it `#[serde(with = "Since::<12>")]`, at any place among the fields. Older data has its `Default` |
+| add a table, a variable, a nested group or a service | Give it `#[since(12)]` in `#[derive(Tables)]` |
+| add a variant to an enum | Put it at the end |
+| add a procedure, or a type of partition message | Use a number that was never used |
+| remove a table or a variable | Delete it, and mark its frozen twin `#[dropped]` |
+| remove a column | Delete it, and mark its frozen twin `#[serde(serialize_with = "dropped")]` |
+| change a column's type or a table's key | Remove the old one, add a new one, and fill that in `convert` in `upgrade.rs` |
+| fill a new table from rows that stay | Do that in the service, on `Occasion::Upgraded`, which follows `convert` |
+| remove or change a partition message | Give it an arm in `translate` in `upgrade.rs`, since old ones can wait in outboxes |
+
+**Never change what the frozen code does**, even to fix a bug: repair the bug's rows in `convert`. Only these edits are allowed there:
+
+- marking a table or a column as dropped;
+- making an item public, or adding an accessor, for `upgrade.rs`;
+- copying in, unchanged, a type that it shares with the live crates, before the live type changes;
+- following a renamed item or a new lint.
+
+| container | what becomes of an older one |
+| --- | --- |
+| a page of a checkpoint | The frozen code loads it. The first checkpoint after an upgrade writes every page anew |
+| an entry of the log | The frozen code runs it, so it sends and saves what it did the first time |
+| a batch of partition messages | It waits in its outbox as it is, and is decoded in its own format |
+| a value that lies encoded in a row: a task's work, a bag of its messages | It is decoded in its own format |
+| a small file: the folder's identity and map, a log's salt, a checkpoint's manifest | A store checks all of these before it writes anything. Then it marks the folder and its logs as current |
+
+Format 11's logs are files of `raft-engine`. That crate and `raft` are pinned exactly. Format 11's bulk partitions stay, as the owners of their volumes, and get no new ones.
+
+| recording | is |
+| --- | --- |
+| `stopped`, `killed` | a cluster in mid-job, with jobs in every state, names on loan, mail, logs, small, large and deleted files, and an upload under way |
+| `format8` | such a cluster of format 8, which must be refused |
+| `upgraded` | that one, after ten minutes under format 11 |
+| `recovered` | a cluster after an unsafe recovery, which has left some files two names |

@@ -60,3 +60,13 @@ Workers flock to the partition with the longest backlog, which is the slowest. H
 - Pings do not show starvation. Beside four spinners a store's delay was 35 to 75 ms, like that of a healthy, busy one. On a link of 60 Mbit/s it read 1 ms, while commits took 1,400.
 - On that link a transfer was tried five times in ten seconds. Each attempt gave up after half a second, before the entries in flight had crossed.
 - The first rule for starvation did not ask whether the cores were idle. It also fired on stores without spinners, either because of the builds or because their own threads woke together. The runs above used that rule, and the stricter one was not timed.
+
+## How it works in format 12
+
+A store runs its replicas on a few *replica threads*, which never wait for a socket or a disk. All a store's replicas share one log,
+so one sync serves all their entries. This is *group commit* (DeWitt et al., 1984). A busy thread also lets the reports of long tasks
+[gather](../crates/db/replica/src/cadence.rs) (Helland et al., 1987), and all leaders log them at the same instants, 12.5 ms apart. Other calls, reads and loans pass them. Each thread runs its own links to other stores.
+
+Nothing can pass an entry that has been logged, so a backlog waits in the leader's queue. An entry takes only some milliseconds' worth of calls, and only so many entries are in flight as keep
+the thread busy. That window follows their delay, as in TCP Vegas (Brakmo et al., 1994). Heartbeats and a query's epoch pass the queue, and a worker whose exchange waits there sends *renewals* beside it.
+The map partition has a replica thread to itself.

@@ -47,3 +47,8 @@ The files' names and checksums are regular, so real rows pack less well. Raft, s
 ## When old volumes move
 
 Old volumes move to a holder that has a fifth more of its disk free than their own holders have.
+
+## How it works in format 12
+
+A file's row has a *hint*, the place and holders of its first block, so most reads need no lookup. Partition 0 hears the holders' heartbeats, tells the owners of changes, and tells each holder which owners to ask for a review.
+Volumes are [placed](../crates/db/engine/src/holders/placement.rs) on few sets of holders (Cidon et al., 2013), and on stores only where the separate holders do not suffice. [disks.md](../docs/disks.md) tells how damage is mended, and what a full disk does.

@@ -46,3 +46,10 @@ Groups that say nothing true about a job [cost half the rate](other-shapes.md), 
 Ignoring those that the graph cuts across would harm jobs whose groups own directories and exchange mail. So groups are dropped
 only in a block where neither edges nor directories stay within them. With every task its own group, that went from 0.4 to 0.98 of the night.
 Only that rule was built (`5beb5be`).
+
+## How it works in format 12
+
+The submitter gives each task a partition and a number before it sends any task that mentions it, so nothing is
+looked up by name later. It reads ahead to the task's own line if that is within reach. A group's first 2,048 tasks share a partition. Other tasks go where the name of their first output will be, or else
+join a neighbour in the graph. The file is submitted in blocks of lines, and a partition that is behind with its work is *spared* the tasks of the next ones.
+A small or slow job [uses](../crates/client/src/submit/breadth.rs) only a few partitions. Both choices are saved with each block's hash, so a resumed submission places every task as the first one did.

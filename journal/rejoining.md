@@ -63,3 +63,25 @@ story of the overwritten tail passed without its safeguard, because an append ha
 heartbeat; it now restarts at each of 20 moments. The forgotten vote had no story, and now has.
 
 [How long a start takes](start-time.md) is a matter of its own.
+
+## How it works in format 12
+
+A leader that falls silent is replaced in about a second, and sooner if its connections close. Elections use *PreVote* (Ongaro, 2014, section 9.6).
+Unlike Raft's, the election timeouts are not random: the replicas stand in the order of the map, a little apart.
+
+A leader also gives way by *leadership transfer* (section 3.10). It does so when its store is stopping, or its CPU, disk or link is much slower than a follower's, or it cannot reach a new replica.
+The leadership goes back to the map's first replica once that replica has kept up for five seconds, and no replica is being copied.
+
+The second way follows the recovery protocol of Viewstamped Replication (Liskov and Cowling, 2012, section 4.3). That protocol needs answers from a majority
+that is not itself recovering. Ours asks all the replicas, and so also works when all of them restart at once.
+With two stores of three down and only one back, a partition therefore waits for the other.
+
+Unless that one was [*excused*](../crates/db/wire/src/excuses.rs) before. A voter that has been away for ten seconds is, if the others are a majority. From then on a majority must be found
+among those, so the absent one holds no promise, and a replica that recovers does not ask it. It counts again about a second after it returns.
+
+The runs of a replica are numbered, as its [*lives*](../crates/db/replica/src/lives.rs), and nobody heeds an earlier life than the latest that it knows. So a frozen process that wakes beside its replacement is in no majority.
+Every message also names its sender's [*history*](../crates/db/wire/src/history.rs), and stores of different histories do not mix. An unsafe recovery leaps to terms of its own, and a replica that has committed what was undone is set aside.
+The cluster then serves nothing until a [repair](../crates/db/engine/src/repair.rs) has made the partitions agree again. A service joins its [phases](../crates/db/wire/src/repair.rs) through `Occasion::Repair`, and must count there all stored bytes that its rows refer to.
+Replicas that recover on each other's word note that [*cold start*](../crates/db/replica/src/cold_start.rs) with its time. If they then see that the partition had other voters before that time, their disks were a backup, and they are *revived*: they count as having lost their logs, and stop all partitions until they are replaced or the operator has chosen a history.
+
+A replica that is too far behind for the log is sent a checkpoint, but only the pages and bytes of files that it does not find intact on its own disk.

@@ -22,3 +22,7 @@ Instead the codec marks a whole value if it has written a field from after forma
 The first try failed, since the made-up release had grown a row without keeping its leaf size. Its store refused the old checkpoints. Only development builds check that.
 
 The trial leaves out mounts, Python, and a new field in a worker's exchange. The marks have no test in a build of format 12, which cannot make one.
+
+## How it works in format 12
+
+The map names the cluster's format, and each leader logs a new format once it has that map. A partition puts off calls and batches of a format that it has yet to reach.

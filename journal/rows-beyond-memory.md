@@ -42,3 +42,10 @@ Stores with a limit of 300 MiB took 13M waiting tasks. They then exceeded the 42
 The likely cause of the second is that portions grow to 64 MiB, and each partition's scan has two that nothing counts. The tests now stop at 700,000 tasks a job, and pass.
 
 **Still growing with history.** A start reads every small file back before `status` is content. A manifest has some 70 bytes for each branch, and is written whole. Each job keeps its variables in memory.
+
+## How it works in format 12
+
+Memory is only a cache of the checkpoints. Up to 64 pages form a [*branch*](../crates/db/tables/src/branch.rs), and a saved branch that nobody uses is *evicted*, down to its address.
+A lookup reads it back. Checkpoints, deltas and starts pass over it unread. Eviction changes no row, so each replica evicts as it likes.
+
+A lookup of an evicted row takes two reads, and its replica thread waits for them. A long query keeps nothing that it reads.

@@ -17,3 +17,11 @@ A hop of a chain takes 2.5 to 2.8 ms across partitions, and 1.2 to 1.3 within on
 **The price.** Streams join every pair of partitions, so [more partitions make smaller batches](thousand-nodes.md#partitions).
 
 **What failed.** Two leaders that were cut off from each other, and each had its majority, passed nothing. Streams now [go round such a cut](partial-cuts.md).
+
+## How it works in format 12
+
+No partition ever waits for another. What one has to tell another is a *partition message*, which the sender writes into an outbox in its
+own transaction (a *transactional outbox*). A *stream* then delivers these messages once and in order, in numbered *batches*. The protocol is go-back-N:
+the receiver drops repeats and whatever follows a gap, and a sender in doubt goes back to the last batch that was acknowledged.
+A partition message of over 64 KiB travels in *fragments*, and takes effect with the last.
+A receiver that wants a batch which its sender has dropped has gone back in time. The partitions are then [*out of step*](../crates/db/engine/src/builtin/step.rs), and serve nothing.

@@ -36,3 +36,9 @@ Somebody on the path could take such a socket over, and would be a stranger at t
 
 **Limits.** One store in between, which must follow the leader in some partition. Each new connection waits about 2 s again, so a short command is slow while the cut lasts.
 A tunnel that takes more than about 2 s to open may be given up with its request, and begun again.
+
+## How it works in format 12
+
+A leader that only workers or clients are cut from goes on leading. When its followers still name it after 1.5 s, a client asks one of them for a
+[*tunnel*](workers-cut-from-a-leader.md), and shakes hands with the leader through that. If it reaches no follower, it asks any store after 5 s. It returns to the direct way when the cut heals. The store between
+logs a warning, and counts it in `tunnels`. `status` does not show it.
