@@ -32,3 +32,25 @@ which cost the square of their length.
 Now a leader stops patching when its calls weigh far more than their bytes and a replica has little room.
 
 **What remains.** The heaviest call is judged by the free memory of the store that leads, so stores are assumed to be alike. Weights are estimates: a write to a frozen page also copies that page.
+
+## The rules in detail
+
+A call's weight is 8 bytes for each of its bytes, 2 for each byte of its blob, 512 for each row that it can touch, and 256 for each task that it mentions.
+A row is a task, an edge, a message, or a part of a path.
+
+| a call's class | is | a full store | in flight at one store |
+| --- | --- | --- | --- |
+| vital | a worker's report, a deletion, steering a job, changing the cluster, or a step that only drains a mailbox | takes it | a sixteenth of `--memory-limit`, and at least 32 MiB. Light ones are bounded by each partition's queue instead |
+| lookup | a transaction that only reads names | takes it | as much again, or 8 MiB for each observer's credential |
+| growth | all else, also a rename, a new job, and any other call with a blob | refuses it | as much again |
+
+The last call may overdraw its budget, and light calls (up to 256 KiB) may go on to twice the budget. Beyond that the store answers
+"busy", and the client tries again by itself. What vital calls and lookups leave behind is bounded on each partition:
+
+| what | at most | on a store that [starts no tasks](disks.md) |
+| --- | --- | --- |
+| transactions that wait for names from other partitions | 32 MiB of weight, and 4 MiB of lookups | 2 MiB, and 4 |
+| the dedup table, with the answers to calls that may be repeated | 64 MiB, and 1 MiB of lookups | 4 MiB, and 1 |
+| workers that are there, or were lately | 32,768 | 2,048 |
+
+A read answers with a page of at most 4,096 rows, which ends early once its bodies or errors come to 1 MiB.

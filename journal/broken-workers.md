@@ -27,3 +27,23 @@ With tasks of 30 s and no retries, all 24 pass beside a broken worker.
 
 **Left.** If the only free worker is broken, nothing shows that the job works, and no other slot comes free in 10 s, a sound task is blamed. Its error names the node,
 and a retry mends it. The other way round, one wrong task in a job that works still waits for a slot.
+
+## The rules in detail
+
+If a worker cannot make a task's folder, because `--scratch` is gone or full, the worker is set aside at once. The task runs elsewhere, or waits.
+
+A failure *may* be the worker's if:
+
+- the program or Python cannot be started, or the exit code is 126 or 127;
+- the disk is full, or the task's folder has gone, when the task fails;
+- the task's last output includes `command not found`, `No module named`, `No space left on device` or `Disk quota exceeded`.
+
+Such a task gets a *second opinion*: it takes the next free slot in another worker process, whatever its priority. `task explain` shows its error meanwhile.
+The failure uses a retry once no other process is left to ask, once 16 processes have failed the task, or once two or more have and that took 10 s in all.
+A partition that does not say whether it knows another process is awaited for 10 s.
+
+While all other workers are busy, the task waits if the worker that failed it is set aside, or if its job is seen to work. A job is seen to work if one of its tasks is done,
+or runs in a process where this task has not failed. Otherwise the failure uses a retry after 10 s without a free slot.
+
+A worker is set aside when another worker finishes a task that it has failed, and its latest tasks of that job have all failed. That takes eight ordinary failures.
+`workers` then has the state `set aside` and the `fault`, and `events` has a `worker_set_aside`. The failure of a trial task costs that task nothing.

@@ -34,3 +34,8 @@ The wait is a fiftieth of the program's time, or half if a process was seen to h
 Programs in Go, Java and Node always handle SIGTERM. They hold their slots half as long again up to 0.5 s, and 2.5% longer at 10 s. Freeing the slot during the wait would end that cost, and is untried.
 
 **The limit.** A signal that reaches a program earlier than that wait before it reaches the keeper looks like the user's own `kill`, and the exit code counts.
+
+## The rules in detail
+
+A signal may reach a program before it reaches the worker, so an exit counts only after a wait of at most 0.25 s. The wait is a fiftieth of the program's time, or half if one of its processes handles SIGTERM.
+If only the worker is signalled, a program that handles SIGTERM and exits within half a second of the signal may still run again.

@@ -21,3 +21,8 @@ The search gives up, and says so, beyond 8 million tasks, edges and paths, or 20
 | 1M, which is over the limit | 0.50 to 0.73 s, 261 MB | 0.86 to 0.91 s, 729 MB |
 
 **Open.** A night of 1M tasks pays for collecting paths, and is then not searched.
+
+## The rules in detail
+
+A rename counts as a write. If the job also deletes or moves the path, `check` reports only tasks that the graph leaves unordered. It shows 20 warnings, and counts the rest.
+It does not search a job with over 8 million tasks, dependencies and paths in all. `check --digest` never searches.

@@ -46,3 +46,15 @@ One interpreter ran 4,000 calls that do nothing, three times for each row, in tu
 | all, with `numpy.random` imported | 214, 219, 191 |
 
 So a call pays about 55 µs, or twice that with numpy. The rate of a whole cluster was not measured again. A call of over 50 ms also holds its interpreter 2% longer, for SIGTERM.
+
+## The rules in detail
+
+An interpreter ends with a task that leaves a thread, a process, an alarm, a file in `TMPDIR`, a file that has to be closed, a changed environment variable, an `atexit` hook, or a redirected descriptor 1 or 2.
+It also ends after a function that had a GPU, after one that stated its memory and used over 256 MB, and when the worker's mounts have changed.
+Variables that a module's import has set last from task to task. Twice as many interpreters as may run stay idle, and at least 8.
+
+An interpreter is confined like any program. It ends, with all that it has started, when its task is cancelled or loses its lease, and when its worker dies.
+
+A task's garbage is collected before the task ends. An object that an earlier task has kept, and a later task drops, may be finalized between two tasks, and what that prints is in no log.
+A function's own `atexit` hooks and `weakref.finalize` callbacks run before its files are closed, and fail the task if they raise. Hooks of the standard library,
+and those that another installed package registers as it is imported, belong to the interpreter and may never run.

@@ -29,3 +29,19 @@ for its worker. And where the namespaces were refused, the keeper at first went 
 `unshare` has succeeded, in a namespace where nothing may work, so now the worker starts another.
 
 [What a program costs](program-cost.md) has the times against `xargs`.
+
+## The rules in detail
+
+All of a task's processes get SIGKILL when its lease has not been renewed for 4.7 s. The task's folders are then removed, but nothing that the task has mounted there.
+
+| if | then |
+| --- | --- |
+| the keeper is killed | The attempt fails, and the worker kills the processes, except those that have left the keeper's session |
+| the keeper and the worker are killed at once | [The systemd unit](../deploy/tablestack-worker.service) or Slurm must kill the processes |
+| the keeper is stopped | It wakes by itself within 0.2 s |
+| the keeper is held stopped while the worker is paused or dead, or is killed while the worker is paused | The worker's *warden* (`task-warden`) kills the processes before the lease ends. Under `--run-as`, no program can signal the warden |
+
+A worker keeps a stopped task's lease and slots until its processes and folders have gone, and waits for that before it exits.
+A worker that leaves or is cut off gives up after about 25 s, as on a process that waits for a dead disk. Such a process has been killed, but may still hold locks.
+
+The task's folders are locked, so that `systemd-tmpfiles` spares them. If their path is too long for Unix sockets, `TMPDIR` leads there through a link in `/tmp`.

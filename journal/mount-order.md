@@ -40,3 +40,15 @@ The two scenarios that had expected `ESTALE` after a move of the directory deman
 
 **A moved directory.** A save that misses its path goes by the directory's inode (`FileOp::InDirectory`). A file that has itself been moved
 cannot be found, since there is no index from inodes to names. Its draft stays in the scratch folder, and the mount exits with 1.
+
+## The rules in detail
+
+- If you were waiting in `close` while another machine rewrote the whole file, your `close` succeeds, and the other machine's version stays.
+- A program that a signal kills never replaces a version that it has not seen.
+- Late appends of a program that has ended are refused if the file has since been rewritten or edited.
+- A process that stands in a directory, or has it open, gets `ESTALE` there once another machine has moved or removed the directory, or `ENOENT` for a name that the directory lacks.
+  The process never finds itself in another directory of the same name.
+- A file that is replaced or deleted through the reader's own mount stays readable. A file that is deleted while open is kept on the local disk.
+- Every `close` of a copy of a writer's descriptor saves. A mode or owner that the writer has set is saved with the bytes.
+- A task waits only for the mounts on which it opened a file for writing. The wait covers mapped pages, and files that are still open.
+- Unless the mount runs as root, Linux lets only `/sys/module/fuse/parameters/max_user_bgreq` reads wait at once.

@@ -14,3 +14,8 @@ The time can be later than the change, and a name that comes and goes between tw
 
 A file's `ctime` is its version's time of creation, until a client moves the file or sets its time. Only then does the row grow.
 A task's `renames` is not dated, since that would enlarge the row of every file that a task publishes.
+
+## The rules in detail
+
+A file's `ctime` moves when the file is saved, when its time is set, and when anything but a task's `renames` moves it. A file that was saved while the stores' clocks were wrong keeps its time.
+At its first `stat` ever, a directory has the times of its newest entry. A directory that cannot be listed within 5 s shows the present.

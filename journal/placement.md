@@ -53,3 +53,8 @@ The submitter gives each task a partition and a number before it sends any task 
 looked up by name later. It reads ahead to the task's own line if that is within reach. A group's first 2,048 tasks share a partition. Other tasks go where the name of their first output will be, or else
 join a neighbour in the graph. The file is submitted in blocks of lines, and a partition that is behind with its work is *spared* the tasks of the next ones.
 A small or slow job [uses](../crates/client/src/submit/breadth.rs) only a few partitions. Both choices are saved with each block's hash, so a resumed submission places every task as the first one did.
+
+Wide fan-outs are spread.
+A group may be most of its job. Groups are ignored where thousands of ties between nearby lines cut across them, unless their tasks share directories.
+
+In a regular file, a block that names many later tasks [waits for their lines](looking-ahead.md). Looking ahead takes up to about 1.2 GB of the submitter's memory.

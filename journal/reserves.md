@@ -34,3 +34,12 @@ The first `night` and both `uneven` runs are of a release build from before that
 and the gain was lost: 34.5 and 64.9% in two runs, against 49.9% in one run before.
 
 **What remains.** What `uneven` loses to wide tasks has [an entry of its own](wide-tasks.md). A program's inputs are not fetched while it is reserved, and its outputs are uploaded while it holds its slots.
+
+## The rules in detail
+
+A task goes to the fullest worker that it fits. Once a job's tasks have read and written over 64 KiB each on average, they go to [the least busy worker](spreading-bulky-tasks.md) instead.
+A task of a higher priority goes ahead of every reserve, and [other partitions hear of it](urgent-tasks.md) within about 100 ms.
+Within a partition and a priority, the owner that holds the fewest slots has the turn, and of its jobs the one that holds the fewest.
+
+The partition records a task's `ready_at`, `leased_at` and `finished_at`. The worker measures `started_at` and `ended_at`, from the launch of a program or function until its outputs have left it.
+Both times, and so `wait_p99_ms`, are early by the quickest one-way trip from a store.

@@ -47,3 +47,8 @@ The last job fills the memory, which probably leaves no room for reserves. That 
 
 - The cgroup path has no test in the tree. It was run once, in a virtual machine with Linux 6.1 and `--cgroup`: a kill, a child's kill under a shell that would have exited with 0, two doublings, and no cgroup left behind. Delegation by systemd was not run.
 - No real GPU was at hand. Discovery is tested against a mock of `nvidia-smi -L`.
+
+## The rules in detail
+
+In `attempts`, a program's peak memory is the larger of two figures: the highest sum that the watchdog saw, and the highest resident size of one process.
+A function's figures are those of its interpreter and of the children that it waited for. The watchdog looks as often as every 10 ms when a task is near its limit.

@@ -41,3 +41,15 @@ Nothing here can beat `xargs`, so the last row shows that the load favoured us, 
 - *The same bytes read equally fast.* `cksum` took nearly twice as long on a file that `head` had written as on the cached one, probably for its smaller pages. The benchmark writes its local file in one call, which favours `xargs`.
 
 **Left as it is.** While a worker is paused in the middle of a fetch, each other task that needs that input waits 5 s and then fetches its own.
+
+## The rules in detail
+
+The workers of one user share the cache in their `--scratch`. Each version of a file has its own entry. The cache drops what has been unused for longest, and is deleted when the last worker stops.
+
+It holds a task's 64 largest inputs of at least 128 KiB, if those come to 1 MiB. Each file counts as 32 KiB more than its size. Other inputs are written for each task, from the worker's `--cache` in memory.
+The cache keeps one file under at most four names, and a task that gives the file a fifth name gets a copy.
+
+| programs run | a task gets | at the cost of |
+| --- | --- | --- |
+| [in a user namespace](../docs/programs.md#what-it-can-reach), the default, on Linux 5.11 or later | the cached file itself, through an overlay file system | a copy when it changes or moves the input |
+| otherwise, or with `--scratch` on NFS | a copy of the cached file | on ext4 or Btrfs and in containers, one copy for each busy slot, which passes to the next task if untouched. Elsewhere one for each task, which on XFS takes no time |

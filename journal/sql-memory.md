@@ -18,3 +18,14 @@ What a thread is making at the moment is not counted: one batch of 8,192 rows, o
 
 **Measured.** After the query with a limit of 200,000,000 the stores' peaks were 148, 158 and 136 MiB, from 146, 135 and 136. Only the limit was seen to kill a store:
 the test with many scans of wide rows passes on the old code too, at a size that a test may have.
+
+## The rules in detail
+
+- **Joins.** A join of tables on equalities reads them several times if one side outgrows a quarter of `--sql-memory`. Other joins, sorts and groups must fit.
+- **Sessions.** Each session is a process, so a query cannot crash a store. If the sessions together use more than `--sql-memory`, beyond 64 MiB each, the store kills the largest.
+  A session that computes for two seconds after a cancellation or timeout ends itself. The client gets a `FATAL` error, and must connect again.
+- **Memory in a store.** Work in a store has a second allowance of `--sql-memory`, and 64 MiB more for queries that need at most 256 KiB. Not counted are each thread's current batch,
+  what a view collects before its scan, and two portions of [evicted rows](../docs/disks.md#rows-beyond-memory) for each scan (4 to 64 MiB each).
+- **Snapshots.** A snapshot keeps every page that changes later. A store beyond three quarters of `--memory-limit` gives a snapshot up once the store has grown by a quarter of the room that it had,
+  and by more than the snapshot's share of `--sql-memory`. In the last sixteenth of the limit, a transaction that is idle for half a second loses its snapshot and cursors.
+- **Files.** Queries may hold a quarter of the files that a store may open. A quarter of that share is kept for admins.

@@ -60,3 +60,8 @@ A limit on the depth of the parsed statement was meant to keep planning short. B
 call's arguments twice, so 40 nested calls never came back from it. The limit is now taken on the tokens too,
 and counts a `WITH` query each time that it is used. There are other such shapes, which is why
 [a session can now be killed](sql-runners.md).
+
+## The rules in detail
+
+Simple filters and projections, one grouping, or one sort of up to 10,000 rows run where the rows are.
+Rows travel to the session for `||`, `replace`, `repeat`, regular expressions, long or varying `LIKE` patterns, `DISTINCT` aggregates, `string_agg` and percentiles.

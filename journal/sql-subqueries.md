@@ -16,3 +16,15 @@ turns out too long for a store to take, the fragment is cut again, lower down.
 
 **What failed.** `(select 1 where false) is null` came out false, since DataFusion takes a subquery for never null if its column is. And
 two sums of different `count(*)`s had one name. Trying odd queries by hand in psql found the first, and a test the second.
+
+## The rules in detail
+
+Two forms run as one join, if only the subquery's `WHERE` and its columns name the outer row:
+
+| form | example |
+| --- | --- |
+| rows, under `EXISTS`, `IN`, `ANY` or `ALL` | `exists (select 1 from leases l where l.worker = w.worker and l.slots > w.busy)` |
+| aggregates that are tied to the row by equalities | `(select count(*) from leases l where l.worker = w.worker and l.slots > 1)` |
+
+Any other form runs once for each distinct row, at some milliseconds each, and `EXPLAIN` shows `EachRowExec`. For many rows, join with a grouped subquery instead.
+Such a subquery cannot hold an outer aggregate, and in an outer join's `ON` can depend on only one side.

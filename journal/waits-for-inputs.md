@@ -32,3 +32,10 @@ So one that has timed out can take effect for about 10 s more; or for five minut
 No directory spreads meanwhile.
 A path needs the partitions that made the directories on it. Partition 1 has the names in `/`, but a directory at the top that another has made stays within reach without it.
 In return, such a directory cannot be moved or deleted while its maker is down.
+
+## The rules in detail
+
+- A task whose input is on a partition that is down gives its slots back after 15 s. That takes about 5 s if the stores' processes have ended and their machines say so.
+  The task then waits for `an input`. Other tasks that read files there wait without starting.
+- If the partition is up, but the only good copy may be on a dead store, the readers of those files wait likewise. One of them tries again about once a minute, and all go on when it gets its bytes.
+- The readers of a file that is replaced go on within about 75 s, or later if over 100,000 tasks wait on one partition.

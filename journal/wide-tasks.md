@@ -49,3 +49,11 @@ On real clusters of 16 partitions, with even tasks, release builds side by side,
 
 **What remains.** Tailed tasks do not reach 90% in jobs of this size: one gathering can take 3 s. Tasks with memory, resources or labels have no descents, and nor have the tasks of different jobs.
 With 19 priorities, which fix the order, 82% of the slots are busy, against 76%.
+
+## The rules in detail
+
+When a wide task's turn has come, the task stays first within its priority, and the worker with the most free slots is held until the task fits.
+Tasks of one slot run meanwhile where they cannot delay it. The held worker may have a long task, so more workers are held in spells:
+2 more from 3 to 4 s of waiting, 4 more from 6 to 8 s, 8 more from 12 to 16 s, and so on.
+
+The slots of a wide or urgent task are also held, for up to 2 s, while the task looks up its inputs on other partitions.

@@ -17,3 +17,8 @@ Assignments and the histories of tasks have a new field in format 9.
 the sixth death says no more than the first about which of them is the cause, so either all fail or the culprit never does.
 Nor does it help to start them a moment apart: a task that kills its worker after a minute still has all the others beside it.
 That was tried, with each kept apart for 100 ms. In `a_task_that_kills_its_workers_fails_and_takes_no_other_with_it`, a task with a fuse of one second then took three of the eight sound ones with it.
+
+## The rules in detail
+
+A task fails when six workers have died under it, whatever its `retries`. A worker that is lost together with its partition's leader, as in a power cut, counts as a tenth.
+A worker that is lost after the task has ended, while the commit waits for names, does not count. Each worker process has one task on probation at a time.

@@ -117,7 +117,26 @@ class _SharedWhileInUse(type(AbstractFileSystem)):  # type: ignore[misc]
 
 
 class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: ignore[misc]
-    """Serves `tablestack:///path`. It finds its cluster as `Client` does."""
+    """Serves `tablestack:///path`. It finds its cluster as `Client` does.
+
+    Failed blocks. A `with` block that raises saves nothing. If a context manager then calls `close`, that call
+    raises, unless the manager is Python's own or a well-known wrapper's. To save there, use `with file:`.
+    `sys.exit(0)` is no failure. Nor is the closing of a generator, even by a consumer that has failed.
+
+    Patterns. `rm`, `mv`, `copy`, `get`, `put` and `cat` take a path with `*`, `?` or `[` for a pattern. They
+    refuse a path that is also a name, if the two meanings differ. Use `glob.escape`, or `rm_file` and the like.
+
+    Copies. The files of a list all go to the top of the target, so two of one name are refused. With a list of
+    targets, each source goes to its own. A recursive `put` refuses a link to a folder, and a copy refuses to
+    overwrite a file that it has yet to read. `mv("/day/", "/archive")` moves what `/day` holds.
+
+    Transactions. Their files wait in temporary files, and cannot be moved or removed until the end. A generator
+    that is closed inside a transaction saves nothing, and counts as a failed save.
+
+    Caches. A cache such as `simplecache::` may give a reader an old copy. `r+` and `a+` fetch the file anew and
+    replace it at `close`, and need fsspec 2026.2. A cache's own transaction saves one file after another, and
+    refuses an append, `r+` and a compressed `open`.
+    """
 
     protocol = "tablestack"
     root_marker = "/"
