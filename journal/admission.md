@@ -47,7 +47,7 @@ A row is a task, an edge, a message, or a part of a path.
 The last call may overdraw its budget, and light calls (up to 256 KiB) may go on to twice the budget. Beyond that the store answers
 "busy", and the client tries again by itself. What vital calls and lookups leave behind is bounded on each partition:
 
-| what | at most | on a store that [starts no tasks](disks.md) |
+| what | at most | on a store that [starts no tasks](../docs/disks.md) |
 | --- | --- | --- |
 | transactions that wait for names from other partitions | 32 MiB of weight, and 4 MiB of lookups | 2 MiB, and 4 |
 | the dedup table, with the answers to calls that may be repeated | 64 MiB, and 1 MiB of lookups | 4 MiB, and 1 |
