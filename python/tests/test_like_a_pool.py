@@ -91,6 +91,18 @@ def test_pandas_reads_and_writes_the_clusters_files_inside_a_function(cluster, e
     assert type(executor.submit(pandas.read_csv, f"{folder}/none").exception()) is FileNotFoundError
 
 
+def test_a_function_uses_its_own_cluster_though_its_user_has_a_local_one(cluster, executor, name, tmp_path):
+    def read():
+        os.environ["XDG_DATA_HOME"] = str(tmp_path)
+        return fsspec.filesystem("tablestack").cat(f"/{name}")
+
+    # The workers of `tablestack up` hide this file, so their tasks find it empty.
+    (tmp_path / "tablestack/local").mkdir(parents=True)
+    (tmp_path / "tablestack/local/access.toml").touch()
+    cluster.files.pipe(f"/{name}", b"ours")
+    assert executor.submit(read).result() == b"ours"
+
+
 def test_a_functions_files_appear_only_if_it_succeeds_and_it_never_reads_what_it_has_replaced(
     cluster, executor, name
 ):

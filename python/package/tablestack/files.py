@@ -33,7 +33,7 @@ from . import _native, task, task_files
 from .caches import patch_caches
 from .client import find_access_file
 from .copying import ends_of_copy, path_or_list
-from .errors import Error, Unavailable
+from .errors import Error
 from .open_files import Compressed, File, Text, Transaction, details_of, lineage, pieces_of
 
 # How many names one transaction moves or removes.
@@ -84,13 +84,13 @@ def _require_whole_tree(folder: str, depth: int | None) -> None:
 
 
 def _access_file(given: str | None) -> Path:
-    """A function that finds no credentials goes through its worker."""
-    try:
-        return find_access_file(given)
-    except Unavailable:
-        if task.running is None:
-            raise
+    """A function that names no access file goes through its worker.
+
+    It must not fall back on the file of `tablestack up`, which is either hidden or another cluster's.
+    """
+    if task.running is not None and not (given or os.environ.get("TABLESTACK_CLUSTER")):
         return _THROUGH_WORKER
+    return find_access_file(given)
 
 
 class _SharedWhileInUse(type(AbstractFileSystem)):  # type: ignore[misc]
