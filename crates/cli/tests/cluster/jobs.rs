@@ -284,7 +284,7 @@ impl Drop for Bench {
 }
 
 #[test]
-fn bench_runs_on_a_given_cluster_with_holders_and_removes_only_what_it_has_made() {
+fn bench_works_on_a_given_cluster_with_holders_and_removes_only_what_it_has_made() {
     let cluster = Cluster::start(&["--partitions=2", "--holders=3", "--workers=2", WIDE]);
     let bench =
         ["bench", "--existing", "--shape=bytes", "--tasks=40", "--seed=1", "--dir", &cluster.path("")];
