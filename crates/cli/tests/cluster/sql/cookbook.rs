@@ -1,4 +1,4 @@
-//! `docs/sql.md`: its queries give the right answers, and its reference is that of the declarations.
+//! The queries of `docs/sql.md` give the right answers, and the references of tables follow the declarations.
 
 use super::Session;
 use crate::harness::Cluster;
@@ -6,6 +6,7 @@ use std::{env, fs};
 use tablestack_sql::view::{PUBLIC, SYS};
 
 const PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/sql.md");
+const VIEWS_PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/views.md");
 const STORED_TABLES_PAGE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/sys-tables.md");
 
 /// What each answer must contain.
@@ -50,7 +51,7 @@ pub fn follow_recipes(session: &mut Session, heading: &str, answers: &[(&str, &s
 
 #[test]
 fn the_reference_is_up_to_date() {
-    check_reference(PAGE, PUBLIC);
+    check_reference(VIEWS_PAGE, PUBLIC);
 }
 
 #[test]
