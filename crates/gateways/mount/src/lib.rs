@@ -33,12 +33,12 @@ use accounts::Accounts;
 use cache::Cache;
 use entries::Entries;
 use file::Backlog;
-use fuser::{Config, FileHandle, INodeNo, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
-use locks::{Directories, Locks};
+use fuser::{Config, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
+use locks::{Directories, Locks, Openers};
 use parking_lot::Mutex;
 use process::Thread;
 use requests::Requests;
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -81,8 +81,7 @@ struct Volume {
     answering: Arc<RwLock<()>>,
     locks: Locks,
     directories: Directories,
-    /// The handles that are open for both reading and writing, each with its process and its entry.
-    editors: Mutex<HashMap<FileHandle, (Thread, INodeNo)>>,
+    openers: Openers,
     backlog: Backlog,
     accounts: Accounts,
     /// The versions that the latest refused saves were to replace, each with its writer's session.
@@ -117,7 +116,7 @@ impl Mount {
     pub fn new(client: Client, folder: &Path, settings: Settings) -> io::Result<Mount> {
         let Settings { scratch, cache_bytes, read_only, allow_other, keeps_owners, may_write } = settings;
         let (cache, entries) = (Cache::new(cache_bytes), Mutex::new(Entries::new()));
-        let (paths, answering, locks, editors, notifier, saves, files_opened, losses) = Default::default();
+        let (paths, answering, locks, openers, notifier, saves, files_opened, losses) = Default::default();
         let volume = Arc::new_cyclic(|itself| Volume {
             itself: itself.clone(),
             accounts: Accounts::default(),
@@ -126,7 +125,7 @@ impl Mount {
             may_write,
             keeps_owners,
             walks: Walks::default(),
-            editors,
+            openers,
             backlog: Backlog::default(),
             refusals: Mutex::default(),
             notifier,

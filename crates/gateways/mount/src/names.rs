@@ -37,7 +37,10 @@ impl Volume {
                 let behind = known.iter().filter(|entry| !entry.shows(&node) && entry.has_appends_to_save());
                 let behind: Vec<_> = behind.cloned().collect();
                 if behind.is_empty() || has_saved_appends {
-                    return Ok(match known.into_iter().rfind(|entry| entry.shows(&node)) {
+                    known.retain(|entry| entry.shows(&node));
+                    // A lock can bring an older entry up to date. A newcomer then joins those who work in that one.
+                    known.sort_by_cached_key(|it| (self.is_open_under_a_map(it), it.has_changes_to_save()));
+                    return Ok(match known.pop() {
                         Some(entry) => entries.tell(entry.refreshed(&node)),
                         None => entries.add(place, &node, self.kind_of(&path, &node, None)),
                     });

@@ -50,6 +50,26 @@ fn sqlite_in_wal_mode_serves_one_machine_at_a_time() {
 }
 
 #[test]
+fn sqlite_finds_what_another_machine_committed_while_it_waited() {
+    play_from("locking.py", "sqlite_waiter", &[]);
+}
+
+#[test]
+fn sqlite_shares_no_index_between_two_copies_of_a_log() {
+    play_from("locking.py", "sqlite_two_logs", &[]);
+}
+
+#[test]
+fn every_lock_shows_the_newest_bytes_to_its_own_taker() {
+    play_from("locking.py", "every_lock_shows", &[]);
+}
+
+#[test]
+fn a_lock_covers_its_takers_other_descriptors_of_the_file() {
+    play_from("locking.py", "second_descriptor", &[]);
+}
+
+#[test]
 fn an_observer_waits_for_a_writer_and_holds_nobody_back() {
     let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
     cluster.put("/file", b"text");

@@ -11,7 +11,6 @@ use crate::cache::Version;
 use crate::draft::Draft;
 use crate::entries::Entry;
 use crate::errors::{Failure, Result};
-use crate::process::Thread;
 use fuser::Errno;
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,24 +22,8 @@ use tokio::runtime::Handle;
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
 impl Volume {
-    /// Whether the entry is open for reading and writing, as it must be for a shared, writable map.
-    pub fn is_edited(&self, entry: &Entry) -> bool {
-        self.editors.lock().values().any(|(_, number)| *number == entry.number)
-    }
-
-    /// The files that this process has opened for reading and writing, or may have inherited so.
-    pub fn edited_by(&self, process: Thread) -> Vec<Arc<Entry>> {
-        let lineage = Vec::from_iter(process.lineage().chain([process]));
-        let (editors, entries) = (self.editors.lock(), self.entries.lock());
-        editors
-            .values()
-            .filter(|it| lineage.contains(&it.0))
-            .filter_map(|it| entries.get(it.1).ok())
-            .collect()
-    }
-
     pub async fn catch_up(&self, entry: &Entry) -> Result<()> {
-        let Ok(File { status, .. }) = entry.file() else { return Ok(()) };
+        let Ok(File { status, dropping_pages, .. }) = entry.file() else { return Ok(()) };
         if status.lock().has_failed {
             return Err(Errno::ESTALE.into());
         }
@@ -59,6 +42,7 @@ impl Volume {
             Err(failure) if failure.is_stale() => status.lock().is_nameless = true,
             Err(failure) => return Err(failure),
         }
+        let _dropping = dropping_pages.lock().await;
         if std::mem::take(&mut status.lock().has_stale_pages) {
             // Linux does not ask for the size before an append. To store nothing at the end tells it that the file has
             // grown. If that fails, so does the next step.

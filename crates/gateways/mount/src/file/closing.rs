@@ -36,9 +36,7 @@ impl Volume {
     /// Returns once the cluster has taken or refused all that a writer has changed, also through a map that it still has.
     pub async fn settle(&self, number: INodeNo, handle: FileHandle) {
         let Ok(entry) = self.entries.lock().get(number) else { return };
-        if let Some(notifier) =
-            self.notifier.get().filter(|_| self.editors.lock().contains_key(&handle)).cloned()
-        {
+        if let Some(notifier) = self.notifier.get().filter(|_| self.openers.edits(handle)).cloned() {
             // Linux writes out dirty pages before it drops them. It refuses only if it has no pages of the file.
             let _ = tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0)).await;
         }

@@ -46,6 +46,8 @@ pub fn only_reads(handle: FileHandle) -> bool {
 pub struct File {
     pub status: Mutex<Status>,
     state: RwLock<State>,
+    /// Held while stale pages go, so that a second lock's taker waits for that too.
+    dropping_pages: tokio::sync::Mutex<()>,
 }
 
 struct State {
@@ -124,7 +126,11 @@ impl File {
             has_failed: false,
             saved_at,
         };
-        File { status: Mutex::new(status), state: RwLock::new(State::new(version)) }
+        File {
+            status: Mutex::new(status),
+            state: RwLock::new(State::new(version)),
+            dropping_pages: Default::default(),
+        }
     }
 }
 
@@ -189,7 +195,7 @@ impl Volume {
     }
 
     pub async fn lock<'a>(&'a self, entry: &'a Entry) -> Result<Locked<'a>> {
-        let File { status, state } = entry.file()?;
+        let File { status, state, .. } = entry.file()?;
         Ok(Locked { volume: self, entry, status, state: state.write().await })
     }
 }

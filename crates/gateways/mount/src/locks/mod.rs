@@ -8,20 +8,21 @@
 //! WAL mode, the mount holds one [`LockKind::Map`] in the cluster, which keeps all other machines' locks out.
 
 mod directories;
+mod showing;
 mod table;
 
 pub use directories::Directories;
+pub use showing::{Opener, Openers};
 pub use table::{Lock, Locks};
 
 use crate::Volume;
 use crate::cache::Version;
 use crate::entries::Entry;
-use crate::errors::{Result, unless_stale};
+use crate::errors::Result;
 use crate::file::RETRY;
 use crate::lease::Lease;
 use crate::process::Thread;
 use fuser::{Errno, INodeNo, RequestId};
-use futures::future::join_all;
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
@@ -183,7 +184,7 @@ impl Volume {
         let was_mapped = changing.record().mapped;
         // SQLite locks its `-shm` file before it maps it. Two machines that both got so far would block each other.
         let maps = || {
-            self.is_edited(entry)
+            self.openers.is_edited(entry)
                 && (entry.last_path().as_str().ends_with("-shm") || entry.is_mapped_by(wanted.holder))
         };
         let mapped = was_mapped.or_else(|| maps().then_some(entry.number));
@@ -204,27 +205,14 @@ impl Volume {
             Err(failure) if failure.is(LockRefusal::Conflict) => return Ok(Some(Obstacle::Elsewhere)),
             published => published?,
         }
-        let companions_of = (before.is_empty() || mapped.is_some()).then_some(wanted.holder);
-        if was_mapped.is_none()
-            && let Err(failure) = self.show_newest(entry, companions_of).await
-        {
+        if let Err(failure) = self.show_newest(&changing, entry, wanted.holder, mapped.is_some()).await {
             // If this fails too, the locks go with the next change, or expire with the lease.
-            let _ = self.publish(&changing, entry, &before, None).await;
+            let _ = self.publish(&changing, entry, &before, was_mapped).await;
             changing.record().lease.take_if(|_| before.is_empty());
             return Err(failure);
         }
         changing.hold(held, mapped);
         Ok(None)
-    }
-
-    /// Brings the locked file up to date. A lock may also protect other files that its holder has open for reading and
-    /// writing, as SQLite's does its log, so the first lock on a file brings those up to date too.
-    async fn show_newest(&self, entry: &Entry, companions_of: Option<Thread>) -> Result<()> {
-        let mut companions = companions_of.map(|holder| self.edited_by(holder)).unwrap_or_default();
-        companions.retain(|other| other.number != entry.number && !other.has_changes_to_save());
-        let updates = join_all(companions.iter().map(|other| self.catch_up(other)));
-        let (updated, others) = tokio::join!(self.catch_up(entry), updates);
-        others.into_iter().try_for_each(unless_stale).and(updated)
     }
 
     /// Makes the cluster's rows match `held`. Before a write lock goes, it saves what the holders have changed.
@@ -260,13 +248,13 @@ impl Volume {
     /// Tries to save every draft that a holder has changed. An outage comes first among the failures.
     async fn save_under(&self, changing: &Changing<'_>, lease: &Lease, locked: &Entry) -> Result<()> {
         // To drop a file's pages, Linux first writes those that were changed through a map.
-        if self.is_edited(locked) {
+        if self.openers.is_edited(locked) {
             self.drop_pages(locked).await?;
         }
         let holders: HashSet<_> = changing.record().held.iter().map(|lock| lock.holder).collect();
         let mut numbers = HashSet::from([locked.number]);
         for holder in holders {
-            for other in self.edited_by(holder) {
+            for other in self.openers.edited_by(holder) {
                 if other.number != locked.number && other.is_mapped_by(holder) {
                     self.drop_pages(&other).await?;
                     numbers.insert(other.number);

@@ -7,7 +7,7 @@ use crate::lease::{Fence, Lease};
 use crate::process::Thread;
 use fuser::{FileHandle, INodeNo, LockOwner, RequestId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use tablestack_protocol::locks::{FileLock, LockKind};
@@ -53,6 +53,8 @@ pub struct Record {
     pub lease: Option<Arc<Lease>>,
     /// The entry whose pages the holders share as memory, if they do.
     pub mapped: Option<INodeNo>,
+    /// The files that holders were shown under that map, each with its entry, or `None` if they have used several.
+    pub shown: HashMap<Inode, Option<INodeNo>>,
     mutex: Arc<tokio::sync::Mutex<()>>,
 }
 
@@ -98,6 +100,11 @@ impl Locks {
 
     pub fn leases(&self) -> Vec<Arc<Lease>> {
         self.files.lock().values().filter_map(|record| record.lease.clone()).collect()
+    }
+
+    pub(super) fn sharers_of_maps(&self) -> HashSet<Thread> {
+        let files = self.files.lock();
+        files.values().filter(|it| it.mapped.is_some()).flat_map(|it| &it.held).map(|it| it.holder).collect()
     }
 
     /// Whether a lock that was taken through this handle has expired.
@@ -182,6 +189,9 @@ impl Changing<'_> {
     pub fn hold(&self, held: Vec<Lock>, mapped: Option<INodeNo>) {
         let mut record = self.record();
         (record.mapped, record.held) = (mapped.filter(|_| !held.is_empty()), held);
+        if record.mapped.is_none() {
+            record.shown.clear();
+        }
         self.locks.grants.fetch_add(1, Ordering::SeqCst);
         self.locks.changed.notify_waiters();
     }

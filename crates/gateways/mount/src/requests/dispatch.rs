@@ -206,7 +206,7 @@ impl Filesystem for Requests {
             self,
             request,
             reply,
-            |volume, thread| open(&volume, thread, &*entry?, flags).await,
+            |volume, thread| open(&volume, thread, &entry?, flags).await,
             |handle| reply.opened(handle, FopenFlags::empty())
         )
     }
@@ -271,7 +271,7 @@ impl Filesystem for Requests {
         let (Ok(entry), volume) = (self.entry(number), self.volume.clone()) else { return reply.ok() };
         // At once, since `close` has returned already, and the next request may be for this lock.
         volume.locks.note_release(entry.identity, handle);
-        volume.editors.lock().remove(&handle);
+        volume.openers.remove(handle);
         // The entry stays known while its draft waits for the cluster, even if Linux forgets it.
         let entry = volume.entries.lock().tell(entry);
         self.spawn(async move {

@@ -5,7 +5,7 @@ use crate::attributes::Changes;
 use crate::entries::{ChildName, Entry, Kind};
 use crate::errors::Result;
 use crate::file::{Caller, Where, only_reads};
-use crate::locks::Lock;
+use crate::locks::{Lock, Opener};
 use crate::permissions::{READ, SEARCH, User, WRITE};
 use crate::process::Thread;
 use fuser::*;
@@ -168,16 +168,14 @@ fn rights_to_open(flags: i32) -> u16 {
     if flags & FMODE_EXEC == 0 { reads | writes } else { SEARCH }
 }
 
-async fn open(volume: &Volume, thread: Thread, entry: &Entry, flags: i32) -> Result<FileHandle> {
+async fn open(volume: &Volume, thread: Thread, entry: &Arc<Entry>, flags: i32) -> Result<FileHandle> {
     let writes = rights_to_open(flags) & WRITE != 0;
     if writes && !volume.may_write {
         return Err(Errno::EACCES.into());
     }
     let handle = volume.lock(entry).await?.open(thread, writes, has(flags, OFlags::TRUNC))?;
-    if has(flags, OFlags::RDWR) {
-        let editor = (thread.process(), entry.number);
-        volume.editors.lock().insert(handle, editor);
-    }
+    let opener = Opener { process: thread.process(), entry: entry.clone(), edits: has(flags, OFlags::RDWR) };
+    volume.openers.add(handle, opener);
     Ok(handle)
 }
 
