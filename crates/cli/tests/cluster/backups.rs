@@ -261,7 +261,11 @@ fn a_restore_that_was_overtaken_closes_no_partition_of_the_restored_cluster() {
     new.with_client(async |client| {
         for &partition in client.map().partitions.keys() {
             assert!(
-                client.call(partition, CloseForRestore::Close).await.unwrap_err().is(BackupRefusal::NotNew)
+                client
+                    .call(partition, CloseForRestore::Close(u64::MAX))
+                    .await
+                    .unwrap_err()
+                    .is(BackupRefusal::NotNew)
             );
         }
         Ok(())

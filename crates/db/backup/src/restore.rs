@@ -41,23 +41,26 @@ pub fn restore(
     let folder = Folder::for_reading(path)?;
     let mut manifest = folder.manifest()?;
     manifest.map.revoked.extend(revoked);
-    let restore = Restore { cluster, folder, manifest, progress };
+    let attempt = cluster.wait(cluster.driver.call(PartitionId::MAP, CloseForRestore::Begin))?;
+    let restore = Restore { cluster, attempt, folder, manifest, progress };
 
     // All that can be refused is found out first, the cheapest first, while nothing has changed.
     restore.close(CloseForRestore::Check)?;
     restore.plan(0, true)?;
     read_through(&restore.folder, &restore.manifest, progress)?;
 
-    let term = restore.close(CloseForRestore::Close)?;
+    let term = restore.close(CloseForRestore::Close(attempt))?;
     let plan = restore.send(term).map_err(|error| Error::Interrupted(error.into()))?;
-    // A partition message that was on its way as the partitions closed may have brought a row since.
-    restore.close(CloseForRestore::Check)?;
+    // A partition message that was on its way as the partitions closed may have brought a row since, and another attempt
+    // may have reopened one.
+    restore.close(CloseForRestore::Close(attempt))?;
     restore.commit(&plan).map_err(|error| Error::Unconfirmed(error.into()))?;
     Ok(restore.manifest.contents())
 }
 
 struct Restore<'a> {
     cluster: &'a Cluster,
+    attempt: u64,
     folder: Folder,
     manifest: Manifest,
     progress: &'a dyn Progress,
@@ -72,10 +75,15 @@ impl Restore<'_> {
             let terms = on_all(step).await;
             if terms.as_ref().is_err_and(|error| matches!(error.named(), Some(BackupRefusal::NotEmpty(..)))) {
                 // No plan may be left to commit once a partition serves again.
-                driver.call(PartitionId::MAP, CloseForRestore::Reopen).await?;
-                on_all(CloseForRestore::Reopen).await?;
+                driver.call(PartitionId::MAP, CloseForRestore::Reopen(self.attempt)).await?;
+                on_all(CloseForRestore::Reopen(self.attempt)).await?;
             }
-            Ok(terms?.into_iter().max().unwrap_or(0))
+            match terms {
+                Err(error) if error.is_unavailable() && step != CloseForRestore::Check => {
+                    Err(Error::Interrupted(Box::new(error.into())))
+                }
+                terms => Ok(terms?.into_iter().max().unwrap_or(0)),
+            }
         })
     }
 

@@ -26,8 +26,10 @@ pub struct Backups {
     pub(crate) pinned_uploads: Tree<UploadId, ()>,
     /// Whether the partition refuses clients, since a restore is about to replace it.
     pub is_closed: bool,
-    /// On partition 0: the id of the latest plan for a restore.
-    pub(crate) last_plan: u64,
+    /// The latest attempt at a restore that has closed or reopened the partition.
+    pub last_attempt: u64,
+    /// On partition 0: the last number that was given to an attempt at a restore, or to a plan.
+    pub(crate) last_number: u64,
     /// On partition 0: the map that this plan imposes when it is committed.
     pub(crate) planned_map: Option<ClusterMap>,
 }

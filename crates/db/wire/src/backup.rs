@@ -74,15 +74,20 @@ pub struct LocatePlace(pub Place);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenBackupEpoch;
 
-/// The answer is the partition's Raft term.
+/// The answer is the partition's Raft term, except to `Begin`.
+///
+/// A call that its caller has given up can still arrive. So the steps carry their attempt's number. A partition heeds no
+/// attempt after a later one, and no `Close` after the same attempt's `Reopen`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CloseForRestore {
+    /// The map partition answers with the number of a new attempt.
+    Begin,
     /// Is refused if the partition is not empty, and changes nothing.
     Check,
     /// Has an empty partition refuse all clients from now on.
-    Close,
+    Close(u64),
     /// Takes that back, and on the map partition gives up the plan.
-    Reopen,
+    Reopen(u64),
 }
 
 /// Has the map partition make a plan, in place of any earlier one.

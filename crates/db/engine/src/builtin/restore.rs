@@ -18,9 +18,20 @@ impl Run<Builtin> for CloseForRestore {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u64, Refusal> {
         let backups = &mut txn.system.backups;
         match self {
+            CloseForRestore::Begin => {
+                backups.last_number += 1;
+                return Ok(backups.last_number);
+            }
             CloseForRestore::Check => {}
-            CloseForRestore::Close => backups.is_closed = true,
-            CloseForRestore::Reopen => (backups.is_closed, backups.planned_map) = (false, None),
+            CloseForRestore::Close(attempt) => {
+                let is_repeat = attempt == backups.last_attempt && backups.is_closed;
+                ensure(attempt > backups.last_attempt || is_repeat, BackupRefusal::Superseded)?;
+                (backups.is_closed, backups.last_attempt) = (true, attempt);
+            }
+            CloseForRestore::Reopen(attempt) => {
+                ensure(attempt >= backups.last_attempt, BackupRefusal::Superseded)?;
+                (backups.is_closed, backups.last_attempt, backups.planned_map) = (false, attempt, None);
+            }
         }
         Ok(txn.header().term)
     }
@@ -30,7 +41,7 @@ impl Run<Builtin> for PlanRestore {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<Plan, Refusal> {
         txn.require_kind(PartitionKind::Map)?;
         require_fit(&self, txn)?;
-        let (id, mut map) = (txn.backups.last_plan + 1, txn.map().clone());
+        let (id, mut map) = (txn.backups.last_number + 1, txn.map().clone());
         map.version += VERSIONS_SKIPPED;
         map.place_rows_like(&self.origin);
         map.revoked.extend(&self.origin.revoked);
@@ -45,7 +56,7 @@ impl Run<Builtin> for PlanRestore {
         ensure(map.is_sound(), tablestack_wire::Misuse::ForeignMap)?;
         if !self.is_trial {
             ensure(txn.backups.is_closed, BackupRefusal::Superseded)?;
-            (txn.system.backups.last_plan, txn.system.backups.planned_map) = (id, Some(map.clone()));
+            (txn.system.backups.last_number, txn.system.backups.planned_map) = (id, Some(map.clone()));
         }
         let holders = txn.holders.holders.iter().cloned().collect();
         Ok(Plan { id, map, holders, stamp: txn.stamp(), term: self.term.saturating_add(TERMS_SKIPPED) })

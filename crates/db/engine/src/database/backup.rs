@@ -97,7 +97,9 @@ impl Database {
             ensure(is_taken, Refusal::Restoring)?;
         }
         if procedure == CloseForRestore::SIGNATURE.id
-            && arguments.as_ref().is_ok_and(|call| call.downcast_ref() != Some(&CloseForRestore::Reopen))
+            && arguments.as_ref().is_ok_and(|call| {
+                matches!(call.downcast_ref(), Some(CloseForRestore::Check | CloseForRestore::Close(_)))
+            })
         {
             // Another restore may have finished since the caller checked, and this one could then never end.
             ensure(self.map().impositions.is_empty(), BackupRefusal::NotNew)?;

@@ -54,13 +54,31 @@ fn a_pin_keeps_what_its_snapshot_names_until_the_last_backup_has_ended_or_died()
 #[test]
 fn only_an_empty_partition_closes_and_it_stays_empty() {
     let (mut scenario, save) = (Scenario::new(1), Transact { ops: vec![write("/file", true)] });
-    scenario.call(OWNER, CloseForRestore::Close).unwrap();
+    scenario.call(OWNER, CloseForRestore::Close(1)).unwrap();
     assert_eq!(scenario.call(OWNER, save.clone()), Err(Refusal::Restoring));
-    scenario.call(OWNER, CloseForRestore::Reopen).unwrap();
+    scenario.call(OWNER, CloseForRestore::Reopen(1)).unwrap();
     scenario.call(OWNER, save.clone()).unwrap();
-    let refusal = scenario.call(OWNER, CloseForRestore::Close).unwrap_err();
+    let refusal = scenario.call(OWNER, CloseForRestore::Close(2)).unwrap_err();
     assert!(matches!(refusal.named(), Some(BackupRefusal::NotEmpty(..))));
     scenario.call(OWNER, save).unwrap();
+}
+
+fn begin(scenario: &mut Scenario) -> u64 {
+    codec::decode(&scenario.call(MAP, CloseForRestore::Begin).unwrap()).unwrap()
+}
+
+#[test]
+fn a_late_step_of_a_restore_neither_closes_nor_opens_a_partition() {
+    use CloseForRestore::{Close, Reopen};
+    let serves_after = |steps: &[CloseForRestore]| {
+        let mut scenario = Scenario::new(1);
+        steps.iter().for_each(|&step| _ = scenario.call(OWNER, step));
+        scenario.call(OWNER, Transact { ops: vec![write("/file", true)] }).is_ok()
+    };
+    assert!(serves_after(&[Reopen(1), Close(1)]));
+    assert!(serves_after(&[Close(1), Reopen(2), Close(1)]));
+    assert!(!serves_after(&[Close(2), Reopen(1)]));
+    assert!(!serves_after(&[Reopen(1), Close(2), Close(2)]));
 }
 
 #[test]
@@ -69,15 +87,17 @@ fn only_the_latest_plan_of_a_cluster_that_has_stayed_closed_is_committed() {
     let mut origin = scenario.databases[MAP].map().clone();
     origin.bootstrap_folders.insert(NodeId(1), FolderId(1));
     let plan = |scenario: &mut Scenario| {
-        scenario.call(MAP, CloseForRestore::Close).unwrap();
+        let attempt = begin(scenario);
+        scenario.call(MAP, CloseForRestore::Close(attempt)).unwrap();
         let call = PlanRestore { origin: origin.clone(), term: 0, block_bytes: 0, is_trial: false };
         CommitRestore { plan: codec::decode::<Plan>(&scenario.call(MAP, call).unwrap()).unwrap().id }
     };
     let (first, second) = (plan(scenario), plan(scenario));
     assert_eq!(scenario.call(MAP, first), Err(BackupRefusal::Superseded.into()));
-    scenario.call(MAP, CloseForRestore::Reopen).unwrap();
+    let attempt = begin(scenario);
+    scenario.call(MAP, CloseForRestore::Reopen(attempt)).unwrap();
     assert_eq!(scenario.call(MAP, second), Err(BackupRefusal::Superseded.into()));
     let third = plan(scenario);
     (0..2).for_each(|_| _ = scenario.call(MAP, third.clone()).unwrap());
-    assert_eq!(scenario.call(MAP, CloseForRestore::Reopen), Err(Refusal::Restoring));
+    assert_eq!(scenario.call(MAP, CloseForRestore::Reopen(u64::MAX)), Err(Refusal::Restoring));
 }

@@ -62,8 +62,9 @@ fn come_to_rest(cluster: &mut Cluster) {
 }
 
 fn deletions(database: &Database) -> Vec<(PartitionId, Call)> {
-    let mut calls =
-        Vec::<Call>::from_iter(database.backups.is_closed.then(|| CloseForRestore::Reopen.into()));
+    let mut calls = Vec::<Call>::from_iter(
+        database.backups.is_closed.then(|| CloseForRestore::Reopen(database.backups.last_attempt).into()),
+    );
     for &(job, _) in database.os().jobs.rows.iter() {
         calls.extend([StopJob { job, flaw: None }.into(), RemoveJob { job }.into()]);
     }
