@@ -40,7 +40,7 @@ An unpaced night of 1M then wrote 4,750 bytes a task by `bench`, in one run. By 
 
 **Cost.**
 
-- Damage to an entry now harms one partition. But damage to a batch's directory, if a start meets it before the scrub, costs the store all logs that reach back that far, and not one thread's.
+- Damage to an entry now harms one partition. But damage to a batch's directory, if a start meets it before the scrub, costs the store all logs that reach back that far, and not one thread's. Each batch [now has two directories](bugs/damaged-directory-costs-all-logs.md).
 - Each entry with shared blobs takes about 60 bytes of memory for as long as those live, and a line in a list on the disk. If that list is damaged while the store is down, up to 64 MiB must come from other replicas.
 - The map partition's writes wait for the others'.
 

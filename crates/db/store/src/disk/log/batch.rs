@@ -4,9 +4,11 @@
 //! header      the log's salt, the batch's serial number, two lengths and two checksums
 //! directory   for each partition that has changed: its state, and an item for each of its entries
 //! data        the entries, end to end
+//! the header and the directory again
 //! ```
 //!
-//! Each entry has a checksum of its own. So it can be read alone, and damage to it harms no other partition.
+//! Each entry has a checksum of its own. So it can be read alone, and damage to it harms no other partition. Every
+//! partition needs the directory, so there are two.
 
 use crate::disk::segments::Span;
 use crate::disk::serial::Salt;

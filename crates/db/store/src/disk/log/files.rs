@@ -19,6 +19,8 @@ pub struct Found {
     pub changes: Vec<Change>,
     /// Where its entries begin.
     pub data: usize,
+    /// Of its header and directory.
+    pub has_both_copies: bool,
 }
 
 pub fn path(folder: &Path, number: u64) -> PathBuf {
@@ -63,28 +65,35 @@ pub fn scan(folder: &Path, salt: Salt, first: u64, end: Option<u64>, afresh: boo
     if let Some(end) = end {
         return if serial == end { Ok(found) } else { damaged() };
     }
-    let rest = &bytes[offset..];
-    let headers =
-        memchr::memmem::find_iter(rest, salt.bytes()).filter_map(|at| Header::decode(salt, &rest[at..]));
-    let last_begun = headers.map(|header| header.serial).max().unwrap_or(0);
+    let last_begun = headers_in(&bytes[offset..], &salt).map(|(_, header)| header.serial).max().unwrap_or(0);
     let last_data = found.last().map_or(0, |last| last.data);
     if last_begun < serial {
-        found.pop_if(|last| !has_its_entries(last, &bytes));
+        found.pop_if(|last| !last.has_both_copies || !has_its_entries(last, &bytes));
     }
     let hides_end = has_bad_sector && file.read_exact_at(&mut bytes[last_data..], last_data as u64).is_err();
     if last_begun > serial || hides_end { damaged() } else { Ok(found) }
 }
 
+/// The intact headers, each with its position.
+fn headers_in(bytes: &[u8], salt: &Salt) -> impl Iterator<Item = (usize, Header)> {
+    let starts = memchr::memmem::find_iter(bytes, salt.bytes());
+    starts.filter_map(|at| Some((at, Header::decode(*salt, &bytes[at..])?)))
+}
+
 /// Also returns where the batch ends.
 fn parse(bytes: &[u8], salt: Salt, offset: usize, serial: u64) -> Option<(Found, usize)> {
-    let header = Header::decode(salt, &bytes[offset..]).filter(|header| header.serial == serial)?;
-    let data = offset + HEADER_BYTES + header.directory_len as usize;
-    let end = data.checked_add(header.data_len as usize).filter(|&end| end <= bytes.len())?;
-    let directory = &bytes[offset + HEADER_BYTES..data];
-    if codec::checksum(directory) != header.directory_checksum {
+    let (at, header) = headers_in(&bytes[offset..], &salt).find(|(_, header)| header.serial >= serial)?;
+    let head_len = HEADER_BYTES + header.directory_len as usize;
+    let data = offset + head_len;
+    let heads = [offset, data.checked_add(header.data_len as usize).filter(|&end| end <= bytes.len())?];
+    if header.serial != serial || !heads.contains(&(offset + at)) {
         return None;
     }
-    Some((Found { changes: codec::decode_versioned(directory).ok()?, data }, end))
+    let copies = heads.map(|head| bytes.get(head..head + head_len));
+    let mut directories = copies.iter().flatten().map(|head| &head[HEADER_BYTES..]);
+    let directory = directories.find(|it| codec::checksum(it) == header.directory_checksum)?;
+    let (changes, has_both_copies) = (codec::decode_versioned(directory).ok()?, copies[0] == copies[1]);
+    Some((Found { changes, data, has_both_copies }, bytes.len().min(heads[1] + head_len)))
 }
 
 fn has_its_entries(batch: &Found, bytes: &[u8]) -> bool {

@@ -141,7 +141,7 @@ impl Log {
         slots.filter_map(|(_, slot)| slot.item.apart).collect()
     }
 
-    /// Checks that a start would find every batch. `pace` is told how much has been read.
+    /// Checks that a start would find every batch, with a copy to spare. `pace` is told how much has been read.
     pub fn check_files(&self, mut pace: impl FnMut(usize)) -> Result<()> {
         self.salt.mend(&self.folder)?;
         let tail = self.tail.lock();
@@ -152,7 +152,13 @@ impl Log {
                 if !self.index.lock().files.contains_key(&first) {
                     return Ok(());
                 }
-                files::scan(&self.folder, self.salt, first, Some(end), afresh).map(drop)
+                let batches = files::scan(&self.folder, self.salt, first, Some(end), afresh)?;
+                match batches.iter().all(|batch| batch.has_both_copies) {
+                    true => Ok(()),
+                    false => {
+                        Err(StoreError::damaged(&files::path(&self.folder, first), "a directory has changed"))
+                    }
+                }
             })?;
             pace(usage.bytes as usize);
         }

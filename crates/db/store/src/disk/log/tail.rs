@@ -76,7 +76,8 @@ impl Tail {
     ) -> io::Result<(u64, u64)> {
         let mut open = self.open.take().map_or_else(|| OpenFile::begin(folder, self.serial, spares), Ok)?;
         let data_len: usize = data.iter().map(|piece| piece.len()).sum();
-        let (buffer, len) = (&mut self.buffer, HEADER_BYTES + directory.len() + data_len);
+        let head_len = HEADER_BYTES + directory.len();
+        let (buffer, len) = (&mut self.buffer, 2 * head_len + data_len);
         buffer.clear();
         // With this much room the buffer does not move, and so stays aligned.
         buffer.reserve(len + 3 * BLOCK);
@@ -89,9 +90,11 @@ impl Tail {
             directory_checksum: codec::checksum(directory),
             data_len: data_len as u64,
         };
+        let head = buffer.len();
         header.encode_into(salt, buffer);
         buffer.extend_from_slice(directory);
         data.iter().for_each(|piece| buffer.extend_from_slice(piece));
+        buffer.extend_from_within(head..head + head_len);
 
         let (used, offset) = (buffer.len() - start, open.end - open.partial.len() as u64);
         buffer[start + used - used % BLOCK..].clone_into(&mut open.partial);
@@ -104,8 +107,8 @@ impl Tail {
         if buffer.capacity() > KEPT_BUFFER_BYTES.max(4 * len) {
             *buffer = Vec::new();
         }
+        let place = (open.number, open.end + head_len as u64);
         open.end += len as u64;
-        let place = (open.number, open.end - data_len as u64);
         self.open = Some(open).filter(|open| open.end < FILE_BYTES);
         self.serial += 1;
         Ok(place)

@@ -222,7 +222,11 @@ fn a_files_first_batch_may_be_torn_only_if_it_is_the_last() {
         log.begin_new_file().unwrap();
         (0..later_batches).for_each(|_| log.forget(&[]).unwrap());
         drop(log);
-        flip_byte(files(&disk.folder.log(), ".raftlog").last().unwrap(), 15);
+        let last = files(&disk.folder.log(), ".raftlog").pop().unwrap();
+        let bytes = fs::read(&last).unwrap();
+        memchr::memmem::find_iter(&bytes, &bytes[..16])
+            .take(2)
+            .for_each(|header| flip_byte(&last, header + 15));
         assert_eq!(disk.recovered_entries(), survives.then(|| disk.entries.clone()));
     }
 }

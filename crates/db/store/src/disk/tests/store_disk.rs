@@ -279,3 +279,26 @@ fn the_scrub_finds_a_damaged_directory_and_a_move_leaves_it_behind() {
     store.restart();
     store.check();
 }
+
+#[test]
+fn no_damaged_byte_of_a_batch_costs_a_start_more_than_one_entry() {
+    let mut store = Store::new(0);
+    let start = store.disk.log.size() as usize;
+    (0..2).for_each(|_| store.log_on_all(1));
+    let end = store.disk.log.size() as usize;
+    store.log_on_all(1);
+    let path = files(&store.folder.log(), ".raftlog").remove(0);
+    let whole = fs::read(&path).unwrap();
+    for position in (start..end).step_by(3) {
+        files(&store.folder.log(), ".raftlog").into_iter().try_for_each(fs::remove_file).unwrap();
+        fs::write(&path, &whole).unwrap();
+        flip_byte(&path, position);
+        let log = crate::disk::Log::open(store.folder.log()).unwrap();
+        let entries = (0..3).flat_map(|at| store.models[at].entries.iter().map(move |entry| (at, entry)));
+        let lost = entries.filter(|&(at, entry)| {
+            let read = log.read(PARTITIONS[at], entry.index..entry.index + 1, 0).unwrap_or_default();
+            read.first().map(|it| &it.entry) != Some(entry)
+        });
+        assert!(lost.count() <= 1, "byte {position}");
+    }
+}
