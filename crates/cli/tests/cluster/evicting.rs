@@ -110,3 +110,27 @@ fn a_store_that_was_away_is_not_sent_the_history_that_it_has() {
     rebuild_from(&cluster, away);
     cluster.verify("old");
 }
+
+#[test]
+fn an_only_store_outlives_a_bad_sector_in_each_pack() {
+    let cluster = with_old_job(&["--stores=1", "--partitions=1", "--slots=512"]);
+    let results = cluster.run(&["sql", ALL_RESULTS]).ok().text();
+    let folder = cluster.node("store-1").data.join("checkpoints/1");
+    eventually("damage has been met", || {
+        // The store may be writing the parity of the other packs.
+        let guarded = files_under(&folder).into_iter().filter(|it| it.extension() == Some("parity".as_ref()));
+        for pack in guarded.filter_map(|it| File::options().write(true).open(it.with_extension("pack")).ok())
+        {
+            let size = pack.metadata().unwrap().len();
+            pack.write_all_at(&noise(1, (size as usize / 2).min(4096)), size / 2).unwrap();
+        }
+        assert_eq!(cluster.run(&["sql", ALL_RESULTS]).ok().text(), results);
+        cluster.verify("old");
+        cluster.log("store-1").contains("does not match its checksum")
+    });
+    cluster.kill_all();
+    cluster.heal();
+    cluster.verify("old");
+    cluster.run(&["job", "rm", "old"]).ok();
+    cluster.session().await_rows("select count(*) from sys.tasks", "0");
+}

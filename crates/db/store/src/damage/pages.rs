@@ -47,6 +47,10 @@ pub fn mend_pages_from_peers(node: &Arc<Node>, disk: &ReplicaThreadDisk) {
 }
 
 impl Mender for FromPeers {
+    fn has_peers(&self) -> bool {
+        self.node.maps.kept().partitions.get(&self.partition).is_some_and(|it| it.replicas.len() > 1)
+    }
+
     fn fetch(&self, page: PageHash) -> Option<Bytes> {
         let FromPeers { node, partition, .. } = self;
         node.replica_threads[node.replica_thread_of(*partition)].suspicions.raise();
@@ -64,8 +68,7 @@ impl Mender for FromPeers {
         if thread::current().name() == Some(QUERY_THREADS) {
             panic!("{error}, and no other replica has sent the page");
         }
-        let has_peers = node.maps.kept().partitions.get(partition).is_some_and(|it| it.replicas.len() > 1);
-        if attempt < ATTEMPTS && has_peers {
+        if attempt < ATTEMPTS && self.has_peers() {
             return thread::sleep(PAUSE);
         }
         let marked = Checkpoints::check_at_next_start(&node.folder.checkpoints(*partition));

@@ -117,7 +117,8 @@ impl Scrub<'_> {
             (files.checkpoints.lock().check_manifest(), files.saved.lock().contents.clone());
         files.packs.close_files();
         let pages = contents.check(|bytes| self.pace(bytes));
-        if self.found_damage(manifest.and(pages))? {
+        let needed_parity = contents.live_bytes().any(|(pack, _)| pack.is_damaged());
+        if self.found_damage(manifest.and(pages))? || needed_parity {
             self.node.inbox_of(partition).push(Input::CheckpointWanted(partition));
         }
         Ok(())

@@ -137,7 +137,18 @@ impl Checkpoints {
         } else if mem::take(&mut self.is_damaged) {
             tracing::warn!("mended the checkpoint in {}", folder.display());
         }
-        self.packs.delete_unused()
+        self.packs.delete_unused()?;
+        self.add_parity();
+        Ok(())
+    }
+
+    /// Where no other replica could mend a page, parity must. If it cannot be written now, the next checkpoint tries again.
+    fn add_parity(&self) {
+        if self.packs.mender.get().is_some_and(|mender| !mender.has_peers())
+            && let Err(error) = self.saved.contents.live_bytes().try_for_each(|(pack, _)| pack.add_parity())
+        {
+            tracing::warn!("a checkpoint has no parity: {error}");
+        }
     }
 
     /// A disk for the pages of another store's checkpoint. They count for nothing until their tables are [written](Self::write),

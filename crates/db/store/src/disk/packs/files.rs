@@ -1,5 +1,6 @@
 //! The packs of one partition, as files. Any thread may read them.
 
+use super::parity;
 use crate::disk::listing::list;
 use crate::error::{At, Result, StoreError};
 use bytes::Bytes;
@@ -61,6 +62,9 @@ impl PageHash {
 
 /// What a running store does about a page that cannot be read.
 pub trait Mender: Send + Sync {
+    /// Whether the partition has other replicas.
+    fn has_peers(&self) -> bool;
+
     /// Asks the other replicas for the page, once.
     fn fetch(&self, page: PageHash) -> Option<Bytes>;
 
@@ -89,6 +93,7 @@ pub struct Pack {
     /// Whether checkpoints are to copy its pages, so that it can go.
     is_retired: AtomicBool,
     is_damaged: AtomicBool,
+    has_parity: AtomicBool,
 }
 
 pub type ByNumber = BTreeMap<u32, Arc<Pack>>;
@@ -108,7 +113,9 @@ impl Packs {
         for (number, path) in list(folder, |name| name.strip_suffix(".pack")?.parse::<u32>().ok())? {
             let size = path.metadata().at(&path)?.len().try_into().unwrap_or(u32::MAX);
             packs.next_number.fetch_max(number + 1, Relaxed);
-            found.insert(number, packs.pack(number, size));
+            let pack = packs.pack(number, size);
+            pack.has_parity.store(parity::path_for(&path).exists(), Relaxed);
+            found.insert(number, pack);
         }
         Ok((packs, found))
     }
@@ -129,6 +136,7 @@ impl Packs {
             tail,
             is_retired: false.into(),
             is_damaged: false.into(),
+            has_parity: false.into(),
         })
     }
 
@@ -137,9 +145,12 @@ impl Packs {
         let unused = mem::take(&mut *self.unused.lock());
         for number in unused {
             self.open.lock().retain(|&(open, _)| open != number);
-            match fs::remove_file(self.path(number)) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                removed => removed.at(&self.path(number))?,
+            let parity = parity::path_for(&self.path(number));
+            for path in [parity.with_added_extension("draft"), parity, self.path(number)] {
+                match fs::remove_file(&path) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    removed => removed.at(&path)?,
+                }
             }
         }
         Ok(())
@@ -187,6 +198,15 @@ impl Pack {
         self.is_damaged.load(Relaxed)
     }
 
+    /// Gives a finished pack its parity, unless it has that already.
+    pub fn add_parity(&self) -> Result<()> {
+        if !self.has_parity.load(Relaxed) && !self.is_damaged() {
+            parity::write(&self.path(), self.size() as usize).at(&self.path())?;
+            self.has_parity.store(true, Relaxed);
+        }
+        Ok(())
+    }
+
     /// Whether a new checkpoint in `packs` may refer to this pack.
     pub(super) fn is_keepable_in(&self, packs: &Arc<Packs>) -> bool {
         Arc::ptr_eq(&self.packs, packs) && !self.is_retired.load(Relaxed) && !self.is_damaged()
@@ -198,11 +218,15 @@ impl Pack {
             true => Ok(bytes.into()),
             false => Err(StoreError::damaged(&self.path(), "a page does not match its checksum")),
         });
-        read.inspect_err(|error| {
+        read.or_else(|error| {
             let is_news = error.is_damage() && !self.is_damaged.swap(true, Relaxed);
             if is_news && self.packs.mender.get().is_some() {
                 tracing::error!("{error}; a new checkpoint will take its place");
             }
+            let (offset, len) = (page.offset as usize, page.hash.len as usize);
+            parity::rebuild(&self.path(), offset, len, |bytes| page.hash.is_of(bytes))
+                .map(Bytes::from)
+                .ok_or(error)
         })
     }
 

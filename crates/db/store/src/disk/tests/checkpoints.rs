@@ -135,12 +135,16 @@ fn packs_without_a_manifest_are_kept_until_the_next_checkpoint() {
     assert_holds(folder.path(), 1, &table);
 }
 
-/// Another replica's latest checkpoint.
-struct Peer(Arc<Contents>);
+/// Another replica's latest checkpoint, if there is another replica.
+struct Peer(Option<Arc<Contents>>);
 
 impl Mender for Peer {
+    fn has_peers(&self) -> bool {
+        self.0.is_some()
+    }
+
     fn fetch(&self, page: PageHash) -> Option<Bytes> {
-        self.0.find(page, &mut 0)
+        self.0.as_ref()?.find(page, &mut 0)
     }
 
     fn wait_or_give_up(&self, _: u32, error: StoreError) {
@@ -193,11 +197,39 @@ fn evicted_pages_are_mended_from_a_replica_that_is_damaged_elsewhere() {
     assert!(checkpoints.saved().contents.check(drop).is_err());
     checkpoints.write(&mark(1), &table).unwrap();
     assert_eq!(checkpoints.saved().lost_pages, 1, "the peer does not answer yet");
-    checkpoints.packs().mender.get_or_init(|| Box::new(Peer(peer.saved().contents.clone())));
+    checkpoints.packs().mender.get_or_init(|| Box::new(Peer(Some(peer.saved().contents.clone()))));
     assert!(table.copies_from_floor(0).eq(rows));
     checkpoints.write(&mark(2), &table).unwrap();
     assert_eq!(checkpoints.saved().lost_pages, 0);
     assert_holds(folders[0].path(), 2, &table);
+}
+
+#[test]
+fn an_only_replica_mends_bad_sectors_by_itself_while_it_runs_and_at_a_start() {
+    for (restarts, sector) in [(false, 0), (true, 77 << 12), (true, (1 << 20) - 4096)] {
+        let folder = tempfile::tempdir().unwrap();
+        let (mut checkpoints, mut table) = (open(folder.path()).unwrap().0, Table::default());
+        checkpoints.packs().mender.get_or_init(|| Box::new(Peer(None)));
+        change(&mut table, 0..ROWS, 0);
+        // Its page is many rows of the parity long.
+        table.insert(100, table.iter().take(8000).map(|(_, row)| &row[..]).collect());
+        let rows = Vec::from_iter(table.iter().cloned());
+        checkpoints.write(&mark(0), &table).unwrap();
+        Sweep::default().step(&mut table, usize::MAX);
+
+        let pack = folder.path().join("0.pack");
+        let mut bytes = fs::read(&pack).unwrap();
+        bytes[sector..sector + (32 << 10)].fill(0);
+        fs::write(&pack, bytes).unwrap();
+        if restarts {
+            let (opened, loaded) = open(folder.path()).unwrap();
+            (checkpoints, table) = (opened, loaded.unwrap().1);
+        }
+        assert!(table.copies_from_floor(0).eq(rows));
+        checkpoints.write(&mark(1), &table).unwrap();
+        assert!(!pack.exists() && !folder.path().join("0.parity").exists());
+        assert_holds(folder.path(), 1, &table);
+    }
 }
 
 #[test]
