@@ -33,6 +33,7 @@ mod pieces;
 mod process;
 mod programs;
 mod progress;
+mod recordings;
 mod recovery;
 mod repairs;
 mod restores;
