@@ -351,7 +351,10 @@ impl PartitionView {
         let gaps = claimant.map(|(_, leader)| leader.gaps.clone()).unwrap_or_default();
         PartitionView {
             partition_id: id,
-            lost_values: gaps.lost + claimant.map_or(0, |(_, leader)| leader.protection.with_lost_blocks),
+            lost_values: gaps.lost
+                + claimant.map_or(0, |(_, leader)| {
+                    leader.protection.with_lost_blocks + leader.protection.lost_blobs
+                }),
             lost_files: Vec::new(),
             some_lost: gaps.some_lost,
             kind: match partition.kind {

@@ -212,20 +212,21 @@ fn a_body_that_is_damaged_after_an_unsafe_recovery_stays_in_its_mailbox() {
 }
 
 impl Cluster {
+    /// A name in a new directory that this store has made.
+    fn name_on(&self, store: &str) -> String {
+        let is_made_there = |path: &String| {
+            self.run(&["fs", "mkdir", path]).ok();
+            let inode = self.session().query(&format!("select inode from directories where path = '{path}'"));
+            self.leader(Inode(inode.parse().unwrap()).maker().0.into()) == store
+        };
+        (0..200).map(|number| format!("/{store}-{number}")).find(is_made_there).unwrap() + "/it"
+    }
+
     /// A directory is moved, and the home of its old name loses that. Returns both names.
     fn lose_half_a_move(&self, prepare: impl FnOnce(&str)) -> (String, String) {
-        let made_on = |store: &str| {
-            let is_made_there = |path: &String| {
-                self.run(&["fs", "mkdir", path]).ok();
-                let inode =
-                    self.session().query(&format!("select inode from directories where path = '{path}'"));
-                self.leader(Inode(inode.parse().unwrap()).maker().0.into()) == store
-            };
-            (0..200).map(|number| format!("/{store}-{number}")).find(is_made_there).unwrap() + "/it"
-        };
         let await_returns =
             || self.session().await_rows("select count(*) from sys.lent_names where exclusive", "0");
-        let (old, new) = (made_on("store-1"), made_on("store-2"));
+        let (old, new) = (self.name_on("store-1"), self.name_on("store-2"));
         self.put(&format!("{old}/below/file"), b"saved");
         prepare(&old);
         await_returns();
@@ -254,6 +255,45 @@ fn an_unsafe_recovery_finishes_a_move_that_it_has_half_undone() {
         assert!(told.contains("second names taken from directories: 1"), "{told}");
         cluster.run(&["fs", "stat", &old]).fails(1, &old);
     }
+}
+
+#[test]
+fn small_files_that_an_unsafe_recovery_brings_back_without_their_bytes_are_named_until_they_are_deleted() {
+    let cluster = Cluster::with_two_stores();
+    let (folder, mut session) = (cluster.name_on("store-1"), cluster.session());
+    // Both names are on store-1, and only one file's bytes.
+    for (name, store, place) in
+        [("whole", "store-1", &folder), ("gone", "store-2", &cluster.name_on("store-2"))]
+    {
+        let mut paths = (0..).map(|number| format!("{place}-{number}"));
+        eventually("the bytes are on that store", || {
+            let path = paths.next().unwrap();
+            cluster.put(&path, b"small");
+            let owner = session.query(&format!("select partition_id from blocks where path = '{path}'"));
+            let is_there = cluster.leader(owner.parse().unwrap()) == store;
+            is_there.then(|| cluster.run(&["fs", "mv", &path, &format!("{folder}/{name}")]).ok()).is_some()
+        });
+    }
+    session.await_rows("select count(*) from sys.lent_names where exclusive", "0");
+    cluster.back_up(&["store-1"]);
+    let (gone, blobs) = (format!("{folder}/gone"), "select count(*) from sys.blobs");
+    let left = cluster.session().query(&format!("select ({blobs}) - 1"));
+    cluster.run(&["fs", "rm", &gone]).ok();
+    cluster.session().await_rows(blobs, &left);
+    cluster.session().await_rows("select count(*) from sys.lent_names where exclusive", "0");
+    cluster.restore(&["store-1"]);
+    cluster.await_out_of_step();
+    cluster.abandon(&[]).ok();
+    cluster.await_health();
+
+    let warning = format!("no store has the bytes of {gone};");
+    eventually("status names it", || cluster.run(&["status"]).stderr.contains(&warning));
+    let mut session = cluster.session();
+    assert_eq!(session.query("select path from blocks where lost"), gone);
+    assert_eq!(session.query(&format!("select bytes from blocks where path = '{gone}'")), "");
+    cluster.run(&["fs", "rm", &gone]).ok();
+    eventually("nothing is lost", || !cluster.run(&["status"]).stderr.contains("no store has the bytes"));
+    assert_eq!(cluster.get(&format!("{folder}/whole")), b"small");
 }
 
 #[test]

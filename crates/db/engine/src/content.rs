@@ -40,6 +40,10 @@ pub struct Storage {
     #[since(12)]
     #[table(key(upload), value(references))]
     pub lost_uploads: Tree<UploadId, u32>,
+    /// The blobs that an unsafe recovery has lost, and to which rows still refer.
+    #[since(12)]
+    #[table(key(..), value(references))]
+    pub lost_blobs: Tree<Address, u32>,
     /// On a bulk partition whose volumes have no holders yet: the tick at which it asks partition 0 for them.
     #[since(12)]
     pub(crate) asks_for_heirs_at: Option<u64>,
@@ -114,8 +118,16 @@ impl Storage {
         Ok(())
     }
 
-    /// Drops one reference to the blob that holds `address`. After an unsafe recovery, the blob may be unknown.
+    /// Drops one reference to the blob that holds `address`. After an unsafe recovery, the blob may be lost.
     pub(crate) fn free_extent(&mut self, address: Address) {
+        if !self.lost_blobs.is_empty()
+            && let Some(references) = self.lost_blobs.remove(&address)
+        {
+            if references > 1 {
+                self.lost_blobs.insert(address, references - 1);
+            }
+            return;
+        }
         let Some(start) = self.extent_at(address).map(|extent| extent.address) else { return };
         let Some(&row) = self.blobs.get(&start) else { return };
         match row.references - 1 {

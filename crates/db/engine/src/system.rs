@@ -253,6 +253,7 @@ impl System {
             } else {
                 volumes.lost_volumes.len() as u64 + gone
             },
+            lost_blobs: self.content.lost_blobs.len() as u64,
             held: holder.and_then(|holder| volumes.holding_counts.get(&holder)).map_or(0, |&count| count),
             lacks_holders: self.holders.staying().take(self.copies()).count() < self.copies()
                 && self.holders.holders.len() >= self.map.members().count(),
@@ -292,6 +293,7 @@ impl System {
             ("unlinked uploads", content.unlinked.len()),
             ("shared uploads", content.shared_uploads.len()),
             ("lost uploads", content.lost_uploads.len()),
+            ("lost blobs", content.lost_blobs.len()),
             ("fragments of partition messages", streams.fragments.len()),
             ("bytes in outboxes", streams.outboxes.values().map(|outbox| outbox.bytes() as usize).sum()),
         ]

@@ -104,6 +104,8 @@ impl Instruments {
             readings.page_reads += files.packs.reads.load(Ordering::Relaxed);
             readings.lost_values += files.unverified.describe().lost;
         }
+        readings.lost_values +=
+            readings.replicas.iter().map(|it| it.status.protection.lost_blobs).sum::<u64>();
         let (time, wall) = (Snapshots(node.clone()).now(), machine::wall_clock());
         let is_in_touch = readings.replicas.iter().any(|replica| replica.status.leader.is_some());
         readings.clock_skew = is_in_touch.then(|| time.since(wall).max(wall.since(time)));

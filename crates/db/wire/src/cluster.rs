@@ -529,6 +529,8 @@ pub struct Protection {
     pub unsettled: u64,
     /// Those of them with a block that no holder has.
     pub with_lost_blocks: u64,
+    /// The small values that an unsafe recovery has lost, and to which rows still refer.
+    pub lost_blobs: u64,
     /// Fewer holders are left than the cluster keeps copies.
     pub lacks_holders: bool,
     /// The volumes that name the holder that was asked about.

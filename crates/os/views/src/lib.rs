@@ -53,6 +53,7 @@ pub fn catalog() -> Catalog {
         .view(&contents::BLOCKS)
         .question::<contents::ForeignWriters>()
         .question::<contents::Uploads>()
+        .question::<contents::LostBlobs>()
         .question::<namespace::Entry>()
         .question::<namespace::Borrowed>()
         .question::<namespace::Subdirectories>()

@@ -55,6 +55,7 @@ pub(super) fn on_phase(txn: &mut Txn, phase: Phase) {
         }
         RESET => {
             (content.unlinked, content.shared_uploads, content.lost_uploads) = Default::default();
+            content.lost_blobs = Default::default();
             if here != PartitionId::MAP {
                 *holders = Default::default();
             }
@@ -81,6 +82,9 @@ impl Handle<Builtin> for Reference {
         let (count, is_whole) = match self {
             Reference::Small(extent) => {
                 let is_there = content.extent_at(extent.address) == Some(extent);
+                if !is_there {
+                    *content.lost_blobs.get_or_insert_with(&extent.address, || 0) += 1;
+                }
                 let row = content.blobs.get_mut(&extent.address).filter(|_| is_there);
                 (row.map(|row| &mut row.references), is_there)
             }

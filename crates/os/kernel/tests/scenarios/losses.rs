@@ -198,6 +198,11 @@ fn bytes_without_a_name_are_freed_and_names_without_bytes_are_reported() {
     assert_eq!(lost(&scenario), 1);
     scenario.transact(HOME, [delete("/large")], &ALL);
     assert_eq!((scenario.tick_all(), lost(&scenario)), (0, 0));
+    let lost_blobs =
+        |scenario: &Scenario| scenario.databases.iter().map(|it| it.protection(None).lost_blobs).sum::<u64>();
+    assert_eq!(lost_blobs(&scenario), 1);
+    scenario.transact(HOME, [delete("/small")], &ALL);
+    assert_eq!((scenario.tick_all(), lost_blobs(&scenario)), (0, 0));
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tablestack_engine::Database;
 use tablestack_engine::volumes::Volume;
-use tablestack_protocol::content::{Content, Extent, Striped};
+use tablestack_protocol::content::{Address, Content, Extent, Striped};
 use tablestack_protocol::files::Node;
 use tablestack_protocol::volumes::Place;
 use tablestack_protocol::{Inode, JobId, Name, PartitionId, TaskRef, UploadId};
@@ -76,8 +76,8 @@ view! {
         volume: Text = row.place()?.0.volume.to_string(),
         /// For a large file: that volume's holders, with commas between.
         holders: Text = row.owner?.names_of_holders(row.place()?.1),
-        /// For a large file: whether no holder has it.
-        lost: Boolean = row.known.is_none() || row.place()?.1.has_lost(row.known?.1.address.offset) && !row.owner?.content.awaits_heirs(),
+        /// For a large file: whether no holder has it. For a small file: true if an unsafe recovery has lost it, and otherwise null.
+        lost: Boolean = row.is_gone || row.place()?.1.has_lost(row.known?.1.address.offset) && !row.owner?.content.awaits_heirs(),
         /// `\x` and hexadecimal digits, or null if it is lost. They are fetched only if selected, which fails if the file has since been deleted.
         bytes: Text = row.whereabouts()?.text(),
     }
@@ -90,6 +90,8 @@ struct Given {
     names: Share,
     /// The files whose blocks are here: each one's upload, inode and path.
     uploads: Vec<(UploadId, Inode, Path)>,
+    /// The small values of all partitions that an unsafe recovery has lost.
+    lost_blobs: Arc<BTreeSet<(PartitionId, Address)>>,
 }
 
 fn writer_id<'a>(source: &'a Source<Given>, node: &Node) -> Option<&'a Name> {
@@ -170,6 +172,8 @@ struct Block<'a> {
     file: File<'a>,
     /// Its number and its extent.
     known: Option<(u64, Extent)>,
+    /// Whether an unsafe recovery has lost it.
+    is_gone: bool,
     partition: PartitionId,
     /// The rows of the partition that owns a large file's block.
     owner: Option<&'a Database>,
@@ -189,7 +193,12 @@ impl Block<'_> {
         let (number, extent) = self.known?;
         let block = if let File::Large(_, upload) = self.file { Some((upload, number)) } else { None };
         let is_lost = self.place().is_some_and(|(_, volume)| volume.has_lost(extent.address.offset));
-        (!is_lost).then_some(Whereabouts { inode: self.inode.0, partition: self.partition, extent, block })
+        (!is_lost && !self.is_gone).then_some(Whereabouts {
+            inode: self.inode.0,
+            partition: self.partition,
+            extent,
+            block,
+        })
     }
 
     fn path(&self) -> Option<Cow<'_, str>> {
@@ -210,6 +219,15 @@ async fn plan_blocks(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
             givens.entry(stripe).or_default().uploads.push((striped.upload, inode, path.clone()));
         }
     }
+    if wanted.any_of(&["lost", "bytes"]) && wanted.snapshot.map().await?.last_unsafe_recovery() > 0 {
+        let mut lost = BTreeSet::new();
+        for (partition, addresses) in wanted.snapshot.ask_work_partitions(LostBlobs).await? {
+            wanted.charge(addresses.len(), addresses.len() * size_of::<Address>() * givens.len())?;
+            lost.extend(addresses.into_iter().map(|address| (partition, address)));
+        }
+        let lost = Arc::new(lost);
+        givens.values_mut().for_each(|given| given.lost_blobs = lost.clone());
+    }
     Ok(into_pieces(givens))
 }
 
@@ -220,6 +238,7 @@ fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
                 inode: named.node.inode,
                 file: File::Small(named),
                 known: Some((0, extent)),
+                is_gone: source.given.lost_blobs.contains(&(partition, extent.address)),
                 partition,
                 owner: None,
             }),
@@ -231,10 +250,11 @@ fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
         uploads[source.portion.of(uploads.len())].iter().flat_map(move |&(upload, inode, ref path)| {
             let (content, partition) = (&source.snapshot.content, source.here());
             let unknown = content.lost_uploads.contains(&upload).then_some(None);
-            let block = move |known| Block {
+            let block = move |known: Option<_>| Block {
                 inode,
                 file: File::Large(path, upload),
                 known,
+                is_gone: known.is_none(),
                 partition,
                 owner: Some(&source.snapshot),
             };
@@ -259,5 +279,18 @@ impl Question for Uploads {
         collect_in_portions(snapshot, |snapshot, portion| {
             self.0.files(snapshot, portion).filter_map(upload).collect()
         })
+    }
+}
+
+/// The partition's small values that an unsafe recovery has lost.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LostBlobs;
+
+impl Question for LostBlobs {
+    const NAME: &str = "LostBlobs";
+    type Answer = Vec<Address>;
+
+    fn answer(self, snapshot: &Database) -> Self::Answer {
+        snapshot.content.lost_blobs.iter().map(|&(address, _)| address).collect()
     }
 }
