@@ -79,7 +79,7 @@ impl Entry {
                     type_of_file(self.special.as_ref()),
                     size,
                     (status.time, status.changed_at),
-                    status.is_nameless,
+                    status.nameless_at.is_some(),
                 )
             }
         };

@@ -41,8 +41,8 @@ impl Volume {
                     // A lock can bring an older entry up to date. A newcomer then joins those who work in that one.
                     known.sort_by_cached_key(|it| (self.is_open_under_a_map(it), it.has_changes_to_save()));
                     return Ok(match known.pop() {
-                        Some(entry) => entries.tell(entry.refreshed(&node)),
-                        None => entries.add(place, &node, self.kind_of(&path, &node, None)),
+                        Some(entry) => entries.tell(entry.refreshed(&node, asked_at)),
+                        None => entries.add(place, &node, self.kind_of(&path, &node, asked_at, None)),
                     });
                 }
                 behind
@@ -147,18 +147,17 @@ impl Volume {
         attributes: Attributes,
         exclusive: bool,
     ) -> Result<(Arc<Entry>, bool)> {
-        match self
-            .make(thread, place, attributes, |path| FileOp::Write {
-                path,
-                content: NewContent::Empty,
-                replace: false,
-            })
-            .await
-        {
-            Err(failure) if !exclusive && matches!(failure.refusal(), Some(FileError::Exists(_))) => {
-                Ok((self.look_up(place).await?, false))
+        let empty_file = |path| FileOp::Write { path, content: NewContent::Empty, replace: false };
+        loop {
+            match self.make(thread, place, attributes, empty_file).await {
+                Err(failure) if !exclusive && matches!(failure.refusal(), Some(FileError::Exists(_))) => {}
+                made => return Ok((made?, true)),
             }
-            made => Ok((made?, true)),
+            match self.look_up(place).await {
+                // That file has been deleted again, as lock files are.
+                Err(Failure::Plain(errno)) if errno == Errno::ENOENT && !thread.is_dying() => {}
+                found => return Ok((found?, false)),
+            }
         }
     }
 
@@ -248,13 +247,13 @@ impl Volume {
     ) -> Result<Arc<Entry>> {
         self.await_backlog(thread, None).await?;
         let _paths = self.paths.read().await;
-        let path = place.new_path()?;
+        let (path, asked_at) = (place.new_path()?, Instant::now());
         // The usual mode takes no room in the row.
         let attributes =
             Attributes { mode: attributes.mode.filter(|&mode| mode != USUAL_MODE), ..attributes };
         let ops = set_and_stat(op(path.clone()), Setting { attributes, time: None }, &path);
         let node = self.transact(thread, &[place], ops).await?.pop().flatten().ok_or(Errno::EIO)?;
-        Ok(self.entries.lock().add(place, &node, self.kind_of(&path, &node, Some(Instant::now()))))
+        Ok(self.entries.lock().add(place, &node, self.kind_of(&path, &node, asked_at, Some(Instant::now()))))
     }
 
     async fn remove(&self, thread: Thread, place: &ChildName, removal: Vec<FileOp>) -> Result<()> {
@@ -321,10 +320,10 @@ impl Volume {
         Ok(files)
     }
 
-    fn kind_of(&self, path: &Path, node: &Node, saved_at: Option<Instant>) -> Kind {
+    fn kind_of(&self, path: &Path, node: &Node, asked_at: Instant, saved_at: Option<Instant>) -> Kind {
         match node.is_directory() {
             true => Kind::Directory(Directory::new(node.inode, node.created_at)),
-            false => Kind::File(File::new(Version::new(&self.client, path, node), saved_at).into()),
+            false => Kind::File(File::new(Version::new(&self.client, path, node), asked_at, saved_at).into()),
         }
     }
 }

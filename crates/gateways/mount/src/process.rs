@@ -17,6 +17,8 @@ const SESSION: usize = 6;
 const FLAGS: usize = 9;
 const WAIT_STATUS: usize = 52;
 
+const PF_EXITING: u64 = 4;
+
 impl Thread {
     pub const UNKNOWN: Thread = Thread(0);
 
@@ -64,11 +66,15 @@ impl Thread {
 
     /// Whether Linux is closing the thread's files at its exit, so that no error can reach the program.
     pub fn is_exiting(self) -> bool {
-        const PF_EXITING: u64 = 4;
         self.stat(FLAGS).is_some_and(|flags| flags & PF_EXITING != 0)
     }
 
-    /// Whether a signal is the cause of that exit.
+    /// Whether the thread is exiting or has ended, even if its parent has yet to wait for it.
+    pub fn is_gone(self) -> bool {
+        self.stat(FLAGS).is_none_or(|flags| flags & PF_EXITING != 0)
+    }
+
+    /// Whether a signal is the cause of the thread's exit.
     pub fn was_killed(self) -> bool {
         self.is_exiting() && self.stat(WAIT_STATUS).is_some_and(|status| status & 0x7f != 0)
     }

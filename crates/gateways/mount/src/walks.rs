@@ -56,7 +56,7 @@ impl Volume {
         let mut entries = self.entries.lock();
         let next = entries.at(place).into_iter().find(|entry| entry.number == next.number)?;
         (walk.at, walk.arrived_at) = (next.clone(), Instant::now());
-        Some(entries.tell(next.refreshed(&node)))
+        Some(entries.tell(next.refreshed(&node, walk.arrived_at)))
     }
 
     pub async fn walk_to(&self, thread: Thread, place: &ChildName) -> Result<Arc<Entry>> {

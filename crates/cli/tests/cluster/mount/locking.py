@@ -267,6 +267,51 @@ def second_descriptor():
             assert os.pread(early.fileno(), 9, 0) == b"second"
 
 
+def opened_during_a_lock():
+    (HERE / "data").write_text("first")
+    # This splits an `open` where another thread's lock can fall: after the lookup.
+    looked_up = os.open(HERE / "data", os.O_PATH)
+    os.close(os.open(HERE / "lock", os.O_CREAT))
+    (THERE / "data").write_text("second")
+    fcntl.flock(os.open(HERE / "lock", os.O_RDONLY), fcntl.LOCK_SH)
+    assert os.read(os.open(f"/proc/self/fd/{looked_up}", os.O_RDWR), 9) == b"second"
+
+
+def relatives():
+    def read_under_the_lock(then):
+        (HERE / "data").write_text("first")
+        reader = program(
+            f"data = os.open('{HERE}/data', os.O_RDWR); os.pread(data, 9, 0); {then}",
+            f"fcntl.flock(os.open('{HERE}/lock', 0), fcntl.LOCK_EX); print(os.pread(data, 9, 0).decode())",
+        )
+        until(lambda: not then or reader.poll() == 0)
+        (THERE / "data").write_text("second")
+        return reader.communicate("\n")[0]
+
+    with open(HERE / "lock", "w"):
+        assert read_under_the_lock("") == "second\n"
+    assert read_under_the_lock("os.fork() and os._exit(0)") == "second\n"
+
+
+def deleted_lock_file():
+    def count(root, _):
+        def has_counted():
+            with open(root / "lock", "a") as lock:
+                fcntl.flock(lock, fcntl.LOCK_EX)
+                if os.fstat(lock.fileno()).st_nlink == 0:
+                    return False
+                (root / "count").write_text(str(int((root / "count").read_text()) + 1))
+                (root / "lock").unlink()
+                return True
+
+        for _ in range(40):
+            until(has_counted, pause=0)
+
+    (HERE / "count").write_text("0")
+    on_both(count, each=3)
+    assert (THERE / "count").read_text() == "240"
+
+
 def stop_once_open(process, ending):
     descriptors = Path(f"/proc/{process.pid}/fd")
     until(lambda: any(outcome(os.readlink, it).endswith(ending) for it in descriptors.iterdir()))

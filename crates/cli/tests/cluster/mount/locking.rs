@@ -70,6 +70,21 @@ fn a_lock_covers_its_takers_other_descriptors_of_the_file() {
 }
 
 #[test]
+fn a_lock_covers_a_file_that_was_being_opened_meanwhile() {
+    play_from("locking.py", "opened_during_a_lock", &[]);
+}
+
+#[test]
+fn a_lock_covers_its_takers_files_whatever_its_parent_has_open_or_has_left_it() {
+    play_from("locking.py", "relatives", &[]);
+}
+
+#[test]
+fn a_lock_file_that_each_holder_deletes_has_one_holder() {
+    play_from("locking.py", "deleted_lock_file", &[]);
+}
+
+#[test]
 fn an_observer_waits_for_a_writer_and_holds_nobody_back() {
     let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
     cluster.put("/file", b"text");

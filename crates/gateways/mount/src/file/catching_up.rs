@@ -39,7 +39,7 @@ impl Volume {
                 self.lock(entry).await?.catch_up().await?;
             }
             // As on a local disk, a file without a name can be locked. Programs look at its count of links.
-            Err(failure) if failure.is_stale() => status.lock().is_nameless = true,
+            Err(failure) if failure.is_stale() => status.lock().nameless_at = Some(Instant::now()),
             Err(failure) => return Err(failure),
         }
         let _dropping = dropping_pages.lock().await;

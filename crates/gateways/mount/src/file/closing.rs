@@ -209,7 +209,7 @@ impl Locked<'_> {
         }
     }
 
-    fn forget(&mut self, handle: FileHandle) {
+    pub fn forget(&mut self, handle: FileHandle) {
         self.state.readers = self.state.readers.saturating_sub(usize::from(only_reads(handle)));
         self.state.writers.remove(&handle);
         self.volume.accounts.forget(handle);

@@ -111,16 +111,17 @@ pub enum Where {
 }
 
 impl File {
-    pub fn new(version: Arc<Version>, saved_at: Option<Instant>) -> File {
+    pub fn new(version: Arc<Version>, asked_at: Instant, saved_at: Option<Instant>) -> File {
         let status = Status {
             version: version.id,
             signature: None,
             size: version.size(),
             time: version.time,
             changed_at: version.changed_at,
-            is_nameless: false,
+            nameless_at: None,
             has_stale_pages: false,
             looked_at: Instant::now(),
+            newest_at: asked_at,
             change: None,
             unsaved_attributes: Attributes::default(),
             has_failed: false,
@@ -202,7 +203,8 @@ impl Volume {
 
 impl Locked<'_> {
     pub fn open(&mut self, thread: Thread, writes: bool, empties: bool) -> Result<FileHandle> {
-        if self.entry.is_removed() && !self.state.is_open() || self.status.lock().has_failed {
+        let has_lost_bytes = self.entry.is_removed() && !self.state.is_open() && self.state.draft.size > 0;
+        if has_lost_bytes || self.status.lock().has_failed {
             // That has happened since it was looked up. Linux looks again.
             return Err(Errno::ESTALE.into());
         }

@@ -22,12 +22,14 @@ pub struct Status {
     pub change: Option<Change>,
     /// Whether the cluster has refused the changes for good. The draft is then only for those who have it open.
     pub has_failed: bool,
-    /// Whether another machine is known to have taken away the file's name.
-    pub is_nameless: bool,
+    /// When it was found that another machine has taken away the file's name.
+    pub nameless_at: Option<Instant>,
     /// Whether Linux may have pages of an earlier version.
     pub has_stale_pages: bool,
     /// When the cluster was last asked for the newest version.
     pub looked_at: Instant,
+    /// A lookup has found that the entry had all that was saved before this.
+    pub newest_at: Instant,
     /// When it was last saved from here. What the cluster said before that is out of date.
     pub saved_at: Option<Instant>,
 }
@@ -56,11 +58,13 @@ impl Entry {
         !status.has_failed && (status.version == VersionId::of(node) || is_own)
     }
 
-    pub fn refreshed(self: Arc<Entry>, node: &Node) -> Arc<Entry> {
+    /// Answers overtake each other, so one that was asked for earlier does not give a file its name back.
+    pub fn refreshed(self: Arc<Entry>, node: &Node, asked_at: Instant) -> Arc<Entry> {
         *self.saved_attributes.lock() = node.attributes();
         if let Ok(file) = self.file() {
             let mut status = file.status.lock();
-            (status.is_nameless, status.looked_at) = (false, Instant::now());
+            status.nameless_at.take_if(|at| *at < asked_at);
+            (status.looked_at, status.newest_at) = (Instant::now(), status.newest_at.max(asked_at));
             if status.change.is_none() && status.version == VersionId::of(node) {
                 (status.time, status.changed_at) = (node.created_at, node.changed_at());
             }

@@ -12,7 +12,7 @@ mod showing;
 mod table;
 
 pub use directories::Directories;
-pub use showing::{Opener, Openers};
+pub use showing::Openers;
 pub use table::{Lock, Locks};
 
 use crate::Volume;
@@ -205,7 +205,7 @@ impl Volume {
             Err(failure) if failure.is(LockRefusal::Conflict) => return Ok(Some(Obstacle::Elsewhere)),
             published => published?,
         }
-        if let Err(failure) = self.show_newest(&changing, entry, wanted.holder, mapped.is_some()).await {
+        if let Err(failure) = self.show_newest(&changing, entry, wanted.taker(), mapped.is_some()).await {
             // If this fails too, the locks go with the next change, or expire with the lease.
             let _ = self.publish(&changing, entry, &before, was_mapped).await;
             changing.record().lease.take_if(|_| before.is_empty());
@@ -251,7 +251,8 @@ impl Volume {
         if self.openers.is_edited(locked) {
             self.drop_pages(locked).await?;
         }
-        let holders: HashSet<_> = changing.record().held.iter().map(|lock| lock.holder).collect();
+        let holders: HashSet<_> =
+            changing.record().held.iter().flat_map(|lock| [lock.holder, lock.taker()]).collect();
         let mut numbers = HashSet::from([locked.number]);
         for holder in holders {
             for other in self.openers.edited_by(holder) {

@@ -11,46 +11,78 @@ use crate::errors::{Result, unless_stale};
 use crate::process::Thread;
 use fuser::{Errno, FileHandle};
 use futures::future::join_all;
+use lru::LruCache;
 use parking_lot::Mutex;
 use std::collections::{HashMap, HashSet};
+use std::num::NonZeroUsize;
 use std::sync::Arc;
+use std::time::Instant;
+
+const MOST_TAKERS: usize = 4096;
 
 /// Who has opened each handle.
-#[derive(Default)]
-pub struct Openers(Mutex<HashMap<FileHandle, Opener>>);
+pub struct Openers {
+    by_handle: Mutex<HashMap<FileHandle, Opener>>,
+    /// When a lock last began to bring each process's files up to date.
+    shown_at: Mutex<LruCache<Thread, Instant>>,
+}
 
-pub struct Opener {
-    pub process: Thread,
-    pub entry: Arc<Entry>,
+impl Default for Openers {
+    fn default() -> Openers {
+        let shown_at = Mutex::new(LruCache::new(NonZeroUsize::MIN.saturating_add(MOST_TAKERS)));
+        Openers { by_handle: Mutex::default(), shown_at }
+    }
+}
+
+struct Opener {
+    process: Thread,
+    entry: Arc<Entry>,
     /// Whether the handle both reads and writes, as it must for a shared, writable map.
-    pub edits: bool,
+    edits: bool,
+    /// Whether a copy of the descriptor has been closed, so that the others may outlive the opener.
+    was_closed: bool,
 }
 
 impl Openers {
-    pub fn add(&self, handle: FileHandle, opener: Opener) {
-        self.0.lock().insert(handle, opener);
+    pub fn note_close(&self, handle: FileHandle) {
+        self.by_handle.lock().entry(handle).and_modify(|it| it.was_closed = true);
     }
 
     pub fn remove(&self, handle: FileHandle) {
-        self.0.lock().remove(&handle);
+        self.by_handle.lock().remove(&handle);
     }
 
     pub fn edits(&self, handle: FileHandle) -> bool {
-        self.0.lock().get(&handle).is_some_and(|it| it.edits)
+        self.by_handle.lock().get(&handle).is_some_and(|it| it.edits)
     }
 
     pub(super) fn is_edited(&self, entry: &Entry) -> bool {
-        self.0.lock().values().any(|it| it.edits && it.entry.number == entry.number)
+        self.by_handle.lock().values().any(|it| it.edits && it.entry.number == entry.number)
     }
 
     /// The files that this process has opened for reading and writing, or may have inherited so.
     pub(super) fn edited_by(&self, process: Thread) -> Vec<Arc<Entry>> {
         let lineage = Vec::from_iter(process.lineage().chain([process]));
-        self.entries(|it| it.edits && lineage.contains(&it.process))
+        let mut edited = self.entries(|it| it.edits && lineage.contains(&it.process));
+        // A daemon has its descriptors from a parent that has ended.
+        let copied = |it: &&Opener| it.edits && it.was_closed && !lineage.contains(&it.process);
+        let copies = Vec::from_iter(
+            self.by_handle.lock().values().filter(copied).map(|it| (it.process, it.entry.clone())),
+        );
+        for (opener, entry) in copies {
+            if opener.is_gone()
+                && (process.has_open(entry.last_path().as_str()) || entry.is_mapped_by(process))
+            {
+                edited.push(entry);
+            }
+        }
+        each_once(edited)
     }
 
     fn entries(&self, is_wanted: impl Fn(&Opener) -> bool) -> Vec<Arc<Entry>> {
-        each_once(self.0.lock().values().filter(|it| is_wanted(it)).map(|it| it.entry.clone()).collect())
+        each_once(
+            self.by_handle.lock().values().filter(|it| is_wanted(it)).map(|it| it.entry.clone()).collect(),
+        )
     }
 }
 
@@ -61,6 +93,28 @@ fn each_once(mut entries: Vec<Arc<Entry>>) -> Vec<Arc<Entry>> {
 }
 
 impl Volume {
+    /// Notes who has opened a file. A lock that another of its threads has taken since the lookup has missed the file,
+    /// so this makes up for that.
+    pub async fn note_open(
+        &self,
+        handle: FileHandle,
+        thread: Thread,
+        entry: &Arc<Entry>,
+        edits: bool,
+    ) -> Result<()> {
+        let process = thread.process();
+        self.openers
+            .by_handle
+            .lock()
+            .insert(handle, Opener { process, entry: entry.clone(), edits, was_closed: false });
+        let newest_at = entry.file()?.status.lock().newest_at;
+        let was_missed = self.openers.shown_at.lock().peek(&process).is_some_and(|at| *at > newest_at);
+        if was_missed && (edits || self.locks.lease(entry.identity).is_some()) {
+            self.catch_up_all(None, std::slice::from_ref(entry)).await?;
+        }
+        Ok(())
+    }
+
     /// Brings the locked file and the taker's [companions](Volume::companions) up to date.
     pub(super) async fn show_newest(
         &self,
@@ -69,14 +123,17 @@ impl Volume {
         taker: Thread,
         is_mapped: bool,
     ) -> Result<()> {
+        let was_mapped = changing.record().mapped.is_some();
+        if !was_mapped || self.locks.find(locked.identity, |lock| lock.taker() == taker).is_none() {
+            self.openers.shown_at.lock().put(taker, Instant::now());
+        }
         let mut companions = self.companions(locked, taker);
         if !is_mapped {
             return self.catch_up_all(Some(locked), &companions).await;
         }
         // The map keeps other machines out. So a file that was shown under it can have changed only through another entry.
         companions.retain(|it| changing.record().shown.get(&it.identity) != Some(&Some(it.number)));
-        let is_first = changing.record().mapped.is_none();
-        if companions.is_empty() && !is_first {
+        if companions.is_empty() && was_mapped {
             return Ok(());
         }
         self.require_one_database(changing, locked, taker)?;
@@ -88,7 +145,7 @@ impl Volume {
                 self.lock(&twin).await?.save_unasked().await?;
             }
         }
-        self.catch_up_all(is_first.then_some(locked), &companions).await?;
+        self.catch_up_all((!was_mapped).then_some(locked), &companions).await?;
 
         let open: HashSet<_> = self.openers.entries(|_| true).iter().map(|it| it.identity).collect();
         let shown = &mut changing.record().shown;
@@ -114,7 +171,7 @@ impl Volume {
         let mut companions = self.openers.entries(|it| it.process == taker && !it.edits);
         companions.retain(|it| {
             it.identity == locked.identity
-                || self.locks.find(it.identity, |lock| lock.holder == taker).is_some()
+                || self.locks.find(it.identity, |lock| lock.taker() == taker).is_some()
         });
         companions.extend(self.openers.edited_by(taker));
         companions.retain(|it| it.number != locked.number);

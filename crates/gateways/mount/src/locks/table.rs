@@ -27,6 +27,11 @@ pub struct Lock {
 }
 
 impl Lock {
+    /// The process that asked for the lock. The holder of a `flock` may be one of its ancestors.
+    pub fn taker(&self) -> Thread {
+        Thread(self.range.pid)
+    }
+
     /// What is left of `held` once this lock's owner has given up this lock's bytes.
     pub fn cut_from(&self, held: &[Lock]) -> Vec<Lock> {
         let (mut left, FileLock { first_byte, last_byte, .. }) = (Vec::new(), self.range);

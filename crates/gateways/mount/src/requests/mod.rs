@@ -5,7 +5,7 @@ use crate::attributes::Changes;
 use crate::entries::{ChildName, Entry, Kind};
 use crate::errors::Result;
 use crate::file::{Caller, Where, only_reads};
-use crate::locks::{Lock, Opener};
+use crate::locks::Lock;
 use crate::permissions::{READ, SEARCH, User, WRITE};
 use crate::process::Thread;
 use fuser::*;
@@ -174,13 +174,17 @@ async fn open(volume: &Volume, thread: Thread, entry: &Arc<Entry>, flags: i32) -
         return Err(Errno::EACCES.into());
     }
     let handle = volume.lock(entry).await?.open(thread, writes, has(flags, OFlags::TRUNC))?;
-    let opener = Opener { process: thread.process(), entry: entry.clone(), edits: has(flags, OFlags::RDWR) };
-    volume.openers.add(handle, opener);
+    if let Err(failure) = volume.note_open(handle, thread, entry, has(flags, OFlags::RDWR)).await {
+        volume.openers.remove(handle);
+        volume.lock(entry).await?.forget(handle);
+        return Err(failure);
+    }
     Ok(handle)
 }
 
 /// A process that closes any descriptor of a file loses its `fcntl` locks on that file.
 async fn close(volume: &Arc<Volume>, entry: &Arc<Entry>, caller: Caller, owner: LockOwner) -> Result<()> {
+    volume.openers.note_close(caller.handle);
     let saved = if only_reads(caller.handle) { Ok(()) } else { volume.close(entry, caller).await };
     let kept_locks = require_locks(volume, entry, caller.handle);
     let unlocked =
