@@ -20,4 +20,8 @@ To refuse two entries of *any* file would shut out programs that also have a sha
 **Tests.** In `mount::locking`: `sqlite_finds_what_another_machine_committed_while_it_waited`, `sqlite_shares_no_index_between_two_copies_of_a_log`,
 `every_lock_shows_the_newest_bytes_to_its_own_taker` and `a_lock_covers_its_takers_other_descriptors_of_the_file`.
 
+**Three more files that a lock missed**, found by reading. The holder of a `flock` is the eldest ancestor that has the file open, and the taker's own files were
+left out. A daemon's descriptors come from a parent that has ended, so no lineage led to them. And a thread could look a file up before another thread's lock, and
+open it after. See `a_lock_covers_its_takers_files_whatever_its_parent_has_open_or_has_left_it` and `a_lock_covers_a_file_that_was_being_opened_meanwhile`.
+
 **Cost.** Each `open` and each lock reads `/proc`. A lock asks for its taker's other files beside its own round trip, except under a map, where it asks once.

@@ -386,6 +386,20 @@ def locked_directory():
         assert (THERE / "data/count").read_text() == "40\n"
 
 
+def directory_handed_on():
+    locks = f"directory = os.open('{HERE}', 0); fcntl.flock(directory, fcntl.LOCK_SH)"
+    first = program(
+        f"{locks}; os.write(os.open('{HERE}/file', os.O_WRONLY | os.O_CREAT), b'first')",
+        "fcntl.flock(directory, fcntl.LOCK_UN); print(flush=True); input()",
+    )
+    second = program(locks, f"os.stat('{HERE}/file'); print(open('{THERE}/file').read())")
+    print(file=first.stdin, flush=True)
+    first.stdout.readline()
+    # Only a release of the cluster's lock can have saved the file.
+    assert second.communicate("\n")[0] == "first\n"
+    first.communicate("\n")
+
+
 def directory_stays_locked():
     locking = "import fcntl, os, sys; fcntl.flock(os.open('.', 0), fcntl.LOCK_EX); open('file', 'w'); print(); input()"
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}

@@ -108,6 +108,11 @@ fn a_lock_on_a_directory_holds_across_machines() {
 }
 
 #[test]
+fn a_directory_is_released_in_the_cluster_between_two_holders_on_one_machine() {
+    play_from("locking.py", "directory_handed_on", &[]);
+}
+
+#[test]
 fn a_holder_that_waits_in_vain_for_a_directory_gets_errors_until_it_lets_go() {
     play_from("locking.py", "directory_stays_locked", &["--timeout=2"]);
 }

@@ -23,11 +23,16 @@ pub struct Directories {
     /// Each open directory, with the process that opened it.
     open: Mutex<HashMap<FileHandle, (Thread, Arc<Entry>)>>,
     /// Those that Linux has locked. Each has a task that waits for the end of that.
-    locked: Mutex<HashMap<Inode, Arc<tokio::sync::Mutex<Refused>>>>,
+    locked: Mutex<HashMap<Inode, Arc<tokio::sync::Mutex<Holders>>>>,
 }
 
-/// The holders that have waited in vain. They have missed a read, so they must not go on to write.
-type Refused = HashSet<Thread>;
+#[derive(Default)]
+struct Holders {
+    /// Those that act under the cluster's lock.
+    admitted: HashSet<Thread>,
+    /// Those that have waited in vain. They have missed a read, so they must not go on to write.
+    refused: HashSet<Thread>,
+}
 
 impl Directories {
     pub fn open(&self, handle: FileHandle, thread: Thread, entry: Arc<Entry>) {
@@ -82,23 +87,30 @@ impl Volume {
         let turn = self.directories.locked.lock().entry(entry.identity).or_insert_with(watch).clone();
         let began = Instant::now();
         loop {
-            let mut refused = turn.lock().await;
-            if refused.contains(&lock.holder) {
+            let mut holders = turn.lock().await;
+            if holders.refused.contains(&lock.holder) {
                 return Err(Errno::ENOLCK.into());
             }
             if self.locks.find(entry.identity, |it| it.range == lock.range).is_some() {
                 return Ok(());
             }
+            let held = self.directories.held(|_, it| it.identity == entry.identity);
+            holders.admitted.retain(|holder| held.iter().any(|it| it.0 == *holder));
+            if holders.admitted.is_empty() {
+                // Linux hands the lock on with no gap. Other machines get their chance here, or a busy one would keep it
+                // for ever. A failure concerns the last holder, whose lost draft is logged.
+                let _ = self.drop_locks(entry, |_| true).await;
+            }
             match self.take_lock(entry, lock, None).await {
                 Err(Failure::Plain(errno)) if errno == Errno::EAGAIN && !thread.is_dying() => {}
-                outcome => return outcome,
+                outcome => return outcome.map(|()| holders.admitted.extend([lock.holder])),
             }
             if began.elapsed() > self.client.timeout() {
                 let path = entry.last_path();
                 tracing::warn!(
                     "another machine has locked the directory {path}; to wait longer, lock a file"
                 );
-                refused.insert(lock.holder);
+                holders.refused.insert(lock.holder);
             }
         }
     }
@@ -107,9 +119,9 @@ impl Volume {
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             let Some(turn) = self.directories.locked.lock().get(&entry.identity).cloned() else { return };
-            let mut refused = turn.lock().await;
+            let mut holders = turn.lock().await;
             let held = self.directories.held(|_, it| it.identity == entry.identity);
-            refused.retain(|holder| held.iter().any(|it| it.0 == *holder));
+            holders.refused.retain(|holder| held.iter().any(|it| it.0 == *holder));
             if held.is_empty() {
                 // Nobody is left to hear of a failure. A lost draft is logged.
                 let _ = self.drop_locks(&entry, |_| true).await;
