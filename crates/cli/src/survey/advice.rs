@@ -192,8 +192,11 @@ impl fmt::Display for Stuck {
                  its folder back",
                 stores.join(" and ")
             ),
-            Stuck::OutOfStep { stores } => {
+            Stuck::OutOfStep { stores, restored } => {
                 write!(out, "the partitions come from different times, so nothing is served. ")?;
+                if !restored.is_empty() {
+                    write!(out, "The data on {} is older than the rest. ", restored.join(" and "))?;
+                }
                 write!(out, "Restore the backup again, with all its folders")?;
                 if !stores.is_empty() {
                     write!(out, ", and keep {} stopped unless the backup has it", stores.join(" and "))?;

@@ -130,8 +130,8 @@ pub enum Stuck {
     LogsLost { stores: Vec<String> },
     /// Their tables differed from a leader's, and no other replica has any.
     Diverged { stores: Vec<String> },
-    /// It has a leader, which serves nothing. These are the stores that a backup may lack.
-    OutOfStep { stores: Vec<String> },
+    /// It has a leader, which serves nothing. A backup may lack the `stores`, and the `restored` have gone back in time.
+    OutOfStep { stores: Vec<String>, restored: Vec<String> },
     /// Too few vote, and those that have restarted need an answer from all.
     AwaitsStores { stores: Vec<String>, recovering: Vec<String> },
 }
@@ -375,6 +375,7 @@ impl PartitionView {
 
 impl Stuck {
     /// It names the stores that have joined since the bootstrap, or that have not gone on from a backup as others have.
+    /// It also names the stores of each partition that has gone back in time, since one newer replica would have prevented that.
     fn out_of_step(map: &ClusterMap, answers: &Answers) -> Stuck {
         let replicas =
             || answers.values().flatten().flat_map(|it| it.replicas.iter().map(|replica| (it.node, replica)));
@@ -391,7 +392,12 @@ impl Stuck {
             !map.bootstrap_folders.contains_key(&node)
                 || replicas().any(|(on, it)| on == node && is_later(it))
         });
-        Stuck::OutOfStep { stores: suspects.map(|(_, store)| store.name.to_string()).collect() }
+        let restored =
+            map.members().filter(|&(node, _)| replicas().any(|(on, it)| on == node && it.has_gone_back));
+        Stuck::OutOfStep {
+            stores: suspects.map(|(_, store)| store.name.to_string()).collect(),
+            restored: restored.map(|(_, store)| store.name.to_string()).collect(),
+        }
     }
 
     fn of(partition: &Partition, voters: &[Voter]) -> Option<Stuck> {
@@ -500,6 +506,7 @@ mod tests {
             committed,
             applied,
             revived: false,
+            has_gone_back: false,
             repair: None,
             behind: Vec::new(),
             gaps: Default::default(),

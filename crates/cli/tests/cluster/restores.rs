@@ -90,6 +90,19 @@ fn a_restore_beside_a_store_that_has_joined_since_is_named_and_not_served() {
 }
 
 #[test]
+fn status_names_the_store_that_alone_was_restored() {
+    let (cluster, stores) = (Cluster::with_two_stores(), ["store-1", "store-2"]);
+    cluster.back_up(&stores);
+    cluster.restore(&["store-2"]);
+    // The second time, all partitions have known it since before their start.
+    for _ in 0..2 {
+        cluster.await_out_of_step();
+        cluster.run(&["status"]).fails(3, "The data on store-2 is older than the rest");
+        cluster.down().ok();
+    }
+}
+
+#[test]
 fn a_client_that_has_run_through_a_restore_makes_no_query_stale() {
     let (cluster, stores) = (Cluster::with_two_stores(), ["store-1", "store-2"]);
     let count = |session: &mut Session| session.query("select count(*) from mailboxes");

@@ -507,6 +507,8 @@ pub struct ReplicaStatus {
     pub applied: u64,
     /// It has gone on from an old copy, after the partition had other voters.
     pub revived: bool,
+    /// Its partition has found that it is from an earlier time than another.
+    pub has_gone_back: bool,
     /// What its partition's services want an operator to know, if it leads, and any warning about the clocks.
     pub alerts: Vec<Alert>,
     /// From a leader: the replicas that lack entries which were committed some seconds ago. From any

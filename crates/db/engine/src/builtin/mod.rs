@@ -169,7 +169,7 @@ impl Handle<Builtin> for SystemMessage {
 
 impl Run<Builtin> for Deliver {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<u64, Refusal> {
-        let from = self.from;
+        let Deliver { from, first, .. } = self;
         ensure(!txn.streams.out_of_step, Refusal::OutOfStep)?;
         // The sender has heard first that the format is raised. It sends the batches again.
         ensure(
@@ -179,7 +179,7 @@ impl Run<Builtin> for Deliver {
         let expects_gaps = txn.repair.phase() == Some(Phase::End) && txn.repair.follows_loss();
         let heard_before = txn.streams.last_recovery_of(from);
         let Some((batches, next)) = txn.system.streams.accept(self, expects_gaps) else {
-            step::on_gap(txn, from);
+            step::on_gap(txn, from, first);
             return Err(Refusal::OutOfStep);
         };
         // No message from after an unsafe recovery is handled by a partition that still serves.

@@ -24,11 +24,12 @@ pub(super) fn on_election(txn: &mut Txn) {
     }
 }
 
-/// The stream from partition `from` has a gap that nothing explains.
-pub(super) fn on_gap(txn: &mut Txn, from: PartitionId) {
+/// The stream from partition `from` has a gap before batch `first`, and no unsafe recovery explains that.
+pub(super) fn on_gap(txn: &mut Txn, from: PartitionId, first: u64) {
     if std::mem::replace(&mut txn.system.streams.out_of_step, true) {
         return;
     }
+    txn.system.streams.has_gone_back = !txn.streams.is_gap_deliberate(from, first);
     txn.log_event("out_of_step", format!("partition {}", txn.here()), format!("with partition {from}"));
     for to in witnesses(txn) {
         txn.system.streams.outboxes.entry(to).or_default().leave_gap();

@@ -65,6 +65,7 @@ impl Database {
             let subject = format!("partition {}", self.here());
             self.txn.log_event("unsafe_recovery", subject, "it may have lost its last entries");
             self.txn.system.streams.out_of_step = false;
+            self.txn.system.streams.has_gone_back = false;
             self.txn.ask_for_repair(header.unsafe_recoveries);
         }
         self.begin_wanted_repair();

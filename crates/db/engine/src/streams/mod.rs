@@ -21,7 +21,7 @@ pub use message::{Fragment, Message, Messages, RawMessage, Sender, append};
 pub use outbox::Outbox;
 
 use bytes::Bytes;
-use outbox::SKIP_BITS;
+use outbox::{GAP, SKIP_BITS};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tablestack_tables::{Tables, Tree};
@@ -52,6 +52,9 @@ pub struct Streams {
     pub chores: chores::Chores,
     /// Whether the partition has found that it is out of step with others. It then serves nothing.
     pub out_of_step: bool,
+    /// Whether it is the one that has gone back in time, and has not merely been told of another.
+    #[since(12)]
+    pub has_gone_back: bool,
     /// The last time at which it is known to have been in step with the map partition.
     pub in_step_at: Time,
     /// The batches that the current entry has sent, and that are in no outbox yet. Each last one is being filled.
@@ -110,6 +113,12 @@ impl Streams {
         next += delivery.batches.len() as u64;
         self.received.insert(from, next);
         Some((delivery.batches, next))
+    }
+
+    /// Whether the gap before batch `first` is only the one that its sender [has left](Outbox::leave_gap) on purpose.
+    pub(crate) fn is_gap_deliberate(&self, from: PartitionId, first: u64) -> bool {
+        // It seems a little shorter if the sender has gone back in time.
+        first > self.received.get(&from).copied().unwrap_or(0) + GAP / 2
     }
 
     /// Keeps a fragment. After the last, it returns the whole message.

@@ -11,7 +11,7 @@ const CONGESTED_BYTES: u64 = 16 << 20;
 /// The bits of a batch's number above these hold the number of the last unsafe recovery.
 pub(super) const SKIP_BITS: u32 = 44;
 /// A gap that no receiver can be beyond, and that is too short for an unsafe recovery's.
-const GAP: u64 = 1 << (SKIP_BITS - 2);
+pub(super) const GAP: u64 = 1 << (SKIP_BITS - 2);
 
 /// The outbox to each partition, the partition's own included.
 #[derive(Clone, Default, Tables)]

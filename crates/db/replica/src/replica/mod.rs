@@ -246,6 +246,7 @@ impl Replica {
             incomplete: self.incomplete,
             diverged: self.is_diverged(),
             revived: self.is_revived(),
+            has_gone_back: self.database.streams.has_gone_back,
             leader: self.known_leader(),
             term: self.raft.term,
             committed: self.raft.raft_log.committed,

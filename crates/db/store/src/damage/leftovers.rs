@@ -90,6 +90,7 @@ mod tests {
         let status = |&node: &NodeId| {
             let replica = ReplicaStatus {
                 revived: false,
+                has_gone_back: false,
                 repair: None,
                 partition: PARTITION,
                 role: if node == voters[0] { ReplicaRole::Leader } else { ReplicaRole::Follower },

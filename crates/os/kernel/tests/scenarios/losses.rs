@@ -278,6 +278,20 @@ fn no_job_number_is_given_twice_though_an_unsafe_recovery_undoes_another() {
 }
 
 #[test]
+fn a_map_partition_that_has_gone_far_back_is_the_only_one_blamed() {
+    let mut scenario = Scenario::with_bulk();
+    let backup = scenario.databases[MAP].clone();
+    for _ in 0..3 {
+        scenario.restart();
+        assert_eq!(scenario.out_of_step(), []);
+    }
+    scenario.databases[MAP] = backup;
+    scenario.restart();
+    assert_eq!(scenario.out_of_step(), ALL);
+    assert!(ALL.into_iter().all(|at| scenario.databases[at].streams.has_gone_back == (at == MAP)));
+}
+
+#[test]
 fn idle_partitions_notice_if_only_some_of_them_are_restored() {
     for restored in [&ALL[..], &[MAP], &[BULK], &[MAP, HOME], &[HOME, OTHER, THIRD, BULK]] {
         let mut scenario = Scenario::with_bulk();
@@ -290,6 +304,12 @@ fn idle_partitions_notice_if_only_some_of_them_are_restored() {
         restored.iter().for_each(|&at| scenario.databases[at] = backup[at].clone());
         scenario.restart();
         assert_eq!(scenario.out_of_step(), if restored == ALL { &[][..] } else { &ALL }, "{restored:?}");
+        let blamed = |scenario: &Scenario| {
+            Vec::from_iter(ALL.into_iter().filter(|&at| scenario.databases[at].streams.has_gone_back))
+        };
+        // An idle partition is compared only with the map partition.
+        let older = if restored.contains(&MAP) { &[MAP] } else { restored };
+        assert_eq!(blamed(&scenario), if restored == ALL { &[] } else { older }, "{restored:?}");
 
         scenario.begin_recovery(1);
         scenario.repair();
@@ -302,6 +322,7 @@ fn idle_partitions_notice_if_only_some_of_them_are_restored() {
         scenario.databases[HOME] = backup;
         scenario.restart();
         assert_eq!(scenario.out_of_step(), ALL, "an unsafe recovery excuses no later gap");
+        assert_eq!(blamed(&scenario), [HOME]);
     }
 }
 
