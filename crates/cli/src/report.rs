@@ -50,7 +50,8 @@ pub struct JobReport {
     pub seconds_left: Option<f64>,
     pub tasks_per_s: f64,
     pub wait_p99_ms: f64,
-    pub partitions: usize,
+    /// Those that have tasks of it.
+    pub partitions: u32,
     /// Of messages: those that went to another partition.
     pub remote_message_share: f64,
     /// Of done tasks: those with a name, a message or a dependant on another partition.
@@ -106,7 +107,7 @@ impl JobReport {
             seconds_left: tasks_left.map(|left| seconds * share(left, progress.ended())),
             tasks_per_s: if seconds > 0.0 { progress.done as f64 / seconds } else { 0.0 },
             wait_p99_ms: progress.waits.quantile(0.99).as_secs_f64() * 1e3,
-            partitions: job.partitions.len(),
+            partitions: job.partitions_used,
             remote_message_share: share(progress.remote_messages, progress.messages),
             remote_effect_share: share(progress.remote_effects, progress.done),
             remote_commit_share: share(progress.remote_commits, progress.done),
@@ -223,8 +224,11 @@ impl fmt::Display for JobReport {
         let (tasks, messages) = (percent(self.remote_effect_share), percent(self.remote_message_share));
         writeln!(
             f,
-            "crossing  {tasks} of tasks and {messages} of messages, among {} partitions",
-            self.partitions
+            "crossing  {tasks} of tasks and {messages} of messages, {}",
+            match self.partitions {
+                1 => "on 1 partition".into(),
+                count => format!("among {count} partitions"),
+            }
         )?;
         write!(f, "digest    {}", self.digest)?;
         if let Some(error) = &self.error {

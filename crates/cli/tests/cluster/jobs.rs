@@ -319,3 +319,14 @@ fn bench_reports_and_cleans_up_even_when_interrupted() {
     assert!(!processes.iter().any(Process::is_running));
     assert_eq!(fs::read_dir(&folder).unwrap().count(), 0);
 }
+
+#[test]
+fn a_report_counts_only_the_partitions_that_have_tasks_of_its_job() {
+    let cluster = Cluster::start(&["--stores=1", "--partitions=4", "--workers=1"]);
+    assert_eq!(run(&cluster, "one", &file(&["{'id':'t','sim':{}}"])).ok().json()["partitions"], 1);
+    assert!(cluster.run(&["job", "wait", "one"]).ok().text().contains("of messages, on 1 partition\n"));
+    let lines = String::from_iter((0..500).map(|n| format!("{{\"id\":\"{n}\",\"sim\":{{}}}}\n")));
+    let reported = run(&cluster, "many", lines.as_bytes()).ok().json()["partitions"].to_string();
+    let used = cluster.session().query("select count(distinct partition_id) from tasks where job = 'many'");
+    assert!(reported == used && used != "1", "{reported} of {used}");
+}

@@ -153,6 +153,7 @@ impl Jobs {
             owner: Owner(txn.caller()),
             submitted_by,
             submitter_lost: false,
+            partitions_used: 0,
             reuses,
             progress: Progress::default(),
         };

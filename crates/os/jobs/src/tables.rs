@@ -65,6 +65,7 @@ impl Jobs {
         for report in self.reports_of(job.id) {
             let before = (job.progress.failed, job.progress.skipped, job.progress.cancelled);
             job.progress.add(&report.progress);
+            job.partitions_used += u32::from(report.progress.tasks > 0);
             if report.round != row.round {
                 (job.progress.failed, job.progress.skipped, job.progress.cancelled) = before;
             }

@@ -171,6 +171,9 @@ pub struct Job {
     /// Whether its programs reuse the outputs that are still right, and its tasks replace the stale ones.
     #[serde(with = "Since::<12>")]
     pub reuses: bool,
+    /// How many partitions have reported tasks of it. Like its progress, this is worked out when the job is read.
+    #[serde(with = "Since::<12>")]
+    pub partitions_used: u32,
     /// The sum of the partitions' latest reports. It lags a little until the job has settled.
     #[column(flatten)]
     pub progress: Progress,
