@@ -1,6 +1,6 @@
 //! Sharing out the process's file descriptors.
 //!
-//! Sockets must never leave a store unable to open its own files. So all shares together come to 13 sixteenths of
+//! Sockets must never leave a store unable to open its own files. So all shares together come to 12 sixteenths of
 //! what it may have open. Its links to other stores count among its own files.
 
 /// Each share, in sixteenths.
@@ -10,7 +10,7 @@ pub(crate) struct Share(usize);
 impl Share {
     /// For the strangers at each of three ports.
     pub const LOBBY: Share = Share(1);
-    /// For the connections of all credentials but the stores'.
+    /// For the connections and tunnels of all credentials but the stores'.
     pub const CLIENTS: Share = Share(9);
     /// Of those, what any but an admin's may fill.
     pub const CLIENTS_BUT_ADMINS: Share = Share(8);
@@ -24,8 +24,6 @@ impl Share {
     pub const QUERIES: Share = Share(4);
     /// Of that, what any but an admin's may fill.
     pub const QUERIES_BUT_ADMINS: Share = Share(3);
-    /// For the far ends of tunnels. The near end is a client's connection.
-    pub const TUNNELS: Share = Share(1);
 
     /// This share of the files that the process may have open, but no more than `most`.
     pub fn at_most(self, most: usize) -> usize {

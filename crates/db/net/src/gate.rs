@@ -10,10 +10,7 @@ use crate::standstill::Traffic;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tablestack_wire::Refusal;
-use tablestack_wire::limits::{
-    MAX_ARGUMENT_BYTES, MAX_FETCH_BYTES, MAX_FRAME_BYTES, MAX_OBSERVER_TUNNELS, MAX_REQUEST_BYTES,
-    MAX_SUBMITTER_TUNNELS, MAX_TUNNELS,
-};
+use tablestack_wire::limits::{MAX_ARGUMENT_BYTES, MAX_FETCH_BYTES, MAX_FRAME_BYTES, MAX_REQUEST_BYTES};
 use tablestack_wire::roles::{Credential, Role};
 use tokio::sync::{Semaphore, oneshot};
 
@@ -32,7 +29,7 @@ struct State {
     revoked: BTreeSet<Credential>,
     holders: BTreeMap<Credential, Holder>,
     passes_given: u64,
-    /// How many passes of other roles than a store's have not been dropped.
+    /// The files of those passes that have not been dropped, of other roles than a store's.
     clients: usize,
     /// The files that queries have, which count among those.
     query_files: usize,
@@ -47,15 +44,18 @@ pub struct QueryFiles {
 struct Holder {
     /// Dropping one of these senders ends its connection.
     passes: BTreeMap<u64, oneshot::Sender<()>>,
+    /// How many of those are tunnels.
+    tunnels: usize,
     budget: Budget,
 }
 
 /// What one credential may have at one store.
 #[derive(Clone, Copy)]
 pub struct Allowance {
+    /// It may have as many tunnels besides. So any client that the far store would admit can get there.
     pub connections: usize,
-    /// Those of its connections that are passed on to another store.
-    pub tunnels: usize,
+    /// The open files of its connections and its tunnels together.
+    files: usize,
     pub frame_bytes: usize,
     /// The bytes of large frames that may be arriving at once, on all the credential's connections together.
     pub arriving_bytes: usize,
@@ -80,48 +80,39 @@ pub struct Pass {
     pub credential: Credential,
     pub budget: Budget,
     number: u64,
+    is_tunnel: bool,
     revoked: oneshot::Receiver<()>,
     gate: Gate,
 }
 
 impl Allowance {
     pub fn of(role: Role) -> Allowance {
-        let (connections, frame_bytes) = match role {
-            Role::Observer => (Share::OBSERVER.at_most(256), MAX_ARGUMENT_BYTES),
-            Role::Submitter => (Share::SUBMITTER.at_most(4096), MAX_REQUEST_BYTES),
+        let (share, connections, frame_bytes) = match role {
+            Role::Observer => (Some(Share::OBSERVER), 256, MAX_ARGUMENT_BYTES),
+            Role::Submitter => (Some(Share::SUBMITTER), 4096, MAX_REQUEST_BYTES),
             // A whole cluster's workers may share one credential.
-            Role::Worker | Role::Admin => (Share::WORKER.at_most(65_536), MAX_REQUEST_BYTES),
-            Role::Holder => (Share::WORKER.at_most(65_536), MAX_ARGUMENT_BYTES),
-            Role::Store => (usize::MAX, MAX_FRAME_BYTES),
+            Role::Worker | Role::Admin => (Some(Share::WORKER), 65_536, MAX_REQUEST_BYTES),
+            Role::Holder => (Some(Share::WORKER), 65_536, MAX_ARGUMENT_BYTES),
+            Role::Store => (None, usize::MAX, MAX_FRAME_BYTES),
         };
+        let files = share.map_or(usize::MAX, |share| share.at_most(usize::MAX));
         let unread_bytes = match role {
             Role::Observer => Some(128 << 20),
             Role::Submitter => Some(1 << 30),
             Role::Worker | Role::Admin | Role::Store | Role::Holder => None,
         };
-        let tunnels = match role {
-            Role::Observer => MAX_OBSERVER_TUNNELS,
-            Role::Submitter => MAX_SUBMITTER_TUNNELS,
-            Role::Worker | Role::Admin | Role::Store | Role::Holder => MAX_TUNNELS,
-        };
-        let tunnels = tunnels.min(Allowance::all_tunnels() / 4 * 3);
         let fetching_bytes = match role {
             Role::Observer => MAX_FETCH_BYTES,
             Role::Submitter | Role::Worker | Role::Admin | Role::Store | Role::Holder => 4 * MAX_FETCH_BYTES,
         };
         Allowance {
-            connections,
-            tunnels,
+            connections: connections.min(files),
+            files,
             frame_bytes,
             arriving_bytes: 4 * frame_bytes,
             unread_bytes,
             fetching_bytes,
         }
-    }
-
-    /// What all credentials may have together. Each tunnel takes two files.
-    pub fn all_tunnels() -> usize {
-        Share::TUNNELS.at_most(MAX_TUNNELS)
     }
 }
 
@@ -134,12 +125,18 @@ impl Gate {
 
     /// Lets in a credential that has been proved.
     pub fn admit(&self, credential: Credential) -> Result<Pass, Refusal> {
+        self.admit_as(credential, false)
+    }
+
+    /// A tunnel takes a second file, for its far end.
+    pub(crate) fn admit_as(&self, credential: Credential, is_tunnel: bool) -> Result<Pass, Refusal> {
         let (allowance, mut state) = (Allowance::of(credential.role), self.state());
-        state.check(credential)?;
+        state.check(credential, is_tunnel)?;
         state.passes_given += 1;
         let number = state.passes_given;
         let holder = state.holders.entry(credential).or_insert_with(|| Holder {
             passes: BTreeMap::new(),
+            tunnels: 0,
             budget: Budget {
                 arriving: Semaphore::new(allowance.arriving_bytes).into(),
                 traffic: Arc::default(),
@@ -149,14 +146,15 @@ impl Gate {
         });
         let (valid, revoked) = oneshot::channel();
         holder.passes.insert(number, valid);
+        holder.tunnels += usize::from(is_tunnel);
         let budget = holder.budget.clone();
-        state.clients += usize::from(credential.role != Role::Store);
-        Ok(Pass { credential, budget, number, revoked, gate: self.clone() })
+        state.clients += client_files(credential.role, is_tunnel);
+        Ok(Pass { credential, budget, number, is_tunnel, revoked, gate: self.clone() })
     }
 
     /// Whether a credential would be let in. This keeps nothing, so it may come before the proof.
     pub fn would_admit(&self, credential: Credential) -> Result<(), Refusal> {
-        self.state().check(credential)
+        self.state().check(credential, false)
     }
 
     /// Counts files that are opened for a query of this role.
@@ -205,21 +203,31 @@ impl Gate {
     }
 }
 
+/// What a pass takes of the clients' share of files.
+fn client_files(role: Role, is_tunnel: bool) -> usize {
+    if role == Role::Store { 0 } else { 1 + usize::from(is_tunnel) }
+}
+
 impl State {
-    fn check(&self, credential: Credential) -> Result<(), Refusal> {
+    fn check(&self, credential: Credential, is_tunnel: bool) -> Result<(), Refusal> {
         if self.revoked.contains(&credential) {
             return Err(Refusal::Revoked(credential));
         }
         let share = if credential.role == Role::Admin { Share::CLIENTS } else { Share::CLIENTS_BUT_ADMINS };
-        if credential.role != Role::Store && self.clients >= share.at_most(usize::MAX) {
+        let files = client_files(credential.role, is_tunnel);
+        if files > 0 && self.clients + files > share.at_most(usize::MAX) {
             let clients = self.clients;
             return Err(Refusal::Full(format!(
                 "this store has {clients} connections, and its limit on open files allows no more"
             )));
         }
-        let limit = Allowance::of(credential.role).connections;
-        if self.holders.get(&credential).is_some_and(|holder| holder.passes.len() >= limit) {
-            return Err(Refusal::Full(format!("{credential} has {limit} connections to this store already")));
+        let allowance = Allowance::of(credential.role);
+        let (passes, tunnels) =
+            self.holders.get(&credential).map_or((0, 0), |it| (it.passes.len(), it.tunnels));
+        let (alike, what) =
+            if is_tunnel { (tunnels, "tunnels through") } else { (passes - tunnels, "connections to") };
+        if alike >= allowance.connections || passes + tunnels + files > allowance.files {
+            return Err(Refusal::Full(format!("{credential} has {alike} {what} this store already")));
         }
         Ok(())
     }
@@ -262,9 +270,10 @@ impl Pass {
 impl Drop for Pass {
     fn drop(&mut self) {
         let mut state = self.gate.state();
-        state.clients -= usize::from(self.role() != Role::Store);
+        state.clients -= client_files(self.role(), self.is_tunnel);
         if let Some(holder) = state.holders.get_mut(&self.credential) {
             holder.passes.remove(&self.number);
+            holder.tunnels -= usize::from(self.is_tunnel);
         }
     }
 }
@@ -272,6 +281,22 @@ impl Drop for Pass {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn tunnels_are_bounded_by_their_own_credentials_allowance_alone() {
+        let gate = Gate(Arc::new(Shared { secret: [0; 32], state: Mutex::default() }));
+        let [one, other] = [1, 2].map(|number| Credential { role: Role::Observer, number });
+        let Allowance { connections, files, .. } = Allowance::of(Role::Observer);
+        let fill = |is_tunnel| Vec::from_iter(std::iter::from_fn(|| gate.admit_as(one, is_tunnel).ok()));
+        let (tunnels, direct) = (fill(true), fill(false));
+        assert_eq!(tunnels.len(), connections.min(files / 2));
+        assert_eq!(direct.len(), connections.min(files - 2 * tunnels.len()));
+        assert_eq!(gate.state().clients, 2 * tunnels.len() + direct.len());
+        assert!(gate.admit_as(other, true).is_ok());
+        drop((tunnels, direct));
+        assert_eq!(gate.state().clients, 0);
+        assert!(gate.admit_as(one, true).is_ok());
+    }
 
     #[test]
     fn a_credential_that_is_only_asked_about_leaves_nothing() {

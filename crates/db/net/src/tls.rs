@@ -311,7 +311,9 @@ impl Acceptor {
             let Connection { peer, service, format, .. } = connection;
             let is_current =
                 tablestack_wire::ensure(format >= Format::agreed(), Refusal::Outdated(Format::agreed()));
-            let pass = is_current.and(service.permit(peer.role)).and_then(|()| self.gate.admit(peer));
+            let pass = is_current
+                .and(service.permit(peer.role))
+                .and_then(|()| self.gate.admit_as(peer, service == Service::Tunnel));
             connection.writer.send(&pass.as_ref().map(drop)).await?;
             Ok((connection, pass?))
         })

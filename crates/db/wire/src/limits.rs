@@ -20,11 +20,6 @@ pub const MAX_REVOKED: usize = 1 << 14;
 /// The unsafe recoveries of one partition. Each skips a share of the serial numbers that the partition gives out.
 pub const MAX_UNSAFE_RECOVERIES: u32 = (1 << 12) - 1;
 
-/// The tunnels that one store carries for clients that are cut from another. Workers may share a credential,
-/// but none has more than three quarters of them.
-pub const MAX_TUNNELS: usize = 8192;
-pub const MAX_SUBMITTER_TUNNELS: usize = 256;
-pub const MAX_OBSERVER_TUNNELS: usize = 16;
 /// What a tunnel holds in each direction.
 pub const TUNNEL_BUFFER_BYTES: usize = 16 << 10;
 

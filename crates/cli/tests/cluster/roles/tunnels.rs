@@ -1,17 +1,18 @@
 //! What a store passes on for others, and what it does not.
 
 use super::Line;
+use super::abuse::allow_many_files;
 use crate::harness::{Cluster, eventually};
-use tablestack_net::{ConnectError, Connector, Role};
+use tablestack_net::{Allowance, ConnectError, Connector, Role};
 use tablestack_protocol::admin::Revoke;
 use tablestack_protocol::cluster::StoreStatus;
 use tablestack_protocol::frames::{Ask, Wait};
-use tablestack_protocol::limits::MAX_OBSERVER_TUNNELS;
 use tablestack_protocol::procedure::Invocation;
 use tablestack_protocol::{NodeId, PartitionId, Refusal, codec};
 
 #[test]
 fn tunnels_lead_only_to_other_stores_lend_no_rights_and_are_bounded_and_revoked() {
+    allow_many_files();
     let cluster = Cluster::start(&["--workers=0"]);
     let (rogue, honest) = (cluster.issue(Role::Observer, "rogue"), cluster.issue(Role::Observer, "honest"));
     let runtime = tokio::runtime::Runtime::new().unwrap();
@@ -22,7 +23,9 @@ fn tunnels_lead_only_to_other_stores_lend_no_rights_and_are_bounded_and_revoked(
     };
     assert!(open(&honest, 1).is_err() && open(&honest, 4).is_err());
 
-    let mut lines: Vec<_> = (0..MAX_OBSERVER_TUNNELS).map(|_| open(&rogue, 2).unwrap()).collect();
+    // As many as the far store would admit.
+    let allowed = Allowance::of(Role::Observer).connections;
+    let mut lines: Vec<_> = (0..allowed).map(|_| open(&rogue, 2).unwrap()).collect();
     let status = runtime.block_on(lines[0].ask(Ask::Status { known_map: 0 })).unwrap();
     let status: StoreStatus = codec::decode(&status).unwrap();
     assert_eq!(status.node, NodeId(2));

@@ -1,10 +1,7 @@
-//! The count of the tunnels that a store carries, and its bounds.
+//! The count of the tunnels that a store carries. Its [gate](tablestack_net::Gate) bounds them, as it does connections.
 
 use parking_lot::Mutex;
-use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-use tablestack_net::{Allowance, Credential};
-use tablestack_wire::Refusal;
 
 /// Thousands of clients may come at once, and one line says enough.
 const WARNING_GAP: Duration = Duration::from_secs(10);
@@ -14,37 +11,28 @@ pub struct Tunnels(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    open: BTreeMap<Credential, usize>,
+    open: usize,
     asked_for: u64,
     warned_at: Option<Instant>,
 }
 
-/// One tunnel's place within the bounds.
-pub struct Permit<'a>(&'a Tunnels, Credential);
+/// One tunnel, which is counted until this is dropped.
+pub struct Counted<'a>(&'a Tunnels);
 
 impl Tunnels {
     pub fn open(&self) -> usize {
-        self.0.lock().open.values().sum()
+        self.0.lock().open
     }
 
     pub fn asked_for(&self) -> u64 {
         self.0.lock().asked_for
     }
 
-    pub fn admit(&self, credential: Credential) -> Result<Permit<'_>, Refusal> {
-        let (mut state, limit) = (self.0.lock(), Allowance::of(credential.role).tunnels);
+    pub fn count(&self) -> Counted<'_> {
+        let mut state = self.0.lock();
         state.asked_for += 1;
-        if state.open.values().sum::<usize>() >= Allowance::all_tunnels() {
-            return Err(Refusal::Full("this store has no room for another tunnel".into()));
-        }
-        let held = state.open.entry(credential).or_default();
-        if *held >= limit {
-            return Err(Refusal::Full(format!(
-                "{credential} has {limit} tunnels through this store already"
-            )));
-        }
-        *held += 1;
-        Ok(Permit(self, credential))
+        state.open += 1;
+        Counted(self)
     }
 
     pub fn is_warning_due(&self) -> bool {
@@ -57,12 +45,8 @@ impl Tunnels {
     }
 }
 
-impl Drop for Permit<'_> {
+impl Drop for Counted<'_> {
     fn drop(&mut self) {
-        let Permit(tunnels, credential) = self;
-        tunnels.0.lock().open.retain(|holder, held| {
-            *held -= usize::from(holder == credential);
-            *held > 0
-        });
+        self.0.0.lock().open -= 1;
     }
 }

@@ -26,15 +26,7 @@ pub async fn serve(node: &Node, connection: Connection) {
 
 async fn carry(node: &Node, mut connection: Connection) -> Result<(), FrameError> {
     let client = connection.peer;
-    let _permit = match node.tunnels.admit(client) {
-        Ok(place) => place,
-        Err(refusal) => {
-            if node.tunnels.is_warning_due() {
-                tracing::warn!("refused a tunnel: {refusal}");
-            }
-            return connection.writer.send(&Err::<(), _>(refusal)).await;
-        }
-    };
+    let _counted = node.tunnels.count();
     let dialed = timeout(OPENED_WITHIN, dial(node, &mut connection)).await;
     let (to, far) = dialed.map_err(|_| FrameError::TooSlow)??;
     connection.writer.send(&Ok::<(), Refusal>(())).await?;
