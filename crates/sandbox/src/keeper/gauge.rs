@@ -6,8 +6,9 @@
 use super::tree;
 use nix::sys::resource::{UsageWho, getrusage};
 use nix::sys::time::TimeValLike;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::{fs, process, thread};
 use tablestack_protocol::resources::Usage;
 
 const SHORTEST_GAP: Duration = Duration::from_millis(10);
@@ -16,6 +17,8 @@ const LONGEST_GAP: Duration = Duration::from_secs(1);
 const BYTES_A_SECOND: f64 = 4e9;
 /// A gap is at least this many times as long as its sample took, which bounds the keeper's share of a core.
 const GAP_BY_COST: u32 = 20;
+/// The kernel counts a process's pages on each processor, and adds those up only now and then.
+const COUNTING_ERROR_BYTES: u64 = 2 << 20;
 const ROUGH: (&str, [&str; 3]) = ("status", ["RssAnon:", "RssShmem:", "VmSwap:"]);
 /// This walks a process's page tables, which takes milliseconds for each gigabyte.
 const EXACT: (&str, [&str; 3]) = ("smaps_rollup", ["Pss_Anon:", "Pss_Shmem:", "SwapPss:"]);
@@ -70,15 +73,28 @@ impl Gauge {
         }
     }
 
-    /// All processes must have been reaped. `largest` is the most that one of them had, by the kernel's own count.
-    pub fn finish(self, largest: u64) -> Usage {
+    /// All processes must have been reaped. `largest` is the most that one of them had, by the kernel's own count, and
+    /// `excess` what they had if they passed their limit.
+    pub fn finish(self, largest: u64, excess: Option<u64>) -> Usage {
         let after = usage_of_the_dead();
         let new_record = Some(after.peak_memory_bytes).filter(|&peak| peak > self.before.peak_memory_bytes);
+        let counted = new_record.max(Some(largest)).filter(|&peak| exceeds_the_keepers(peak));
         Usage {
             cpu_micros: after.cpu_micros.saturating_sub(self.before.cpu_micros),
-            peak_memory_bytes: self.peak.max(largest).max(new_record.unwrap_or(0)),
+            peak_memory_bytes: self.peak.max(counted.max(excess).unwrap_or(0)),
         }
     }
+}
+
+/// Until its `exec` a program has the keeper's memory, and the kernel's count of its peak starts from that. So only a
+/// higher count says anything about the program.
+fn exceeds_the_keepers(peak: u64) -> bool {
+    static KEEPERS_PEAK: AtomicU64 = AtomicU64::new(0);
+    let exceeds = || peak > KEEPERS_PEAK.load(Relaxed) + COUNTING_ERROR_BYTES;
+    if exceeds() {
+        KEEPERS_PEAK.fetch_max(read(process::id(), ("status", ["VmHWM:"])).unwrap_or(0), Relaxed);
+    }
+    exceeds()
 }
 
 /// Of all the processes that this keeper has ever reaped.
@@ -88,7 +104,7 @@ fn usage_of_the_dead() -> Usage {
     Usage { cpu_micros, peak_memory_bytes: (usage.max_rss() as u64) << 10 }
 }
 
-fn read(process: u32, (file, fields): (&str, [&str; 3])) -> Option<u64> {
+fn read<const N: usize>(process: u32, (file, fields): (&str, [&str; N])) -> Option<u64> {
     let text = fs::read(format!("/proc/{process}/{file}")).ok()?;
     let text = String::from_utf8_lossy(&text);
     let bytes = |field: &str| {

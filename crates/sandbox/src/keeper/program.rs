@@ -103,7 +103,7 @@ impl Watch {
             used_mb: used.div_ceil(1 << 20),
         };
         let (exit, leftovers) = limit.zip(excess).map_or(end?, |sizes| (out_of_memory(sizes), None));
-        let usage = running.gauge.finish(running.largest.max(excess.unwrap_or(0)));
+        let usage = running.gauge.finish(running.largest, excess);
         // A signal that is on its way to all the worker's processes kills the keeper here, before it reports the exit.
         let wait = signal_wait(running.began.elapsed(), running.handles_sigterm);
         if !wait.is_zero() {

@@ -47,10 +47,11 @@ fn a_task_that_passes_its_memory_is_killed_alone_and_may_get_more() {
     let used = |task: &str| {
         let row =
             query(&cluster, &format!("select * from attempts where job = 'memory' and task = '{task}'"));
-        (row[0]["cpu_ms"].as_f64().unwrap(), row[0]["peak_memory_bytes"].as_u64().unwrap() >> 20)
+        (row[0]["cpu_ms"].as_f64().unwrap(), row[0]["peak_memory_bytes"].as_u64().unwrap_or(0) >> 20)
     };
     assert!(matches!(used("unlimited"), (290.0.., 300..350)), "{:?}", used("unlimited"));
-    assert!(matches!(used("small"), (..200.0, ..100)), "{:?}", used("small"));
+    // Its keeper has more.
+    assert!(matches!(used("small"), (..200.0, ..4)), "{:?}", used("small"));
     assert!(matches!(used("three"), (_, 100..200)), "{:?}", used("three"));
 }
 

@@ -26,8 +26,8 @@ view! {
         error: Text = row.attempt.error.as_ref()?,
         /// The processor time of all its processes. It is null if its worker did not measure that, or could not report it.
         cpu_ms: Real = row.attempt.usage?.cpu_micros as f64 / 1e3,
-        /// The most memory that its processes were seen to have at once. It is null likewise.
-        peak_memory_bytes: Integer = row.attempt.usage?.peak_memory_bytes,
+        /// The most memory that its processes were seen to have at once. It is null likewise, or if a small program ended before it was first looked at.
+        peak_memory_bytes: Integer = Some(row.attempt.usage?.peak_memory_bytes).filter(|&bytes| bytes > 0)?,
         /// The memory that it was allowed, if its task asked for any.
         memory_mb: Integer = Some(row.attempt.memory_mb).filter(|&memory| memory > 0)?,
         /// When its work began.
