@@ -18,4 +18,10 @@ To refuse the move instead was worked through, and rejected:
 **Test.** `files::what_moves_have_buried_can_be_read_listed_moved_and_deleted`, `mount::what_a_move_has_buried_is_within_reach`, and one in `python/tests/test_files.py`.
 
 **Cost.** The protocol takes longer paths in transactions. A path is borrowed a level at a time, so the first lookup of one that is many thousands deep is slow.
-As before, a task that names such a path is refused, and SQL shows it as null. That is the known issue `buried-file-has-no-path-in-sql`.
+A task that names such a path is refused, as [the limits](../../docs/limits.md) say.
+
+**SQL** still showed such a path as null, which was the known issue `buried-file-has-no-path-in-sql`. It had stopped at 4,096 bytes to bound its memory.
+Now the start of a long path is [kept once](../../crates/os/views/src/files/paths.rs), for all that lie below it, and long paths are written out 1 MiB at a time.
+The tests are `files::sql_names_what_moves_have_buried` and `a_tree_that_moves_have_nested_beyond_any_path_fails_no_query`.
+
+The first try simply built every path, and counted it against the query's memory. That failed the second test: the paths of a chain of 12,000 directories take 144 MB.

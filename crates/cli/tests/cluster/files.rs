@@ -67,6 +67,26 @@ fn what_moves_have_buried_can_be_read_listed_moved_and_deleted() {
 }
 
 #[test]
+fn sql_names_what_moves_have_buried() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let long = format!("/{}", "x".repeat(250)).repeat(15);
+    for (name, bytes) in [("a/large", 100_000), ("a/small", 1), ("b/large", 100_000), ("b/other", 100_000)] {
+        cluster.put(&format!("/run{long}/{name}"), &vec![7; bytes]);
+    }
+    cluster.run(&["fs", "mv", "/run", &format!("/archive{long}")]).ok();
+    let (deep, mut session) = (format!("/archive{long}{long}"), cluster.session());
+    let mut names = |rows: &str| {
+        session
+            .query(&format!("select string_agg(replace(path, '{deep}/', ''), ' ' order by path) from {rows}"))
+    };
+    assert_eq!(names("files"), "a/large a/small b/large b/other");
+    assert_eq!(names("blocks"), "a/large a/small b/large b/other");
+    assert_eq!(names(&format!("files where path = '{deep}/a/small'")), "a/small");
+    assert_eq!(names(&format!("files where directory = '{deep}/b'")), "b/large b/other");
+    assert_eq!(names(&format!("directories where directory = '{deep}'")), "a b");
+}
+
+#[test]
 fn a_refused_command_says_why_and_changes_nothing() {
     let cluster = Cluster::start(&["--workers=0"]);
     cluster.put("/a/b/file", b"first");

@@ -108,19 +108,24 @@ fn a_tree_that_moves_have_nested_beyond_any_path_fails_no_query() {
     }
     // Its path has 4,095 bytes, and its subdirectory's 4,097.
     let last = format!("/t{MOVES}{}", "/a".repeat(2046));
+    let (deep, directories) = (format!("/t{MOVES}{}", "/a".repeat(2000 * MOVES)), 3 + 2000 * MOVES);
     let mut session = cluster.session();
     for (query, expected) in [
         ("select count(*) from files", "3"),
         (
             "select path, directory, size from files order by size, path",
-            "/other/file|/other|1\n||1\n||1048577",
+            &format!("/other/file|/other|1\n{deep}/small|{deep}|1\n{deep}/large|{deep}|1048577"),
         ),
-        ("select count(*), count(path) from blocks", "4|1"),
-        ("select count(*) from directories", &(3 + 2000 * MOVES).to_string()),
-        ("select count(path), max(length(path)), count(directory) from directories", "2049|4095|2049"),
-        (&format!("select count(*), count(path) from directories where directory = '{last}'"), "1|0"),
+        ("select count(*), count(path) from blocks", "4|4"),
+        (&format!("select count(*) from blocks where path || '' = '{deep}/large'"), "2"),
+        ("select count(*) from directories", &directories.to_string()),
+        (
+            "select count(path), max(length(path)), count(directory) from directories",
+            &format!("{directories}|{}|{}", deep.len(), directories - 1),
+        ),
+        (&format!("select count(*), count(path) from directories where directory = '{last}'"), "1|1"),
         (&format!("select count(*) from directories where path = '{last}'"), "1"),
-        (&format!("select count(*) from directories where path = '{last}/a'"), "0"),
+        (&format!("select count(*) from directories where path = '{last}/a'"), "1"),
     ] {
         assert_eq!(session.query(query), expected, "{query:.80}");
     }

@@ -13,7 +13,6 @@ use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, Statistics, internal_datafusion_err, internal_err};
-use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, TableType};
@@ -68,9 +67,7 @@ impl TableProvider for Provider {
         };
         let schema = shape.arrow_schema(&wanted.columns);
         match self.view.origin {
-            Origin::Gathered(gather) => {
-                Ok(MemorySourceConfig::try_new_exec(&[gather(&wanted).await?], schema, None)?)
-            }
+            Origin::Gathered(gather) => Ok(gather(&wanted).await?),
             Origin::Scanned(scanner) => {
                 let pieces = scanner.plan(&wanted).await?;
                 wanted.snapshot.hold(pieces.iter().map(|piece| piece.partition).collect::<Vec<_>>()).await?;

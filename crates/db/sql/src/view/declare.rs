@@ -4,8 +4,9 @@ use super::scanned::Scanner;
 use super::shape::Shape;
 use super::wanted::Wanted;
 use crate::error::Result;
-use datafusion::arrow::array::RecordBatch;
+use datafusion::physical_plan::ExecutionPlan;
 use futures::future::BoxFuture;
+use std::sync::Arc;
 
 pub struct View {
     pub shape: Shape,
@@ -16,8 +17,10 @@ pub enum Origin {
     /// Its rows are read where they are.
     Scanned(&'static dyn Scanner),
     /// Each of its rows is put together from several places, by the coordinator.
-    Gathered(fn(&Wanted) -> BoxFuture<'_, Result<Vec<RecordBatch>>>),
+    Gathered(Gather),
 }
+
+type Gather = fn(&Wanted) -> BoxFuture<'_, Result<Arc<dyn ExecutionPlan>>>;
 
 /// Declares a [`View`]: `STATIC = "name", origin(functions) |row: Row| { column: Kind = value, ... }`. A value is null
 /// if a `?` in it meets `None`.
@@ -27,6 +30,9 @@ pub enum Origin {
 /// | `gathered(rows)` | `async fn rows(&Wanted) -> Result<Vec<Row>>`, on the coordinator |
 /// | `scanned(plan, rows)` | `async fn plan(&Wanted) -> Result<Vec<Piece<G>>>` on the coordinator, and then `fn rows(&Source<G>) -> impl Iterator<Item = Row>` for each piece |
 /// | `scanned(plan, rows, is_long)` | Likewise. If `is_long(&Source<G>)`, `rows` is called for each portion, and must keep to it |
+///
+/// If a row's values can be far longer than the row, `, weighed(bytes)` follows, where `fn bytes(&Row) -> usize` says by how
+/// much. Only a few such rows are then written out at a time.
 ///
 /// ```
 /// use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
@@ -54,7 +60,7 @@ pub enum Origin {
 macro_rules! view {
     (
         $(#[doc = $doc:literal])+
-        $view:ident = $name:literal, $origin:ident($($function:path),+) |$row:ident: $type:ty| {
+        $view:ident = $name:literal, $origin:ident($($function:path),+) $(, weighed($weigh:path))? |$row:ident: $type:ty| {
             $($(#[doc = $column_doc:literal])+ $column:ident: $kind:ident = $value:expr,)+
         }
     ) => {
@@ -65,6 +71,10 @@ macro_rules! view {
                     $(stringify!($column) => $crate::view!(@array $kind)(rows.iter().map(|$row| Some($value))),)+
                     _ => unreachable!("the name is one of the view's own"),
                 }
+            }
+
+            fn weigh(_row: &$type) -> usize {
+                0 $(+ $weigh(_row))?
             }
 
             let shape = $crate::view::Shape {
@@ -79,23 +89,22 @@ macro_rules! view {
                     }),+]
                 },
             };
-            $crate::view::View { shape, origin: $crate::view!(@$origin $view, values, $($function),+) }
+            $crate::view::View { shape, origin: $crate::view!(@$origin $view, values, weigh, $($function),+) }
         };
     };
-    (@scanned $view:ident, $values:ident, $plan:path, $rows:path) => {
-        $crate::view!(@scanned $view, $values, $plan, $rows, |_| false)
+    (@scanned $view:ident, $values:ident, $weigh:ident, $plan:path, $rows:path) => {
+        $crate::view!(@scanned $view, $values, $weigh, $plan, $rows, |_| false)
     };
-    (@scanned $view:ident, $values:ident, $plan:path, $rows:path, $is_long:expr) => {
+    (@scanned $view:ident, $values:ident, $weigh:ident, $plan:path, $rows:path, $is_long:expr) => {
         $crate::view::Origin::Scanned(&$crate::view::Scanned {
             plan: |wanted| Box::pin($plan(wanted)),
             is_long: $is_long,
-            scan: |source, columns, limit| $view.shape.batches($rows(source).take(limit), columns, $values),
+            scan: |source, columns, limit| $view.shape.batches($rows(source).take(limit), columns, $weigh, $values),
         })
     };
-    (@gathered $view:ident, $values:ident, $rows:path) => {
+    (@gathered $view:ident, $values:ident, $weigh:ident, $rows:path) => {
         $crate::view::Origin::Gathered(|wanted| Box::pin(async move {
-            let rows = $rows(wanted).await?.into_iter();
-            Ok($view.shape.batches(rows, &wanted.columns, $values).collect::<::std::result::Result<_, _>>()?)
+            $view.shape.scan_of($rows(wanted).await?, &wanted.columns, $weigh, $values)
         }))
     };
     (@array Text) => { $crate::view::arrays::texts };

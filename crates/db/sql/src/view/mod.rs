@@ -7,6 +7,7 @@
 #[doc(hidden)]
 pub mod arrays;
 mod declare;
+mod gathered;
 mod keys;
 mod scanned;
 mod shape;

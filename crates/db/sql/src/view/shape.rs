@@ -40,15 +40,17 @@ impl Shape {
     }
 
     /// Cuts rows into batches. `values` makes one column of some rows, and runs only for the wanted columns.
+    /// `weigh` says by how many bytes a row grows then.
     pub fn batches<'a, R: 'a>(
         self,
         rows: impl Iterator<Item = R> + Send + 'a,
         columns: &'a [usize],
+        weigh: impl Fn(&R) -> usize + Send + 'a,
         values: fn(&str, &[R]) -> ArrayRef,
     ) -> Batches<'a> {
         let arrays =
             move |rows: &[R]| columns.iter().map(|&it| values(self.columns[it].name, rows)).collect();
-        self.weighed_batches(rows, columns, |_| 0, arrays)
+        self.weighed_batches(rows, columns, weigh, arrays)
     }
 
     /// Cuts rows that may be large into batches. `arrays` makes all the wanted columns of some rows.
@@ -68,6 +70,11 @@ impl Shape {
             })
         }))
     }
+}
+
+/// How many of these rows make the next batch.
+pub(super) fn batch_len<R>(rows: &[R], weigh: fn(&R) -> usize) -> usize {
+    take_batch(&mut rows.iter(), |row| weigh(row)).len()
 }
 
 fn take_batch<R>(rows: &mut impl Iterator<Item = R>, weigh: impl Fn(&R) -> usize) -> Vec<R> {

@@ -1,6 +1,7 @@
 //! Directories, files and blocks. All are reached by their paths, so one that has no path is not shown.
 
-use super::namespace::{self, Named, Path, Share};
+use super::namespace::{self, Named, Share, Survey};
+use super::paths::{Path, Stems};
 use crate::jobs;
 use crate::scheduler::ids::{self, Known};
 use serde::{Deserialize, Serialize};
@@ -19,13 +20,13 @@ use tablestack_sql::{Question, Result, view};
 view! {
     /// One row for each directory, the root included. Filters on `path` and `directory` work as they do
     /// for `files`.
-    DIRECTORIES = "directories", gathered(directories) |row: (Path, Node)| {
+    DIRECTORIES = "directories", gathered(directories), weighed(weigh_directory) |row: (Path, Node, Arc<Stems>)| {
         /// Its number, which stays when it is renamed.
         inode: Integer = row.1.inode.0,
-        /// Its absolute path. Null if moves have made that longer than 4,096 bytes.
-        path: Text = or_root(row.0.text()?),
+        /// Its absolute path.
+        path: Text = or_root(row.0.text(&row.2)?),
         /// The path of the directory that it is in.
-        directory: Text = or_root(row.0.directory()?),
+        directory: Text = or_root(row.0.text(&row.2)?.rsplit_once('/')?.0.to_owned().into()),
         /// When it was made.
         created_at: Timestamp = Some(row.1.created_at).filter(|_| row.1.inode != Inode::ROOT)?,
     }
@@ -34,13 +35,13 @@ view! {
 view! {
     /// One row for each file. A filter on `path` reads only the names on that path; one on `directory`,
     /// or `path LIKE '/some/directory/%'`, only what is there.
-    FILES = "files", scanned(plan_files, files, is_long) |row: (&Source<Given>, Named)| {
+    FILES = "files", scanned(plan_files, files, is_long), weighed(weigh_file) |row: (&Source<Given>, Named)| {
         /// Its number, which stays when it is renamed.
         inode: Integer = row.1.node.inode.0,
-        /// Its absolute path. Null if moves have made that longer than 4,096 bytes.
-        path: Text = row.1.path().into_text()?,
+        /// Its absolute path.
+        path: Text = row.1.directory.text_with(row.1.name, &row.0.given.stems)?,
         /// The path of the directory that it is in.
-        directory: Text = or_root(row.1.directory.text()?),
+        directory: Text = or_root(row.1.directory.text(&row.0.given.stems)?),
         /// In bytes.
         size: Integer = row.1.node.content.as_ref()?.size(),
         /// When it was written.
@@ -59,7 +60,7 @@ view! {
 view! {
     /// One row for each block of each file. A small file is one block, and an empty one has none. Filters
     /// on `path` work as they do for `files`.
-    BLOCKS = "blocks", scanned(plan_blocks, blocks, is_long) |row: Block| {
+    BLOCKS = "blocks", scanned(plan_blocks, blocks, is_long), weighed(weigh_block) |row: Block| {
         /// Its file's number.
         inode: Integer = row.inode.0,
         /// Its file's path.
@@ -88,6 +89,7 @@ view! {
 struct Given {
     known: Known,
     names: Share,
+    stems: Arc<Stems>,
     /// The files whose blocks are here: each one's upload, inode and path.
     uploads: Vec<(UploadId, Inode, Path)>,
     /// The small values of all partitions that an unsafe recovery has lost.
@@ -100,25 +102,50 @@ fn writer_id<'a>(source: &'a Source<Given>, node: &Node) -> Option<&'a Name> {
     known.id_of(&source.snapshot, job, task)
 }
 
-fn or_root(path: &str) -> &str {
-    if path.is_empty() { "/" } else { path }
+fn weigh_directory((path, ..): &(Path, Node, Arc<Stems>)) -> usize {
+    path.stem_bytes()
 }
 
-async fn directories(wanted: &Wanted) -> Result<Vec<(Path, Node)>> {
-    Ok(namespace::survey(wanted).await?.directories)
+fn weigh_file((_, file): &(&Source<Given>, Named)) -> usize {
+    file.directory.stem_bytes()
 }
 
-async fn share_out(wanted: &Wanted) -> Result<BTreeMap<PartitionId, Given>> {
-    let shares = namespace::survey(wanted).await?.shares.into_iter();
-    Ok(shares.map(|(partition, names)| (partition, Given { names, ..Given::default() })).collect())
+fn weigh_block(block: &Block) -> usize {
+    match &block.file {
+        File::Small(file) => file.directory.stem_bytes(),
+        File::Large(path, _) => path.stem_bytes(),
+    }
 }
 
-fn into_pieces(givens: BTreeMap<PartitionId, Given>) -> Vec<Piece<Given>> {
+fn or_root(path: Cow<'_, str>) -> Cow<'_, str> {
+    if path.is_empty() { "/".into() } else { path }
+}
+
+async fn directories(wanted: &Wanted) -> Result<Vec<(Path, Node, Arc<Stems>)>> {
+    let Survey { directories, stems, .. } = namespace::survey(wanted).await?;
+    let stems = Arc::new(stems);
+    Ok(directories.into_iter().map(|(path, node)| (path, node, stems.clone())).collect())
+}
+
+async fn share_out(wanted: &Wanted) -> Result<(BTreeMap<PartitionId, Given>, Stems)> {
+    let Survey { shares, stems, .. } = namespace::survey(wanted).await?;
+    let givens =
+        shares.into_iter().map(|(partition, names)| (partition, Given { names, ..Given::default() }));
+    Ok((givens.collect(), stems))
+}
+
+fn into_pieces(
+    wanted: &Wanted,
+    givens: BTreeMap<PartitionId, Given>,
+    stems: Stems,
+) -> Result<Vec<Piece<Given>>> {
+    wanted.charge(0, givens.len() * stems.bytes())?;
+    let stems = Arc::new(stems);
     let piece = |(partition, given): (_, Given)| {
         let size = if given.names.is_single() { Size::Few } else { Size::Many };
-        pieces([partition], given, size)
+        pieces([partition], Given { stems: stems.clone(), ..given }, size)
     };
-    givens.into_iter().flat_map(piece).collect()
+    Ok(givens.into_iter().flat_map(piece).collect())
 }
 
 fn ask_of_shares<Q>(
@@ -131,7 +158,7 @@ fn ask_of_shares<Q>(
 async fn plan_files(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
     let jobs =
         if wanted.any_of(&["job", "writer"]) { jobs::names(&wanted.snapshot).await? } else { Arc::default() };
-    let mut givens = share_out(wanted).await?;
+    let (mut givens, stems) = share_out(wanted).await?;
     givens.values_mut().for_each(|given| given.known.jobs = jobs.clone());
     if wanted.any_of(&["writer"]) {
         let mentions = wanted.snapshot.ask_each(ask_of_shares(&givens, ForeignWriters)).await?;
@@ -139,7 +166,7 @@ async fn plan_files(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
             givens.entry(partition).or_default().known.ids = ids;
         }
     }
-    Ok(into_pieces(givens))
+    into_pieces(wanted, givens, stems)
 }
 
 fn is_long(Source { snapshot, given, .. }: &Source<Given>) -> bool {
@@ -170,6 +197,7 @@ impl Question for ForeignWriters {
 struct Block<'a> {
     inode: Inode,
     file: File<'a>,
+    stems: &'a Stems,
     /// Its number and its extent.
     known: Option<(u64, Extent)>,
     /// Whether an unsafe recovery has lost it.
@@ -203,19 +231,19 @@ impl Block<'_> {
 
     fn path(&self) -> Option<Cow<'_, str>> {
         match &self.file {
-            File::Small(named) => named.path().into_text().map(Cow::from),
-            File::Large(path, _) => path.text().map(Cow::from),
+            File::Small(named) => named.directory.text_with(named.name, self.stems).map(Cow::from),
+            File::Large(path, _) => path.text(self.stems),
         }
     }
 }
 
 /// An owner knows uploads, and not files. It is told which of its uploads have a path.
 async fn plan_blocks(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
-    let mut givens = share_out(wanted).await?;
+    let (mut givens, stems) = share_out(wanted).await?;
     let answers = wanted.snapshot.ask_each(ask_of_shares(&givens, Uploads)).await?;
     for (inode, path, striped) in answers.into_iter().flat_map(|(_, uploads)| uploads) {
         for &stripe in BTreeSet::from_iter(&striped.stripes) {
-            wanted.charge(1, path.bytes())?;
+            wanted.charge(1, path.own_bytes())?;
             givens.entry(stripe).or_default().uploads.push((striped.upload, inode, path.clone()));
         }
     }
@@ -228,7 +256,7 @@ async fn plan_blocks(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
         let lost = Arc::new(lost);
         givens.values_mut().for_each(|given| given.lost_blobs = lost.clone());
     }
-    Ok(into_pieces(givens))
+    into_pieces(wanted, givens, stems)
 }
 
 fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
@@ -237,6 +265,7 @@ fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
             Some(Content::Small { partition, extent }) => Some(Block {
                 inode: named.node.inode,
                 file: File::Small(named),
+                stems: &source.given.stems,
                 known: Some((0, extent)),
                 is_gone: source.given.lost_blobs.contains(&(partition, extent.address)),
                 partition,
@@ -253,6 +282,7 @@ fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
             let block = move |known: Option<_>| Block {
                 inode,
                 file: File::Large(path, upload),
+                stems: &source.given.stems,
                 known,
                 is_gone: known.is_none(),
                 partition,

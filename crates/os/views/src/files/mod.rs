@@ -5,3 +5,4 @@ pub mod contents;
 pub mod locks;
 pub mod namespace;
 pub mod parked;
+mod paths;

@@ -4,11 +4,11 @@
 //! in exactly one place: at its home, on exclusive loan or under an intent, or in transit between the two. Those away from home are
 //! few, and the coordinator gathers them as *strays*.
 //!
-//! Moves can nest directories without end, so a [`Path`] is built only up to a limit, and
-//! [`Subdirectories`] answers for many levels at once.
+//! Moves can nest directories without end, so [`Subdirectories`] answers for many levels at once.
 //!
 //! After an unsafe recovery a directory may have two names, and is shown under both. One may even lie within it.
 
+use super::paths::{Path, Stems};
 use crate::services::Services;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +16,6 @@ use tablestack_engine::Database;
 use tablestack_engine::streams::RawMessage;
 use tablestack_files::{FileMessage, Key};
 use tablestack_protocol::files::Node;
-use tablestack_protocol::limits::MAX_PATH_BYTES;
 use tablestack_protocol::{Inode, Name, PartitionId};
 use tablestack_sql::view::transit::{self, Sieve};
 use tablestack_sql::view::{Wanted, collect_in_portions};
@@ -25,38 +24,6 @@ use tablestack_tables::{Portion, Window};
 
 /// So many leaves of names take a few megabytes unpacked.
 const FEW_LEAVES: usize = 512;
-
-/// A path has no `/` at its end, so the root's is empty. It is not built if the query has no use for it,
-/// or if that of its directory is too long already.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Path(Option<String>);
-
-impl Path {
-    /// `None` if it is longer than any that could be named.
-    pub fn text(&self) -> Option<&str> {
-        nameable(self.0.as_deref()?)
-    }
-
-    pub fn into_text(self) -> Option<String> {
-        self.0.filter(|path| nameable(path).is_some())
-    }
-
-    pub fn directory(&self) -> Option<&str> {
-        nameable(self.0.as_deref()?.rsplit_once('/')?.0)
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.0.as_ref().map_or(0, String::len)
-    }
-
-    fn join(&self, name: &str) -> Path {
-        Path(self.text().map(|directory| [directory, "/", name].concat()))
-    }
-}
-
-fn nameable(path: &str) -> Option<&str> {
-    (path.len() <= MAX_PATH_BYTES).then_some(path)
-}
 
 /// The names that one partition is to show.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -77,6 +44,7 @@ pub struct Named<'a> {
 pub struct Survey {
     pub directories: Vec<(Path, Node)>,
     pub shares: BTreeMap<PartitionId, Share>,
+    pub stems: Stems,
 }
 
 impl Share {
@@ -138,7 +106,7 @@ pub async fn survey(wanted: &Wanted) -> Result<Survey> {
     if !top.is_empty() && !top.starts_with('/') {
         return Ok(survey);
     }
-    let path = |text: &str| Path(wanted.any_of(&["path", "directory"]).then(|| text.into()));
+    let path = |text| Path::new(wanted.any_of(&["path", "directory"]).then_some(text));
     match look_up(wanted, top).await? {
         Some((_, node)) if node.is_directory() => {
             survey.directories.push((path(top), node));
@@ -175,7 +143,8 @@ impl Survey {
             if steps.is_power_of_two() {
                 level.iter_mut().for_each(|step| step.landmark = step.node.inode);
             }
-            wanted.charge(2 * level.len(), level.iter().map(|step| 2 * step.path.bytes()).sum())?;
+            wanted.charge(2 * level.len(), level.iter().map(|step| 2 * step.path.own_bytes()).sum())?;
+            level.iter_mut().for_each(|step| self.stems.shorten(&mut step.path));
             self.directories.extend(level.iter().map(|step| (step.path.clone(), step.node.clone())));
         }
         Ok(())
