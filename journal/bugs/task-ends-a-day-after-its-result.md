@@ -10,4 +10,4 @@
 
 **Cost.** None. It applies from format 9.
 
-**Limits.** The true start is not known, so that one task may seem to overlap the next in its slot. That is the known issue [`wrong-clock-mistimes-tasks`](wrong-clock-mistimes-tasks.md).
+**Limits.** The true start is not known, so that one task may seem to overlap the next in its slot. Workers now [correct such a report themselves](wrong-clock-mistimes-tasks.md), so this is only a last guard.

@@ -10,6 +10,9 @@
 
 **Cost.** At the throttle's lowest limit, a process has one upload in flight for each partition at which it works, and not one in all.
 
-**Limits.** Tasks that are held keep their memory. If they have all of the process's 256 MiB for buffers, others with large files still wait for those 15 s.
-That is the known issue `held-tasks-keep-the-buffers`, whose script shows 14 s. No fix was tried. Their bytes are in that memory, so it is free only once they are stopped, and a stall of 10 s must rerun no task.
-To lend it twice would break the bound, and a share for each partition would idle the rest whenever a process works at few.
+**The buffer** had the same flaw, as the known issue `held-tasks-keep-the-buffers`. Tasks that are held keep their memory and their places in line, so others with large files waited for 14 s.
+That memory is free only once they are stopped, and a stall of 10 s must rerun no task. A share for each partition would idle the rest whenever a process works at few.
+
+So while some partition has failed to renew its leases, the tasks of the others may use a *spare* of a quarter of `--buffer`. It opens a second later, so that partitions which went down together are all known, and none of their tasks gets in.
+The wait now ends about 6 s after the partition fell silent. The test is `tasks_whose_partition_is_down_do_not_keep_the_buffer_from_others`.
+The cost is up to 64 MiB more during an outage. A second partition that goes down during the first one's outage can keep the spare until the first one's tasks are given up.

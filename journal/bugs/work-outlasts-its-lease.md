@@ -10,4 +10,4 @@
 
 **Cost.** None. It applies from format 10.
 
-**Limits.** By the cluster's clock such a task has then slept too briefly, and `verify` says so. That is the known issue [`wrong-clock-mistimes-tasks`](wrong-clock-mistimes-tasks.md).
+**Limits.** By the cluster's clock such a task has then slept too briefly, and `verify` says so. Workers now [time their work by that clock](wrong-clock-mistimes-tasks.md), so this is only a last guard.

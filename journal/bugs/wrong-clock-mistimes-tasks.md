@@ -1,13 +1,18 @@
-# A task that is timed by a wrong clock has wrong times
-
-**Still open**, as the known issue `wrong-clock-mistimes-tasks`.
+# A task that was timed by a wrong clock had wrong times
 
 **How it showed.** A worker's monotonic clock ran at three quarters of the right speed. Its task slept for 2,000 ms, and by `started_at` and `ended_at` ran for 1,505.
-In the simulator and the kernel's scenarios, work that was timed by a clock that was [ahead](task-ends-a-day-after-its-result.md) or [fast](work-outlasts-its-lease.md) can seem to overlap its slot's next task, or to have slept too briefly.
-A real worker whose clock ran twice as fast showed no overlap in four runs, since it holds its stamps back to the stores' time.
+In the simulator, work that was timed by a clock that was [a day ahead](task-ends-a-day-after-its-result.md) could seem to overlap its slot's next task.
 
-**Cause.** Only the worker sees a task begin and end, and it has only its own clock to time that with.
+**Cause.** A worker took the shorter of two lengths, by its own clock and by the cluster's, so that a leap of the cluster's would not lengthen the work. And when its clock was set back, the reports that it had made kept their times.
 
-**What was tried.** Those two fixes keep the times between `leased_at` and `finished_at`, which the partition records.
+**A wrong guess.** We first held that the true times cannot be known, since a partition hears the same of a task that waited as of one that ran by a slow clock. But the worker knows: each frame from a store tells it the time.
 
-**Why it is not mended.** Within those bounds the true times cannot be known. A task that waited and then ran briefly sends the partition the same messages, at the same moments, as one that ran long by a slow clock.
+**Fix.** Two rules, both in the worker.
+
+- Work is timed by the cluster's clock. The worker's own counts only if the cluster's has gone over twice as far, which is a leap.
+- A report whose work lies in the future is placed anew, by how long ago the work was done. That also happens to an exchange that is on its way, when its refusal sets the clock back.
+
+**Test.** `clocks::a_worker_whose_clock_runs_slow_times_its_tasks_by_the_clusters`. The second rule has unit tests in the driver's `calls.rs` and the worker's `piece.rs`, and has not been provoked on a real cluster.
+
+**Cost.** 32 bytes for each report in a worker's memory. A time is still off by what the worker's clock has drifted since it last heard a store, which it does twice a second.
+A clock that is set back by less than a task has run takes that much off the task.

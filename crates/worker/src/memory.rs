@@ -5,16 +5,23 @@ use futures::future::{BoxFuture, Shared, WeakShared};
 use futures::{FutureExt, TryFutureExt};
 use lru::LruCache;
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
+use std::time::Duration;
 use tablestack_client::{Error, Result};
 use tablestack_protocol::content::Extent;
+use tablestack_protocol::limits::HEARTBEAT;
 use tablestack_protocol::{PartitionId, Time, UploadId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, sleep};
 
 /// What the cache spends on an entry besides its bytes.
 const ENTRY_BYTES: usize = 160;
 /// A task may hold this much without a reservation. The number of slots bounds the sum.
 pub const PETTY_BYTES: usize = 8 << 10;
+/// The budget is this many times as large as its spare.
+const BUDGET_BY_SPARE: usize = 4;
+/// Partitions that go down together are all noticed within this time of each other.
+const NOTICED_WITHIN: Duration = HEARTBEAT.saturating_mul(2);
 
 /// Names bytes that never change, so an entry is never stale.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -112,9 +119,24 @@ impl Drop for Listing {
 
 /// Reserves memory, first come, first served. A task must not ask for more while it holds some, or tasks could
 /// deadlock.
+///
+/// The tasks and reports of a partition that is down keep their memory and their places in line, and may have all of it. So
+/// during an [`Outage`] the tasks of other partitions may also use a *spare*, which comes on top of the budget.
 pub struct Budget {
+    main: Pool,
+    spare: Pool,
+    outages: Mutex<Vec<Weak<Outage>>>,
+}
+
+struct Pool {
     total: usize,
     free: Arc<Semaphore>,
+}
+
+/// A worker's word that a partition has stopped renewing its leases. It holds until it is dropped.
+pub struct Outage {
+    pub partition: PartitionId,
+    since: Instant,
 }
 
 /// Memory reserved from the [`Budget`]. It is given back when dropped.
@@ -125,14 +147,57 @@ pub struct Room {
 
 impl Budget {
     pub fn new(total: usize) -> Budget {
-        let total = total.min(u32::MAX as usize);
-        Budget { total, free: Arc::new(Semaphore::new(total)) }
+        Budget {
+            main: Pool::new(total),
+            spare: Pool::new(total / BUDGET_BY_SPARE),
+            outages: Mutex::default(),
+        }
     }
 
-    pub async fn reserve(&self, bytes: usize) -> Room {
+    /// Reserves for a task of this partition.
+    pub async fn reserve(&self, partition: PartitionId, bytes: usize) -> Room {
         if bytes <= PETTY_BYTES {
             return Room::default();
         }
+        let from_spare = async {
+            while !self.has_spare_for(partition) {
+                Box::pin(sleep(HEARTBEAT)).await;
+            }
+            Box::pin(self.spare.take(bytes)).await
+        };
+        tokio::select! {
+            biased;
+            room = self.main.take(bytes) => room,
+            room = from_spare => room,
+        }
+    }
+
+    pub fn note_outage(&self, partition: PartitionId) -> Arc<Outage> {
+        let (outage, mut outages) = (Arc::new(Outage { partition, since: Instant::now() }), self.outages());
+        outages.retain(|other| other.strong_count() > 0);
+        outages.push(Arc::downgrade(&outage));
+        outage
+    }
+
+    fn has_spare_for(&self, partition: PartitionId) -> bool {
+        let outages = self.outages();
+        let current = || outages.iter().filter_map(Weak::upgrade);
+        current().any(|outage| outage.since.elapsed() >= NOTICED_WITHIN)
+            && current().all(|outage| outage.partition != partition)
+    }
+
+    fn outages(&self) -> MutexGuard<'_, Vec<Weak<Outage>>> {
+        self.outages.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Pool {
+    fn new(total: usize) -> Pool {
+        let total = total.min(u32::MAX as usize);
+        Pool { total, free: Arc::new(Semaphore::new(total)) }
+    }
+
+    async fn take(&self, bytes: usize) -> Room {
         Room { _permit: self.free.clone().acquire_many_owned(bytes.min(self.total) as u32).await.ok() }
     }
 }

@@ -2,14 +2,17 @@
 
 use crate::memory::Room;
 use bytes::Bytes;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 use tablestack_client::content::{Blob, Listed, Uploads};
-use tablestack_protocol::LeaseId;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::exchange::{Effects, Outcome, Report};
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::mail::Body;
+use tablestack_protocol::{LeaseId, Time};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 pub struct Piece {
     pub report: Report,
@@ -25,6 +28,8 @@ pub struct Piece {
 pub struct Receipt {
     /// A task that waits to send its next part.
     pub waiter: Option<oneshot::Sender<()>>,
+    /// When the work began and ended, by this machine's own clock.
+    pub span: Option<Range<Instant>>,
     pub _room: Room,
     pub _uploads: Option<Arc<Uploads>>,
     pub _listed: Option<Box<Listed>>,
@@ -66,6 +71,20 @@ pub fn pack(pieces: Vec<Piece>) -> Packed {
     Packed { reports, blob: blob.into(), receipts }
 }
 
+/// Work that seems to end after `now` was timed by a clock that has since been set back. It is placed anew, by how long
+/// ago it was done.
+pub fn redate(reports: &mut [Report], receipts: &[Receipt], now: Time) {
+    let own_now = Instant::now();
+    for (report, receipt) in reports.iter_mut().zip(receipts) {
+        if let (Some(worked), Some(span)) = (&mut report.worked, &receipt.span)
+            && worked.started_at.after(Duration::from_micros(worked.micros)) > now
+        {
+            worked.started_at = now.before(own_now - span.start);
+            worked.micros = (span.end - span.start).as_micros() as u64;
+        }
+    }
+}
+
 fn shift(effects: &mut Effects, by: u32) {
     let shift = |content: &mut NewContent| {
         if let NewContent::InBlob { offset, .. } = content {
@@ -93,5 +112,31 @@ fn shift(effects: &mut Effects, by: u32) {
         for start in [&mut log.stdout.start, &mut log.stderr.start].into_iter().flatten() {
             shift(&mut start.content);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tablestack_protocol::exchange::Worked;
+
+    #[test]
+    fn only_work_that_lies_in_the_future_is_placed_anew_and_it_keeps_its_order() {
+        const SECOND: u64 = 1_000_000;
+        let (own_now, now) = (Instant::now(), Time(1000 * SECOND));
+        let piece = |(ago, started_at): (u64, u64)| {
+            let mut piece = Piece::ending(0, 0, Outcome::Returned);
+            piece.report.worked =
+                Some(Worked { started_at: Time(started_at * SECOND), micros: 7, usage: None });
+            let start = own_now - Duration::from_secs(ago);
+            piece.receipt.span = Some(start..start + Duration::from_secs(1));
+            piece
+        };
+        let mut packed = pack([(3, 997), (2, 87_398), (1, 87_399)].map(piece).into());
+        redate(&mut packed.reports, &packed.receipts, now);
+        let [sound, first, second] = [0, 1, 2].map(|at| packed.reports[at].worked.unwrap());
+        assert_eq!((sound.started_at, sound.micros), (Time(997 * SECOND), 7));
+        assert_eq!((first.micros, second.started_at.0 - first.started_at.0), (SECOND, SECOND));
+        assert!(second.started_at.0 + second.micros <= now.0);
     }
 }

@@ -5,8 +5,9 @@ use crate::attempt::{Attempt, Ending, Workshop};
 use crate::exchanges::{Exchanges, RENEWAL_PATIENCE};
 use crate::host::{Host, Lease};
 use crate::ledger::{Dispatch, Identity, Ledger};
+use crate::memory::Outage;
 use crate::outfit::Gpus;
-use crate::piece::Piece;
+use crate::piece::{self, Piece};
 use crate::running::Running;
 use crate::scout::scout;
 use crate::sleepers::Sleepers;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tablestack_client::{Client, Envelope, Error, Push};
-use tablestack_protocol::exchange::{Assignment, Assignments, SessionProof, SessionRefusal};
+use tablestack_protocol::exchange::{Assignment, Assignments, Exchange, SessionProof, SessionRefusal};
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
 use tablestack_protocol::{PartitionId, Refusal, SessionId, codec};
 use tokio::sync::mpsc;
@@ -45,8 +46,11 @@ pub struct Worker {
     exchanges: Exchanges,
     /// The search for a refuge, while the ledger needs one.
     scout: Option<BoxFuture<'static, PartitionId>>,
+    /// One for each partition whose tasks are held or fenced.
+    outages: Vec<Arc<Outage>>,
 }
 
+#[allow(clippy::large_enum_variant, reason = "an event is handled at once, and never stored")]
 enum Event {
     Pushed(Push),
     Reported(SessionId, Piece),
@@ -91,6 +95,7 @@ impl Worker {
             next_idle_renewal: Duration::ZERO,
             exchanges: Exchanges::default(),
             scout: None,
+            outages: Vec::new(),
         }
     }
 
@@ -120,6 +125,7 @@ impl Worker {
             self.send_due(now);
             self.renew_overdue(now);
             self.seek_refuge(now);
+            self.note_outages();
             if !go_on(&self.ledger) {
                 return;
             }
@@ -202,6 +208,15 @@ impl Worker {
         }
     }
 
+    fn note_outages(&mut self) {
+        self.outages.retain(|outage| self.ledger.unrenewed().any(|partition| partition == outage.partition));
+        for partition in self.ledger.unrenewed() {
+            if self.outages.iter().all(|outage| outage.partition != partition) {
+                self.outages.push(self.workshop.host.budget.note_outage(partition));
+            }
+        }
+    }
+
     fn on_assignments(&mut self, mut assignments: Assignments, now: Instant) {
         let waits = |&lease_id: &_| !self.workshop.watchdogs.has_begun(assignments.session, lease_id);
         assignments.cancelled.extend(assignments.withdrawn.drain(..).filter(waits));
@@ -248,7 +263,10 @@ impl Worker {
             workshop.watchdogs.sending(session, &exchange.reports, sent_at);
             self.renew_idle_interpreters(sent_at);
             let sending = async move {
-                let renewals = client.send(partition, exchange, Envelope { blob, proof, can_wait }).await?;
+                let envelope = Envelope { blob, proof, can_wait };
+                let redate =
+                    |it: &mut Exchange| piece::redate(&mut it.reports, &receipts, client.stamp().time);
+                let renewals = client.send_dated(partition, exchange, envelope, redate).await?;
                 workshop.watchdogs.renewed(session, sent_at);
                 receipts.into_iter().for_each(|receipt| receipt.confirm());
                 Ok(renewals)

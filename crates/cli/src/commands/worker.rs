@@ -50,7 +50,7 @@ pub struct Args {
     /// Memory for files that tasks have read
     #[arg(long, default_value = "256", value_name = "MIB")]
     pub cache: u32,
-    /// Memory for large inputs and outputs on their way
+    /// Memory for large inputs and outputs on their way, and a quarter more while a partition is down
     #[arg(long, default_value = "256", value_name = "MIB")]
     pub buffer: NonZeroU32,
     /// When told to stop, let running tasks go on for this long before they are given back

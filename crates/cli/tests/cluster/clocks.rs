@@ -1,8 +1,27 @@
 //! The cluster's clock follows the stores' wall clocks, and `status` says when it does not.
 
 use crate::harness::*;
+use serde_json::json;
 use std::process::Command;
 use std::time::SystemTime;
+
+/// Preloaded, it has a process's monotonic clock run at three quarters of its speed.
+const SLOW_CLOCK: &str = r"
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, clock, time);
+    if (!failed && clock == CLOCK_MONOTONIC) {
+        static long long first;
+        long long nanos = time->tv_sec * 1000000000LL + time->tv_nsec;
+        first = first ? first : nanos;
+        nanos -= (nanos - first) / 4;
+        *time = (struct timespec){nanos / 1000000000, nanos % 1000000000};
+    }
+    return failed;
+}";
 
 pub fn restart_with_clocks_ahead(cluster: &Cluster, stores: &[&str], seconds: i64) {
     let (library, source) =
@@ -50,4 +69,17 @@ fn status_warns_while_the_clusters_clock_is_ahead() {
     cluster.kill(&STORES);
     cluster.heal();
     eventually("status warns", || is_warned_of(&cluster, "clock_ahead", "the cluster's clock"));
+}
+
+#[test]
+fn a_worker_whose_clock_runs_slow_times_its_tasks_by_the_clusters() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let library = cluster.path("slow.so");
+    let flags = ["-shared", "-fPIC", "-xc", "-o", &library, "-"];
+    Outcome::of(Command::new("cc").args(flags), SLOW_CLOCK.as_bytes()).ok();
+    let _worker = cluster.start_worker_with(&["--slots=1"], &[("LD_PRELOAD", &library)]);
+    cluster.with_job("run", "job", [json!({"id": "t", "exec": {"argv": ["sleep", "3"]}})]).ok();
+    let seconds = "select extract(epoch from ended_at) - extract(epoch from started_at) from tasks";
+    let seconds: f64 = cluster.session().query(seconds).parse().unwrap();
+    assert!(seconds > 2.9, "it seems to have run for {seconds} s");
 }

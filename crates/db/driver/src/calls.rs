@@ -87,6 +87,34 @@ impl Driver {
         } else {
             self.send_with_id(partition, class, call, envelope).await
         };
+        self.take_answer::<C>(partition, answer)
+    }
+
+    /// Like [`send`](Driver::send), for an idempotent call that holds times by this client's clock. If the clock is set
+    /// back before the call is taken, `redate` corrects them.
+    pub async fn send_dated<C: Call>(
+        &self,
+        partition: PartitionId,
+        mut call: C,
+        envelope: Envelope,
+        redate: impl Fn(&mut C),
+    ) -> Result<C::Output> {
+        const { assert!(C::IDEMPOTENT) };
+        let mut errand = Errand::new(self, partition).of_class(Class::of(&call, envelope.blob.len()));
+        errand.is_dated = true;
+        loop {
+            redate(&mut call);
+            let invocation = Invocation::new(None, &call);
+            // The call may be large, and is hardly ever needed again.
+            drop(call);
+            match errand.run(envelope.clone().around(partition, invocation.clone())).await {
+                Err(Error::Refused(Refusal::Ahead { .. })) => call = invocation.procedure()?,
+                answer => return self.take_answer::<C>(partition, answer),
+            }
+        }
+    }
+
+    fn take_answer<C: Call>(&self, partition: PartitionId, answer: Result<Bytes>) -> Result<C::Output> {
         if matches!(answer, Err(Error::Refused(Refusal::UploadExpired))) {
             // Otherwise a caller that writes its content again could be given the same closed volume.
             self.shelves().retire_all(partition);
@@ -213,7 +241,7 @@ mod tests {
     use tablestack_wire::content::TouchUploads;
     use tablestack_wire::frames::{Request, Response, Tell};
     use tablestack_wire::procedure::{Answer, Opened};
-    use tablestack_wire::{Epoch, NodeId, Stamp, Time};
+    use tablestack_wire::{Epoch, NodeId, Stamp, Time, UploadId};
 
     const STORE: NodeId = NodeId(1);
 
@@ -321,6 +349,35 @@ mod tests {
             stuck.extend(timeout(Duration::from_secs(60), step).await.err().map(|_| name));
         }
         assert_eq!(stuck, [""; 0]);
+    }
+
+    /// Leads to one store whose clock stays at zero. It takes only a call that names no upload.
+    struct StaysBehind;
+
+    impl Network for StaysBehind {
+        fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+            let status = status_of(address);
+            connection(move |ask| match ask {
+                Ask::Call { invocation, .. } => {
+                    match invocation.procedure::<TouchUploads>().unwrap().uploads[..] {
+                        [] => Ok(Bytes::new()),
+                        _ => Err(Refusal::Ahead { time: Time::default() }),
+                    }
+                }
+                _ => Ok(status.clone()),
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_dated_call_is_corrected_once_the_clock_has_been_set_back() {
+        let options = Options { timeout: Duration::from_secs(10), seed: 0 };
+        let driver = Driver::connect(Arc::new(StaysBehind), &["store".into()], options).await.unwrap();
+        let tomorrow = Time::default().after(Duration::from_secs(86_400));
+        driver.clock().hear(Stamp { time: tomorrow, ..Stamp::default() }, Instant::now());
+        let redate = |call: &mut TouchUploads| call.uploads.retain(|_| driver.stamp().time >= tomorrow);
+        let call = TouchUploads { uploads: vec![UploadId(1)] };
+        driver.send_dated(PartitionId(1), call, Envelope::default(), redate).await.unwrap();
     }
 
     /// Whether a heartbeat can wait at its first try, which is refused, and at its second.

@@ -49,6 +49,8 @@ pub(crate) struct Errand<'a> {
     is_growth: bool,
     /// Whether it is an [unsure save](epoch). A partition that is busy may be holding that back, so its caller is told.
     pub is_unsure: bool,
+    /// Whether it holds times by this client's clock. Its caller is then told if that clock is set back.
+    pub is_dated: bool,
     is_vital: bool,
     /// When the first try began, or last made progress.
     started: Instant,
@@ -76,6 +78,7 @@ impl<'a> Errand<'a> {
             partition,
             is_growth: false,
             is_unsure: false,
+            is_dated: false,
             is_vital: false,
             started: Instant::now(),
             backoff: Backoff::default(),
@@ -139,7 +142,11 @@ impl<'a> Errand<'a> {
                         Refusal::Unconfirmed => self.confirm(node, &link).await,
                         // The store is the leader, so this skips `hurry`, and a heartbeat may still wait.
                         Refusal::Ahead { time } => {
+                            let claimed = self.stamp.time;
                             self.fall_back(time).await;
+                            if self.is_dated && self.stamp.time < claimed {
+                                return Err(refusal.into());
+                            }
                             self.pause(refusal).await?;
                             continue;
                         }

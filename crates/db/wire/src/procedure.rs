@@ -197,6 +197,11 @@ impl Invocation {
         Invocation(codec::encode(&(id, P::SIGNATURE.id, procedure)))
     }
 
+    /// The opposite of [`new`](Invocation::new).
+    pub fn procedure<P: Procedure>(&self) -> Result<P, DecodeError> {
+        codec::decode::<(Option<CallId>, ProcedureId, P)>(&self.0).map(|(.., procedure)| procedure)
+    }
+
     /// The same call, with the credential that its connection has proven. A store refuses a call that comes signed.
     pub fn signed(&self, caller: Credential) -> Result<Invocation, DecodeError> {
         let Opened { id, procedure, arguments, .. } = Opened::new(&self.0)?;

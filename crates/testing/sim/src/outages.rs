@@ -150,10 +150,21 @@ fn the_first_new_file_of_a_client_that_was_idle_keeps_off_a_partition_or_holder_
 
 #[test]
 fn uploads_of_tasks_whose_partition_is_down_hold_up_no_other_tasks() {
+    upload_beside_tasks_whose_partition_is_down(Settings::new("host", 4), Duration::from_secs(4));
+}
+
+/// One has the whole buffer, and two more are ahead in the line for it. They are given up only after 15 s.
+#[test]
+fn tasks_whose_partition_is_down_do_not_keep_the_buffer_from_others() {
+    let settings = Settings { buffer_bytes: 16 << 20, ..Settings::new("host", 4) };
+    upload_beside_tasks_whose_partition_is_down(settings, Duration::from_secs(7));
+}
+
+fn upload_beside_tasks_whose_partition_is_down(settings: Settings, within: Duration) {
     let outcome = simulate(&Scenario { config: Config::default(), ..apart(0) }, false, async |sim| {
         await_bootstrap(sim).await;
         let connect = || sim.connect(sim.new_process(), Duration::from_secs(30));
-        let (client, host) = (connect().await, Host::new(connect().await, Settings::new("host", 4)));
+        let (client, host) = (connect().await, Host::new(connect().await, settings));
         let workers = join_all((0..2).map(|index| host.worker(index).run(pending())));
         let _workers = Owned::spawn(async { drop(workers.await) });
         let begin = async |name: &str, tasks: u32, bytes: u64| {
@@ -176,7 +187,7 @@ fn uploads_of_tasks_whose_partition_is_down_hold_up_no_other_tasks() {
         sim.world().crash(node, true);
         let began = sim.now();
         client.jobs().wait(&small, |_| {}).await.unwrap();
-        assert!(sim.now() - began < Duration::from_secs(4), "it took {:?}", sim.now() - began);
+        assert!(sim.now() - began < within, "it took {:?}", sim.now() - began);
     });
     assert_eq!(outcome.violation, None);
 }

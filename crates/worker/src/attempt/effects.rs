@@ -118,7 +118,8 @@ impl Attempt {
         if all > WINDOW_BYTES {
             self.begin_outputs(all);
         }
-        self.draft.room = self.workshop.host.budget.reserve(blob_bytes + uploaded as usize).await;
+        self.draft.room =
+            self.workshop.host.budget.reserve(self.partition, blob_bytes + uploaded as usize).await;
     }
 
     /// Keeps what a program has printed, whatever the attempt's outcome.

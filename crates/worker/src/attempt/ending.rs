@@ -21,18 +21,20 @@ pub struct Ending {
 
 impl Ending {
     /// Notes in the report how long the work has taken so far, and returns how much longer it must. That is by the
-    /// cluster's clock too, which may run a little slower than this machine's.
+    /// cluster's clock or this machine's, whichever runs slower.
     pub fn remaining(&mut self, client: &Client) -> Duration {
         let Some(stopwatch) = &mut self.stopwatch else { return Duration::ZERO };
-        let mut worked = stopwatch.read(client);
+        let (mut worked, mut span) = stopwatch.read(client);
         // The cluster's clock may have been set back to before the start. The time then begins anew.
         if worked.micros == 0 && !self.length.is_zero() {
             *stopwatch = Stopwatch::start(client);
-            worked = stopwatch.read(client);
+            (worked, span) = stopwatch.read(client);
         }
         worked.usage = self.usage.as_deref().copied();
         self.piece.report.worked = Some(worked);
-        self.length.saturating_sub(Duration::from_micros(worked.micros))
+        let took = Duration::from_micros(worked.micros).min(span.end - span.start);
+        self.piece.receipt.span = Some(span);
+        self.length.saturating_sub(took)
     }
 
     /// Waits until the time is up, and hands the report to the worker.

@@ -25,7 +25,7 @@ use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
 use tablestack_protocol::limits::{BLOCK_BYTES, CALL_BYTES, PAGE_ROWS};
 use tablestack_protocol::mail::{Body, Message, ReadMail};
 use tablestack_protocol::sections::ReadSection;
-use tablestack_protocol::{Path, Refusal};
+use tablestack_protocol::{PartitionId, Path, Refusal};
 
 /// How many pages of mail are asked for at a time.
 const MAIL_WINDOW: usize = 4;
@@ -119,6 +119,7 @@ impl Attempt {
         let inputs = mail.iter().map(body).chain(mem::take(&mut self.assignment.inputs)).collect();
         Reader {
             workshop: &self.workshop,
+            partition: self.partition,
             inputs,
             keys,
             ahead: None,
@@ -146,6 +147,7 @@ impl Attempt {
         let keys = VecDeque::new();
         Reader {
             workshop: &self.workshop,
+            partition: self.partition,
             inputs,
             keys,
             ahead: None,
@@ -157,6 +159,8 @@ impl Attempt {
 
 pub struct Reader<'a> {
     workshop: &'a Workshop,
+    /// The task's own.
+    partition: PartitionId,
     inputs: VecDeque<Input>,
     /// The keys of the first inputs that have content. Those are messages, and the rest are files.
     keys: VecDeque<ContentKey>,
@@ -260,7 +264,10 @@ impl Reader<'_> {
         }
         if self.ahead.is_none() {
             self.room = Room::default();
-            self.room = host.budget.reserve(wanted.iter().map(|(_, extent)| extent.len as usize).sum()).await;
+            self.room = host
+                .budget
+                .reserve(self.partition, wanted.iter().map(|(_, extent)| extent.len as usize).sum())
+                .await;
         }
         let fetched = client.hasty().fetch_scattered(&wanted).await?;
         for (((partition, extent), gap), bytes) in wanted.into_iter().zip(gaps).zip(fetched) {
@@ -292,7 +299,8 @@ impl Reader<'_> {
         let large_bytes = files().fold(0, |sum: u64, file| sum.saturating_add(file.size)).min(WINDOW_BYTES);
         let small_bytes = self.inputs.iter().map(small_bytes).sum::<usize>().min(CALL_BYTES);
         let unasked = files().map(|file| (file.clone(), 0..file.blocks())).collect();
-        self.room = self.workshop.host.budget.reserve(large_bytes as usize + small_bytes).await;
+        self.room =
+            self.workshop.host.budget.reserve(self.partition, large_bytes as usize + small_bytes).await;
         self.ahead = Some(Box::new(ReadAhead::new(self.workshop, self.workshop.client.hasty(), unasked)));
     }
 }

@@ -130,6 +130,11 @@ impl<T: Task> Ledger<T> {
         self.sessions.iter().any(|other| other.id == session)
     }
 
+    /// The partitions that have failed to renew the leases of some session.
+    pub fn unrenewed(&self) -> impl Iterator<Item = PartitionId> {
+        self.sessions.iter().filter(|it| it.is_on_hold() || it.is_fenced()).map(|it| it.partition)
+    }
+
     pub fn has_sessions(&self) -> bool {
         !self.sessions.is_empty()
     }
