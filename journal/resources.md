@@ -50,5 +50,5 @@ The last job fills the memory, which probably leaves no room for reserves. That 
 
 ## The rules in detail
 
-In `attempts`, a program's peak memory is the larger of two figures: the highest sum that the watchdog saw, and the highest resident size of one process.
+In `attempts`, a program's peak memory is the larger of two figures: the highest sum that the watchdog saw, and the highest resident size of one process, if that is above the keeper's own.
 A function's figures are those of its interpreter and of the children that it waited for. The watchdog looks as often as every 10 ms when a task is near its limit.
