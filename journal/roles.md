@@ -70,7 +70,7 @@ A store opens a tunnel only to the port of another store in its own map, and rea
 | one observer's credential | 256 connections, frames of 4 MiB, 16 MiB of unfinished frames, and 128 MiB of answers that it has not read |
 | one submitter's | 4,096 connections, frames of 68 MiB, 272 MiB of unfinished frames, and 1 GiB of unread answers |
 | one worker's or admin's | 65,536 connections, and frames likewise |
-| tunnels to other stores | 8,192, with 32 KiB each. Of those, 16 for one observer's credential, 256 for a submitter's, and 6,144 for any other |
+| tunnels to other stores | as many as the credential may have connections, with 32 KiB each. Each counts as two open files |
 | strangers at the HTTP port | 256 at a time, for 10 s and 256 KiB each; likewise |
 | HTTP requests | 64 at a time, for 90 s each; bodies of 128 KiB and answers of about 1 MiB; 8 more SQL sessions |
 | SQL sessions | 100, of which five are kept for admins; messages of 1 MiB, and a malformed one ends its connection with `08P01`; [limits on time and memory](../docs/sql.md) |
@@ -78,5 +78,5 @@ A store opens a tunnel only to the port of another store in its own map, and rea
 A store reads at most 64 MiB of file bytes at a time for one observer's credential, and 256 MiB for any other. Further fetches wait.
 
 With a low limit on open files the numbers of connections shrink to shares of it. All credentials together may have half, and admins a sixteenth more. The strangers
-at each port have a sixteenth, and so have tunnels. That leaves the store three sixteenths for its own files and its peers. A frame over 64 KiB must keep
+at each port have a sixteenth. That leaves the store four sixteenths for its own files and its peers. A frame over 64 KiB must keep
 coming, by 128 KiB in every 30 s, and while its credential's allowance is used up it may stand still for only 2 s, if it is over 4 MiB or all the others stand still too. One that is too large, too slow, damaged or senseless ends its connection.
