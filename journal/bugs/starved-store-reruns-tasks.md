@@ -22,6 +22,6 @@ Against the reruns, [followers could depose a leader](../slow-stores.md) whose e
 - *Waits of under 0.5 ms a turn are no starvation.* On separate machines, stores with little load had called themselves starved. We take the cause to be the network's tunnel, which runs on the same cores between turns of some
   tens of microseconds. That is reasoning, and has not been run on separate machines again.
 
-The script is now `checks/attacks/starved-store`, and also requires that every session is answered afterwards. It passed four tries of four. Its reruns were always rare, and were never traced, so those tries say little about them. A hand-over now needs turns of [one thread](../own-links.md), and no longer of the socket threads too. A transaction that has begun to read can still lose its snapshot, and gets the error that asks for a retry.
+The script is now `checks/attacks/starved-store`, and also requires that every session is answered afterwards. It passed four tries of four, and later eight of eight on `a93c3e07`. Its reruns were always rare, and were never traced, so those tries do not rule them out: at the old rate of one in seven, twelve would all pass one time in six. A hand-over now needs turns of [one thread](../own-links.md), and no longer of the socket threads too. A transaction that has begun to read can still lose its snapshot, and gets the error that asks for a retry.
 
 **A wrong guess.** A leader whose pauses held up its hand-over was made to resign. In 32 scripted patterns of rare turns it was replaced after 0.9 to 3.6 s, with or without that rule, so the rule went again.

@@ -151,7 +151,8 @@ async fn bench(
     };
     eprintln!("{}", run.report);
     run.report.outcome()?;
-    let partitions = operator.partitions_used(job, run.report.tasks / run.report.partitions as u64).await?;
+    let even_share = run.report.tasks.checked_div(run.report.partitions.into()).unwrap_or(0);
+    let partitions = operator.partitions_used(job, even_share).await?;
     let queries = operator.timings(job).await?;
     let verification = Verification::of(client, job, Input::open(&file)?, args.allowances.into()).await?;
     eprintln!("{verification}");
