@@ -164,6 +164,7 @@ impl Volume {
     pub async fn remove_file(&self, thread: Thread, place: &ChildName) -> Result<()> {
         self.await_backlog(thread, None).await?;
         let doomed = self.entries.lock().at(place);
+        self.save_under_locks_on(&doomed).await?;
         let _doomed = self.prepare_to_lose(&doomed).await?;
         let _paths = self.paths.read().await;
         self.remove(thread, place, vec![FileOp::Delete { path: place.path()?, recursive: false }]).await
@@ -184,6 +185,7 @@ impl Volume {
     ) -> Result<()> {
         self.await_backlog(thread, None).await?;
         let [moved, doomed] = [from, to].map(|place| self.entries.lock().at(place));
+        self.save_under_locks_on(&[&moved[..], &doomed].concat()).await?;
         // Whoever writes a file and then renames it wants it to appear whole. A writer whom another machine has
         // overtaken hears of that when it closes.
         for entry in moved.iter().filter(|entry| entry.file().is_ok()) {

@@ -1,6 +1,7 @@
 """Locks between two machines: locking.py SCENARIO HERE THERE STORE_PID..."""
 
 import contextlib
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -15,7 +16,7 @@ from pathlib import Path
 
 from saving import STALL, paused_mount, program, shell
 from scenarios import HERE, THERE, fails, outcome
-from sharing import in_child, outage, patiently, until
+from sharing import APPEND, in_child, outage, patiently, until
 
 LEASE = 15
 # Every user of a `-shm` file has a shared lock on this byte.
@@ -310,6 +311,35 @@ def deleted_lock_file():
     (HERE / "count").write_text("0")
     on_both(count, each=3)
     assert (THERE / "count").read_text() == "240"
+
+
+def lock_file_loses_its_name():
+    (HERE / "mapped").write_bytes(b"-")
+    log, pages = os.open(HERE / "log", APPEND), mmap.mmap(os.open(HERE / "mapped", os.O_RDWR), 1)
+    for letter, take_away in (b"d", os.unlink), (b"m", lambda path: path.rename(HERE / "moved")):
+        with open(HERE / "lock", "a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            os.write(log, letter)
+            pages[:] = letter
+            take_away(HERE / "lock")
+            assert (THERE / "log").read_bytes()[-1:] == (THERE / "mapped").read_bytes() == letter
+
+
+def unmapped_after_the_lock():
+    (HERE / "mapped").write_bytes(b"-")
+    file = os.open(HERE / "mapped", os.O_RDWR)
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    for byte in range(20):
+        # Python's own maps close a descriptor as they go, which would save the file.
+        page = ctypes.c_void_p(libc.mmap(None, 1, mmap.PROT_WRITE, mmap.MAP_SHARED, file, ctypes.c_long(0)))
+        with open(HERE / "lock", "a") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            ctypes.memset(page, byte, 1)
+        libc.munmap(page, 1)
+        with open(THERE / "lock") as lock:
+            fcntl.flock(lock, fcntl.LOCK_SH)
+            assert (THERE / "mapped").read_bytes() == bytes([byte])
 
 
 def stop_once_open(process, ending):

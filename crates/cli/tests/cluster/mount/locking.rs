@@ -85,6 +85,16 @@ fn a_lock_file_that_each_holder_deletes_has_one_holder() {
 }
 
 #[test]
+fn a_holder_that_deletes_or_moves_its_lock_file_saves_first() {
+    play_from("locking.py", "lock_file_loses_its_name", &[]);
+}
+
+#[test]
+fn a_lock_covers_a_map_that_goes_just_after_it() {
+    play_from("locking.py", "unmapped_after_the_lock", &[]);
+}
+
+#[test]
 fn an_observer_waits_for_a_writer_and_holds_nobody_back() {
     let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
     cluster.put("/file", b"text");

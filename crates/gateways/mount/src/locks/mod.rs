@@ -235,7 +235,7 @@ impl Volume {
             _ => held.iter().map(|lock| lock.range).collect(),
         };
         let lets_go = old.iter().any(|lock| lock.exclusive && !new.contains(lock)) || new.is_empty();
-        let mut outcome = if lets_go { self.save_under(changing, &lease, entry).await } else { Ok(()) };
+        let mut outcome = if lets_go { self.save_under(&lease, entry).await } else { Ok(()) };
         let is_outage = |outcome: &Result<()>| outcome.as_ref().is_err_and(|failure| failure.is_outage());
         if !is_outage(&outcome) && (new != old || lease.is_lost()) {
             outcome = lease.set(Some(new)).await.and(outcome);
@@ -245,24 +245,52 @@ impl Volume {
         outcome
     }
 
-    /// Tries to save every draft that a holder has changed. An outage comes first among the failures.
-    async fn save_under(&self, changing: &Changing<'_>, lease: &Lease, locked: &Entry) -> Result<()> {
-        // To drop a file's pages, Linux first writes those that were changed through a map.
+    /// Tries to save every draft that a holder has changed.
+    async fn save_under(&self, lease: &Lease, locked: &Entry) -> Result<()> {
         if self.openers.is_edited(locked) {
             self.drop_pages(locked).await?;
         }
-        let holders: HashSet<_> =
-            changing.record().held.iter().flat_map(|lock| [lock.holder, lock.taker()]).collect();
-        let mut numbers = HashSet::from([locked.number]);
-        for holder in holders {
+        let mut numbers = self.collect_mapped_pages(locked).await?;
+        numbers.extend(lease.drafts.lock().iter().chain([&locked.number]));
+        self.save_drafts(numbers).await
+    }
+
+    /// Comes before these entries lose their name. Another machine can then lock a new file of that name, so for the
+    /// holder's other files this is as good as an unlock.
+    pub async fn save_under_locks_on(&self, entries: &[Arc<Entry>]) -> Result<()> {
+        for locked in
+            entries.iter().filter(|it| self.locks.find(it.identity, |it| it.range.exclusive).is_some())
+        {
+            let Some(lease) = self.locks.lease(locked.identity) else { continue };
+            let mut numbers = self.collect_mapped_pages(locked).await?;
+            numbers.extend(lease.drafts.lock().iter());
+            numbers.retain(|number| entries.iter().all(|it| it.number != *number));
+            match self.save_drafts(numbers).await {
+                Err(failure) if failure.is_outage() => return Err(failure),
+                // A refused draft's writer is told when it closes.
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// Brings what the holders have written through maps of other files into the drafts, and returns those files.
+    pub async fn collect_mapped_pages(&self, locked: &Entry) -> Result<HashSet<INodeNo>> {
+        let mut numbers = HashSet::new();
+        for holder in self.locks.holders(locked.identity) {
             for other in self.openers.edited_by(holder) {
                 if other.number != locked.number && other.is_mapped_by(holder) {
+                    // To drop a file's pages, Linux first writes those that were changed.
                     self.drop_pages(&other).await?;
                     numbers.insert(other.number);
                 }
             }
         }
-        numbers.extend(lease.drafts.lock().iter());
+        Ok(numbers)
+    }
+
+    /// An outage comes first among the failures.
+    async fn save_drafts(&self, numbers: HashSet<INodeNo>) -> Result<()> {
         let mut outcome = Ok(());
         for number in numbers {
             let Ok(entry) = self.entries.lock().get(number) else { continue };

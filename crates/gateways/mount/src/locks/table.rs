@@ -107,6 +107,11 @@ impl Locks {
         self.files.lock().values().filter_map(|record| record.lease.clone()).collect()
     }
 
+    pub(super) fn holders(&self, file: Inode) -> HashSet<Thread> {
+        let files = self.files.lock();
+        files.get(&file).into_iter().flat_map(|it| &it.held).flat_map(|it| [it.holder, it.taker()]).collect()
+    }
+
     pub(super) fn sharers_of_maps(&self) -> HashSet<Thread> {
         let files = self.files.lock();
         files.values().filter(|it| it.mapped.is_some()).flat_map(|it| &it.held).map(|it| it.holder).collect()

@@ -189,6 +189,14 @@ async fn close(volume: &Arc<Volume>, entry: &Arc<Entry>, caller: Caller, owner: 
     let kept_locks = require_locks(volume, entry, caller.handle);
     let unlocked =
         volume.drop_locks(entry, |lock| lock.range.kind == LockKind::Fcntl && lock.owner == owner).await;
+    // A `flock` goes only after `close` has returned, when its holder may have no maps left to show what it has changed.
+    if volume
+        .locks
+        .find(entry.identity, |lock| lock.handle == caller.handle && lock.range.exclusive)
+        .is_some()
+    {
+        volume.collect_mapped_pages(entry).await?;
+    }
     saved.and(kept_locks).and(unlocked)
 }
 
