@@ -51,47 +51,52 @@ fn sqlite_in_wal_mode_serves_one_machine_at_a_time() {
 
 #[test]
 fn sqlite_finds_what_another_machine_committed_while_it_waited() {
-    play_from("locking.py", "sqlite_waiter", &[]);
+    play_from("covering.py", "sqlite_waiter", &[]);
 }
 
 #[test]
 fn sqlite_shares_no_index_between_two_copies_of_a_log() {
-    play_from("locking.py", "sqlite_two_logs", &[]);
+    play_from("covering.py", "sqlite_two_logs", &[]);
 }
 
 #[test]
 fn every_lock_shows_the_newest_bytes_to_its_own_taker() {
-    play_from("locking.py", "every_lock_shows", &[]);
+    play_from("covering.py", "every_lock_shows", &[]);
 }
 
 #[test]
 fn a_lock_covers_its_takers_other_descriptors_of_the_file() {
-    play_from("locking.py", "second_descriptor", &[]);
+    play_from("covering.py", "second_descriptor", &[]);
 }
 
 #[test]
 fn a_lock_covers_a_file_that_was_being_opened_meanwhile() {
-    play_from("locking.py", "opened_during_a_lock", &[]);
+    play_from("covering.py", "opened_during_a_lock", &[]);
 }
 
 #[test]
 fn a_lock_covers_its_takers_files_whatever_its_parent_has_open_or_has_left_it() {
-    play_from("locking.py", "relatives", &[]);
+    play_from("covering.py", "relatives", &[]);
 }
 
 #[test]
 fn a_lock_file_that_each_holder_deletes_has_one_holder() {
-    play_from("locking.py", "deleted_lock_file", &[]);
+    play_from("covering.py", "deleted_lock_file", &[]);
 }
 
 #[test]
 fn a_holder_that_deletes_or_moves_its_lock_file_saves_first() {
-    play_from("locking.py", "lock_file_loses_its_name", &[]);
+    play_from("covering.py", "lock_file_loses_its_name", &[]);
 }
 
 #[test]
 fn a_lock_covers_a_map_that_goes_just_after_it() {
-    play_from("locking.py", "unmapped_after_the_lock", &[]);
+    play_from("covering.py", "unmapped_after_the_lock", &[]);
+}
+
+#[test]
+fn no_lock_or_unlock_passes_over_a_refused_draft() {
+    play_from("covering.py", "refused_draft", &[]);
 }
 
 #[test]

@@ -24,9 +24,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 impl Volume {
     pub async fn catch_up(&self, entry: &Entry) -> Result<()> {
         let Ok(File { status, dropping_pages, .. }) = entry.file() else { return Ok(()) };
-        if status.lock().has_failed {
-            return Err(Errno::ESTALE.into());
-        }
+        entry.require_not_failed()?;
         let newest = {
             let _paths = self.paths.read().await;
             self.newest_version(entry).await

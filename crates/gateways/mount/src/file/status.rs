@@ -1,6 +1,8 @@
 //! What is known of a file without its lock, which a save may hold for long.
 
 use crate::entries::Entry;
+use crate::errors::Result;
+use fuser::Errno;
 use std::sync::Arc;
 use std::time::Instant;
 use tablestack_protocol::files::{Node, VersionId};
@@ -74,6 +76,11 @@ impl Entry {
 
     pub fn was_saved_since(&self, instant: Instant) -> bool {
         self.status().is_some_and(|status| status.saved_at >= Some(instant))
+    }
+
+    /// Fails if the cluster has refused the draft, which then has neither the newest bytes nor a way to save its own.
+    pub fn require_not_failed(&self) -> Result<()> {
+        if self.status().is_some_and(|status| status.has_failed) { Err(Errno::ESTALE.into()) } else { Ok(()) }
     }
 
     pub fn has_changes_to_save(&self) -> bool {

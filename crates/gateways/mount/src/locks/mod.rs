@@ -300,6 +300,8 @@ impl Volume {
                     saved => outcome = outcome.and(saved),
                 }
             }
+            // A neighbour's save may have been the one that was refused.
+            outcome = outcome.and(entry.require_not_failed());
         }
         outcome
     }

@@ -184,7 +184,12 @@ impl Volume {
             join_all(locked.map(|it| self.catch_up(it))),
             join_all(saved.map(|it| self.catch_up(it)))
         );
-        others.into_iter().map(unless_stale).chain(own).collect()
+        others
+            .into_iter()
+            .map(unless_stale)
+            .chain(own)
+            .chain(companions.iter().map(|it| it.require_not_failed()))
+            .collect()
     }
 
     /// SQLite's processes tell each other of a checkpoint through the map alone, with no lock that would bring a second
