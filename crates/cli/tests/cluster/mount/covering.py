@@ -13,7 +13,7 @@ from pathlib import Path
 from locking import connected, insert, on_both
 from saving import program, shell
 from scenarios import HERE, THERE, fails, outcome
-from sharing import APPEND, until
+from sharing import APPEND, append, until
 
 # Every user of a `-shm` file has a shared lock on this byte.
 SQLITE_USERS_BYTE = 128
@@ -96,11 +96,17 @@ def deleted_lock_file():
                     return False
                 (root / "count").write_text(str(int((root / "count").read_text()) + 1))
                 (root / "lock").unlink()
+                append(turns, b".")
+                mine.append(1)
                 return True
 
-        for _ in range(40):
-            until(has_counted, pause=0)
+        # A waiter loses its place with each deleted file, so only the group is sure to get on.
+        mine = []
+        while len(mine) < 40:
+            before = turns.stat().st_size
+            until(lambda before=before: has_counted() or turns.stat().st_size > before, pause=0)
 
+    (turns := HERE.parent / "turns").touch()
     (HERE / "count").write_text("0")
     on_both(count, each=3)
     assert (THERE / "count").read_text() == "240"

@@ -11,9 +11,9 @@ import subprocess
 import sys
 import time
 
-from saving import STALL, paused_mount, program, shell
+from saving import paused_mount, program, shell
 from scenarios import HERE, THERE, fails, outcome
-from sharing import in_child, outage, patiently, until
+from sharing import STALL, in_child, outage, patiently, until
 
 LEASE = 15
 

@@ -13,10 +13,9 @@ import time
 from pathlib import Path
 
 from scenarios import HERE, THERE, fails, outcome
-from sharing import APPEND, EMPTY, append, in_child, outage, patiently, until
+from sharing import APPEND, EMPTY, STALL, append, in_child, outage, patiently, until
 
 SCRATCH = HERE.parent / "scratch"
-STALL = 2
 
 
 def shell(script, folder=HERE.parent):

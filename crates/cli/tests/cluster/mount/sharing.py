@@ -17,6 +17,7 @@ from pathlib import Path
 from scenarios import HERE, THERE, fails, outcome
 
 APPEND, EMPTY = os.O_WRONLY | os.O_CREAT | os.O_APPEND, os.O_WRONLY | os.O_CREAT | os.O_TRUNC
+STALL = 2
 
 
 def until(holds, pause=0.01):
@@ -252,11 +253,19 @@ def busy_rival():
         until(lambda: append(THERE / "file", b"t") or done.exists(), pause=0)
         return True
 
+    def has_rewritten(size):
+        """Only a save that stalls is late, and must yield."""
+        began = time.monotonic()
+        found = outcome((HERE / "file").write_bytes, b"m" * size)
+        assert found == size or (found == "ESTALE" and time.monotonic() - began >= STALL), found
+        return found == size
+
     rivals, saved = [in_child(keep_appending) for _ in range(2)], 0
     try:
         for size in 10, 500_000, 3 << 20:
             until(lambda: outcome(os.path.getsize, THERE / "file") not in ["ENOENT", saved])
-            saved = (HERE / "file").write_bytes(b"m" * size)
+            until(lambda size=size: has_rewritten(size))
+            saved = size
     finally:
         done.touch()
         assert all([has_lasted() for has_lasted in rivals])
