@@ -21,7 +21,7 @@ use tablestack_protocol::{JobId, SessionId};
 
 /// A rival goes before a task of its own priority if it has waited this much longer. Short tasks thus get turns of this
 /// length, and do not move their worker each time that one ends.
-const RIVAL_LEAD_TICKS: u64 = 10;
+pub(super) const RIVAL_LEAD_TICKS: u64 = 10;
 /// A worker stays this long before it is sent to a rival, so that what its last session has released can catch up with it.
 /// Otherwise it could go round for ever with a part of its memory one stay behind.
 const SETTLING: Duration = Duration::from_millis(50);

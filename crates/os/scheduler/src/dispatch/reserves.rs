@@ -7,6 +7,7 @@
 //! without its consent. Reserves are filled only while no slot is free here, and other partitions have been asked for
 //! idle workers in vain.
 
+use super::needs::RIVAL_LEAD_TICKS;
 use super::pool::{Dispatch, Offer, TASKS_AN_ENTRY};
 use super::start::Start;
 use super::turns::{Queue, Turns};
@@ -94,7 +95,10 @@ impl Scheduler {
                 turns.leave_out_footprint(self);
                 continue;
             };
-            if !self.task(job, head.number).is_some_and(Task::may_be_reserved) {
+            // A lease ends the claim. If the worker returned it for want of slots, the task would go behind all its rivals.
+            let has_gathered =
+                queue.has_needs() && head.slots > 1 && queue.waited(cx.txn.ticks()) >= RIVAL_LEAD_TICKS;
+            if has_gathered || !self.task(job, head.number).is_some_and(Task::may_be_reserved) {
                 break;
             }
             let session = dispatch.pool[roomiest].session;

@@ -13,8 +13,13 @@ use tokio::time::{sleep, timeout};
 
 /// There are three workers of 16 slots, with 1,000, 2,000 and 3,000 MB. The first has two GPUs, and the last a label.
 fn tell(story: impl AsyncFn(&Client)) {
-    for work_partitions in [1, 6] {
-        let change = |scenario| Scenario { work_partitions, ..with_tcp(scenario).with_needs() };
+    tell_on(&[(1, 0), (6, 0)], story);
+}
+
+/// Tells it once for each number of partitions and seed.
+fn tell_on(clusters: &[(u16, u64)], story: impl AsyncFn(&Client)) {
+    for &(work_partitions, seed) in clusters {
+        let change = |scenario| Scenario { work_partitions, seed, ..with_tcp(scenario).with_needs() };
         tell_with(change, async |sim, client| {
             let _workers = Workers::start(sim);
             sleep(Duration::from_secs(2)).await;
@@ -57,7 +62,8 @@ fn small_tasks_do_not_starve_one_that_needs_all_of_a_worker() {
         json!({"memory_mb": 3000, "sim": {}}),
         json!({"resources": {"gpu": 2}, "memory_mb": 1000, "slots": 16, "sim": {}}),
     ] {
-        tell(async |client| {
+        // With the last two seeds, the memory and the GPUs come free at a moment when no slot is.
+        tell_on(&[(1, 0), (6, 0), (6, 3), (6, 62)], async |client| {
             let small = |number: u32| json!({"memory_mb": 190, "resources": {"gpu": number % 7 / 6}, "sim": {"sleep_ms": 500 + number * 37 % 500}});
             start(client, "small", 1500, small).await;
             start(client, "plain", 1500, |number| json!({"sim": {"sleep_ms": 500 + number * 37 % 500}}))
