@@ -47,6 +47,8 @@ pub(super) struct Lane {
     tasks: usize,
     /// Since when it has waited for an answer.
     pub waiting_since: Option<Instant>,
+    /// When it last had a chunk saved.
+    pub saved_at: Option<Instant>,
     is_looking: bool,
     /// The latest answer.
     answer: Option<Sighting>,
@@ -76,6 +78,7 @@ impl Lane {
         self.bytes -= chunk.bytes;
         self.tasks -= chunk.tasks;
         self.waiting_since = (self.in_flight > 0).then(Instant::now);
+        self.saved_at = Some(Instant::now());
         self.answer = Some(answer);
     }
 

@@ -5,7 +5,7 @@
 //!
 //! A partition that is down must not hold up the work of the others. So a lane that has long had no answer
 //! is *stuck*, and counts against a far larger bound. Its calls are repeated for as long as the submitter
-//! has anything else to do.
+//! has anything else to do, or the partition makes progress.
 //!
 //! A *look* asks an idle partition for its backlog. That is only advice, so nothing waits for it, and it may fail.
 
@@ -141,6 +141,8 @@ impl<'a> Window<'a> {
 
     fn settle(&mut self, chunk: Chunk, answer: Result<Sighting>, may_repeat: bool) -> Result<()> {
         let (partition, lane) = (chunk.partition, self.lanes.entry(chunk.partition).or_default());
+        // A partition that saves other chunks is only busy, and this one has lost its place to them.
+        let may_repeat = may_repeat || lane.saved_at.is_some_and(|at| at.elapsed() < self.client.timeout());
         match answer {
             Ok(sighting) => lane.saved(chunk, sighting),
             Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) if may_repeat => lane.repeat(chunk),

@@ -24,7 +24,7 @@ use tablestack_protocol::cluster::{PartitionKind, Resource, Store, StoreState};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
 use tablestack_protocol::limits::{BEAT, BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES, MAX_LOSSES, MAX_MESSAGE_BYTES};
-use tablestack_protocol::{NodeId, PartitionId, Path};
+use tablestack_protocol::{NodeId, PartitionId, Path, Refusal};
 use tablestack_replica::{Config, Shortage};
 use tablestack_sim_core::faults::{Workers as _, await_bootstrap};
 use tablestack_sim_core::world::{Endpoint, World};
@@ -179,24 +179,45 @@ fn a_tasks_upload_waits_for_a_full_disk_and_the_task_runs_once() {
 
 #[test]
 fn a_large_upload_waits_for_a_disk_that_fills_on_the_way_but_not_for_ever() {
-    for (wait, succeeds) in [(40, true), (100, false)] {
+    // The upload will hold 18 MiB: over a quarter of the smaller disks, and a tenth of the larger.
+    for (mib, wait, succeeds) in [(64, 40, true), (64, 100, false), (180, 200, true), (180, 400, false)] {
         tell(async |sim, client| {
-            // The upload will hold over a quarter of this. Its size is unknown, so it has reserved nothing.
-            shrink_disks(sim, 64 << 20).await;
+            shrink_disks(sim, mib << 20).await;
             let client = client.with_timeout(Duration::from_secs(15));
             let uploads =
                 tablestack_client::content::Uploads::new(&client, first_of(&client, PartitionKind::Work));
             let uploads = uploads.waiting_for_room(16 << 20);
             let blocks = futures::stream::iter((0..48).map(|_| Ok(vec![7; BLOCK_BYTES].into())));
-            let (written, ()) = tokio::join!(biased; uploads.write(blocks, None, 16), async {
+            // Its size is unknown, so it reserves nothing.
+            let write = async move { uploads.write(blocks, None, 16).await };
+            let (written, kept) = tokio::join!(biased; write, async {
                 await_blocks(sim, 20).await;
                 set_room(sim, false);
                 sleep(Duration::from_secs(wait)).await;
                 set_room(sim, true);
+                let world = sim.world();
+                world.serving_holders().any(|it| world.volumes(it).bytes() > 0)
             });
-            assert_eq!(written.is_ok(), succeeds, "{written:?}");
+            assert!(matches!(written, Ok(_) | Err(Error::Refused(Refusal::Full(_)))), "{written:?}");
+            assert_eq!(written.is_ok(), succeeds);
+            assert_eq!(kept, succeeds, "an upload gives its room back when it gives up");
         });
     }
+}
+
+#[test]
+fn a_submitter_does_not_give_up_on_a_busy_partition_that_keeps_saving_its_chunks() {
+    let config = Config { queue_bytes: 1, ..Config::default() };
+    tell_with(
+        |scenario| Scenario { config, sync_ms: 200, ..with_tcp(scenario) },
+        async |_, client| {
+            let file = String::from_iter((0..20_000).map(|id| format!("{{\"id\":\"{id}\",\"sim\":{{}}}}\n")));
+            let pace = Pace { rate: Some(16_000.try_into().unwrap()), ..Pace::default() };
+            submit(&client.with_timeout(Duration::from_secs(2)), "job", file.as_bytes(), pace).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            assert_eq!(client.jobs().get("job").await.unwrap().progress.tasks, 20_000);
+        },
+    );
 }
 
 #[test]
