@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use tokio::process::Command;
 
+use super::copies::{ContentFile, PLACES, SHARED};
 use super::volume::Volume;
 
 /// What a store says when it gives up a log or a checkpoint, or its whole folder.
@@ -115,29 +116,42 @@ impl Disk {
         copy(&self.backup, &self.data).await
     }
 
-    /// Changes a few bytes of each of this disk's segments and volumes on the other disks, and returns how many. This disk's store must
-    /// be dead.
-    pub fn rot_other_copies(&self, others: [&Disk; 2], random: &mut SmallRng) -> Result<usize> {
-        let (mut segments, mut rotted) = (Vec::new(), 0);
-        find_files(&self.data.join("blob_logs"), &mut segments)?;
-        find_files(&self.data.join("volumes"), &mut segments)?;
-        // Each replica has its own lists of pieces, so this disk is no copy of those.
-        segments.retain(|path| path.extension().is_none_or(|it| it != "places"));
-        segments.sort();
+    /// Changes a few bytes of each of this disk's segments and volumes on the other disks. Returns how many, and how many
+    /// of their copies were among the shared blobs. This disk's store must be dead.
+    pub fn rot_other_copies(&self, others: [&Disk; 2], random: &mut SmallRng) -> Result<(usize, usize)> {
+        let (mut files, mut rotted, mut shared) = (Vec::new(), 0, 0);
+        find_files(&self.data.join("blob_logs"), &mut files)?;
+        find_files(&self.data.join("volumes"), &mut files)?;
+        // The shared blobs are reached through the lists of pieces.
+        files.retain(|path| !path.starts_with(self.data.join(SHARED)));
+        files.sort();
         others.iter().try_for_each(|other| other.set_damaged(true))?;
-        for path in segments {
-            let (bytes, name) = (fs::read(&path)?, path.strip_prefix(&self.data)?);
-            // A zero may be in a hole, and then this is no good copy.
-            let offsets = (0..8).map(|_| random.random_range(0..bytes.len())).filter(|&at| bytes[at] != 0);
-            for offset in offsets {
-                let open = |other: &&Disk| File::options().write(true).open(other.data.join(name)).ok();
-                for copy in others.iter().filter_map(open) {
-                    copy.write_all_at(&[!bytes[offset]], offset as u64)?;
+        for path in files {
+            let is_list = path.extension().is_some_and(|it| it == PLACES);
+            let name = path.strip_prefix(&self.data)?;
+            let name = if is_list { name.with_extension("segment") } else { name.into() };
+            let [good, one, other] =
+                [self, others[0], others[1]].map(|disk| ContentFile::of(&disk.data, &name));
+            let (good, copies) = (good?, [one?, other?]);
+            let ranges =
+                if is_list { good.pieces() } else { Vec::from_iter(Some(0..path.metadata()?.len())) };
+            for _ in 0..8 {
+                let range = ranges.choose(random).context("a list of pieces is empty")?;
+                let (offset, mut byte) = (random.random_range(range.clone()), [0]);
+                let (file, at) = good.locate(offset);
+                // A zero may be in a hole, and then this is no good copy.
+                if File::open(file).and_then(|file| file.read_at(&mut byte, at)).is_err() || byte == [0] {
+                    continue;
+                }
+                for (file, at) in copies.iter().map(|copy| copy.locate(offset)) {
+                    let Ok(copy) = File::options().write(true).open(&file) else { continue };
+                    copy.write_all_at(&[!byte[0]], at)?;
+                    shared += usize::from(!file.ends_with(&name));
                 }
                 rotted += 1;
             }
         }
-        Ok(rotted)
+        Ok((rotted, shared))
     }
 
     /// Spoils one file whose path has `part` in it, and says how. Without such a file, any will do.

@@ -1,5 +1,6 @@
 //! A cluster of real processes, set up as on separate machines: `init`, then a `store`, `holder` or `worker` each.
 
+mod copies;
 pub mod disk;
 pub mod network;
 pub mod node;

@@ -59,8 +59,10 @@ impl Harm<'_> {
     pub(super) async fn rot_and_rebuild(&mut self) -> Result<()> {
         self.store(0).kill().await;
         let others = [self.disk(1), self.disk(2)];
-        let rotted = self.disk(0).rot_other_copies(others, &mut self.random)?;
-        self.store(0).note(&format!("it has the last good copy of {rotted} bytes"));
+        let (rotted, shared) = self.disk(0).rot_other_copies(others, &mut self.random)?;
+        self.store(0).note(&format!(
+            "it has the last good copy of {rotted} bytes; {shared} bad copies are shared blobs"
+        ));
         self.rebuild_dead_store().await
     }
 
