@@ -248,7 +248,8 @@ fn a_statement_that_is_stuck_in_planning_is_timed_out_cancelled_or_abandoned() {
     const STUCK: &str = "select repeat('a', 2000000) like '%' || repeat('a', 1000000) || 'b'";
     let cluster = Cluster::start(&["--workers=0", "--sql-timeout=1000"]);
     let mut session = cluster.session();
-    session.query("set statement_timeout = 100");
+    // The transaction gets its time and its snapshot first, or the statement might time out while it waits for those.
+    session.query("begin; select 1; set statement_timeout = 100");
     assert!(session.fails(STUCK, "57014").contains("ended the session"));
 
     let url = cluster.run(&["sql", "--url"]).ok().text();

@@ -121,25 +121,34 @@ fn lookups_by_worker_and_state_agree_with_scans_of_a_busy_cluster() {
     under_load(|cluster| {
         let mut session = cluster.session();
         for round in 0..5 {
-            let mut worker = String::new();
-            eventually("a task is running, and another waits", || {
-                worker = session.query("rollback; begin; select max(worker) from leases");
-                let waiting =
-                    "select count(*) from (select state from tasks limit 10000000) where state = 'waiting'";
-                !worker.is_empty() && session.query(waiting) != "0"
+            // Stores that are short of CPU hand over their leaderships, which may cost a transaction its snapshot.
+            eventually("one snapshot has a task that runs, and one that waits", || {
+                compare_lookups_with_scans(&mut session, round).unwrap_or_else(|error| {
+                    assert!(error.is_unavailable(), "{error}, in round {round}");
+                    false
+                })
             });
-            let (running, own) = ("state = 'running'".to_owned(), format!("worker = '{worker}'"));
-            for condition in [format!("{own} and {running}"), running, own, "state = 'waiting'".into()] {
-                // A limit keeps the condition away from the scan.
-                let [lookup, scan] = ["tasks", "(select job, id, state, worker from tasks limit 10000000)"]
-                    .map(|from| {
-                        session.query(&format!("select job, id from {from} where {condition} order by 1, 2"))
-                    });
-                assert_eq!(lookup, scan, "{condition}, in round {round}");
-                assert!(!scan.is_empty(), "{condition} found nothing, in round {round}");
-            }
         }
     });
+}
+
+/// Returns whether there was something to compare.
+fn compare_lookups_with_scans(session: &mut Session, round: usize) -> Result<bool, Error> {
+    let worker = session.try_query("rollback; begin; select max(worker) from leases")?;
+    let waiting = "select count(*) from (select state from tasks limit 10000000) where state = 'waiting'";
+    if worker.is_empty() || session.try_query(waiting)? == "0" {
+        return Ok(false);
+    }
+    let (running, own) = ("state = 'running'".to_owned(), format!("worker = '{worker}'"));
+    for condition in [format!("{own} and {running}"), running, own, "state = 'waiting'".into()] {
+        // A limit keeps the condition away from the scan.
+        let [lookup, scan] = ["tasks", "(select job, id, state, worker from tasks limit 10000000)"]
+            .map(|from| format!("select job, id from {from} where {condition} order by 1, 2"));
+        let (lookup, scan) = (session.try_query(&lookup)?, session.try_query(&scan)?);
+        assert_eq!(lookup, scan, "{condition}, in round {round}");
+        assert!(!scan.is_empty(), "{condition} found nothing, in round {round}");
+    }
+    Ok(true)
 }
 
 #[test]
