@@ -18,6 +18,8 @@ use tablestack_protocol::cluster::Store;
 use tablestack_store::{Config, Settings, StoreError, machine_memory};
 
 pub(super) const DEFAULT_DISK_RESERVE: u64 = 1 << 30;
+const DEFAULT_SQL_MEMORY: u64 = 1 << 30;
+const LEAST_SQL_MEMORY: u64 = 64 << 20;
 pub(super) const DEFAULT_SCRUB_REST: Duration = Duration::from_secs(3600);
 
 /// Run one store in the foreground
@@ -97,7 +99,7 @@ pub struct Tuning {
     /// The longest that an SQL statement runs, and that a transaction keeps its snapshot [default: 60]
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     pub sql_timeout: Option<Duration>,
-    /// Memory for all SQL sessions together, and as much again for their work inside the store [default: 1G]
+    /// Memory for all SQL sessions together, and as much again for their work inside the store [default: 1G, and inside the store at most a quarter of --memory-limit]
     #[arg(long, value_name = "SIZE", value_parser = size)]
     pub sql_memory: Option<u64>,
 }
@@ -156,7 +158,7 @@ fn serve(args: &Args, settings: &Settings) -> anyhow::Result<()> {
         revoked::repeat_in_background(settings.access.clone(), undone)?;
     }
     let addresses = [args.sql_listen.clone(), args.http_listen.clone()];
-    let limits = args.tuning.sql_limits(settings.replica_threads);
+    let limits = args.tuning.sql_limits(settings);
     let start_sql = |map: &_, gate: &_| queries::start(settings, map, gate, addresses, limits);
     Ok(tablestack_store::serve(settings.clone(), start_sql)?)
 }
@@ -218,11 +220,14 @@ impl Tuning {
         }
     }
 
-    fn sql_limits(&self, replica_threads: usize) -> tablestack_sql::Limits {
+    fn sql_limits(&self, settings: &Settings) -> tablestack_sql::Limits {
+        // The machine has room for a quarter more than the limit.
+        let in_store = (settings.memory_limit / 4).clamp(LEAST_SQL_MEMORY, DEFAULT_SQL_MEMORY);
         tablestack_sql::Limits {
             timeout: self.sql_timeout.unwrap_or(Duration::from_secs(60)),
-            memory_bytes: self.sql_memory.unwrap_or(1 << 30) as usize,
-            threads: replica_threads.max(2),
+            memory_bytes: self.sql_memory.unwrap_or(DEFAULT_SQL_MEMORY) as usize,
+            store_memory_bytes: self.sql_memory.unwrap_or(in_store) as usize,
+            threads: settings.replica_threads.max(2),
         }
     }
 

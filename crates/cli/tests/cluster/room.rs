@@ -2,6 +2,7 @@
 
 use crate::driving::Background;
 use crate::harness::*;
+use serde_json::json;
 use std::fs;
 use std::process::Stdio;
 
@@ -40,13 +41,13 @@ const SEEDS: [&str; 3] = ["1", "2", "3"];
 const MEMORY_LIMIT: u64 = 300 << 20;
 /// The limit is 70% of a machine's memory, unless it is given.
 const MACHINE_MEMORY: u64 = MEMORY_LIMIT * 10 / 7;
-/// A store that evicts its rows may never be full. Without eviction it would be before it had this many.
-const TASKS_BEYOND_MEMORY: u64 = 700_000;
+/// A store that evicts its rows in good time may never be full. With this it evicts none until it is.
+const EVICT_LATE: &str = "--evict-above=1T";
 
-/// A cluster that has been given tasks until it refused them, or had more than fit in its memory.
+/// A cluster that has been given tasks until it refused them.
 fn full_cluster(flags: &[&str]) -> Cluster {
     let limit = format!("--memory-limit={MEMORY_LIMIT}");
-    let cluster = Cluster::start(&[&["--partitions=6", "--workers=0", &limit], flags].concat());
+    let cluster = Cluster::start(&[&["--partitions=6", "--workers=0", &limit, EVICT_LATE], flags].concat());
     fill(&cluster, SEEDS[0]);
     cluster
 }
@@ -55,14 +56,15 @@ fn full_cluster(flags: &[&str]) -> Cluster {
 fn fill(cluster: &Cluster, seed: &str) {
     let refusals = || STORES.map(|store| cluster.log(store).matches("refusing new work").count());
     let before = refusals();
+    submit_until(cluster, seed, "a store is full", || refusals() != before);
+}
+
+fn submit_until(cluster: &Cluster, seed: &str, what: &str, holds: impl FnMut() -> bool) {
     let mut generate = tablestack(&["generate", "night", "--tasks=40000000", "--seed", seed]);
     let mut generate = Background::start(generate.stdout(Stdio::piped()).stderr(Stdio::null()));
     let mut submit = cluster.command(&["submit", "-", "--name", seed, "--rate=100000"]);
     let _submit = Background::start(submit.stdin(generate.0.stdout.take().unwrap()).stderr(Stdio::null()));
-    let saved = || cluster.report(seed).and_then(|report| report["tasks"].as_u64());
-    eventually("a store is full, or has more than fits", || {
-        refusals() != before || saved() > Some(TASKS_BEYOND_MEMORY)
-    });
+    eventually(what, holds);
 }
 
 #[track_caller]
@@ -76,6 +78,15 @@ fn assert_all_below(cluster: &Cluster, bytes: u64, when: &str) {
         let peak = peak_memory(cluster.node(store).pid.unwrap());
         assert!(peak < bytes, "{store} took {} MiB {when}", peak >> 20);
     }
+}
+
+#[test]
+fn stores_that_evict_in_good_time_hold_more_tasks_than_would_fit() {
+    let limit = format!("--memory-limit={MEMORY_LIMIT}");
+    let cluster = Cluster::start(&["--partitions=6", "--workers=0", &limit, "--checkpoint-after=1M"]);
+    let saved = || cluster.report(SEEDS[0]).and_then(|report| report["tasks"].as_u64());
+    submit_until(&cluster, SEEDS[0], "they have more than fits", || saved() > Some(700_000));
+    assert_all_fit(&cluster, "to save them");
 }
 
 #[test]
@@ -133,6 +144,26 @@ fn a_query_over_everything_fits_in_full_stores() {
     let cluster = cluster_full_of_packed_pages();
     query_everything(&cluster, &[QUERIES_OVER_EVERYTHING[0], "select count(*) from dependencies"]);
     assert_all_fit(&cluster, "for a query");
+}
+
+/// No portion is small enough to hold what one such row refers to. Unpacked, the followers take about 35 MiB.
+#[test]
+fn the_followers_of_one_task_are_listed_in_less_memory_than_they_take() {
+    const FOLLOWERS: usize = 100_000;
+    let cluster = Cluster::start(&[
+        "--stores=1",
+        "--partitions=1",
+        "--workers=0",
+        "--sql-memory=4M",
+        "--checkpoint-after=1K",
+    ]);
+    let follower = |n| json!({"id": format!("{n:0100}"), "after": ["first"], "sim": {}});
+    let tasks = [json!({"id": "first", "sim": {}})].into_iter().chain((0..FOLLOWERS).map(follower));
+    cluster.with_job("submit", "job", tasks).ok();
+    cluster.down().ok();
+    cluster.heal();
+    let letters = cluster.session().query("select sum(length(task)) from dependencies");
+    assert_eq!(letters, (100 * FOLLOWERS).to_string());
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use crate::catalog::Catalog;
 use crate::error::{Error, Result};
 use crate::plan::{Engine, Local, counted, run_fragment};
-use crate::snapshot::{Asked, Cluster, Dialer, Epochs, HEARTBEAT, Reply, Request};
+use crate::snapshot::{Allowance, Asked, Cluster, Dialer, Epochs, HEARTBEAT, Reply, Request};
 use crate::sync::lock;
 use bytes::Bytes;
 use datafusion::execution::TaskContext;
@@ -74,6 +74,8 @@ pub struct Holder {
     gate: Gate,
     /// By this much all snapshots together may make even a full store grow.
     allowed_bytes: u64,
+    /// But by no more than this beyond its limit.
+    excess_bytes: u64,
     /// How long a request or a hold may last, should its coordinator be paused.
     patience: Duration,
     held: Mutex<BTreeMap<(Epoch, PartitionId), Weak<Database>>>,
@@ -87,6 +89,7 @@ impl Holder {
             threads,
             gate,
             allowed_bytes: cluster.limits.memory_bytes as u64,
+            excess_bytes: cluster.limits.store_memory_bytes as u64,
             patience: cluster.limits.timeout + GRACE,
             dialer: cluster.dialer().clone(),
             epochs: Arc::new(Epochs::new(cluster)),
@@ -163,7 +166,8 @@ impl Holder {
         loop {
             sleep(WEIGH_EVERY).await;
             let (used, limit) = snapshots.memory();
-            if has_outgrown(at_first, used, limit, self.allowed_bytes / self.epochs_from(epoch)) {
+            let room = limit.saturating_sub(at_first).saturating_add(self.excess_bytes);
+            if has_outgrown(at_first, used, limit, room.min(self.allowed_bytes / self.epochs_from(epoch))) {
                 tracing::warn!(used, limit, "gave up a snapshot of a query, to stay below --memory-limit");
                 return snapshots.release(epoch);
             }
@@ -233,7 +237,10 @@ impl Holder {
     fn answer(&self, question: Asked, snapshot: Arc<Database>) -> BoxStream<'static, Result<Bytes>> {
         let catalog = self.catalog;
         let context = self.context.clone();
-        let answer = move || Ok(counted(catalog.answer(&question, &snapshot)?, &context)?);
+        let answer = move || {
+            let answer = catalog.answer(&question, &snapshot, &Allowance::new(&context))?;
+            Ok(counted(answer, &context)?)
+        };
         self.threads.spawn_blocking(answer).unwrap_or_else(|_| Err(Error::panicked())).into_stream().boxed()
     }
 

@@ -10,7 +10,9 @@ pub const STACK_BYTES: usize = 256 << 20;
 pub struct Limits {
     /// The longest that a statement runs, and that a transaction keeps its snapshot.
     pub timeout: Duration,
-    /// For all of this store's runners together, and as much again for the fragments that it runs itself.
+    /// For all of this store's runners together.
     pub memory_bytes: usize,
+    /// For the fragments that the store runs itself, and the questions that it answers.
+    pub store_memory_bytes: usize,
     pub threads: usize,
 }

@@ -82,7 +82,7 @@ impl Server {
         let _inside = threads.enter();
         listener.set_nonblocking(true)?;
         let number = listener.local_addr()?.port();
-        let engine = Engine::new(catalog, limits.memory_bytes).map_err(io::Error::other)?;
+        let engine = Engine::new(catalog, limits.store_memory_bytes).map_err(io::Error::other)?;
         let holder = Holder::new(
             &engine,
             threads.handle().clone(),

@@ -61,7 +61,7 @@ pub use handover::{Peeked, hand_over};
 pub use memory_pages::MemoryPages;
 pub use persist::{Persist, load_new};
 pub use pieces::{encoded_len, load_value, save_value};
-pub use portion::{Portion, View};
+pub use portion::{Glances, Portion, View};
 pub use sample::{Sample, Sampler};
 pub use scan::{Rows, Scan};
 pub use shared::Shared;

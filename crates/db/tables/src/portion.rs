@@ -4,17 +4,16 @@
 //! through a [view](View) whose packed and evicted pages are its own. What a portion unpacks is freed with its view,
 //! so a scan of all history evicts nothing that is live.
 
-use crate::unpacking::unpacked_by_all;
+use crate::unpacking::{discount, unpacked_by_all, weigh_unpacking};
 use crate::{Persist, Sweep};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// A read has one portion for about this many bytes of packed pages, by their weight once unpacked.
 const PORTION_BYTES: usize = 4 << 20;
 /// Each portion costs a little even if its reader wants none of its rows. So beyond this many, portions grow instead, up to
-/// the largest size.
+/// the size that the reader allows.
 const MANY_PORTIONS: usize = 64;
-const LARGEST_PORTION_BYTES: usize = 64 << 20;
 
 /// One of several parts, which together have each row of a table once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,10 +51,10 @@ impl<T: Persist + Clone> View<T> {
     }
 
     /// A view for each portion. Tables with few packed pages are one portion, and share them.
-    pub fn portions(tables: &T) -> impl Iterator<Item = View<T>> {
+    pub fn portions(tables: &T, allowed_bytes: usize) -> impl Iterator<Item = View<T>> {
         let (own, packed_bytes) = Sweep::unshare(tables);
-        let count =
-            (packed_bytes / PORTION_BYTES).clamp(1, MANY_PORTIONS).max(packed_bytes / LARGEST_PORTION_BYTES);
+        let fewest = packed_bytes / allowed_bytes.max(PORTION_BYTES);
+        let count = (packed_bytes / PORTION_BYTES).clamp(1, MANY_PORTIONS).max(fewest);
         let (mut own, mut unpacked_before) = (Arc::new(own), unpacked_by_all());
         (0..count).map(move |number| {
             if count == 1 {
@@ -68,5 +67,36 @@ impl<T: Persist + Clone> View<T> {
             }
             View { tables: own.clone(), portion: Portion { number, count }, bytes: packed_bytes / count }
         })
+    }
+}
+
+/// A portion's looks at rows outside it. One row may refer to others on every page, so no size of portion bounds those.
+///
+/// The first looks go through the portion's own view. Later ones go through another, which is replaced whenever it is full.
+pub struct Glances<T> {
+    bytes_a_view: usize,
+    /// The other view, and how much has been unpacked in the one that is in use.
+    state: Mutex<(Option<T>, usize)>,
+}
+
+impl<T: Persist + Clone> Glances<T> {
+    /// They keep about so many bytes unpacked at most.
+    pub fn within(bytes: usize) -> Glances<T> {
+        Glances { bytes_a_view: bytes / 2, state: Mutex::default() }
+    }
+
+    /// Every look must be at the same `tables`.
+    pub fn at<R>(&self, tables: &T, look: impl FnOnce(&T) -> R) -> R {
+        let (other, unpacked) = &mut *self.state.lock().unwrap_or_else(PoisonError::into_inner);
+        if *unpacked > self.bytes_a_view {
+            *other = None;
+            (*other, *unpacked) = (Some(Sweep::unshare(tables).0), 0);
+        }
+        let (found, bytes) = weigh_unpacking(|| look(other.as_ref().unwrap_or(tables)));
+        *unpacked += bytes;
+        if other.is_some() {
+            discount(bytes);
+        }
+        found
     }
 }

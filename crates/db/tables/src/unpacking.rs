@@ -16,6 +16,11 @@ pub(crate) fn note_unpacked(bytes: usize) {
     UNPACKED_BYTES.set(UNPACKED_BYTES.get().wrapping_add(bytes));
 }
 
+/// Takes bytes out of this thread's count again, because they will soon be freed.
+pub(crate) fn discount(bytes: usize) {
+    UNPACKED_BYTES.set(UNPACKED_BYTES.get().wrapping_sub(bytes));
+}
+
 /// Runs `work`, and also returns about how much memory it has taken by unpacking pages.
 pub fn weigh_unpacking<R>(work: impl FnOnce() -> R) -> (R, usize) {
     let before = UNPACKED_BYTES.get();

@@ -177,7 +177,7 @@ fn portions_have_each_row_once_and_share_the_unpacking() {
     for name in ["items", "shops", "retail_chain", "counts"] {
         let table = &table(name);
         let mut found = Vec::new();
-        for view in View::portions(&erased) {
+        for view in View::portions(&erased, usize::MAX) {
             assert_ne!(view.portion, Portion::WHOLE);
             let scan = Scan { table, columns: &[0, 1], equal: &[], portion: view.portion };
             let ((), unpacked) = weigh_unpacking(|| found.extend(view.tables.scan(scan)));

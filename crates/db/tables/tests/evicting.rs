@@ -110,7 +110,8 @@ fn only_what_has_gone_unused_is_evicted_and_long_reads_bring_nothing_back() {
         tables.tree.get(&used);
         Sweep::evicting(3 * second, second).step(&mut tables, usize::MAX);
     }
-    let scanned = View::portions(&tables).map(|view| view.tables.tree.window(view.portion).iter().count());
+    let scanned =
+        View::portions(&tables, usize::MAX).map(|view| view.tables.tree.window(view.portion).iter().count());
     assert_eq!(scanned.sum::<usize>(), ROWS as usize);
     assert!(tables.tree.copies_from_floor(7).map(|(key, _)| key).eq(7..ROWS));
     digest(&tables);

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use tablestack_tables::{
-    Array, DeltaWriter, MemoryPages, Persist, Place, Sample, Sink, Sweep, Swelling, Tree, View,
+    Array, DeltaWriter, Glances, MemoryPages, Persist, Place, Sample, Sink, Sweep, Swelling, Tree, View,
 };
 use tablestack_wire::limits::MAX_PAGE_BYTES;
 
@@ -120,7 +120,7 @@ fn portions_have_each_row_once_and_leave_nothing_unpacked() {
     disk.save(&tables);
     tables = disk.load().unwrap();
     let (mut in_array, mut in_tree, mut from_middle) = (Vec::new(), Vec::new(), Vec::new());
-    for View { tables, portion, .. } in View::portions(&tables) {
+    for View { tables, portion, .. } in View::portions(&tables, usize::MAX) {
         let window = tables.tree.window(portion);
         in_array.extend(tables.array.iter_portion(portion).map(|(_, row)| row.0));
         in_tree.extend(window.iter().map(|(_, row)| row.0));
@@ -130,6 +130,27 @@ fn portions_have_each_row_once_and_leave_nothing_unpacked() {
     assert_eq!(ALIVE.get(), 0);
     assert!(in_array[..ROWS as usize].iter().copied().eq(0..ROWS));
     assert!(in_tree.into_iter().eq(0..8 * ROWS) && from_middle.into_iter().eq(5 * ROWS..8 * ROWS));
+}
+
+#[test]
+fn glances_at_every_page_keep_few_unpacked() {
+    let mut array = Array::<Counted>::default();
+    (0..ROWS).for_each(|number| *array.edit(number) = number.into());
+    Sweep::default().step(&mut array, usize::MAX);
+    let glances = Glances::within(10_000 * size_of::<Counted>());
+    for number in (0..ROWS).step_by(64) {
+        assert_eq!(glances.at(&array, |array| array.get(number).unwrap().0), number);
+        assert!(ALIVE.get() < 10_000);
+    }
+}
+
+#[test]
+fn portions_of_a_huge_table_are_no_larger_than_their_reader_allows() {
+    let (mut array, row) = (Array::<Bytes>::default(), Bytes::from(vec![0; 4 << 10]));
+    (0..100_000).for_each(|number| *array.edit(number) = row.clone());
+    Sweep::default().step(&mut array, usize::MAX);
+    let bytes = |allowed| View::portions(&array, allowed).next().unwrap().bytes;
+    assert!(bytes(usize::MAX) > 12 << 20 && bytes(5 << 20) < 6 << 20);
 }
 
 #[test]

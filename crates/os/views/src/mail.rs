@@ -23,7 +23,7 @@ view! {
         /// The id of a task, the name of a mailbox, or whatever a program called itself.
         sender: Text = &row.message.sender,
         /// The name of a mailbox, or the id of a task, which is null until its line has been submitted.
-        receiver: Text = row.receiver?,
+        receiver: Text = row.receiver.as_ref()?,
         /// Rises with each message of one sender to one receiver. A mailbox numbers its messages as they arrive, so
         /// the number of one in flight may yet change.
         seq: Integer = row.message.seq,
@@ -59,7 +59,7 @@ view! {
 struct Row<'a> {
     partition: PartitionId,
     job: Option<&'a Name>,
-    receiver: Option<&'a Name>,
+    receiver: Option<Name>,
     message: Message,
     in_flight: bool,
 }
@@ -118,13 +118,13 @@ fn messages(source: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
     let Source { snapshot, given: Given { known, inbound }, portion, .. } = source;
     let partition = source.here();
     let to_task = move |job, number, message, in_flight| {
-        let receiver = known.id_of(snapshot, job, TaskRef { partition, number });
+        let receiver = known.id_of(source, job, TaskRef { partition, number });
         Some(Row { partition, job: Some(known.jobs.get(&job)?), receiver, message, in_flight })
     };
-    let to_mailbox = move |name, message, in_flight| Row {
+    let to_mailbox = move |name: &Name, message, in_flight| Row {
         partition,
         job: None,
-        receiver: Some(name),
+        receiver: Some(name.clone()),
         message,
         in_flight,
     };

@@ -10,7 +10,7 @@ pub use holders::AllHolders;
 pub use replicas::Stores;
 
 use crate::error::{Error, Result};
-use crate::snapshot::{Asked, Cluster, Question};
+use crate::snapshot::{Allowance, Asked, Cluster, LongQuestion};
 use crate::view::{Shape, View};
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -43,7 +43,7 @@ pub struct Catalog {
     procedures: Vec<Procedure>,
 }
 
-type Answerer = fn(&[u8], &Database) -> Result<Bytes>;
+type Answerer = fn(&[u8], &Database, &Allowance) -> Result<Bytes>;
 
 /// What `CALL name('argument')` does.
 pub struct Procedure {
@@ -81,10 +81,10 @@ impl Catalog {
     }
 
     /// Lets views ask a question.
-    pub fn question<Q: Question>(mut self) -> Catalog {
-        let answerer: Answerer = |encoded, snapshot| {
+    pub fn question<Q: LongQuestion>(mut self) -> Catalog {
+        let answerer: Answerer = |encoded, snapshot, allowance| {
             let question: Q = codec::decode(encoded).map_err(Error::execution)?;
-            Ok(codec::encode(&question.answer(snapshot)))
+            Ok(codec::encode(&question.answer_within(snapshot, allowance)?))
         };
         assert!(self.questions.insert(Q::NAME, answerer).is_none(), "two questions are named {}", Q::NAME);
         self
@@ -116,8 +116,13 @@ impl Catalog {
         self.views.iter().copied().find(|view| view.shape.schema == schema && view.shape.name == name)
     }
 
-    pub(crate) fn answer(&self, Asked { name, encoded }: &Asked, snapshot: &Database) -> Result<Bytes> {
+    pub(crate) fn answer(
+        &self,
+        Asked { name, encoded }: &Asked,
+        snapshot: &Database,
+        allowance: &Allowance,
+    ) -> Result<Bytes> {
         let unlisted = || Error::execution(format!("this store's catalog does not list the question {name}"));
-        self.questions.get(name.as_str()).ok_or_else(unlisted)?(encoded, snapshot)
+        self.questions.get(name.as_str()).ok_or_else(unlisted)?(encoded, snapshot, allowance)
     }
 }

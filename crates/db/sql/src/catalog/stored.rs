@@ -79,9 +79,9 @@ impl Reader for Opened {
         true
     }
 
-    fn turn_to(&mut self, snapshot: Arc<Database>, portion: Portion) {
-        self.snapshot = snapshot;
-        self.portion = portion;
+    fn turn_to(&mut self, view: tablestack_tables::View<Database>) {
+        self.snapshot = view.tables;
+        self.portion = view.portion;
     }
 
     fn batches(&self, limit: usize) -> Batches<'_> {

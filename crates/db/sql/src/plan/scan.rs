@@ -3,7 +3,7 @@
 use super::fetch::{FETCHED, FetchExec};
 use super::memory;
 use crate::catalog::Catalog;
-use crate::snapshot::GlobalSnapshot;
+use crate::snapshot::{Allowance, GlobalSnapshot};
 use crate::view::{Batches, Keys, Opening, Origin, Piece, Reader, View, Wanted};
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -24,7 +24,7 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Par
 use std::fmt;
 use std::sync::Arc;
 use tablestack_engine::Database;
-use tablestack_tables::{Portion, weigh_unpacking};
+use tablestack_tables::weigh_unpacking;
 use tokio::sync::mpsc::Sender;
 
 pub struct Provider {
@@ -185,7 +185,7 @@ impl ExecutionPlan for ScanExec {
         let reader = scanner.open(opening)?;
         let mut stream = RecordBatchReceiverStreamBuilder::new(self.schema(), 1);
         let held = MemoryConsumer::new("scan").register(context.memory_pool());
-        let output = Output { queue: stream.tx(), held };
+        let output = Output { queue: stream.tx(), held, context };
         stream.spawn(output.send_portions(reader, snapshot, self.limit.unwrap_or(usize::MAX)));
         Ok(stream.build())
     }
@@ -194,6 +194,7 @@ impl ExecutionPlan for ScanExec {
 struct Output {
     queue: Sender<Result<RecordBatch>>,
     held: MemoryReservation,
+    context: Arc<TaskContext>,
 }
 
 impl Output {
@@ -203,15 +204,18 @@ impl Output {
         snapshot: Arc<Database>,
         mut limit: usize,
     ) -> Result<()> {
+        let allowance = Allowance::new(&self.context);
+        let whole = || tablestack_tables::View::whole(snapshot.clone());
         let portions: Box<dyn Iterator<Item = _> + Send> = match reader.is_long() {
-            true => Box::new(tablestack_tables::View::portions(&*snapshot)),
-            false => Box::new(std::iter::once(tablestack_tables::View::whole(snapshot.clone()))),
+            true => Box::new(allowance.portions(&snapshot)),
+            false => Box::new(std::iter::once(whole())),
         };
-        for tablestack_tables::View { tables, portion, bytes } in portions {
-            reader.turn_to(tables, portion);
+        for view in portions {
+            let bytes = view.bytes;
+            reader.turn_to(view);
             limit -= self.send_all(reader.batches(limit), bytes).await?;
             // This frees what the portion has unpacked, before the next is made.
-            reader.turn_to(snapshot.clone(), Portion::WHOLE);
+            reader.turn_to(whole());
             if limit == 0 || self.queue.is_closed() {
                 break;
             }

@@ -254,7 +254,7 @@ mod tests {
     async fn an_unsure_save_does_not_pass_for_one_that_an_unsafe_recovery_has_undone() {
         let access = Authority::generate().unwrap().issue(Role::Store, Vec::new()).unwrap();
         let map = Arc::new(ClusterMap::default());
-        let limits = Limits { timeout: PATIENCE, memory_bytes: 0, threads: 1 };
+        let limits = Limits { timeout: PATIENCE, memory_bytes: 0, store_memory_bytes: 0, threads: 1 };
         let cluster = Arc::new(Cluster::new(&access, NodeId(1), &map, limits).unwrap());
         let mut used = Vec::new();
         for counts in [(0, 1), (0, 1), (1, 1), (1, 1), (2, 0)] {

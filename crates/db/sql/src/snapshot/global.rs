@@ -2,7 +2,7 @@
 
 use super::cluster::{Cluster, Cut, HOLD_WITHIN};
 use super::peers::{Broken, Line};
-use super::question::{Asked, Question};
+use super::question::{Asked, LongQuestion};
 use super::request::Request;
 use crate::error::{Error, Result};
 use crate::sync::lock;
@@ -123,7 +123,7 @@ impl GlobalSnapshot {
     }
 
     /// Has the store that holds a partition's snapshot answer a question from it.
-    pub async fn ask<Q: Question>(&self, partition: PartitionId, question: Q) -> Result<Q::Answer> {
+    pub async fn ask<Q: LongQuestion>(&self, partition: PartitionId, question: Q) -> Result<Q::Answer> {
         let hold = self.promise(partition).await?;
         let request = Request::Ask { epoch: hold.cut.epoch, partition, question: Asked::new(&question) };
         let answer = self.cluster.peers.exchange(hold.store, &request).await;
@@ -131,7 +131,7 @@ impl GlobalSnapshot {
     }
 
     /// Asks each partition its question, all at once. The answers are in the same order.
-    pub async fn ask_each<Q: Question>(
+    pub async fn ask_each<Q: LongQuestion>(
         &self,
         questions: impl IntoIterator<Item = (PartitionId, Q)>,
     ) -> Result<Vec<(PartitionId, Q::Answer)>> {
@@ -141,7 +141,7 @@ impl GlobalSnapshot {
         try_join_all(asked).await
     }
 
-    pub async fn ask_work_partitions<Q: Question + Clone>(
+    pub async fn ask_work_partitions<Q: LongQuestion + Clone>(
         &self,
         question: Q,
     ) -> Result<Vec<(PartitionId, Q::Answer)>> {

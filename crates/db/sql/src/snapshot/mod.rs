@@ -8,6 +8,7 @@
 //! taken late, so a query depends on no partition that it does not read. A hold is an open connection to the store
 //! that has the partition's snapshot: it ends with the query, or with the coordinator.
 
+mod allowance;
 mod cluster;
 mod detour;
 mod epochs;
@@ -17,10 +18,11 @@ mod question;
 mod request;
 mod stalls;
 
+pub use allowance::Allowance;
 pub use cluster::Cluster;
 pub use detour::Dialer;
 pub use epochs::Epochs;
 pub use global::{GlobalSnapshot, Isolation};
 pub use peers::HEARTBEAT;
-pub use question::{Asked, Question};
+pub use question::{Asked, LongQuestion, Question};
 pub use request::{Reply, Request};

@@ -1,5 +1,7 @@
 //! Questions: what a view must learn from some partitions' snapshots before it can scan others.
 
+use super::allowance::Allowance;
+use crate::error::Result;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -15,6 +17,23 @@ pub trait Question: Serialize + DeserializeOwned + Send {
     fn answer(self, snapshot: &Database) -> Self::Answer;
 }
 
+/// A [`Question`] that may read all of a table, and whose answer may be too large to make.
+pub trait LongQuestion: Serialize + DeserializeOwned + Send {
+    const NAME: &'static str;
+    type Answer: Serialize + DeserializeOwned + Send;
+
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer>;
+}
+
+impl<Q: Question> LongQuestion for Q {
+    const NAME: &'static str = <Q as Question>::NAME;
+    type Answer = <Q as Question>::Answer;
+
+    fn answer_within(self, snapshot: &Database, _: &Allowance) -> Result<<Q as Question>::Answer> {
+        Ok(self.answer(snapshot))
+    }
+}
+
 /// A question as it travels.
 #[derive(Serialize, Deserialize)]
 pub struct Asked {
@@ -23,7 +42,7 @@ pub struct Asked {
 }
 
 impl Asked {
-    pub fn new<Q: Question>(question: &Q) -> Asked {
+    pub fn new<Q: LongQuestion>(question: &Q) -> Asked {
         Asked { name: Name::new_static(Q::NAME), encoded: codec::encode(question) }
     }
 }

@@ -20,6 +20,6 @@ pub use declare::{Origin, View};
 pub use keys::Keys;
 pub use scanned::{Opening, Reader, Scanned, Scanner};
 pub use shape::{Batches, Column, Kind, PUBLIC, SYS, Shape};
-pub use source::{Source, always, collect_in_portions};
+pub use source::{Source, always};
 pub use wanted::{Piece, Size, Wanted, pieces};
 pub use whereabouts::Whereabouts;

@@ -11,7 +11,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::sync::Arc;
 use tablestack_engine::Database;
-use tablestack_tables::Portion;
+use tablestack_tables::View;
 use tablestack_wire::codec;
 
 pub trait Scanner: Sync {
@@ -32,10 +32,10 @@ pub struct Opening {
 
 /// One piece of a scan. It begins with the whole snapshot as its portion.
 pub trait Reader: Send + Sync {
-    /// Whether it reads so much that it must go [in portions](Portion).
+    /// Whether it reads so much that it must go [in portions](tablestack_tables::Portion).
     fn is_long(&self) -> bool;
 
-    fn turn_to(&mut self, snapshot: Arc<Database>, portion: Portion);
+    fn turn_to(&mut self, view: View<Database>);
 
     /// Up to `limit` rows of its portion.
     fn batches(&self, limit: usize) -> Batches<'_>;
@@ -63,7 +63,7 @@ impl<G: Serialize + DeserializeOwned + Send + Sync + 'static> Scanner for Scanne
 
     fn open(&'static self, Opening { snapshot, columns, keys, given }: Opening) -> Result<Box<dyn Reader>> {
         let given = codec::decode(&given).map_err(Error::execution)?;
-        let source = Source { snapshot, keys, given, portion: Portion::WHOLE };
+        let source = Source::new(View::whole(snapshot), keys, given);
         Ok(Box::new(Opened { view: self, source, columns }))
     }
 }
@@ -85,9 +85,8 @@ impl<G: Send + Sync> Reader for Opened<G> {
         (self.view.is_long)(&self.source)
     }
 
-    fn turn_to(&mut self, snapshot: Arc<Database>, portion: Portion) {
-        self.source.snapshot = snapshot;
-        self.source.portion = portion;
+    fn turn_to(&mut self, view: View<Database>) {
+        self.source.turn_to(view);
     }
 
     fn batches(&self, limit: usize) -> Batches<'_> {

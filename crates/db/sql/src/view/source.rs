@@ -3,7 +3,7 @@
 use super::keys::Keys;
 use std::sync::Arc;
 use tablestack_engine::Database;
-use tablestack_tables::{Portion, View};
+use tablestack_tables::{Glances, Portion, View};
 use tablestack_wire::PartitionId;
 
 /// What a scan reads.
@@ -12,9 +12,23 @@ pub struct Source<G = ()> {
     pub keys: Keys,
     pub given: G,
     pub portion: Portion,
+    glances: Glances<Database>,
 }
 
 impl<G> Source<G> {
+    pub fn new(View { tables, portion, bytes }: View<Database>, keys: Keys, given: G) -> Source<G> {
+        Source { snapshot: tables, keys, given, portion, glances: Glances::within(bytes) }
+    }
+
+    pub(super) fn turn_to(&mut self, View { tables, portion, bytes }: View<Database>) {
+        (self.snapshot, self.portion, self.glances) = (tables, portion, Glances::within(bytes));
+    }
+
+    /// Looks up what may lie outside the portion. The pages that this unpacks do not add up.
+    pub fn glance<R>(&self, look: impl FnOnce(&Database) -> R) -> R {
+        self.glances.at(&self.snapshot, look)
+    }
+
     pub fn here(&self) -> PartitionId {
         self.snapshot.here()
     }
@@ -23,12 +37,4 @@ impl<G> Source<G> {
 /// Says that a scan is long, for a view that no filter makes quick to read.
 pub fn always<G>(_: &Source<G>) -> bool {
     true
-}
-
-/// All that `read` finds in the portions of a snapshot.
-pub fn collect_in_portions<T, C: FromIterator<T>>(
-    snapshot: &Database,
-    read: impl Fn(&Database, Portion) -> Vec<T>,
-) -> C {
-    View::portions(snapshot).flat_map(|view| read(&view.tables, view.portion)).collect()
 }

@@ -14,8 +14,8 @@ use tablestack_protocol::content::{Address, Content, Extent, Striped};
 use tablestack_protocol::files::Node;
 use tablestack_protocol::volumes::Place;
 use tablestack_protocol::{Inode, JobId, Name, PartitionId, TaskRef, UploadId};
-use tablestack_sql::view::{Piece, Size, Source, Wanted, Whereabouts, collect_in_portions, pieces};
-use tablestack_sql::{Question, Result, view};
+use tablestack_sql::view::{Piece, Size, Source, Wanted, Whereabouts, pieces};
+use tablestack_sql::{Allowance, LongQuestion, Question, Result, view};
 
 view! {
     /// One row for each directory, the root included. Filters on `path` and `directory` work as they do
@@ -96,10 +96,10 @@ struct Given {
     lost_blobs: Arc<BTreeSet<(PartitionId, Address)>>,
 }
 
-fn writer_id<'a>(source: &'a Source<Given>, node: &Node) -> Option<&'a Name> {
+fn writer_id(source: &Source<Given>, node: &Node) -> Option<Name> {
     let known = &source.given.known;
     let (job, task) = node.writer().filter(|(job, _)| known.jobs.contains_key(job))?;
-    known.id_of(&source.snapshot, job, task)
+    known.id_of(source, job, task)
 }
 
 fn weigh_directory((path, ..): &(Path, Node, Arc<Stems>)) -> usize {
@@ -181,16 +181,16 @@ fn files(source: &Source<Given>) -> impl Iterator<Item = (&Source<Given>, Named<
 #[derive(Serialize, Deserialize)]
 pub struct ForeignWriters(Share);
 
-impl Question for ForeignWriters {
+impl LongQuestion for ForeignWriters {
     const NAME: &str = "ForeignWriters";
     type Answer = Vec<(JobId, TaskRef)>;
 
-    fn answer(self, snapshot: &Database) -> Self::Answer {
-        let foreign: BTreeSet<_> = collect_in_portions(snapshot, |snapshot, portion| {
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
+        let foreign: BTreeSet<_> = allowance.collect(snapshot, |snapshot, portion| {
             let writers = self.0.files(snapshot, portion).filter_map(|file| file.node.writer());
             writers.filter(|(_, task)| task.partition != snapshot.here()).collect()
-        });
-        Vec::from_iter(foreign)
+        })?;
+        Ok(Vec::from_iter(foreign))
     }
 }
 
@@ -297,16 +297,16 @@ fn blocks(source: &Source<Given>) -> impl Iterator<Item = Block<'_>> {
 #[derive(Serialize, Deserialize)]
 pub struct Uploads(Share);
 
-impl Question for Uploads {
+impl LongQuestion for Uploads {
     const NAME: &str = "Uploads";
     type Answer = Vec<(Inode, Path, Arc<Striped>)>;
 
-    fn answer(self, snapshot: &Database) -> Self::Answer {
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
         let upload = |file: Named| match &file.node.content {
             Some(Content::Large(striped)) => Some((file.node.inode, file.path(), striped.clone())),
             _ => None,
         };
-        collect_in_portions(snapshot, |snapshot, portion| {
+        allowance.collect(snapshot, |snapshot, portion| {
             self.0.files(snapshot, portion).filter_map(upload).collect()
         })
     }

@@ -17,9 +17,9 @@ use tablestack_engine::streams::RawMessage;
 use tablestack_files::{FileMessage, Key};
 use tablestack_protocol::files::Node;
 use tablestack_protocol::{Inode, Name, PartitionId};
+use tablestack_sql::view::Wanted;
 use tablestack_sql::view::transit::{self, Sieve};
-use tablestack_sql::view::{Wanted, collect_in_portions};
-use tablestack_sql::{Question, Result};
+use tablestack_sql::{Allowance, LongQuestion, Question, Result};
 use tablestack_tables::{Portion, Window};
 
 /// So many leaves of names take a few megabytes unpacked.
@@ -354,19 +354,19 @@ impl Question for Borrowed {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Subdirectories(Vec<Inode>);
 
-impl Question for Subdirectories {
+impl LongQuestion for Subdirectories {
     const NAME: &str = "Subdirectories";
     type Answer = (Vec<(Key, Node)>, Vec<(Inode, Vec<(Key, Node)>)>);
 
-    fn answer(self, snapshot: &Database) -> Self::Answer {
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
         // It is asked once for each level of a tree, and most levels are small.
         if are_long(snapshot, self.0.iter().copied()) {
             let read = |snapshot: &Database, portion| subdirectories(snapshot, portion, &self.0);
-            return (collect_in_portions(snapshot, read), Vec::new());
+            return Ok((allowance.collect(snapshot, read)?, Vec::new()));
         }
         let asked = subdirectories(snapshot, Portion::WHOLE, &self.0);
         let ahead = read_ahead(snapshot, &asked);
-        (asked, ahead)
+        Ok((asked, ahead))
     }
 }
 

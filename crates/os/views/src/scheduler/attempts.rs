@@ -56,7 +56,7 @@ fn is_long(source: &Source<Known>) -> bool {
     source.keys.text("task").is_none()
 }
 
-fn rows(Source { snapshot, keys, given, portion }: &Source<Known>) -> impl Iterator<Item = Row<'_>> {
+fn rows(Source { snapshot, keys, given, portion, .. }: &Source<Known>) -> impl Iterator<Item = Row<'_>> {
     let id = keys.text("task");
     given.parts(snapshot, *portion).flat_map(move |(_, job, part, portion)| {
         let of_task = |task| part.attempts.iter_from(&(task, 0)).take_while(move |((of, _), _)| *of == task);

@@ -12,8 +12,8 @@ use tablestack_protocol::jobs::Job;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, Name, PartitionId, TaskNumber, TaskRef, growing};
 use tablestack_scheduler::{Part, Task};
-use tablestack_sql::view::{Piece, Size, Source, Wanted, always, collect_in_portions, pieces};
-use tablestack_sql::{Question, Result, view};
+use tablestack_sql::view::{Piece, Size, Source, Wanted, always, pieces};
+use tablestack_sql::{Allowance, LongQuestion, Result, view};
 use tablestack_tables::Portion;
 
 view! {
@@ -22,7 +22,7 @@ view! {
         /// The job's name.
         job: Text = row.job,
         /// The task that waits. It is null until its line has been submitted.
-        task: Text = row.task?,
+        task: Text = row.task.id()?,
         /// The task that it waits for, likewise.
         needs: Text = row.needs?,
         /// The state of that one.
@@ -34,10 +34,25 @@ view! {
 
 struct Row<'a> {
     job: &'a Name,
-    task: Option<&'a Name>,
+    task: Later<'a>,
     needs: Option<&'a Name>,
     needs_state: TaskState,
     kind: &'static str,
+}
+
+/// The task that waits. Its row may be on any page, so its id is looked up only if that is wanted.
+enum Later<'a> {
+    Numbered(&'a Source<Given>, JobId, TaskRef),
+    Named(&'a Name),
+}
+
+impl Later<'_> {
+    fn id(&self) -> Option<Name> {
+        match *self {
+            Later::Numbered(source, job, task) => source.given.known.id_of(source, job, task),
+            Later::Named(id) => Some(id.clone()),
+        }
+    }
 }
 
 /// What a partition is given to show the edges that lead from its tasks.
@@ -108,7 +123,7 @@ async fn news(wanted: &Wanted, jobs: &[Job]) -> Result<BTreeMap<PartitionId, New
 }
 
 fn rows(source: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
-    let Source { snapshot, given: Given { known, news }, portion, keys } = source;
+    let Source { snapshot, given: Given { known, news }, portion, keys, .. } = source;
     let arriving = |job| news.tasks.iter().filter(move |(of, _)| *of == job).map(|(_, id)| id);
     let mut mentioned = BTreeMap::new();
     for (job, _, part, _) in known.parts(snapshot, *portion) {
@@ -117,7 +132,7 @@ fn rows(source: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
     let recorded = edges(snapshot, known, *portion).map(
         move |Edge { job, earlier: (number, earlier), later, job_name, part, kind }| Row {
             job: job_name,
-            task: known.id_of(snapshot, job, later),
+            task: Later::Numbered(source, job, later),
             needs: earlier
                 .is_defined()
                 .then_some(&earlier.id)
@@ -132,7 +147,7 @@ fn rows(source: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
         let is_saved = found.is_some() || news.tasks.contains(&(*job, earlier.clone()));
         let row = Row {
             job: known.jobs.get(job)?,
-            task: Some(later),
+            task: Later::Named(later),
             needs: is_saved.then_some(earlier),
             needs_state: part.state_of(found.unwrap_or(&Task::default())),
             kind: "after",
@@ -142,7 +157,7 @@ fn rows(source: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
     let only = keys.text("task");
     recorded
         .chain(unrecorded)
-        .filter(move |row| only.is_none_or(|only| row.task.is_some_and(|id| id == only)))
+        .filter(move |row| only.is_none_or(|only| row.task.id().is_some_and(|id| id == only)))
 }
 
 fn edges<'a>(snapshot: &'a Database, given: &'a Known, portion: Portion) -> impl Iterator<Item = Edge<'a>> {
@@ -168,16 +183,16 @@ fn edges<'a>(snapshot: &'a Database, given: &'a Known, portion: Portion) -> impl
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ForeignDependants(Known);
 
-impl Question for ForeignDependants {
+impl LongQuestion for ForeignDependants {
     const NAME: &str = "ForeignDependants";
     type Answer = Vec<(JobId, TaskRef)>;
 
-    fn answer(self, snapshot: &Database) -> Self::Answer {
-        let foreign: BTreeSet<_> = collect_in_portions(snapshot, |snapshot, portion| {
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
+        let foreign: BTreeSet<_> = allowance.collect(snapshot, |snapshot, portion| {
             let foreign =
                 edges(snapshot, &self.0, portion).filter(|edge| edge.later.partition != snapshot.here());
             foreign.map(|edge| (edge.job, edge.later)).collect()
-        });
-        Vec::from_iter(foreign)
+        })?;
+        Ok(Vec::from_iter(foreign))
     }
 }

@@ -11,8 +11,8 @@ use tablestack_engine::Database;
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::{JobId, Name, PartitionId, TaskNumber, TaskRef};
 use tablestack_scheduler::Part;
-use tablestack_sql::view::{Wanted, collect_in_portions};
-use tablestack_sql::{Error, Question, Result};
+use tablestack_sql::view::{Source, Wanted};
+use tablestack_sql::{Allowance, Error, LongQuestion, Question, Result};
 use tablestack_tables::{Portion, Shared};
 
 /// The names that a partition is given, since they are not in its own snapshot.
@@ -54,9 +54,12 @@ impl Known {
     }
 
     /// The id of a task on this partition or another, unless its line is yet to be submitted.
-    pub fn id_of<'a>(&'a self, snapshot: &'a Database, job: JobId, task: TaskRef) -> Option<&'a Name> {
-        let here = snapshot.scheduler().task(job, task.number).filter(|_| task.partition == snapshot.here());
-        here.map(|task| &task.id).or_else(|| self.ids.get(&(job, task))).filter(|id| !id.is_empty())
+    pub fn id_of<G>(&self, source: &Source<G>, job: JobId, task: TaskRef) -> Option<Name> {
+        let id = match task.partition == source.here() {
+            true => source.glance(|snapshot| Some(snapshot.scheduler().task(job, task.number)?.id.clone())),
+            false => self.ids.get(&(job, task)).cloned(),
+        };
+        id.filter(|id| !id.is_empty())
     }
 }
 
@@ -116,14 +119,14 @@ impl Question for FindTask {
 #[derive(Default, Serialize, Deserialize)]
 pub struct IdsOf(Vec<(JobId, TaskRef)>);
 
-impl Question for IdsOf {
+impl LongQuestion for IdsOf {
     const NAME: &str = "IdsOf";
     type Answer = Vec<((JobId, TaskRef), Name)>;
 
-    fn answer(mut self, snapshot: &Database) -> Self::Answer {
+    fn answer_within(mut self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
         // In this order, each portion has neighbouring rows.
         self.0.sort_unstable();
-        collect_in_portions(snapshot, |snapshot, portion| {
+        allowance.collect(snapshot, |snapshot, portion| {
             let id_of = |&(job, task): &(JobId, TaskRef)| {
                 Some(((job, task), snapshot.scheduler().task(job, task.number)?.id.clone()))
             };

@@ -51,7 +51,7 @@ fn is_long(source: &Source<Known>) -> bool {
     source.keys.text("id").is_none()
 }
 
-fn rows(Source { snapshot, keys, given, portion }: &Source<Known>) -> impl Iterator<Item = Row<'_>> {
+fn rows(Source { snapshot, keys, given, portion, .. }: &Source<Known>) -> impl Iterator<Item = Row<'_>> {
     let id = keys.text("id");
     given.parts(snapshot, *portion).flat_map(move |(_, job, part, portion)| {
         let found = id.and_then(|id| part.find(id)).and_then(|(task, _)| Some((task, part.logs.get(&task)?)));

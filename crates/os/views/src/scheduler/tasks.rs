@@ -223,7 +223,7 @@ fn wants_leased(keys: &Keys) -> bool {
     matches!(keys.text("state"), Some("running" | "reserved"))
 }
 
-fn rows(Source { snapshot, keys, given, portion }: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
+fn rows(Source { snapshot, keys, given, portion, .. }: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
     let state = keys.text("state");
     let Given { known, arriving, workforce } = given;
     let arriving = arriving[portion.of(arriving.len())].iter().filter_map(move |(job, task)| {

@@ -70,7 +70,12 @@ fn start_sql(access: Access, node: NodeId, map: &ClusterMap, gate: &Gate) -> io:
         gate: gate.clone(),
         node,
         map: map.clone(),
-        limits: Limits { timeout: Duration::from_secs(60), memory_bytes: 1 << 30, threads: 2 },
+        limits: Limits {
+            timeout: Duration::from_secs(60),
+            memory_bytes: 1 << 30,
+            store_memory_bytes: 1 << 30,
+            threads: 2,
+        },
         http_port: 0,
         thread_name: QUERY_THREADS,
     };

@@ -148,15 +148,10 @@ fn a_folded_part_is_read_whole_by_one_portion_and_unfolded_by_no_other() {
 
     let known = Known { jobs: Arc::new([(JOB, "job".into())].into()), ..Known::default() };
     let read = |view: View<Database>| {
-        let source = Source {
-            snapshot: view.tables,
-            keys: Keys::default(),
-            given: Given { known: known.clone(), ..Given::default() },
-            portion: view.portion,
-        };
+        let source = Source::new(view, Keys::default(), Given { known: known.clone(), ..Given::default() });
         weigh_unpacking(|| rows(&source).count())
     };
     let (idle, busy): (Vec<_>, Vec<_>) =
-        View::portions(&snapshot).map(read).partition(|&read| read == (0, 0));
+        View::portions(&snapshot, usize::MAX).map(read).partition(|&read| read == (0, 0));
     assert!(!idle.is_empty() && matches!(busy[..], [(40, _)]), "{idle:?} {busy:?}");
 }
