@@ -110,16 +110,29 @@ def test_an_emptied_store_is_rebuilt_though_its_lines_are_long(unstarted):
 
 
 def test_full_stores_start_again_in_the_memory_that_they_had(unstarted):
-    cluster = unstarted.start(workers=0, tuning=["--memory-limit=400M"])
+    """Stores that evict in good time are never full. These evict only once they are, and die just then."""
+    cluster = unstarted.start(workers=0, tuning=["--memory-limit=400M", "--evict-above=1T"])
     night = cluster.spawn("generate", "night", "--tasks=40000000", stdout=subprocess.PIPE)
-    submit = cluster.spawn("--timeout=3", "submit", "-", stdin=night.stdout, stderr=subprocess.PIPE)
-    assert b"memory" in submit.communicate()[1]
+    submit = cluster.spawn("submit", "-", stdin=night.stdout)
+    until(lambda: all("its memory limit" in it.log.read_text() for it in cluster.stores), "all are full", 240)
+    submit.kill()
     tasks, peak = cluster.value("select tasks from jobs"), max(store.peak_mib for store in cluster.stores)
     for store in cluster.stores:
         store.kill()
     cluster.start(workers=0)
     assert cluster.value("select tasks from jobs") >= tasks > 100_000
     assert max(store.peak_mib for store in cluster.stores) < 1.25 * peak
+
+    # No eviction ends this shortage.
+    cramped = cluster.stores[0]
+    cramped.stop()
+    cramped.arguments = [
+        it if it != "--memory-limit=400M" else "--memory-limit=20M" for it in cramped.arguments
+    ]
+    cramped.start()
+    night = cluster.spawn("generate", "night", "--tasks=40000000", "--seed=9", stdout=subprocess.PIPE)
+    submit = cluster.spawn("--timeout=3", "submit", "-", stdin=night.stdout, stderr=subprocess.PIPE)
+    assert b"memory" in submit.communicate()[1]
 
 
 GREEDY_QUERIES = [
@@ -217,3 +230,16 @@ def test_long_lists_are_split_and_survive_failovers(unstarted):
         cluster.await_health()
     assert run.wait(120) == 0
     cluster.run("verify", file, "--name=long", "--allow-reruns", "--sample-files=50")
+
+
+@pytest.mark.timeout(600)
+def test_a_function_that_writes_without_end_gives_the_disks_back_and_fails_the_second_time(unstarted):
+    cluster = unstarted.prepare(tuning=["--disk-reserve=200M"])
+    with contextlib.ExitStack() as disks:
+        for store in cluster.stores:
+            disks.enter_context(store.small_disk(mib=600))
+        job = cluster.start(workers=1).client().executor("endless")
+        endless = runaway(lambda task, n: task.write(f"/endless/{n}", os.urandom(4 << 20)))
+        assert "its files do not fit" in str(job.submit(endless).exception(400))
+        assert cluster.value("select attempts from tasks") == 2
+        cluster.run("--timeout=90", "fs", "put", "-", "/large", input="x" * (100 << 20))
