@@ -39,7 +39,7 @@ The steps of `bench/month --sql-memory=205M` were run after three nights of 2M t
 | the join of 2M tasks with 4M files, in a fifth of the default memory | 17 s |
 
 Stores with a limit of 300 MiB took 13M waiting tasks. They then exceeded the 428 MiB that their tests allow: 429 MiB for a takeover, and 809 MiB in a like cluster for a query over everything.
-The likely cause of the second is that portions grow to 64 MiB, and each partition's scan has two that nothing counts. The tests now stop at 700,000 tasks a job, and pass.
+[The second is mended](bugs/query-keeps-the-pages-that-its-rows-name.md), and [the first is not](bugs/one-end-changes-all-waiting-rows.md).
 
 **Still growing with history.** A start reads every small file back before `status` is content. A manifest has some 70 bytes for each branch, and is written whole. Each job keeps its variables in memory.
 
