@@ -45,11 +45,20 @@ impl Harm<'_> {
 
     /// The leader stays dead until its replicas have been rebuilt on a store that joins, and then returns.
     pub(super) async fn rebuild_dead_store(&mut self) -> Result<()> {
+        self.rebuild(false).await
+    }
+
+    async fn rebuild(&mut self, has_last_copies: bool) -> Result<()> {
         self.store(0).kill().await;
         let newcomer = self.cluster.newcomer().await?;
         newcomer.start()?;
         let name = self.await_name(&newcomer).await?;
-        self.change("node settle").await?;
+        match self.change("node settle").await {
+            // The partitions are at rest. A volume cannot be while the dead store has the last good copy of a block.
+            Err(error) if has_last_copies && error.to_string().contains("error: volumes not yet at rest") => {
+            }
+            settled => settled?,
+        }
         self.store(0).start()?;
         self.change(&format!("node remove {name}")).await?;
         newcomer.kill().await;
@@ -63,7 +72,7 @@ impl Harm<'_> {
         self.store(0).note(&format!(
             "it has the last good copy of {rotted} bytes; {shared} bad copies are shared blobs"
         ));
-        self.rebuild_dead_store().await
+        self.rebuild(true).await
     }
 
     /// If a store that has just `restarted` has not recovered yet, this harms two replicas of three. Their
