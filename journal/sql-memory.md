@@ -24,7 +24,7 @@ the test with many scans of wide rows passes on the old code too, at a size that
 - **Joins.** A join of tables on equalities reads them several times if one side outgrows a quarter of `--sql-memory`. Other joins, sorts and groups must fit.
 - **Sessions.** Each session is a process, so a query cannot crash a store. If the sessions together use more than `--sql-memory`, beyond 64 MiB each, the store kills the largest.
   A session that computes for two seconds after a cancellation or timeout ends itself. The client gets a `FATAL` error, and must connect again.
-- **Memory in a store.** Work in a store has a second allowance of `--sql-memory`, and 64 MiB more for queries that need at most 256 KiB. Not counted are each thread's current batch,
+- **Memory in a store.** Work in a store has a second allowance of `--sql-memory`, and 64 MiB more for queries that need at most 256 KiB. By default, that allowance is at most a quarter of `--memory-limit`. Not counted are each thread's current batch,
   what a view collects before its scan, and two portions of [evicted rows](../docs/disks.md#rows-beyond-memory) for each scan (4 to 64 MiB each).
 - **Snapshots.** A snapshot keeps every page that changes later. A store beyond three quarters of `--memory-limit` gives a snapshot up once the store has grown by a quarter of the room that it had,
   and by more than the snapshot's share of `--sql-memory`. In the last sixteenth of the limit, a transaction that is idle for half a second loses its snapshot and cursors.
