@@ -298,3 +298,17 @@ fn a_store_that_is_short_of_memory_is_given_no_replica_until_it_has_room() {
         (0..2).all(|partition| replicas(&cluster, partition).contains(&"store-4".into()))
     });
 }
+
+#[test]
+fn a_restore_that_does_not_fit_a_store_says_so_and_gives_the_room_back() {
+    if !can_mount() {
+        return;
+    }
+    let (old, new) = (Cluster::start(&[&SMALL[..], &["--stores=1"]].concat()), Cluster::start(&SMALL));
+    old.put_pieces("/file", &noise(1, 72 * MIB));
+    old.take_backup();
+    let mut cramped = Cramped::replace(&new, 3, 70);
+    new.restore_from(&old).fails(1, "store-3 cannot take its replicas");
+    cramped.lives_until("it has said why", |_| new.log("cramped").contains("its disk has no room for them"));
+    assert_eq!(cramped.bytes_under("restore"), 0);
+}

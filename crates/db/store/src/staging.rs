@@ -18,16 +18,25 @@ fn place_of(data: &Path, plan: u64) -> PathBuf {
 
 /// Makes an empty folder for a plan. Earlier plans can no longer be committed, so their folders go.
 pub fn begin(data: &Path, plan: u64) -> Result<Folder> {
-    for entry in fs::read_dir(data.join(RESTORE)).into_iter().flatten().flatten() {
-        if entry.file_name().to_string_lossy().parse().is_ok_and(|other: u64| other < plan) {
-            fs::remove_dir_all(entry.path()).at(&entry.path())?;
-        }
-    }
+    discard_through(data, plan.saturating_sub(1))?;
     Folder::lock(&place_of(data, plan))
 }
 
-pub fn sync(data: &Path) -> Result<()> {
-    private::sync_tree(&data.join(RESTORE)).and_then(|()| private::sync_folder(data)).at(data)
+/// Deletes the folders of this plan and of earlier ones, but none that a restore still writes to.
+pub fn discard_through(data: &Path, plan: u64) -> Result<()> {
+    for entry in fs::read_dir(data.join(RESTORE)).into_iter().flatten().flatten() {
+        if entry.file_name().to_string_lossy().parse().is_ok_and(|other: u64| other <= plan)
+            && let Ok(_unused) = Folder::lock(&entry.path())
+        {
+            fs::remove_dir_all(entry.path()).at(&entry.path())?;
+        }
+    }
+    Ok(())
+}
+
+/// This leaves other plans' folders alone, since their files may be coming and going.
+pub fn sync(data: &Path, plan: u64) -> Result<()> {
+    private::sync_tree(&place_of(data, plan)).and_then(|()| private::sync_folder(data)).at(data)
 }
 
 /// Returns whether the store must start again once it has kept `next`, which then commits a restore.
@@ -41,7 +50,7 @@ pub fn prepare_switch(data: &Path, kept: &ClusterMap, next: &ClusterMap) -> Resu
         return Ok(false);
     }
     Folder::REPLICA_PARTS.iter().try_for_each(|part| private::create_folder(&place.join(part))).at(&place)?;
-    sync(data).map(|()| true)
+    sync(data, plan).map(|()| true)
 }
 
 /// Puts the staged replicas in place of the others, if the map says so. None may be open.
@@ -56,7 +65,25 @@ pub fn switch(data: &Path, map: &ClusterMap) -> Result<()> {
             fs::rename(&staged, &used).at(&staged)?;
         }
     }
-    sync(data)?;
+    if place_of(data, plan).exists() {
+        sync(data, plan)?;
+    }
     tracing::info!("starting from a restored backup");
     fs::remove_dir_all(data.join(RESTORE)).and_then(|()| private::sync_folder(data)).at(data)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_later_plan_deletes_an_earlier_ones_folder_only_once_nobody_uses_it() {
+        let data = tempfile::tempdir().unwrap();
+        let first = begin(data.path(), 1).unwrap();
+        begin(data.path(), 2).unwrap();
+        assert!(place_of(data.path(), 1).exists());
+        drop(first);
+        begin(data.path(), 3).unwrap();
+        assert_eq!([1, 2, 3].map(|plan| place_of(data.path(), plan).exists()), [false, false, true]);
+    }
 }

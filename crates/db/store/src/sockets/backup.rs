@@ -3,6 +3,7 @@
 use super::catch_up::{Failure, Stream};
 use crate::disk::{Partition, ReplicaThreadDisk, StoreDisk};
 use crate::node::Node;
+use crate::pressure::spare_disk;
 use crate::snapshots::Snapshots;
 use crate::staging;
 use bytes::Bytes;
@@ -24,6 +25,8 @@ const NAP: Duration = Duration::from_millis(20);
 const VALUES_A_FRAME: usize = 4096;
 /// A restored log goes on after this entry, which no empty cluster has reached.
 const RESTORED_INDEX: u64 = 1_000_000_000;
+const NO_ROOM: &str =
+    "its disk has no room for them; give it a larger one, or restore into a cluster with more stores";
 
 pub fn serve(node: &Arc<Node>, connection: Connection) {
     node.spawn("backup".into(), move |node| {
@@ -32,8 +35,13 @@ pub fn serve(node: &Arc<Node>, connection: Connection) {
             Transfer::Snapshot { partition, epoch } => {
                 send_snapshot(&mut stream, Snapshots(node.clone()), partition, epoch)
             }
-            Transfer::Stage(plan) => stage(&mut stream, &plan)
-                .inspect_err(|failure| drop(stream.send(&Err::<(), _>(failure.to_string())))),
+            Transfer::Stage(plan) => stage(&mut stream, &plan).inspect_err(|failure| {
+                // This store has not confirmed all its replicas, so the plan is never committed.
+                if matches!(failure, Failure::Stream(why) if why == NO_ROOM) {
+                    let _ = staging::discard_through(&node.settings.data, plan.id);
+                }
+                let _ = stream.send(&Err::<(), _>(failure.to_string()));
+            }),
         });
         outcome.unwrap_or_else(|failure| tracing::warn!("a backup or a restore has broken off: {failure}"));
         Ok(())
@@ -122,7 +130,7 @@ fn stage(stream: &mut Stream, plan: &Plan) -> Result<(), Failure> {
         let mark = Mark { partition, index: RESTORED_INDEX, term: plan.term, blob_log };
         stage_replica(stream, plan, &mark, &disk.partitions[&partition])?;
         store.begin_log(partition, LogState::after(mark.index, mark.term))?;
-        staging::sync(&settings.data)?;
+        staging::sync(&settings.data, plan.id)?;
         stream.send(&done)?;
     }
     Ok(())
@@ -150,12 +158,20 @@ fn stage_replica(stream: &mut Stream, plan: &Plan, mark: &Mark, files: &Partitio
     files.checkpoints.lock().write(mark, &database)?;
     drop(database);
     loop {
-        match stream.receive()? {
+        match receive_staged(stream)? {
             Staged::Blob(address, bytes) => files.blob_log.write_gently(address, &bytes)?,
             Staged::Page(_) => return Err(Failure::Stream("the backup has too many pages".into())),
             Staged::End => return Ok(files.blob_log.sync()?),
         }
     }
+}
+
+/// A store that fills its disk would stop, and could not start again.
+fn receive_staged(stream: &mut Stream) -> Result<Staged, Failure> {
+    if spare_disk(stream.node).is_some_and(|spare| spare < stream.node.settings.disk_reserve / 2) {
+        return Err(Failure::Stream(NO_ROOM.into()));
+    }
+    stream.receive()
 }
 
 struct Pages<'a, 'node> {
@@ -165,7 +181,7 @@ struct Pages<'a, 'node> {
 
 impl Source for Pages<'_, '_> {
     fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
-        match self.stream.receive().map_err(|failure| LoadError::Damaged(failure.to_string()))? {
+        match receive_staged(self.stream).map_err(|failure| LoadError::Damaged(failure.to_string()))? {
             Staged::Page(page) => self.page = page,
             _ => return Err(LoadError::Damaged("it ends early".into())),
         }
