@@ -1,6 +1,6 @@
 # One bad sector stopped a cluster with one replica for good
 
-**How it showed.** By reading, and then by writing over 4 KiB of a running store's packs. Queries failed. The first call that needed the page stopped the store, and every later start refused.
+**How it showed.** By reading, and then by writing over 4 KiB of a running store's packs. `verify` stopped the store, and every later start refused.
 
 **Cause.** A running store used to mend its checkpoint from memory. [An evicted page](../rows-beyond-memory.md) could only come from another replica.
 

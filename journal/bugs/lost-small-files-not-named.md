@@ -1,6 +1,6 @@
 # Small files that an unsafe recovery had emptied were not named
 
-**How it showed.** By reading, and then on two stores. A small file was deleted, the store with its name went back in time, and the cluster was recovered. The file was listed, and could not be read.
+**How it showed.** By reading, and then on two stores. A small file was deleted, the store with its name went back in time, and the cluster was recovered. The file was listed, though no row kept its bytes.
 The command counted one broken reference, but `status` named nothing, and `blocks.lost` was null.
 
 **Cause.** Stores find lost bytes by reading what their rows of blobs name. Here the row was gone too. The repair noted such references only for large files.

@@ -91,6 +91,24 @@ fn a_later_backup_writes_only_what_is_new_or_damaged_and_drops_what_is_deleted()
     new.run(&["fs", "stat", "/more"]).fails(1, "");
 }
 
+#[test]
+fn backups_that_break_off_do_not_pile_up_in_their_folder() {
+    let cluster = with_files(&TINY);
+    cluster.take_backup();
+    cluster.put("/more", &noise(3, 8 * MIB));
+    let folder = cluster.path("backup");
+    let sizes = [(); 3].map(|()| {
+        // Writes beyond this limit on a file's size fail, as on a full disk.
+        let script = r#"trap '' XFSZ; ulimit -f 4096; exec "$0" backup "$1" --cluster "$2" --timeout 120"#;
+        let arguments =
+            ["-c", script, env!("CARGO_BIN_EXE_tablestack"), &folder, &cluster.path("access.toml")];
+        Outcome::of(Command::new("sh").args(arguments), &[]).fails(1, "cannot use");
+        size_of(&folder)
+    });
+    assert!(sizes[2] < sizes[0] + MIB, "{sizes:?}");
+    cluster.run(&["restore", &folder, "--check"]).ok();
+}
+
 fn flip(file: &Path) {
     let mut bytes = fs::read(file).unwrap();
     let middle = bytes.len() / 2;

@@ -173,6 +173,15 @@ impl Folder {
         Ok(Earlier { index, dense: dense.into_keys().collect() })
     }
 
+    /// Deletes the packs after the partition's last index, and after `finished`. A backup that broke off has left them.
+    pub fn drop_unindexed(&self, partition: PartitionId, finished: u32) -> Result<()> {
+        let files = packs::numbered(&self.of(partition))?;
+        let mut left = files.iter().rev().take_while(|(number, path)| {
+            *number > finished && path.extension().is_none_or(|kind| kind != INDEX)
+        });
+        left.try_for_each(|(_, path)| fs::remove_file(path).at(path))
+    }
+
     /// Deletes a partition's packs and indexes, but for those with these numbers.
     pub fn keep_only(&self, partition: PartitionId, kept: &BTreeSet<u32>) -> Result<()> {
         let files = packs::numbered(&self.of(partition))?;

@@ -72,7 +72,9 @@ fn prepare(cluster: &Cluster, folder: &Folder, path: &Path, rereads: bool) -> Re
         let own = folder.of(partition);
         private::create_folder(&own).at(&own)?;
         // No new file may take the number of one that the manifest names, even if that one has gone missing.
-        let packs = PackWriter::new(&own, earlier.get(&partition).map_or(0, |part| part.index))?;
+        let finished = earlier.get(&partition).map_or(0, |part| part.index);
+        let packs = PackWriter::new(&own, finished)?;
+        folder.drop_unindexed(partition, finished)?;
         let Earlier { mut index, dense } = folder.reusable(partition, cluster_of(&map))?;
         index.pages.retain(|page| dense.contains(&page.location.pack));
         Ok(Copier::new(partition, &own, packs, &index.pages, rereads))
