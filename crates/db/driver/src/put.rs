@@ -135,7 +135,9 @@ impl Driver {
             let patience = (LOST + transfer_time(len)).max(silent_for).min(self.timeout() - silent_for);
             let cause = match self.ask_while_moving(&route, &link, ask, len, patience).await {
                 Ok(Ok(_)) => return Ok(()),
-                Ok(Err(Refusal::WrongHolder)) => format!("another holder is now at {}", site.address),
+                Ok(Err(Refusal::WrongHolder)) => {
+                    format!("the holder at {} has been replaced, or has yet to be admitted", site.address)
+                }
                 Ok(Err(refusal)) => return Err(failure(refusal.into(), false)),
                 // An old connection that breaks says little about its holder.
                 Err(Unanswered::Broken(_)) if was_connected && !std::mem::replace(&mut has_broken, true) => {
