@@ -12,6 +12,7 @@ mod evicting;
 mod extremes;
 mod files;
 mod format11;
+mod format12;
 mod full_disks;
 mod gaps;
 mod harness;

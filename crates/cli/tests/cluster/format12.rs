@@ -1,0 +1,71 @@
+//! [Real clusters](crate::recordings) of format 12 are opened whole, and so is a backup of one.
+
+use crate::harness::{Cluster, STORES};
+use crate::recordings::*;
+
+fn check_what_a_mount_has_made(cluster: &Cluster) {
+    let names =
+        column(cluster, "select path, kind, target from files where directory = '/unix' order by path");
+    assert_eq!(names, ["/unix/link,link,../plain/sizes/1", "/unix/pipe,pipe,", "/unix/script,file,"]);
+    assert_eq!(cluster.get("/unix/script"), b"#!/bin/sh\n");
+    cluster.with_client(async |client| {
+        let folder = client.files().stat(&"/unix".parse().unwrap()).await?.attributes();
+        let script = client.files().stat(&"/unix/script".parse().unwrap()).await?.attributes();
+        assert_eq!((folder.mode, script.mode), (Some(0o1750), Some(0o751)));
+        assert_eq!((script.user, script.group), (Some(1234), Some(5678)));
+        Ok(())
+    });
+}
+
+fn check_needs_and_reuse(cluster: &Cluster) {
+    let attempts = "select distinct task, memory_mb from attempts where job = 'equipped' order by task";
+    assert_eq!(column(cluster, attempts), ["make,500", "use,500"]);
+    let _worker = cluster.start_worker(&[]);
+    let again = cluster.run(&["run", &cluster.path("finished.jsonl"), "--name=again", "--reuse", "--json"]);
+    assert_eq!(again.ok().json()["reused"], 3);
+    cluster.run(&["job", "rm", "again"]).ok();
+}
+
+fn goes_on(cluster: &Cluster, expected: &Expected) {
+    cluster.heal();
+    check_what_was_saved(cluster, expected);
+    check_what_a_mount_has_made(cluster);
+    let needs = column(cluster, "select needs from tasks where job = 'equipped' and id = 'use'").concat();
+    assert!(["500", "licence", "later"].iter().all(|need| needs.contains(need)), "{needs}");
+    let steer = |verb, who| cluster.run(&["job", verb, "equipped", "--cluster", &cluster.path(who)]);
+    steer("cancel", "stranger.toml").fails(1, "the job belongs to submitter");
+    cluster.kill_all();
+    cluster.heal();
+    end_jobs(cluster, expected);
+    check_needs_and_reuse(cluster);
+    assert_eq!(read_files(cluster, "/plain/"), expected.files);
+    let expired = "select count(*) from events where kind = 'lock_expired'";
+    cluster.session().await_rows(&format!("select ({expired}), count(*) from locks"), "2|0");
+    assert!(disk_for_content(cluster, "holder-1") > 1 << 20);
+    delete_everything(cluster, expected);
+    assert_sound(cluster);
+}
+
+#[test]
+fn a_cluster_that_was_stopped_goes_on() {
+    goes_on(&Cluster::recorded("format12/stopped"), &expected("format12/stopped"));
+}
+
+#[test]
+fn a_cluster_that_was_killed_goes_on() {
+    goes_on(&Cluster::recorded("format12/killed"), &expected("format12/killed"));
+}
+
+/// The recording has the cluster's credentials, and no node's folder.
+#[test]
+fn a_backup_goes_on() {
+    let cluster = Cluster::recorded("format12/backup");
+    for (node, store) in ["1", "2", "3"].into_iter().zip(STORES) {
+        let (config, data) = (cluster.path("store.toml"), cluster.path(store));
+        let store = ["store", "--config", &config, "--node", node, "--data", &data];
+        cluster.run(&[&store[..], &["--replica-threads=2", "--bootstrap"]].concat()).ok();
+    }
+    cluster.heal();
+    cluster.restore_from(&cluster).ok();
+    goes_on(&cluster, &expected("format12/backup"));
+}
