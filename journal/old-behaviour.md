@@ -77,3 +77,5 @@ Format 11's logs are files of `raft-engine`. That crate and `raft` are pinned ex
 | `format8` | such a cluster of format 8, which must be refused |
 | `upgraded` | that one, after ten minutes under format 11 |
 | `recovered` | a cluster after an unsafe recovery, which has left some files two names |
+
+**Format 12** was released with 0.2.0, and is [recorded](../crates/cli/tests/recording/record.py) in the same way, with a backup besides. Its logs are replayed by the live procedures, so those may change only under a later format.

@@ -2,7 +2,7 @@
 
 **How it showed.** By reading. A restore closes all partitions at once. If one has got a row meanwhile, the command gives up its other calls, and reopens all.
 A `Close` that was still on its way then left a partition refusing every client. A late `Reopen` could likewise open a partition under the next restore, which then dropped what clients had saved there.
-Both were reproduced by making the calls in that order, and neither was seen on a running cluster.
+Neither was seen on a running cluster. The test makes the calls in those orders.
 
 **Cause.** The two calls set a flag, and whichever came last won.
 
