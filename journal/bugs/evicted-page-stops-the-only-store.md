@@ -19,3 +19,4 @@ The page's hash is checked as always, so bad parity can do no harm.
 **What is left.** Wider damage still stops the store, and so does damage to its log or its manifest while it is down. The scrub does not read the parity.
 
 **Test.** `an_only_replica_mends_bad_sectors_by_itself_while_it_runs_and_at_a_start`, and `an_only_store_outlives_a_bad_sector_in_each_pack` among the cluster tests.
+`the_only_copy_is_not_set_aside` now deletes the parity too, since its store would otherwise mend itself and start.

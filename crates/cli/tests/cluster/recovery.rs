@@ -212,6 +212,9 @@ fn the_only_copy_is_not_set_aside() {
     eventually("there is a checkpoint", || files_under(&data).iter().any(|file| file.ends_with("manifest")));
     cluster.kill_all();
     damage(&data, "pack");
+    // Packs this small would be mended whole from their parity.
+    let is_parity = |file: &PathBuf| file.extension() == Some("parity".as_ref());
+    files_under(&data).into_iter().filter(is_parity).try_for_each(fs::remove_file).unwrap();
     // Whether `up` sees it stop depends on how soon after listening it does.
     cluster.up_with(&[]);
     eventually("the store has refused", || cluster.log("store-1").contains("has no other replica"));
