@@ -8,24 +8,35 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
   was, or what it replaced, and **reasoning** that no figure decided it. Where a commit is named for a loser, `git show` has its code.
 - *A load of 100* is the load average that other work put on the same 32 cores. Times from such a machine are rough. *Store µs* are CPU time for a task, on all three replicas together.
 
-For a first look, read [the engine](engine.md), [borrowing names](borrowing-names.md), [patches](patches.md) and [rejoining](rejoining.md).
+## Ten to read first
+
+1. [The engine](engine.md): why we wrote our own tables, after timing four databases.
+2. [Patches](patches.md): tuning failed, so followers stopped running the calls.
+3. [Rejoining](rejoining.md): what Raft needs if a disk can go back in time.
+4. [Borrowing names](borrowing-names.md): transactions across partitions, without two-phase commit.
+5. [Walks](walks.md): where borrowing was twenty times too slow, and the three rivals that we tried.
+6. [Holders](holders.md): how large files left the log, and what three copies cost against erasure coding.
+7. [One log for a store](one-log.md): four layouts on disk, and what replaced `raft-engine`.
+8. [Repair first, then serve](repair.md): one rule in place of a protocol for each bug.
+9. [Old behaviour](old-behaviour.md): how old logs are replayed without old branches in live code.
+10. [What stops the night on separate machines](separate-machines.md): one bottleneck after another, with our wrong guesses.
 
 ## The database
 
 | decision | outcome | rests on |
 | --- | --- | --- |
-| [The engine](engine.md) | Our own tables on `raft` and `raft-engine`: 4 µs a task in a trial, against 42 to 528 in four databases. [`spikes/`](spikes) has the programs | rivals |
+| [The engine](engine.md) | Our own tables on `raft` and `raft-engine`: 4 µs a task in a trial, against 42 to 528 in four databases. [`spikes/`](spikes) has the programs. *A log of our own later replaced `raft-engine`* | rivals |
 | [Tables](tables.md) | Sorted copy-on-write pages, so a clone is a frozen image | reasoning |
 | [Versioned formats](versioned-formats.md) | Pages, entries and batches carry the version, so a row spends no byte on it. An old entry runs wholly in its own format | reasoning; tried with two builds |
 | [Old behaviour](old-behaviour.md) | A frozen copy of format 11 replays old logs and hands its rows over, so live code has no branch for an old way | reasoning; tried on real folders |
 | [Rolling upgrades](rolling-upgrades.md) | A new release speaks the old format until the map raises it | reasoning; tried with two builds |
 | [Backups](backups.md) | A pin puts off frees in the rows. A restore stages replicas, and commits by imposing a map | reasoning; measured |
 | [The large files of format 11 become volumes](inherited-volumes.md) | Renaming segments, and why old entries travel without their bytes | reasoning; tried on real folders |
-| [Batching](batching.md) | Two entries in flight, and no timer | reasoning |
+| [Batching](batching.md) | Two entries in flight, and no timer. *Overturned by the steady pace* | reasoning |
 | [A steady pace](steady-pace.md) | Workers with long tasks let their calls gather, and all leaders log at the same instants | reasoning |
 | [Own links](own-links.md) | A replica thread runs its links to other stores itself, which saves seven wake-ups an entry | reasoning |
 | [The beat](beat.md) | Not adopted: gathering from a third of the load saves a sixth of a paced night's store CPU. Lingering workers, naps and threads for peers gained little | rivals |
-| [Gathering](gathering.md) | Under load, calls wait up to 12 ms for their entry, which saves up to a third of a store's CPU. One sync for a commit writes half as much again, and lost | rivals |
+| [Gathering](gathering.md) | Under load, calls wait up to 12 ms for their entry, which saves up to a third of a store's CPU. One sync for a commit writes half as much again, and lost. *Replaced by the steady pace* | rivals |
 | [TLS records](tls-records.md) | A record layer of our own saved too little; only a cheaper exchange and cipher stay | measured |
 | [Admission](admission.md) | The store weighs each call before it is logged, and admits a share of its memory at a time | reasoning |
 | [Many jobs](many-jobs.md) | A job costs one small row where it has no tasks, and a task one row whatever its number | reasoning |
@@ -52,7 +63,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Borrowing names](borrowing-names.md) | A transaction borrows rows like cache lines, instead of two-phase commit | reasoning |
 | [Lending ahead](lending-ahead.md) | A new file's name travels with the news of it: from 98 and 86 ms at p99 to 66 and 31 | rivals |
 | [Directories ahead](directories-ahead.md) | So do the directories above it: one hop instead of up to five, which halves the p99 on separate machines | rivals |
-| [Copies and seals](copies-and-seals.md) | Inputs are copied under one promise for their directory. With placement, half the work in the worst shapes | rivals |
+| [Copies and seals](copies-and-seals.md) | Inputs are copied under one promise for their directory. With placement, half the work in the worst shapes. *Replaced by walks* | rivals |
 | [Walks](walks.md) | A task sends its path to the homes, which note a bit for its partition. It returns nothing | spiked rivals; counted in the kernel |
 | [Intents](intents.md) | A commit prepares its foreign names at their homes, and borrows only what is contested | rivals |
 | [Turns on a file](file-turns.md) | Tasks that lose a race to replace one file queue for it, so each needs two or three attempts | reasoning |
@@ -102,8 +113,8 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [One log for a store](one-log.md) | One writer, one log and one file of blobs: a third of the writers' CPU, and fewer bytes | rivals |
 | [Sixteen stores again](sixteen-stores-again.md) | The beat and the single log save an eighth of the CPU there, and gain no clear rate | measured |
 | [Spare log files](spare-log-files.md) | A busy log writes over its old files: 5 to 23% faster, on a noisy host | rivals |
-| [Uploads](upload-throttle.md) | A worker sends only what the stores take: from 187 to 263 MB/s | measured |
-| [Bytes across many stores](bytes-across-stores.md) | One connection to a follower was the limit. From 185 to 290 MB/s a store | rivals |
+| [Uploads](upload-throttle.md) | A worker sends only what the stores take: from 187 to 263 MB/s. *Replaced by holders* | measured |
+| [Bytes across many stores](bytes-across-stores.md) | One connection to a follower was the limit. From 185 to 290 MB/s a store. *Replaced by holders* | rivals |
 | [Blocks beside tasks](blocks-beside-tasks.md) | Blocks take turns at the disk. Twelve variants, and none gave both bandwidth and short waits | rivals |
 | [Damage](damage.md) | The tables say which bytes are wanted, and another replica mends them | reasoning |
 | [The refill](refill.md) | Every start verifies the whole blob log, and `status` waits for that | four failed guesses |
@@ -126,7 +137,7 @@ For a first look, read [the engine](engine.md), [borrowing names](borrowing-name
 | [Overdue requests](overdue-requests.md) | A client asks who leads, and does not send again | reasoning |
 | [A worker's connections](worker-connections.md) | A bounded number, and cheap handshakes | measured |
 | [Replicas that differ](divergence.md) | They compare a few pages a second. The odd one serves nothing until it has a leader's tables | reasoning |
-| [Forcing a partition back](forcing.md) | All that was in flight across partitions is ended, and running jobs are cancelled | reasoning |
+| [Forcing a partition back](forcing.md) | All that was in flight across partitions is ended, and running jobs are cancelled. *Overturned by the repair* | reasoning |
 | [Repair first, then serve](repair.md) | After an unsafe recovery the cluster stays closed until names and references are whole and checked | reasoning, the simulator |
 | [A restore under running workers](restores.md) | An exchange repeats how often its grant was renewed, so a partition that has gone back refuses it | reasoning |
 
@@ -210,3 +221,13 @@ These tell what a trial found, and link to the decisions that followed.
 | [A thousand nodes](thousand-nodes.md) | What 100 stores and 900 workers cost on one machine |
 | [The first runs on separate machines](first-runs.md) | Real power cuts lost files, and after the fix did not |
 | [What stops the night on separate machines](separate-machines.md) | One bottleneck after another, down to the stores' processors, and then a commit's time |
+
+## Runs
+
+| runs | of |
+| --- | --- |
+| [On one machine](runs/one-machine.md), [other shapes, faults and peers](runs/shapes.md), and [on separate machines](runs/separate-machines.md) | The versions up to format 11 |
+| [What format 12's features cost](runs/format-12.md) | Each feature as it came |
+| [The bytes run on separate machines](runs/holders-on-machines.md) | The first holders, on 16 and 64 machines |
+| [The figures before 0.2](runs/before-release.md) | Many commits, with the last comparisons against Dask, DBOS, NATS and object stores |
+| Release 0.2 [on one machine](runs/release-on-one-machine.md), and [on separate machines](runs/release-on-machines.md) | Every run behind today's benchmarks |

@@ -1,6 +1,6 @@
 # Batching: two entries in flight, and no timer
 
-> Under load there is now [a timer](gathering.md).
+> Under load there was later [a timer](gathering.md), and there is now [a steady pace](steady-pace.md).
 > Since then, [one entry in flight](store-cost.md) and [four](separate-machines.md) were each run once, and neither was clearly better. Bulk partitions [have four](blocks-beside-tasks.md#what-came-before).
 > A leader whose disk is slow now [hands over](slow-stores.md).
 

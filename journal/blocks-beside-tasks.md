@@ -1,5 +1,7 @@
 # Blocks take turns at the disk, so that small tasks wait less
 
+> Since then, large files go [straight to holders](holders.md), and not to the blob logs that were measured here.
+
 **Problem.** Beside the bytes run, small tasks went from a p99 of 13 ms to 1.3 s. We suspected the slots that large tasks hold, the workers' buffers,
 the page cache and ext4's journal. But with the stores' folders in memory the p99 stayed at 7 ms, at more than twice the rate, and this ext4 has no journal.
 The times of the syncs, and the block layer's trace, showed the cause. The disk serves requests in order, a log's sync is three of them in a row (data, inode, flush),

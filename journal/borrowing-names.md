@@ -1,6 +1,6 @@
 # Names across partitions: borrow the row, instead of two-phase commit
 
-> Since then, a task's inputs are mostly [copied, not borrowed](copies-and-seals.md), new files are [lent ahead](lending-ahead.md), and a very large transaction
+> Since then, a task's inputs are mostly [found by walks, and not borrowed](walks.md), new files are [lent ahead](lending-ahead.md), and a very large transaction
 > [borrows in stretches](large-transactions.md). A task's commit mostly has [intents](intents.md) for the names that it changes.
 > Directories, contested names and clients' calls still go as told here.
 

@@ -1,5 +1,7 @@
 # Files' bytes are written once, when the disk is busy
 
+> Since then, large files go [straight to holders](holders.md), and a busy store keeps the small files of all its partitions [in one file](one-log.md).
+
 **Problem.** The night's 30 TB of files do not fit in memory, so rows hold only addresses, and the bytes lie on
 [the tape](../docs/architecture.md#bytes). They must be durable before they are acknowledged.
 Putting them in the log writes them twice. Syncing the tape first writes them once, but makes every

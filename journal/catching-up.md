@@ -1,5 +1,7 @@
 # A replica asks for the bytes that it lacks, and gets them faster than they are written
 
+> Since then, large files are [on holders](holders.md), and a replica is [offered pages by their hashes](rows-beyond-memory.md).
+
 **Problem.** A replica that the log had left behind was sent a checkpoint with all the partition's live bytes. With 300 MiB at a `--catch-up-rate` of 3M, beside a writer of 30 MiB a second,
 that took 100 s. By then the leader had dropped the log after that checkpoint, and it began again, for ever. `status` exited with 0 from the second round on, because the replica voted.
 

@@ -1,5 +1,7 @@
 # What the limits and checks cost the night
 
+> These figures are of format 11. [The release](runs/release-on-one-machine.md) was measured against it.
+
 **Question.** The answers to [the aimed attacks](bugs.md) put work on the hot path: a store weighs each call, replicas compare samples, and effects are counted as they are staged.
 The night was allowed to lose a tenth of its rate.
 

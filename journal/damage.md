@@ -1,5 +1,7 @@
 # Mending damage
 
+> Since then, [a log of our own](one-log.md) has replaced `raft-engine`, and [holders](holder-process.md) mend large files. [The refill](refill.md) overturned two of these rules.
+
 **Problem.** Checksums kept damage from being served, but nothing mended a tape, so three bad sectors
 over the years could lose a file. Worse, a leader that read an old entry for a follower could not tell
 released bytes from damaged ones, and sent both.

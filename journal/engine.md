@@ -1,5 +1,7 @@
 # The engine: our own tables on `raft` and `raft-engine`
 
+> Since then, [a log of our own](one-log.md) has replaced `raft-engine`. The tables and `raft` stay.
+
 **Problem.** The night needs 150,000 durable, replicated tasks a second, with mail and files, at 50 µs
 of store CPU each. The first choice was to put our procedures inside an existing database. Throwaway
 programs, kept in [`spikes/`](spikes), tried each one that installs from a public registry.

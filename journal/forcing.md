@@ -1,5 +1,7 @@
 # Forcing a partition back
 
+> Overturned by [the repair](repair.md): the cluster now stays closed until its names and references are whole.
+
 **Problem.** A partition that goes on without its majority has lost its last entries, and the others have acted on
 them. Its streams would reuse numbers, so that new parcels were dropped as repeats. It would wait for ever for parcels
 that their senders have trimmed. It would hand out inodes again, hold names that it had returned, and recall names

@@ -1,5 +1,7 @@
 # A commit prepares its foreign names at their homes
 
+> Since then, a task reads its inputs by [walks](walks.md). Intents still serve its outputs.
+
 **Problem.** Jobs in which most commits need names from other partitions ran at a fraction of the night's rate. [Borrowing](borrowing-names.md) had been chosen by reasoning alone.
 We wrote five more such jobs for `bench/jobs`. In each, ten layers of tasks read two files of random tasks of the layer before, and then:
 

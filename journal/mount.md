@@ -1,5 +1,7 @@
 # A folder over files that never change
 
+> Since then, the mount has [links and modes, and an append does not send the whole file](shared-folder.md).
+
 **Problem.** Tools seek, append and truncate. The cluster's files are written whole, and every cache, checksum and
 task commit relies on their bytes never changing. All choices here rest on reasoning.
 

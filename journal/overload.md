@@ -1,5 +1,7 @@
 # A backlog waits where it can be passed
 
+> Since then, a store counts as starved only [in comparison with the others](load-moves-no-leader.md).
+
 This changes [when leadership leaves a slow store](slow-stores.md). All figures are from a machine that was shared with builds, at load averages of 100 to 380, and are of single runs.
 They show where the time goes, and little more.
 

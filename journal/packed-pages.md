@@ -1,5 +1,7 @@
 # Unpacked rows are only a cache
 
+> Since then, packed pages are a cache too: a store [evicts](rows-beyond-memory.md) those that a checkpoint has.
+
 **Problem.** A follower keeps the pages of a [patch](patches.md) packed, and a store's limit goes by the memory that it has. So a full store held more than
 it could unpack. A start unpacked everything: stores that had run in 620 to 650 MiB, with a limit of 700, needed 980 to 1,000, and were killed at every start.
 And one page held 64 tasks of any size, so 64 lines of 6 MB made a page that fitted in no frame.

@@ -1,5 +1,7 @@
 # A busy log writes over its old files
 
+> Since then, a store has [one log](one-log.md), without `raft-engine`. It still writes over its old files.
+
 **Problem.** Nights fell from 240,000 tasks a second to 90,000, for 20 s and more at a time. We had suspected checkpoints. But the cores were idle
 then, and the disk stood at 400 to 450 MB/s. `dd` into new files fell likewise, from 2,100 to 470 MB/s after 15 GB, while writing over the same 4 GB kept 2,400.
 That virtual disk is slow to find new space, and the logs, which are two fifths of our bytes, nearly always took new space.

@@ -1,5 +1,7 @@
 # Drivers connect by the URL that we print
 
+> Since then, [one rule](sql-catalog.md) answers most of the drivers' queries on the catalog.
+
 **Problem.** SQLAlchemy, and so pandas, could not parse a URL with several hosts, and then failed on `pg_type` and `current_schema()`. asyncpg passed `channel_binding` to the store as a setting, which was refused.
 
 **The URL.** `host=a,b&port=1,2` is read by libpq, SQLAlchemy and asyncpg alike. No form also suits node-postgres, which takes one host and reads `sslmode=require` as "check the host's name". Our certificates name roles, so node-postgres has a URL of its own.

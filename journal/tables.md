@@ -1,5 +1,7 @@
 # Tables: rows in sorted copy-on-write pages, and no index to rebuild
 
+> Since then, pages can be [packed](packed-pages.md), and [evicted to the disk](rows-beyond-memory.md).
+
 **Problem.** A query each second and every checkpoint need an image of a partition, without pausing it.
 A replica restored from a checkpoint must then behave exactly like one that never stopped. And a task
 with its two files has 600 bytes.

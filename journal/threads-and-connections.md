@@ -1,6 +1,6 @@
 # A store's threads: sockets apart from tables
 
-> The figures are from before [patches](patches.md), when every replica ran every call. [These](store-cost.md) are later, and sockets now have [half as many threads](gathering.md).
+> The figures are from before [patches](patches.md), when every replica ran every call. [These](store-cost.md) are later, and sockets now have [half as many threads](gathering.md). Links to other stores have [moved to the replica threads](own-links.md), and a store has [one writer](one-log.md).
 
 **Problem.** A partition's tables belong to one thread, and that thread must never wait: a stall of
 a second is an election, and one of five seconds expires leases. Yet a store has thousands of TLS

@@ -1,6 +1,6 @@
 # Containers carry the format's version, and fields say since when they exist
 
-*Later:* the guards and the pinned leaves have given way to [a frozen copy of the old code](old-behaviour.md).
+> Since then, the guards and the pinned leaves have given way to [a frozen copy of the old code](old-behaviour.md).
 
 **Problem.** One new column ended every existing cluster. Postcard writes no names or tags, so a store could only refuse data of another build.
 

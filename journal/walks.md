@@ -44,8 +44,9 @@ The spikes ignore expiry, outages and races. **Only reader bits were made right*
 **The pair is not clean:** only the build without walks had [the beat](beat.md). In three pairs on a night of 150,000 tasks, the build with walks cost more: 423, 568 and 179 µs, against 278, 523 and 130.
 The beat may explain that, but nobody has checked.
 
-The target was three times the rate, and no job reached it.
+The target was three times the rate, and no job reached it there. [Release builds on a quiet machine](runs/release-on-one-machine.md#walks-the-steady-pace-and-one-log) later gave 5.3 times for `monorepo`, 3.6 for `telemetry` and 1.4 for `studio`.
+Without walks, the other changes of that build had given [1.1 to 1.3 times](sixteen-stores-again.md#on-one-machine). The night cost no more.
 
-**Not measured:** release builds, separate machines, and each part of the design alone. **Not built:** gathering a worker's fetches, one message for each home, and planning a start only once.
+**Not measured:** separate machines, and each part of the design alone. **Not built:** gathering a worker's fetches, one message for each home, and planning a start only once.
 
 **What failed.** In the first draft, two of the four places that send a name did not revoke the receiver's bit, and a task committed on a replaced file. The kernel's tests caught that at once.

@@ -1,6 +1,6 @@
 # A worker keeps few connections
 
-> Since then, a worker keeps [32 connections for blocks](bytes-across-stores.md).
+> Since then, blocks go [straight to holders](holders.md), so the bound on their connections here no longer applies.
 
 **Problem.** Nothing that a worker does should [grow with the cluster](thousand-nodes.md), but workers opened a connection to every store whose files they read. And when all connections break at once,
 the handshakes must not cost elections or leases.
