@@ -48,6 +48,7 @@ def parse():
     )
     add("--side-by-side", type=int, default=1, help="clusters at a time")
     add("--binary", default="target/debug/tablestack")
+    add("--next-build", metavar="FOLDER", help="upgraded: cargo's output for a later format")
     add("--dir", default=tempfile.gettempdir(), help="where to work; what fails is kept there")
     add("--rate", type=int, default=25_000, help="night tasks a second")
     add("--store-flags", default="--checkpoint-after 32M", help="for every store")

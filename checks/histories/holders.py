@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import faults
-from cluster import HUB, PORT, Cluster, Process, ip
+from cluster import HUB, PORT, Cluster, Process, ip, sh
 
 HOSTS = range(101, 106)
 HARMS = [
@@ -48,7 +48,8 @@ class HolderFault(faults.Fault):
             holder.start()
 
 
-def start_holder(cluster: Cluster, host: int) -> None:
+def start_holder(cluster: Cluster, host: int, disk_mib: int = 0) -> None:
+    """With `disk_mib` it has a disk of its own, of that size."""
     name, keys = f"holder-{host}", f"{cluster.folder}/keys"
     cluster.network.add(host)
     cluster.must(f"credentials issue holder {name} --dir {keys}")
@@ -56,6 +57,9 @@ def start_holder(cluster: Cluster, host: int) -> None:
     data = f"{cluster.folder}/data/stores/{name}"
     argv = f"""holder --cluster {keys}/{name}.toml --name {name} --data {data} --address {ip(host)}:{PORT}
         --zone {host % 3} --dead-after 8 --scrub-rest 5""".split()
+    if disk_mib:
+        sh(f"mkdir {data} && mount -t tmpfs -o size={disk_mib}M none {data}")
+        argv += ["--disk-reserve", "16M"]
     holder = Process(cluster, name, host, [cluster.binary, *argv])
     holder.data = data
     cluster.holders.append(holder.start())

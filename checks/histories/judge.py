@@ -243,6 +243,9 @@ class Judge:
 
     def place_of(self, path, op):
         token, move = path.rsplit("/", 1)[1].split(".")
+        if hasattr(op, "is_copy") and move not in self.moves.get(token, ()):
+            # Of the moves that were under way at a backup, another may win in the restored cluster.
+            move = next((it.parent for it in self.all["mv"] if it.id == move), move)
         if self.demand(
             move in self.moves.get(token, ()), "rename", f"{path} was seen, and is not in the history", op
         ):
@@ -278,6 +281,8 @@ class Judge:
             self.demand(
                 leaves == [f"leaf{n}" for n in range(LEAVES)], "no-loop", f"the leaves are {op.leaves}", op
             )
+        for op in self.ok["export"]:
+            self.demand(op.plain == op.copied == op.chosen, "export", "the three differ", op)
         for op in self.ok["grow"]:
             self.demand(op.counts == [op.saved] * 2, "flush-visible", "SQL lacks tasks that were saved", op)
         for op in self.ok["late_read"]:
@@ -313,7 +318,13 @@ class Judge:
             )
             seen.append((vector, op))
         seen.sort(key=lambda it: it[0].total())
-        for (earlier, one), (later, other) in itertools.pairwise(seen):
+        # A restored cluster goes on with moves and deliveries, but nobody consumes its mail.
+        own = [it for it in seen if not hasattr(it[1], "is_copy")]
+        consumed = [
+            (Counter({key: n for key, n in it.items() if key[0] == "consumed"}), op) for it, op in seen
+        ]
+        consumed.sort(key=lambda it: it[0].total())
+        for (earlier, one), (later, other) in [*itertools.pairwise(own), *itertools.pairwise(consumed)]:
             self.demand(
                 earlier <= later,
                 "long-fork",
@@ -393,7 +404,8 @@ class Judge:
             for path, crc in op.registers:
                 writers = by_crc[int(path.split("/")[2]), crc]
                 if self.demand(writers, "register", f"nobody wrote that to {path}", op) and len(writers) == 1:
-                    reads[writers[0].id].append(op)
+                    if writers[0].res == "ok" or not hasattr(op, "is_copy"):
+                        reads[writers[0].id].append(op)
         for its in group(puts.values(), lambda op: op.key).values():
             forward, backward = [], []
             for put in its:
@@ -713,6 +725,8 @@ class Judge:
             sum(op.tasks for op in self.ok["night"]),
             "; a second, by quartile:",
             [rates[(len(rates) - 1) * n // 4] for n in range(1, 5)],
+            "; on average:",
+            sum(rates) // len(rates),
             "; deltas:",
             sum(op.count for op in self.all["deltas"]),
         )

@@ -131,7 +131,7 @@ class Liar:
 
 
 SIGHTS = """others-go-on deleting transfer restored forced wiretap stranger steady rights secrets buried
-    priority wide""".split()
+    priority wide duels backup evicted cramped shared-blobs clone upgrade""".split()
 LIES = [
     (
         "mail-saved",
@@ -239,6 +239,7 @@ LIES = [
     ("others-go-on", "a partition with a majority stalls", Liar.stall_beside_outage),
     ("step-atomic", "a step outlasts the restore that took it back", Liar.undo_a_step),
     *[(check, "something else is seen", lambda it, check=check: it.other_sight(check)) for check in SIGHTS],
+    ("export", "`COPY` loses its rows", lambda it: it.change("export", copied=[])),
     ("roles", "an observer writes", lambda it: it.change("intrusion", code=0)),
     (
         "night",

@@ -288,6 +288,23 @@ class Load:
 
         self.call("snapshot", action, None)
 
+    def exporter(self):
+        """Reads the directories that keep moving in three ways, all in one transaction."""
+        select = "select path, inode from files where"
+        query, kind = f"{select} path like '/ring/%'", self.random.choice(["text", "binary"])
+
+        def action():
+            with contextlib.closing(self.connect_sql()) as sql:
+                plain = sql.execute(query).fetchall()
+                with sql.cursor().copy(f"copy ({query}) to stdout (format {kind})") as copy:
+                    copy.set_types(["text", "int8"])
+                    copied = sorted(copy.rows())
+                paths = [path for path, _ in plain] * 2 + ["/ring/none"]
+                chosen = sql.execute(f"{select} path = any(%s)", [paths]).fetchall()
+            return dict(plain=sorted(plain), copied=copied, chosen=sorted(chosen))
+
+        self.call("export", action, None)
+
     def inquirer(self):
         """The operator's query, as an operator asks it."""
 
@@ -659,6 +676,7 @@ class Load:
                 (self.resubmitter, 3),
                 (self.inquirer, 1),
                 (self.inquirer, 1),
+                (self.exporter, 1),
                 (self.dawdler, 1),
                 (self.grower, 1),
                 (self.printer, 0.3),

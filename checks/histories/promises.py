@@ -100,6 +100,23 @@ CHECKS = {
     "buried": ("F12", "a file can be read though a move has made its path very long"),
     "priority": ("J15", "an urgent job passes a crowd that fills all slots"),
     "wide": ("J16", "a wide task is not starved by that crowd"),
+    "duels": ("J3 J39", "no task is done whose input had been moved or deleted, with any directory above it"),
+    "backup": (
+        "C30 C31 C32 C38",
+        "a backup under faults ends, and is restored with its files' bytes; its night then ends right",
+    ),
+    "evicted": ("D8 D9", "a finished night and old files stay right while their rows are evicted"),
+    "cramped": (
+        "D4 D11 D12 D13",
+        "uploads wait for holders' room, volumes move to new holders whole, and deleting frees them",
+    ),
+    "shared-blobs": (
+        "N1 D10",
+        "small files that share a file of blobs outlast power cuts and their neighbours",
+    ),
+    "clone": ("C37", "a second process on a copy of a holder's folder ends, and the first goes on"),
+    "upgrade": ("C36", "`upgrade` is refused beside an older process, and otherwise raises the format"),
+    "export": ("Q14 Q15", "in one transaction, `COPY` and `= ANY` give the rows of the plain query"),
     "roles": ("S1 S2", "neither an observer nor a revoked credential can write"),
     "coverage": (
         "",
@@ -133,6 +150,13 @@ OCCASIONAL = {
     "buried",
     "priority",
     "wide",
+    "duels",
+    "backup",
+    "evicted",
+    "cramped",
+    "shared-blobs",
+    "clone",
+    "upgrade",
 }
 
 

@@ -1,6 +1,8 @@
 """What is done to one cluster. Each scenario has its own, so that one broken promise does not hide the others."""
 
 import contextlib
+import glob
+import json
 import os
 import random
 import threading
@@ -11,9 +13,14 @@ from typing import NamedTuple
 
 import faults
 import rules
+from backups import back_up_and_restore
+from cluster import sh
+from cramped import cramped
+from duels import overtaken, rings, task
 from holders import holders
 from members import change_members, haunt, join, remove
-from undoing import forced, restored
+from undoing import Heirlooms, forced, restored
+from upgraded import upgraded
 from wiretap import wiretap
 
 
@@ -46,6 +53,58 @@ def in_turn(*names):
             time.sleep(3)
 
     return play
+
+
+def beside(play, *chores):
+    """Each chore is repeated for as long as the play lasts."""
+
+    def both(cluster, options, draw):
+        over = threading.Event()
+
+        def repeat(chore, seed):
+            own = random.Random(seed)
+            while not over.is_set():
+                chore(cluster, options, own)
+
+        with ThreadPoolExecutor(len(chores)) as pool:
+            loops = [pool.submit(repeat, chore, draw.random()) for chore in chores]
+            try:
+                play(cluster, options, draw)
+            finally:
+                over.set()
+        [it.result() for it in loops]
+
+    return both
+
+
+def small_files(cluster, options, draw):
+    """Files that share the stores' files of blobs. Every other one is deleted, and the rest are read back much later."""
+    time.sleep(draw.uniform(0, 20))
+    name = f"small-{cluster.recorder.new_id()}"
+    with open(path := f"{cluster.folder}/data/{name}.jsonl", "w") as file:
+        for n in range(1500):
+            writes = [dict(path=f"/{name}/{n}/{it}", bytes=draw.randrange(60_000)) for it in ("kept", "gone")]
+            print(json.dumps(task(str(n), [], writes=writes)), file=file)
+            print(json.dumps(task(f"{n}!", [str(n)], deletes=[writes[1]["path"]])), file=file)
+    cluster.insist(f"run {path} --name {name} --rate 300")
+    shared = glob.glob(f"{cluster.folder}/data/stores/*/blob_logs/shared/*")
+    time.sleep(35)  # A busy store gives room back after 30 s.
+    if shared:
+        cluster.expect_exit("shared-blobs", f"--timeout 300 verify {path} --name {name} --allow-reruns", 0)
+    cluster.run(f"--timeout 300 fs rm --recursive /{name}")
+
+
+def evicted(cluster, options, draw):
+    """The stores keep no saved row in memory. A finished night and old files must outlast what is done to their disks."""
+    heirlooms, path = Heirlooms(cluster, "evicted"), f"{cluster.folder}/data/old.jsonl"
+    sh(f"{cluster.binary} generate night --tasks 100000 --seed {options.seed * 1000 - 1} > {path}")
+    cluster.expect_exit("evicted", f"run {path} --name old", 0)
+    harms = ["power_cut", "damaged_disk"] * 2 + ["kill", "pause", "power_cut"]
+    for names in (["empty_disk", "old_disk", "torn_disk"], draw.sample(harms, len(harms))):
+        for name in names:
+            faults.inflict(cluster, [name], draw, options.stretch)
+        cluster.expect_exit("evicted", f"verify {path} --name old --allow-reruns", 0)
+    heirlooms.look("after their rows were evicted")
 
 
 @contextlib.contextmanager
@@ -119,6 +178,7 @@ class Scenario(NamedTuple):
 
 
 MILD = "night writes-go-on queries-go-on no-rerun"
+EVICTING = "--dead-after 8 --evict-above 1M"
 SCENARIOS = {
     "mixed": Scenario(mixed, [3, 5], "night"),
     "mild": Scenario(
@@ -173,6 +233,22 @@ SCENARIOS = {
     ),
     "full": Scenario(in_turn(*["full_disk"] * 3, "one_short"), [3], "room deleting", on_volume=True),
     "holders": Scenario(holders, [3], "night", on_volume=True),
+    "cramped": Scenario(cramped, [3], "night cramped clone"),
+    "duels": Scenario(beside(mixed, *[rings, overtaken] * 3), [3], "night duels"),
+    "backups": Scenario(beside(mixed, back_up_and_restore), [3], "night backup"),
+    "holders_backups": Scenario(
+        beside(holders, back_up_and_restore), [3], "night backup", EVICTING, on_volume=True
+    ),
+    "evicted": Scenario(evicted, [3], "night evicted", EVICTING, on_volume=True),
+    "shared": Scenario(
+        beside(
+            in_turn(*["power_cut", "power_cut", "limp", "dead_link"] * 2, "power_cut"), *[small_files] * 3
+        ),
+        [3],
+        "night shared-blobs",
+        on_volume=True,
+    ),
+    "upgraded": Scenario(upgraded, [3], "night upgrade", on_volume=True),
     "retired": Scenario(retired, [3], "members"),
     "twins": Scenario(
         in_turn(*["frozen_twin", "unplugged_twin"] * 2), [3], "night minority", "--dead-after 3000"
