@@ -195,3 +195,41 @@ def test_the_files_of_a_transaction_appear_at_one_instant(cluster):
 
     write(0)
     storm(cluster, replace, look, least=20, faults=faults.OF_STORES)
+
+
+def test_a_killed_copy_of_a_tree_resumes(cluster):
+    chance, source = random.Random(1), cluster.folder / "source"
+    paths = [f"{n % 5}/{n}" for n in range(30)]
+
+    def change(names):
+        for name in names:
+            (source / name).parent.mkdir(parents=True, exist_ok=True)
+            (source / name).write_bytes(chance.randbytes(chance.choice([0, 10, 10, 90_000, 1_200_000])))
+
+    def copy(turn):
+        change(chance.sample(paths, 8))
+        for command in (("put", source, "/tree"), ("get", "/tree", cluster.folder / "back")):
+            killed = cluster.spawn("fs", *command, "--recursive")
+            time.sleep(chance.uniform(0, 0.15))
+            killed.kill()
+            killed.wait()
+            cluster.run("fs", *command, "--recursive")
+        assert filecmp.cmpfiles(source, cluster.folder / "back", paths, shallow=False)[0] == paths
+
+    change(paths)
+    storm(cluster, copy, least=10, faults=faults.OF_STORES)
+
+
+def test_put_saves_no_mixture_of_a_changing_file(cluster):
+    path, files, size = cluster.folder / "changing", cluster.client().files, 40 << 20
+    path.write_bytes(bytes(size))
+    with path.open("r+b") as file:
+        for turn in range(1, 20):
+            put = cluster.spawn("fs", "put", "--force", path, "/file")
+            time.sleep(turn * 0.01)
+            # The start changes first, so no version of the file has a newer end.
+            for place in (0, size - 1):
+                os.pwrite(file.fileno(), bytes([turn]), place)
+            if put.wait() == 0:
+                assert files.cat_file("/file", 0, 1) >= files.cat_file("/file", size - 1, size)
+    cluster.run("fs", "put", "--force", path, "/file")

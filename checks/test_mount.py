@@ -5,11 +5,22 @@ import errno
 import mmap
 import os
 import random
+import sqlite3
+import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
 import pytest
 
 from harness import faults, storm
+
+INSERT = """
+import sqlite3, sys
+db = sqlite3.connect(sys.argv[1], timeout=120, isolation_level=None)
+for _ in range(3):
+    db.executescript("begin immediate; create table if not exists t(n); insert into t select count(*) from t; commit")
+"""
 
 
 @pytest.fixture
@@ -132,3 +143,40 @@ def test_a_handle_never_acts_on_another_file_that_has_taken_its_path(cluster, mo
         assert os.listdir(there / f"folder{turn}") == os.listdir(there / f"folder{turn}.moved") == ["file"]
 
     storm(cluster, write, stand, least=30, faults=faults.OF_STORES)
+
+
+def test_updates_under_locks_are_all_kept(cluster, mounts):
+    """Each machine has two writers of each kind, since a lock must also inform its holder's neighbours."""
+    (mounts[0] / "count").write_text("0")
+    done = []
+
+    def count(mount, turn):
+        add = "n=$(cat count); echo $((n + 1)) > count"
+        subprocess.run(["flock", "lock", "sh", "-ec", add], cwd=mount, check=True)
+        done.append("count")
+
+    def insert(mount, turn):
+        subprocess.run([sys.executable, "-Sc", INSERT, mount / "db"], check=True)
+        done.append("insert")
+
+    clients = [partial(client, mount) for client in (count, insert) for mount in mounts * 2]
+    storm(cluster, *clients, least=5, faults=faults.OF_STORES)
+    assert int((mounts[1] / "count").read_text()) == done.count("count")
+    with contextlib.closing(sqlite3.connect(mounts[1] / "db")) as db:
+        assert [n for (n,) in db.execute("select n from t")] == list(range(3 * done.count("insert")))
+
+
+def test_a_tasks_appends_links_and_modes_show_on_another_mount(cluster, mounts):
+    here, there = mounts
+    start = random.randbytes(3_000_000)
+
+    def build(turn):
+        (there / f"{turn}").mkdir()
+        (there / f"{turn}/file").write_bytes(start)
+        script = f"cd {here}/{turn}; chmod 640 file; echo more >> file; mv file moved; ln -s moved link"
+        cluster.run("exec", "--", "sh", "-ec", script)
+        assert (there / f"{turn}/link").read_bytes() == start + b"more\n"
+        assert (there / f"{turn}/moved").stat().st_mode & 0o777 == 0o640
+        assert "link" in cluster.run("fs", "get", f"/{turn}/link", "-", check=False).stderr
+
+    storm(cluster, build, least=5, faults=faults.FAILOVERS)

@@ -1,12 +1,14 @@
 """Executors that stay connected through the faults, and are excused no error."""
 
 import concurrent.futures
+import os
 import random
 import subprocess
 import sys
 import threading
 import time
 
+import fsspec
 import pytest
 import tablestack
 
@@ -166,3 +168,24 @@ def test_a_map_that_raises_withdraws_what_has_not_begun(cluster):
         assert len(client.files.ls(folder)) == job["done"]
 
     storm(cluster, withdraw, least=3, faults=faults.FAILOVERS)
+
+
+def test_functions_start_clean_and_lose_no_open_file(cluster):
+    client, generator = cluster.client(120), random.Random(1)
+
+    def function(path):
+        found = os.listdir() + os.listdir(os.environ["TMPDIR"])
+        open("litter", "w").close()
+        fsspec.open(f"tablestack://{path}", "w").open().write(path)
+        return found, random.random(), generator.random()
+
+    def run(turn):
+        paths = [f"/j{turn}/{n}" for n in range(12)]
+        with client.executor() as executor:
+            found, *draws = zip(*executor.map(function, paths))
+        assert not any(found) and [len(set(it)) for it in draws] == [12, 12]
+        assert client.files.cat(paths) == {path: path.encode() for path in paths}
+        with pytest.raises(tablestack.TaskFailed), client.executor() as executor:
+            executor.submit(lambda: tablestack.current_task().spawn(divmod, 1, 0)).result()
+
+    storm(cluster, run, least=3)

@@ -39,6 +39,7 @@ def additions(version: int) -> list[tuple[str, str, str]]:
         ),
         ("db/wire/src/cluster.rs", "pub struct StoreStatus {", f"{own} pub new: u64,"),
         ("db/store/src/sockets/clients.rs", "outdated: crate::outdated::credentials(),", "new: 300,"),
+        ("testing/sim-core/src/world/store.rs", "let status = StoreStatus {", "new: 300,"),
         ("db/replica/src/peer.rs", "pub struct Heading {", f"{since} pub new: u64,"),
         ("db/replica/src/context.rs", "  Heading {", "new: 300,"),
     ]
