@@ -5,6 +5,7 @@ import errno
 import mmap
 import os
 import random
+import signal
 import sqlite3
 import subprocess
 import sys
@@ -13,7 +14,7 @@ from functools import partial
 
 import pytest
 
-from harness import faults, storm
+from harness import faults, storm, until
 
 INSERT = """
 import sqlite3, sys
@@ -180,3 +181,38 @@ def test_a_tasks_appends_links_and_modes_show_on_another_mount(cluster, mounts):
         assert "link" in cluster.run("fs", "get", f"/{turn}/link", "-", check=False).stderr
 
     storm(cluster, build, least=5, faults=faults.FAILOVERS)
+
+
+def test_a_lock_is_lost_with_its_mounts_lease(cluster, mounts):
+    here, there = mounts
+    frozen = next(it for it in cluster.processes if str(here) in it.args)
+    (there / "file").write_text("first")
+    script = "exec 9>lock; flock 9; echo; read line; echo stale > new && mv new file"
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    holder = cluster.spawn("-ec", script, program="sh", cwd=here, **pipes)
+    holder.stdout.readline()
+    frozen.send_signal(signal.SIGSTOP)
+    subprocess.run(["flock", "lock", "sh", "-ec", "printf second > file"], cwd=there, check=True)
+    frozen.send_signal(signal.SIGCONT)
+    holder.communicate(b"\n")
+    assert holder.returncode != 0 and (there / "file").read_text() == "second"
+
+
+def test_a_save_outlasts_an_outage_and_a_move_and_a_late_one_yields(cluster, mounts):
+    here, there = mounts
+    files = cluster.client().files
+    late = (here / "late").open("wb", buffering=0)
+    late.write(b"late")
+    time.sleep(2.5)
+    (there / "late").write_text("prompt")
+    with pytest.raises(OSError, match="Stale"):
+        late.close()
+    assert files.cat_file("/late") == b"prompt"
+
+    (here / "old").mkdir()
+    file = (here / "old/file").open("wb", buffering=0)
+    file.write(b"kept")
+    (there / "old").rename(there / "new")
+    with cluster.stores[0].paused(), cluster.stores[1].paused(), pytest.raises(OSError, match="Input/output"):
+        file.close()
+    until(lambda: files.cat_file("/new/file") == b"kept", "the save is made up for")

@@ -120,3 +120,20 @@ def test_no_submitter_adds_to_the_job_of_another(cluster):
     assert cluster.value("select count(*) from tasks where job = 'half'") <= 10_000
     cluster.run("--cluster", alice, "run", whole, "--name=half")
     cluster.run("verify", whole, "--name=half", "--allow-reruns")
+
+
+def test_a_holders_credential_is_one_holder_until_it_is_revoked(cluster):
+    access = cluster.issue("holder", "disk")
+
+    def start(n):
+        address, folder = cluster.address(50 + n), cluster.folder / f"holder-{n}"
+        return cluster.spawn(
+            "--cluster", access, "holder", "--name", f"h{n}", "--address", address, "--data", folder
+        )
+
+    names = "select holder from holders where holder like 'h%'"
+    first = start(1)
+    until(lambda: cluster.rows(names), "the first has joined")
+    assert start(2).wait(60) != 0 and cluster.rows(names) == [{"holder": "h1"}] and first.poll() is None
+    cluster.run("credentials", "revoke", "disk")
+    first.wait(60)

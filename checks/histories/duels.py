@@ -20,8 +20,9 @@ def task(id: str, after: list[str], **sim: object) -> Task:
 
 
 def way(top: str) -> list[str]:
-    """The names from `top` down to its file."""
-    return [top + "/d" * level for level in range(DEPTH + 1)]
+    """The names from `top` down to its file. A few ways have more names than one walk follows."""
+    stride = 20 if top.endswith("7") else 1
+    return [top + "/d" * level * stride for level in range(DEPTH + 1)]
 
 
 def builders(top: str) -> list[Task]:
@@ -73,6 +74,7 @@ def overtaken(cluster: Cluster, options: argparse.Namespace, draw: random.Random
     sleeps = {f"/{name}/{n}": draw.choice(SLEEPS_MS) for n in range(24)}
     readers = [
         task(top, [], reads=way(top)[-1:], sleep_ms=ms, writes=[dict(path=f"{top}-out", bytes=1)])
+        | dict(group=f"{top}!")
         for top, ms in sleeps.items()
     ]
     with tablestack.Client(timeout=300) as client, ThreadPoolExecutor(len(sleeps)) as pool:
@@ -93,3 +95,31 @@ def overtaken(cluster: Cluster, options: argparse.Namespace, draw: random.Random
         build.remove()
         job.remove()
         client.files.rm(f"/{name}", recursive=True)
+
+
+def rewritten(cluster: Cluster, options: argparse.Namespace, draw: random.Random) -> None:
+    """A program's input gets a new version, which keeps its inode. An output that appears later must be of that version."""
+    name = f"rewritten-{cluster.recorder.new_id()}"
+    sleeps = {f"/{name}/{n}": draw.choice(SLEEPS_MS) / 1000 for n in range(12)}
+    with tablestack.Client(timeout=300) as client, ThreadPoolExecutor(len(sleeps)) as pool:
+
+        def copier(top: str) -> Task:
+            argv = ["sh", "-c", f"cp in out; sleep {sleeps[top]}"]
+            program = dict(argv=argv, inputs={"in": way(top)[-1]}, outputs={"out": f"{top}-out"})
+            return dict(id=top, group=f"{top}!", exec=program)
+
+        def rewrite(top: str) -> bool:
+            time.sleep(sleeps[top] * draw.choice([draw.random(), 1]) + draw.uniform(0, 0.2))
+            with open(f"{cluster.folder}/data/mounts/0{way(top)[-1]}", draw.choice(["a", "r+"])) as file:
+                file.write("a new version")
+            return client.files.exists(f"{top}-out")
+
+        submit(cluster, client, f"{name}-build", [it for top in sleeps for it in builders(top)]).wait(400)
+        job = submit(cluster, client, name, list(map(copier, sleeps)))
+        had_output = list(pool.map(rewrite, sleeps))
+        job.wait(400)
+        for top, was_first in zip(sleeps, had_output):
+            is_new = b"a new version" in client.files.cat_file(f"{top}-out")
+            cluster.expect(
+                "duels", f"whether {top} came first, or read the new version", was_first or is_new, True
+            )

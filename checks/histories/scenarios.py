@@ -5,18 +5,21 @@ import glob
 import json
 import os
 import random
+import re
+import ssl
 import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
+from urllib.request import Request, urlopen
 
 import faults
 import rules
 from backups import back_up_and_restore
-from cluster import sh
+from cluster import HTTP_PORT, ip, sh
 from cramped import cramped
-from duels import overtaken, rings, task
+from duels import overtaken, rewritten, rings, task
 from holders import holders
 from members import change_members, haunt, join, remove
 from undoing import Heirlooms, forced, restored
@@ -105,6 +108,11 @@ def evicted(cluster, options, draw):
             faults.inflict(cluster, [name], draw, options.stretch)
         cluster.expect_exit("evicted", f"verify {path} --name old --allow-reruns", 0)
     heirlooms.look("after their rows were evicted")
+    headers = {"Authorization": f"Bearer {cluster.must('dashboard --password').strip()}"}
+    request = Request(f"https://{ip(cluster.stores[1].host)}:{HTTP_PORT}/metrics", headers=headers)
+    metrics = urlopen(request, context=ssl._create_unverified_context()).read().decode()
+    has_read = bool(re.search(r"^tablestack_page_reads_total\S* [1-9]", metrics, re.MULTILINE))
+    cluster.expect("coverage", "whether any evicted page was read back", has_read, True)
 
 
 @contextlib.contextmanager
@@ -234,7 +242,7 @@ SCENARIOS = {
     "full": Scenario(in_turn(*["full_disk"] * 3, "one_short"), [3], "room deleting", on_volume=True),
     "holders": Scenario(holders, [3], "night", on_volume=True),
     "cramped": Scenario(cramped, [3], "night cramped clone"),
-    "duels": Scenario(beside(mixed, *[rings, overtaken] * 3), [3], "night duels"),
+    "duels": Scenario(beside(mixed, *[rings, overtaken, rewritten] * 3), [3], "night duels"),
     "backups": Scenario(beside(mixed, back_up_and_restore), [3], "night backup"),
     "holders_backups": Scenario(
         beside(holders, back_up_and_restore), [3], "night backup", EVICTING, on_volume=True

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import faults
 import tablestack
 from cluster import Cluster, Process
-from holders import start_holder
+from holders import HolderFault, start_holder
 
 
 def roll(cluster: Cluster, nodes: list[Process], binary: str) -> None:
@@ -41,7 +41,8 @@ def upgraded(cluster: Cluster, options: argparse.Namespace, draw: random.Random)
 
     def harm(*names: str) -> None:
         for name in names:
-            faults.inflict(cluster, [name], draw, options.stretch)
+            with faults.round_of(cluster, [name]):
+                HolderFault(cluster, name, draw.choice(cluster.stores), draw.random(), options.stretch).run()
 
     with faults.round_of(cluster, []):
         for host in (101, 102, 103):
@@ -50,7 +51,7 @@ def upgraded(cluster: Cluster, options: argparse.Namespace, draw: random.Random)
     roll(cluster, [first], new)
     harm("empty_disk", "isolate")
     roll(cluster, [second], new)
-    harm("power_cut", "old_disk")
+    harm("power_cut_of_all", "old_disk")
     roll(cluster, [first], old)
     harm("kill")
     roll(cluster, [*rest, first, *cluster.holders], new)
@@ -67,14 +68,14 @@ def upgraded(cluster: Cluster, options: argparse.Namespace, draw: random.Random)
         file.write(text.replace(old, new))
     cluster.start_clients()
     roll(cluster, cluster.workers, new)
-    with faults.round_of(cluster, ["upgrade", "power_cut"]), ThreadPoolExecutor() as pool:
-        fault = faults.Fault(cluster, "power_cut", first, draw.random())
+    with faults.round_of(cluster, ["upgrade", "power_cut_of_all"]), ThreadPoolExecutor() as pool:
+        fault = HolderFault(cluster, "power_cut_of_all", first, draw.random())
         fault.back_up(first)
         cluster.await_health(faults.RECOVERY_S)
         pool.submit(cluster.run, "upgrade")
         time.sleep(draw.uniform(0, 0.3))
-        fault.power_cut()
+        fault.power_cut_of_all()
     cluster.expect_exit("upgrade", "upgrade", 0)
     with faults.round_of(cluster, ["old_disk"]):  # From before the upgrade.
         faults.Fault(cluster, "old_disk", first, 0).restart(first, lambda: first.put_back("old"))
-    harm("empty_disk", "power_cut", "first_disk")
+    harm("empty_disk", "power_cut_of_all", "first_disk")
