@@ -9,6 +9,7 @@ import signal
 import sqlite3
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -156,11 +157,13 @@ def test_updates_under_locks_are_all_kept(cluster, mounts):
         subprocess.run(["flock", "lock", "sh", "-ec", add], cwd=mount, check=True)
         done.append("count")
 
-    def insert(mount, turn):
-        subprocess.run([sys.executable, "-Sc", INSERT, mount / "db"], check=True)
-        done.append("insert")
+    def insert(turn):
+        """In rounds, since SQLite polls for its locks, and a writer that never rests can starve the others."""
+        writers = [cluster.spawn("-Sc", INSERT, mount / "db", program=sys.executable) for mount in mounts * 2]
+        assert [it.wait() for it in writers] == [0] * 4
+        done.extend(["insert"] * 4)
 
-    clients = [partial(client, mount) for client in (count, insert) for mount in mounts * 2]
+    clients = [insert, *(partial(count, mount) for mount in mounts * 2)]
     storm(cluster, *clients, least=5, faults=faults.OF_STORES)
     assert int((mounts[1] / "count").read_text()) == done.count("count")
     with contextlib.closing(sqlite3.connect(mounts[1] / "db")) as db:
