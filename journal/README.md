@@ -216,6 +216,7 @@ These tell what a trial found, and link to the decisions that followed.
 | [Bugs, one page each](bugs) | Those since `7d4ea00`: how each showed, its cause, its fix, its test, and what the fix cost |
 | [The rounds of the independent check](checks.md) | Every run of the trials, scripts and attacks, with its commit and seeds |
 | [Tests that changed with format 12](changed-tests.md) | Which had been weakened, what they hid, and how each is strict again |
+| [The independent check for 0.2](runs/release-check.md) | Histories aimed at the new protocols, at 4,000 tasks a second, and what they found |
 | [What the limits and checks cost](cost-of-hardening.md) | On a night of 10M tasks, a fifth of the rate, a quarter more memory, and far longer waits |
 | [Shapes from another hand](other-shapes.md) | Hostile jobs that ran at half the night's rate, or not at all |
 | [A thousand nodes](thousand-nodes.md) | What 100 stores and 900 workers cost on one machine |
