@@ -6,7 +6,11 @@
 That second try waits behind the other blocks for longer than the timeout. Only the first try's time was left out of the timeout, so the block's second mishap ended the upload.
 The driver's own tests shared their thin link evenly, and never tried a block twice.
 
-**Not fixed.** In one try at a fix, the timeout leaves out the time for which a later try moved. And where the other holders took over 3 s, a holder may stand still for as long as they took.
+**Fix.** The timeout leaves out the time for which a later try moved. Where the other holders took over 3 s, a holder may stand still for as long as they took.
+With that alone, the same upload ended in three tries of three, after 80 to 81 s. The link allows 75.
 
-**Left.** A harsher test of the driver failed with each of six versions of that change, and is not in the tree. In it a block takes 4 s, the timeout is 15 s, and connection N stands still for 4 s after every 100 N packets.
-Blocks are then sent again and again, which crowds the link further. A writer whose own link is thin should perhaps pass over no holder.
+A harsher test of the driver still failed, with eight versions of that change. In it a block takes 4 s, the timeout is 15 s, and connection N stands still for 4 s after every 100 N packets.
+We guessed that a writer on a thin link should pass over no holder, and were wrong. A pause of over 5 s made the driver replace the connection, and every request in its line was sent again.
+Now a request whose line has moved for long may stand still for as long, up to the timeout.
+
+**Test.** `an_upload_ends_though_its_connections_take_turns_at_standing_still`.

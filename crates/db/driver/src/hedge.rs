@@ -182,9 +182,10 @@ impl Driver {
         link: &Arc<Link>,
         ask: Ask,
         bytes: usize,
-        patience: Duration,
+        mut patience: Duration,
     ) -> Result<Answer, Unanswered> {
-        let (mut since, place) = (Instant::now(), link.line.end());
+        let (began, place) = (Instant::now(), link.line.end());
+        let mut since = began;
         let mut answer = pin!(link.ask_after(Stamp::default(), ask, bytes));
         loop {
             match timeout_at((since + patience).min(Instant::now() + PROBE_AFTER), &mut answer).await {
@@ -204,6 +205,8 @@ impl Driver {
                 return Err(Unanswered::Silent(format!("{} is silent", route.address)));
             };
             since = moved_at;
+            // A line that has moved for long is on a thin link, where a lost packet stops it for seconds.
+            patience = patience.max(self.timeout().min(since - began));
         }
     }
 }

@@ -45,6 +45,14 @@ struct Failure {
     error: Error,
     /// All the holders have been silent for the whole timeout, so no time is left for another volume.
     is_final: bool,
+    /// When the block was last seen to be on its way, if some holder has answered.
+    moved_at: Option<Instant>,
+}
+
+impl Failure {
+    fn new(culprits: Vec<HolderId>, error: Error) -> Failure {
+        Failure { culprits, error, is_final: false, moved_at: None }
+    }
 }
 
 impl Driver {
@@ -53,10 +61,13 @@ impl Driver {
         let (shelf, checksum) = (self.shelf(partition), content::checksum(&bytes));
         let (mut backoff, mut lag, mut failed_at) = (Backoff::default(), LAG, None);
         loop {
+            let began = Instant::now();
             let allotment = shelf.allot(self, bytes.len()).await?;
             let Allotment { ref volume, offset, .. } = allotment;
             let block = BlockAt { offset, checksum, bytes: bytes.clone() };
-            let Err(Failure { culprits, error, is_final }) = self.put_on_all(volume, block, lag).await else {
+            let Err(Failure { culprits, error, is_final, moved_at }) =
+                self.put_on_all(volume, block, lag).await
+            else {
                 let place =
                     Place { volume: volume.id, span: Span { offset, len: bytes.len() as u32, checksum } };
                 return Ok(Saved { placed: Placed { place, secret: volume.secret }, volume: volume.clone() });
@@ -65,8 +76,10 @@ impl Driver {
             culprits.iter().for_each(|&holder| self.directory().sites.shun(holder));
             let has_no_choice = culprits.iter().any(|holder| volume.last_resorts.contains(holder));
             drop(allotment);
-            // A first try may have moved for long, on a thin link, so the timeout counts from its end.
-            let failed_at = *failed_at.get_or_insert_with(Instant::now);
+            // On a thin link every try moves for long, and the holders' shares of the link are uneven. So the timeout
+            // counts from the end of the first try, and leaves out the time in which later ones moved.
+            let moved_for = moved_at.unwrap_or(began) - began;
+            let failed_at = *failed_at.insert(failed_at.map_or_else(Instant::now, |at| at + moved_for));
             if error.is_barred() || is_final || failed_at.elapsed() >= self.timeout() {
                 return Err(error);
             }
@@ -80,6 +93,8 @@ impl Driver {
         let put = |site| async move { (site, self.put_on(site, volume, block).await) };
         let mut answers: FuturesUnordered<_> = volume.holders.iter().map(put).collect();
         let (mut awaited, mut answered_at) = (Vec::from_iter(&volume.holders), None);
+        // It outlasts the connections, which forget their moves when they are replaced.
+        let mut last_move = started;
         loop {
             match timeout(LAG / 3, answers.next()).await {
                 Ok(None) => return Ok(()),
@@ -90,7 +105,7 @@ impl Driver {
                 }
                 // The holder has restarted, or the volume has closed. Neither speaks against the holder.
                 Ok(Some((_, Err(Failure { error: error @ Error::Refused(Refusal::UploadExpired), .. })))) => {
-                    return Err(Failure { culprits: Vec::new(), error, is_final: false });
+                    return Err(Failure::new(Vec::new(), error));
                 }
                 Ok(Some((_, Err(failure)))) => {
                     return Err(Failure { is_final: failure.is_final && answered_at.is_none(), ..failure });
@@ -105,17 +120,23 @@ impl Driver {
                         self.survey(volume.id.owner);
                     }
                     let Some(since) = answered_at else { continue };
+                    let moves = awaited.iter().filter_map(|site| self.moved_at(&Route::to_holder(site)));
+                    last_move = moves.fold(last_move.max(since), Instant::max);
                     let lags = |site: &&&Site| {
                         let lag =
                             if volume.last_resorts.contains(&site.holder) { LAG_OF_LAST_RESORT } else { lag };
                         let moved_at = self.moved_at(&Route::to_holder(site)).unwrap_or(since).max(since);
-                        moved_at.elapsed() >= lag || since.elapsed() >= lag + (since - started) * (SLOWER - 1)
+                        // Where the others took seconds, as on a thin link, a pause of seconds is usual too.
+                        let is_thin = since - started > LAG_OF_LAST_RESORT;
+                        let pause = if is_thin { lag.max(self.timeout().min(since - started)) } else { lag };
+                        moved_at.elapsed() >= pause
+                            || since.elapsed() >= lag + (since - started) * (SLOWER - 1)
                     };
                     let laggards = Vec::from_iter(awaited.iter().filter(lags));
                     if let Some(first) = laggards.first() {
                         let error = out_of_reach(volume, format!("{} is slow or silent", first.address));
                         let culprits = laggards.iter().map(|site| site.holder).collect();
-                        return Err(Failure { culprits, error, is_final: false });
+                        return Err(Failure { moved_at: Some(last_move), ..Failure::new(culprits, error) });
                     }
                 }
             }
@@ -124,7 +145,7 @@ impl Driver {
 
     /// Waits for one holder's answer. A repeat does no harm, so a request that may have been lost is repeated.
     async fn put_on(&self, site: &Site, volume: &Volume, block: &BlockAt) -> Result<(), Failure> {
-        let failure = |error, is_final| Failure { culprits: vec![site.holder], error, is_final };
+        let failure = |error, is_final| Failure { is_final, ..Failure::new(vec![site.holder], error) };
         let (route, len) = (Route::to_holder(site), block.bytes.len());
         let (started, mut silent_for, mut has_broken) = (Instant::now(), Duration::ZERO, false);
         let may_tunnel = site.holder.store().is_some() && volume.last_resorts.contains(&site.holder);

@@ -48,6 +48,8 @@ pub enum Mood {
 pub struct State {
     /// The connections to these stores share one thin link, and take turns on it.
     pub thin: Vec<u64>,
+    /// Each of those connections stands still now and then, as TCP does after a loss.
+    pub is_lossy: bool,
     moods: BTreeMap<u64, Mood>,
     /// The blocks that each holder has, by volume and offset.
     pub copies: BTreeSet<(u64, VolumeId, u32)>,
@@ -126,9 +128,14 @@ impl Cluster {
     fn pipe(&self, store: u64) -> (FrameWriter<DuplexStream>, FrameReader<DuplexStream>) {
         let ((writer, mut from), (mut to, reader)) = (duplex(4 << 20), duplex(4 << 20));
         let link = self.state().thin.contains(&store).then(|| self.thin_link.clone());
+        let is_lossy = self.state().is_lossy;
         tokio::spawn(async move {
-            let mut packet = vec![0; PACKET_BYTES];
+            let (mut packet, mut packets) = (vec![0; PACKET_BYTES], 0);
             while let Ok(len @ 1..) = from.read(&mut packet).await {
+                packets += 1;
+                if is_lossy && packets % (100 * store) == 0 {
+                    sleep(BLOCK_TIME).await;
+                }
                 if let Some(link) = &link {
                     let _turn = link.lock().await;
                     sleep(BLOCK_TIME * len as u32 / BLOCK_BYTES as u32).await;

@@ -55,6 +55,14 @@ async fn uploads_that_move_end_and_no_copy_is_sent_twice() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_upload_ends_though_its_connections_take_turns_at_standing_still() {
+    let cluster = Cluster::of_three_stores();
+    cluster.state().thin = HOLDERS.into();
+    cluster.state().is_lossy = true;
+    assert_eq!(cluster.save(BLOCKS).await.blocks(), BLOCKS.into());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_heartbeat_does_not_wait_behind_a_large_call() {
     let cluster = Cluster::of_three_stores();
     cluster.state().thin = HOLDERS.into();
