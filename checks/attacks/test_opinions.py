@@ -100,3 +100,27 @@ def test_a_sound_task_is_not_blamed_while_slots_come_free_for_another_job(unstar
     cluster.add_worker("--slots=1")
     until(lambda: cluster.value("select count(*) from workers") == 2, "both have come")
     cluster.run("exec", "--", "tool", "0")
+
+
+@pytest.mark.parametrize("crashes", [False, True])
+def test_a_function_whose_folder_goes_runs_elsewhere(unstarted, crashes):
+    cluster = unstarted.start(workers=1)
+    begun, gate = cluster.folder / "begun", cluster.folder / "gate"
+
+    def function():
+        folder = os.getcwd()
+        begun.touch()
+        while not gate.exists():
+            time.sleep(0.05)
+        if crashes and not os.path.exists(folder):
+            os._exit(1)
+        return os.listdir(folder)
+
+    with cluster.client().executor() as executor:
+        future = executor.submit(function)
+        until(begun.exists, "it runs on the first worker")
+        cluster.add_worker()
+        until(lambda: cluster.value("select count(distinct node) from workers") == 2, "there is a second")
+        cluster.workers[0].data.rename(cluster.folder / "unmounted")
+        gate.touch()
+        assert future.result(60) == []

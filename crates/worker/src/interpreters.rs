@@ -246,7 +246,7 @@ impl Interpreter {
 
     fn death(&mut self, ended: Ended) -> AttemptError {
         self.note_end(&ended);
-        let Ended { exit, stderr, .. } = ended;
+        let Ended { exit, stderr, lacked_room, .. } = ended;
         if let Exit::OutOfMemory { .. } = exit {
             return match self.is_reused {
                 true => AttemptError::Hindered(
@@ -259,9 +259,7 @@ impl Interpreter {
         let words = if self.has_greeted { of_task } else { stderr }.kept;
         let words = words.trim_ascii_end();
         let words = String::from_utf8_lossy(&words[words.len().saturating_sub(QUOTED_BYTES)..]);
-        AttemptError::Failed(format!(
-            "the interpreter {exit}{}{words}",
-            if words.is_empty() { "" } else { ": " }
-        ))
+        let why = format!("the interpreter {exit}{}{words}", if words.is_empty() { "" } else { ": " });
+        if lacked_room { AttemptError::Blamed(Blame::Unclear, why) } else { AttemptError::Failed(why) }
     }
 }

@@ -190,6 +190,9 @@ class _Interpreter:
         while (next_task := self._worker.next()) is not None:
             began = time.monotonic()
             error, value = self._run(next_task)
+            if error is not None and self._surroundings.has_lost_folder():
+                # The keeper sees the same when the interpreter has ended, and another worker then tries the task.
+                sys.exit(f"its folder has gone: {error}")
             has_processes = self._processes.need_the_keeper()
             if has_processes and error is None and not self._kills_leftovers:
                 # The interpreter exits as a program does, which stops the helpers of libraries such as

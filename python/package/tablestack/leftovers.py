@@ -190,6 +190,9 @@ class Surroundings:
         """The mode, inode and device of each."""
         return [os.lstat(self._folder)[:3], os.lstat(self._temporary)[:3]]
 
+    def has_lost_folder(self) -> bool:
+        return not os.path.exists(self._folder)
+
     def restore(self) -> bool:
         """Returns whether the next task would find them as the first did.
 

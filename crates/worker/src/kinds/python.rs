@@ -84,7 +84,9 @@ async fn serve(
                 return settled.map(|()| (outcome, if must_go { Sequel::IsSpent } else { sequel }));
             }
             Ok(request) => Box::pin(fulfil(attempt, interpreter, &mut opened, request)).await?,
-            Err(death @ (AttemptError::Failed(_) | AttemptError::Blamed(Blame::Memory, _))) => {
+            Err(
+                death @ (AttemptError::Failed(_) | AttemptError::Blamed(Blame::Memory | Blame::Unclear, _)),
+            ) => {
                 keep_log(attempt, interpreter, true);
                 return Err(death);
             }
