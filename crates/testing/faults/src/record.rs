@@ -358,7 +358,7 @@ impl<T> From<tablestack_client::Result<T>> for Answer<T> {
         let refusal = match result {
             Ok(value) => return Answer::Done(value),
             Err(Error::Refused(refusal)) => refusal,
-            Err(Error::Unavailable { .. } | Error::Unreachable { .. } | Error::OutOfReach { .. }) => {
+            Err(Error::Unavailable { .. } | Error::Unreachable { .. }) => {
                 return Answer::Unavailable;
             }
             Err(Error::OutcomeUnknown { .. }) => return Answer::Unknown,
