@@ -33,7 +33,7 @@ The ranges are apart only for the four shapes that read foreign names. The media
 | kB written a task | 8.4, 8.0, 8.2 | 4.8, 4.8, 4.8 |
 | p99 wait, s | 0.98, 1.11, 0.98 | 0.82, 1.11, 1.11 |
 
-The medians differ by 1.73 times, and the bytes written by 1.72. Both builds wrote 590 to 790 MB/s, so the disk was probably the limit. We did not watch it.
+The medians differ by 1.73 times, and the bytes written by 1.72. Both builds wrote 590 to 790 MB/s, which suggests that the disk was the limit. We did not watch it.
 
 `2ebd6b4a` alone then ran these on that machine:
 
@@ -75,6 +75,43 @@ A hop took 1.07, 1.09 and 1.21 ms before, and 1.09, 1.14 and 1.13 afterwards. No
 **A month in too little memory collapsed.** `bench/month --tasks 300000 --memory-limit 1G` ran once, on `1a54f9b9`, with a third of the script's usual memory and all its 2,000 workers.
 After night 25 a store held 1,022 MiB. Night 26 made 6,203 tasks a second, at 1,687 store µs, with 27,295 reruns. Those 26 nights were verified, and then our limit of 300 s ended the run.
 We have not looked for the cause.
+
+With the usual 3G, `bench/month --tasks 500000` ran once on `6c3efe7e`, on another and very noisy machine. All thirty nights were verified, with no rerun. The first three made 55,000 to 91,000 tasks a second, and the last three 129,000 to 147,000.
+From the fourth night on, the fullest store held 1,759 to 2,078 MiB. Our time limit ended the run before it had reported its queries and restarts. Thirty nights of 2M have never been run.
+
+## Against the previous release
+
+`4637c3a` and `4d1c382a` ran the same jobs, with the seeds 200420, 415101 and 61989. Each pair of nights had one digest, and no rerun.
+
+| the night of 6M | `4637c3a` | `4d1c382a` |
+| --- | --- | --- |
+| thousand tasks a second | 142, 167, 189 | 129, 174, 161 |
+| store µs a task | 95, 75, 70 | 70, 70, 68 |
+| worker µs a task | 36.5, 35.7, 32.6 | 38.8, 37.3, 36.8 |
+| kB written a task | 6.66, 6.13, 7.88 | 4.72, 4.72, 4.70 |
+| peak bytes of memory a task, on a replica | 670, 726, 697 | 604, 646, 633 |
+| p99 wait, s | 9.96, 7.60, 7.08 | 1.11, 0.79, 0.85 |
+| the operator's query, median ms | 496, 308, 368 | 386, 427, 459 |
+| elections, as the rise of all partitions' terms, hand-overs included | 0, 11, 2 | 3, 1, 2 |
+| seconds that the host withheld, with the shapes | 284, 38, 6 | 16, 21, 12 |
+
+**The night's rate has not gained.** Both builds begin fast, and slow down after 6 to 11 s. On another machine, a night of 3M made 203,000 to 238,000 tasks a second.
+[Such disks are slow to find new space](../spare-log-files.md), which may be the cause. Bandwidth alone is not: the old build wrote 950 to 1,490 MB/s, and the new one 610 to 820.
+
+| shape | tasks | thousand tasks a second, old | new | median store µs | worker µs | p99 wait, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mixed` | 200,000 | 19, 27, 26 | 44, 43, 41 | 493 → 287 | 357 → 218 | 7,078 → 4,063 |
+| `hot-directory` | 400,000 | 85, 168, 178 | 199, 194, 192 | 86 → 81 | 44 → 45 | 1,376 → 623 |
+| `shuffled` | 400,000 | 92, 116, 127 | 128, 130, 132 | 94 → 82 | 39 → 40 | 721 → 393 |
+| `foreign-reads` | 200,000 | 75, 72, 75 | 79, 76, 82 | 160 → 149 | 84 → 94 | 123 → 94 |
+| `monorepo` | 100,000 | 9.6, 10.7, 11.6 | 56, 55, 53 | 1,106 → 275 | 179 → 100 | 5,243 → 221 |
+| `studio` | 100,000 | 27, 28, 30 | 48, 46, 46 | 414 → 270 | 89 → 83 | 918 → 139 |
+| `bytes`, on 8 workers | 3,000 | 0.46, 0.33, 0.38 | 0.70, 0.58, 0.54 | 16,487 → 5,853 | 3,313 → 3,780 | 86 → 1,442 |
+
+Only `mixed` misses its bound, with 4.6 s against 2.9. Four medians lost over a tenth: the operator's query, the workers' CPU in `foreign-reads` and `bytes`, and the wait in `bytes`. We do not know why that wait grew.
+
+A hop within a partition took 1.33, 1.28 and 1.29 ms before, and 1.20, 1.23 and 1.08 afterwards. Across partitions it took 2.93, 2.80 and 3.10 ms, and then 2.35, 2.42 and 2.10.
+Three nights of 3M on the new build, paced at 150,000 a second, had p99 waits of 172, 377 and 47 ms.
 
 ## Features
 
