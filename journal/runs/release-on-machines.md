@@ -7,6 +7,7 @@
 3. Does the rate still grow from 64 machines to 256? That is the smallest cluster on which the stores, and not the links, could be the limit.
 4. On sixteen stores, for which the target is stated, what is the verified rate against that of `4637c3a`? What is the wait when the night is paced, and how long does a failover take?
 5. Added after a terabyte had passed on 256 machines: does a whole night of 40M tasks and 30 TB go through there, at a steady rate and with the stores' memory bounded?
+6. Added after the last build had run slower, on other machines: did the fix for thin links cost rate, or the passing over of slow holders?
 
 **The machines** are virtual, with 4 cores each. Their network is a tunnel that runs on those cores, with a round trip of 2 ms, and their processors differ by up to a factor of two.
 Every run has three replicas, fsync, TLS and the operator's query each second, and was verified.
