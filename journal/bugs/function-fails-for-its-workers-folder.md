@@ -6,4 +6,8 @@ Four checks complained, since the other results of its job were then not read. N
 **Cause.** The keeper notes that a failed program's folder has gone, and the task then gets [a second opinion](../broken-workers.md). The worker ignored that note for an interpreter.
 And a function that only raised never reached the keeper, since its interpreter lived on.
 
-**Not fixed.** An interpreter's death should be judged by the same note, and an interpreter should exit if its function has raised and its folder has gone. `job retry` runs the function again.
+**Fix.** The worker judges an interpreter's death by the same note, and an interpreter exits if its function has raised and its folder has gone.
+
+**Cost.** A function that deletes its own working folder and then raises looks the same. It runs again if there is a second worker. Its caller gets `TaskFailed` with the exception's text, and no longer the exception itself.
+
+**Test.** The attack `test_a_function_whose_folder_goes_runs_elsewhere`. Both its cases fail on `6c3efe7e`, and pass on `85cb55ab`.
