@@ -90,3 +90,8 @@ Another model, which wrote none of the fixes, checked `85cb55ab`. Verdicts that 
 | 24 MiB put over 8 Mbit/s | development | it ended without an error, after 82 s |
 | 44 scripts of earlier failures | release | 42 were right. One shows the known issue `clean-restart-reads-every-byte`. One has no verdict, since it names an old path of the log; a copy with the new path passed |
 
+| The histories aimed, holders_backups and duels, seed 6193 | release | passed: 373,199 calls, 38 faults, 3.2M tasks. They averaged 4,256, 4,099 and 3,698 tasks a second, so duels missed the 4,000 that were meant. Aimed showed the known issue `restart-before-excuse` |
+| The history quiet, seed 6066 | release | passed |
+
+**The scenarios evicted, mild, slow, five, rot and rebuild have no verdict on this commit**, and the last three have none for 0.2 at all.
+We started too many clusters at once, twice, and had to stop most of them to leave memory for other work. A last try of mild and five ran out of time. No stopped run was judged.
