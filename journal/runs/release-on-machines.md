@@ -50,3 +50,41 @@ Beside its next job, a submitter verified the last one, with one file in 200 rea
 **Answers.** The night goes through at a steady rate: with three jobs at once, each took 71 to 120 s, and the later ones were no slower. The rate is 22% of the customer's peak, on 13% of its machines.
 The run does not show that memory is bounded: a store's peak grew from 0.5 to 1.6 GB, far below the point at which it evicts.
 A task costs the stores no less than on 64 machines. By arithmetic, the peak of 150,000 tasks a second would take 1,150 such machines, and keep 74 cores of stores busy.
+
+## The rate run on sixteen stores
+
+Eight more machines of 8 cores ran 2,000 workers. Another submitted 20M tasks as four jobs side by side. The builds took turns on the same machines and job files, with fresh data. No task ran twice.
+24% of tasks, 10% of messages and 10 to 11% of commits crossed partitions.
+
+| | thousand tasks a second | p99 wait, s | the operator's query, median, s | changes of leader |
+| --- | --- | --- | --- | --- |
+| `4637c3a` | 349, 320, 304 | 10 to 24 | 1.03, 0.92, 0.87 | 322, 312, 332 |
+| `6c3efe7e` | 350, 391, 379 | 0.56 to 0.72 | 0.89, 0.90, 0.83 | 10, 0, 0 |
+
+**Answer.** The gain is 1.18 times, where twice was asked. We had believed in nearly twice, by setting [420,000](../sixteen-stores-again.md) against the 234,000 that `4637c3a` once made on other machines.
+The wait and the changes of leader are what has improved. A task cost the stores 95 µs in the first run, with its verification.
+
+In one run of 9M tasks, paced at 150,000 a second, the four jobs' p99 waits were 55 to 61 ms. A failover was not timed here.
+
+## From 16 machines to 64
+
+The build was `85cb55ab`, with three stores. Some of these machines had older processors. Links carried about 330 MB/s among 16 machines, and 300 among 64.
+
+| machines | tasks | tasks a second |
+| --- | --- | --- |
+| 16 | 120,000 | 2,161, 2,104, 2,199 |
+| 64 | 480,000 | 7,484, 7,783, 7,754 |
+
+That is 3.6 times. The last run's time limit ended its verification, so it has no verdict.
+
+## What the last fixes cost
+
+Each pair ran one job of 120,000 tasks on the same 16 machines. The first pair had a cluster of its own.
+
+| | tasks a second |
+| --- | --- |
+| `6c3efe7e` | 2,295; 2,685; 2,773 |
+| `85cb55ab` | 2,030; 2,607; 2,666 |
+
+The later build lost 12, 3 and 4%. [The fix for thin links](../bugs/upload-gives-up-on-a-thin-link.md) is the likeliest cause among its changes, but was not timed alone.
+With two slow disks, the later build made 2,136 on the first cluster. So slow holders are still passed over.
