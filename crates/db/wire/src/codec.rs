@@ -4,7 +4,7 @@
 //! [`Format::FIRST_ROLLING`] begins with a *mark*, which names its format. All other values are the same in both.
 
 use crate::Format;
-use crate::format::{CAN_BE_RAISED, HAS_NEWER_FIELD};
+use crate::format::HAS_NEWER_FIELD;
 use bytes::Bytes;
 use postcard::de_flavors::{Flavor, Slice};
 use postcard::ser_flavors;
@@ -65,9 +65,6 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 /// Like [`encode_into`], with a mark if the value needs one.
 #[inline]
 pub fn encode_whole_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
-    if !CAN_BE_RAISED {
-        return encode_into(value, buffer);
-    }
     let (format, start, outer) = (Format::in_force(), buffer.len(), HAS_NEWER_FIELD.replace(false));
     format.during(|| encode_into(value, buffer));
     if HAS_NEWER_FIELD.replace(outer) {
@@ -78,7 +75,7 @@ pub fn encode_whole_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>)
 /// The format that a whole value's mark names, if it has a mark, and the bytes after that.
 #[inline]
 pub fn unmark(bytes: &[u8]) -> Result<(Option<Format>, &[u8]), DecodeError> {
-    match if CAN_BE_RAISED { bytes.strip_prefix(&MARK) } else { None } {
+    match bytes.strip_prefix(&MARK) {
         Some([format, rest @ ..]) if (Format::FIRST_ROLLING..=Format::CURRENT).contains(&Format(*format)) => {
             Ok((Some(Format(*format)), rest))
         }
@@ -92,9 +89,6 @@ fn decode_whole<'a, T>(
     bytes: &'a [u8],
     decode: impl FnOnce(&'a [u8]) -> Result<T, DecodeError>,
 ) -> Result<T, DecodeError> {
-    if !CAN_BE_RAISED {
-        return decode(bytes);
-    }
     let (marked, rest) = unmark(bytes)?;
     marked.or(Format::imposed()).unwrap_or(Format::FIRST_ROLLING).during(|| decode(rest))
 }

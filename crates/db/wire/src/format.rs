@@ -29,13 +29,9 @@ use std::fmt;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 /// The newest version that this build stores or sends. It does so once its cluster has [agreed](Format::agreed) to.
-pub const FORMAT_VERSION: u8 = 12;
+pub const FORMAT_VERSION: u8 = 13;
 /// The oldest version whose folders this build opens. Some values in such a folder can be older: see `docs/formats.md`.
 pub const OLDEST_FORMAT: u8 = 11;
-
-/// Whether this build knows a format to which a running cluster can be raised. If not, all that serves for that
-/// compiles to nothing.
-pub(crate) const CAN_BE_RAISED: bool = FORMAT_VERSION > Format::FIRST_ROLLING.0;
 
 static AGREED: AtomicU8 = AtomicU8::new(Format::FIRST_ROLLING.0);
 
@@ -82,7 +78,7 @@ impl Format {
     /// The newest format that this process knows its cluster to have been [raised](crate::cluster::RaiseFormat) to.
     #[inline]
     pub fn agreed() -> Format {
-        if CAN_BE_RAISED { Format(AGREED.load(Ordering::Acquire)) } else { Format::CURRENT }
+        Format(AGREED.load(Ordering::Acquire))
     }
 
     /// Notes that the cluster has reached this format.
