@@ -1,5 +1,6 @@
 //! Where a command's input comes from: a file, standard input, or a command that writes it.
 
+use crate::producer::Producer;
 use crate::{Exit, OrExit, ctrl_c};
 use anyhow::Context;
 use futures::stream;
@@ -7,7 +8,6 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
 use tokio::io::AsyncRead;
 use tokio_util::io::StreamReader;
 
@@ -37,7 +37,7 @@ impl Source {
 /// Reading it ends in an error if its writer is known not to have finished.
 pub struct Input {
     file: File,
-    producer: Option<Child>,
+    producer: Option<Producer>,
 }
 
 impl Input {
@@ -61,12 +61,8 @@ impl Input {
     }
 
     pub fn produce(command: &str) -> anyhow::Result<Input> {
-        // Otherwise only the last command of a list, loop or pipeline would count.
-        let strict = ["-o", "errexit", "-o", "pipefail", "-O", "inherit_errexit"];
-        let shell = Command::new("bash").args(strict).args(["-c", command]).stdout(Stdio::piped()).spawn();
-        let mut shell = shell.context("cannot start bash, which --from needs")?;
-        let output = shell.stdout.take().expect("its output is piped");
-        Ok(Input { producer: Some(shell), ..Input::new(output) })
+        let (producer, output) = Producer::start(command)?;
+        Ok(Input { producer: Some(producer), ..Input::new(output) })
     }
 
     pub fn into_async(self) -> impl AsyncRead + Unpin + Send {
@@ -83,12 +79,7 @@ impl Input {
     /// A pipe ends in the same way whether its writer has finished or died.
     fn check_end(&mut self) -> io::Result<()> {
         ctrl_c::check()?;
-        match self.producer.as_mut().map(Child::wait).transpose()? {
-            Some(status) if !status.success() => {
-                Err(io::Error::other(format!("the command of --from failed ({status})")))
-            }
-            _ => Ok(()),
-        }
+        self.producer.as_mut().map_or(Ok(()), Producer::check_end)
     }
 }
 

@@ -22,6 +22,7 @@ mod local_file;
 mod logs;
 pub mod operator;
 pub mod output;
+mod producer;
 mod queries;
 pub mod report;
 mod results;

@@ -22,6 +22,10 @@ fn a_job_from_a_command_is_whole_only_if_the_command_succeeds() {
         ("in-a-line", format!("seq 300 | {TO_TASKS}; printf '{{\"id'; false")),
         ("in-a-loop", format!("for last in 300 oops 0; do seq $last; done | {TO_TASKS}")),
         ("substituted", format!("ids=$(seq 300; false; true); echo \"$ids\" | {TO_TASKS}")),
+        ("list-of-a-loop", format!("for id in $(seq 300; false); do echo $id; done | {TO_TASKS}")),
+        ("lone-program", format!("printf '%s\\n' $(sh -c 'seq 300; exit 3') | {TO_TASKS}")),
+        ("process", format!("{TO_TASKS} <(sh -c 'seq 300; kill -9 $$')")),
+        ("background", format!("seq 300 | {TO_TASKS}; sh -c 'exit 3' & wait")),
         ("silent", "no-such-program".into()),
     ] {
         cluster.run(&["check", "--from", &broken]).fails(1, "--from failed");
@@ -40,6 +44,9 @@ fn a_job_from_a_command_is_whole_only_if_the_command_succeeds() {
 fn a_file_from_a_command_is_saved_only_if_the_command_succeeds() {
     let cluster = Cluster::start(&LONE);
     cluster.run(&["fs", "put", "--from", "seq 500000", "/numbers"]).ok();
+    let handled = "a=$(false) || a=1; if [ -z \"$(false)\" ]; then echo $a $(false || echo 2) $#; fi & wait";
+    cluster.run(&["fs", "put", "--from", handled, "/handled"]).ok();
+    assert_eq!(cluster.get("/handled"), b"1 2 0\n");
     for broken in ["echo 1; false", "(seq 400000; exit 3) | cat"] {
         cluster.run(&["fs", "put", "--force", "--from", broken, "/numbers"]).fails(1, "--from failed");
     }
