@@ -1,7 +1,7 @@
 //! The lists of `exec --each`.
 
 use crate::input::Input;
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use std::io::BufRead;
 use std::path::Path;
 use tablestack_text::{decode, trim};
@@ -22,23 +22,43 @@ pub fn read(path: &Path) -> anyhow::Result<Items> {
         );
         lines.extend(item(number, &line));
     }
-    let is_csv = path.to_string_lossy().to_lowercase().trim_end_matches(".gz").ends_with(".csv");
-    let column = if is_csv { only_column(&lines, place)? } else { None };
-    Ok(column.unwrap_or(lines))
+    if path.to_string_lossy().to_lowercase().trim_end_matches(".gz").ends_with(".csv") {
+        // Excel names its separator in a first line, and writes an emptied row as separators alone.
+        lines.retain(|(number, line)| !(*number == 1 && ["sep=,", "sep=;"].contains(&line.as_str())));
+        lines.retain(|(_, line)| !line.trim_matches([',', ';']).is_empty());
+        let column = only_column(&lines)
+            .map_err(|number| anyhow!("{}: a quoted value goes on past the line's end", place(number)))?;
+        return Ok(column.unwrap_or(lines));
+    }
+    let Ok(Some(column)) = only_column(&lines) else { return Ok(lines) };
+    if lines.iter().all(|(_, line)| line.starts_with('"')) {
+        return Ok(column);
+    }
+    let has_name = path != Path::new("-") && path.is_file();
+    ensure!(
+        has_name || column == lines,
+        "cannot tell whether the quotes or last separators in the lines of {} belong to the items; \
+         save the list as a .txt file if they do, and as a .csv file if not",
+        path.display()
+    );
+    Ok(lines)
 }
 
-/// The values of a table that fills only its first column, without the quotes and commas that its writer has added.
-fn only_column(lines: &Items, place: impl Fn(u64) -> String) -> anyhow::Result<Option<Items>> {
+/// The values of a table that fills only its first column, without the quotes and separators that its writer has
+/// added. The error is the number of a line that ends within quotes.
+fn only_column(lines: &Items) -> Result<Option<Items>, u64> {
+    let separator = if lines.iter().all(|(_, line)| line.ends_with(';')) { b';' } else { b',' };
     let text = String::from_iter(lines.iter().flat_map(|(_, line)| [line, "\n"]));
-    let mut table = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(text.as_bytes());
+    let mut reader = csv::ReaderBuilder::new();
+    let mut table =
+        reader.delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes());
     let (mut items, mut has_others) = (Vec::new(), false);
     for ((number, line), row) in lines.iter().zip(table.records()) {
-        let row = row?;
-        let is_one_line = !row.as_slice().contains('\n');
-        ensure!(is_one_line, "{}: a quoted value goes on past the line's end", place(*number));
+        let row = row.ok().filter(|row| !row.as_slice().contains('\n')).ok_or(*number)?;
         has_others |= row.iter().skip(1).any(|value| !trim(value).is_empty());
-        // The parser reads on if a quoted value is followed by another kind of separator.
-        has_others |= line.contains("\";") || line.contains("\"\t");
+        // The parser reads on if anything but its separator follows a quoted value.
+        has_others |=
+            line.starts_with('"') && !line.starts_with(&format!("\"{}\"", row[0].replace('"', "\"\"")));
         items.extend(item(*number, &row[0]));
     }
     Ok((!has_others).then_some(items))

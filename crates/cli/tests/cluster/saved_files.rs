@@ -28,12 +28,16 @@ fn a_list_gives_the_same_items() {
     let print =
         |list: &[u8]| Outcome::of(&mut tablestack(&["exec", "--print", "--each=-", "echo", "{}"]), list);
     let joined = "\u{feff}liver\n\u{feff}côlon 2\n".into();
-    for list in ways_to_save("liver\ncôlon 2\n").into_iter().chain([joined]) {
+    for list in
+        ways_to_save("liver\ncôlon 2\n").into_iter().chain([joined, "\"liver\"\n\"côlon 2\"\n".into()])
+    {
         let item = |line| serde_json::from_str::<Value>(line).unwrap()["exec"]["argv"][1].clone();
         let printed = print(&list).ok().text();
         assert_eq!(Vec::from_iter(printed.lines().map(item)), ["liver", "côlon 2"], "{list:?}");
     }
     print(b"liver\nc\xf4lon\n").fails(2, "line 2").fails(2, "UTF-8");
+    print(b"liver\n\"lung, left\"\n").fails(2, "cannot tell");
+    print(b"liver,,\nlung,,\n").fails(2, "cannot tell");
     print(b"a\0\n\0").fails(2, "line 1").fails(2, "UTF-8");
 }
 
@@ -49,6 +53,11 @@ fn a_table_of_one_column_gives_its_values_and_a_wider_one_its_lines() {
         ("a.CSV", "liver,,\n,,\nlung,,\n", ["liver", "lung"]),
         ("a.csv", "liver,\n\"lung\",2\n", ["liver,", "\"lung\",2"]),
         ("a.csv", "\"liver\";\"1\"\nlung;2\n", ["\"liver\";\"1\"", "lung;2"]),
+        ("a.csv", "liver;;\r\nlung, left;;\r\n;;\r\n", ["liver", "lung, left"]),
+        ("a.csv", "sep=,\n\"liver\"\n\"id \"\"G1\"\";\"\n", ["liver", "id \"G1\";"]),
+        ("a.csv", "liver,1\n,\nlung,2\n", ["liver,1", "lung,2"]),
+        ("a.tsv", "\"liver\"\t\n\"lung\"\t\n", ["liver", "lung"]),
+        ("a.sql", "select 1;\nselect 2;\n", ["select 1;", "select 2;"]),
         ("a.txt", "\"liver\"\nlung,\n", ["\"liver\"", "lung,"]),
     ] {
         let printed = print(name, list).ok().text();
