@@ -4,7 +4,7 @@
 use crate::{escape, local_file};
 use indicatif::HumanCount;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use rustix::fs::OFlags;
+use rustix::fs::{FileType, OFlags};
 use serde::Serialize;
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
@@ -36,6 +36,23 @@ impl Write for Stdout {
     fn flush(&mut self) -> io::Result<()> {
         insist(|| io::stdout().flush())
     }
+}
+
+/// If standard output is a pipe, waits until its reader has taken all that was written.
+pub fn await_reader() -> io::Result<()> {
+    let stdout = io::stdout();
+    if FileType::from_raw_mode(rustix::fs::fstat(&stdout)?.st_mode) != FileType::Fifo {
+        return Ok(());
+    }
+    let mut has_left = false;
+    while rustix::io::ioctl_fionread(&stdout)? > 0 {
+        if has_left {
+            std::process::exit(READER_HAS_LEFT);
+        }
+        // Linux reports that the last reader has left, but has no event for an empty pipe.
+        has_left = poll(&mut [PollFd::new(stdout.as_fd(), PollFlags::empty())], 5u8) == Ok(1);
+    }
+    Ok(())
 }
 
 /// Fails if it cannot be written at all.

@@ -92,6 +92,7 @@ async fn receive(mailbox: &Mailbox, limit: u32, global: &Global) -> anyhow::Resu
     };
     print(&delivery.letters, global)?;
     local_file::sync(std::io::stdout())?;
+    output::await_reader()?;
     Ok(mailbox.commit(delivery.step()).await.map(drop)?)
 }
 

@@ -1,6 +1,6 @@
 //! Named mailboxes, from the command line and through the library.
 
-use crate::harness::{Cluster, noise};
+use crate::harness::{Cluster, Outcome, noise};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
@@ -25,6 +25,37 @@ fn the_commands_send_wait_consume_and_remove() {
     assert_eq!([peek(), peek()], ["two\nthree\n"; 2]);
     cluster.run(&["mail", "rm", "box"]).ok();
     assert_eq!(peek(), "");
+}
+
+/// Runs a script in which `$0` is the command.
+fn bash(cluster: &Cluster, script: &str) -> Outcome {
+    let mut bash = std::process::Command::new("bash");
+    bash.args(["-o", "pipefail", "-c", script]).arg(cluster.command(&[]).get_program());
+    Outcome::of(bash.env("TABLESTACK_CLUSTER", cluster.path("access.toml")), b"")
+}
+
+#[test]
+fn messages_are_consumed_only_once_they_have_left_the_pipe() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let peek = || cluster.run(&["mail", "receive", "box", "--peek", "--limit=9"]).ok().text();
+    cluster.run(&["mail", "send", "box", "one"]).ok();
+    cluster.run(&["mail", "send", "box", "two"]).ok();
+    // The reader leaves once the second message is in the pipe too.
+    bash(&cluster, "$0 mail receive box --limit=2 | { read; until read -t 0; do :; done; }").fails(141, "");
+    assert_eq!(peek(), "one\ntwo\n");
+    assert_eq!(bash(&cluster, "$0 mail receive box --limit=2 | cat").ok().text(), "one\ntwo\n");
+    assert_eq!(peek(), "");
+}
+
+#[test]
+fn a_closed_stream_takes_no_message_and_empties_no_file() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    cluster.run(&["mail", "send", "box", "one"]).ok();
+    cluster.put("/calls", b"calls");
+    bash(&cluster, "$0 mail receive box >&-").fails(1, "Bad file descriptor");
+    bash(&cluster, "$0 fs put --force - /calls <&-").fails(1, "standard input");
+    assert_eq!(cluster.get("/calls"), b"calls");
+    assert_eq!(bash(&cluster, "$0 mail receive box <&-").ok().text(), "one\n");
 }
 
 #[test]
