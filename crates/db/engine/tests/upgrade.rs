@@ -126,7 +126,7 @@ fn old_entries_are_replayed_and_then_rows_and_messages_are_converted() {
 
     let batches = vec![batch(Format::OLDEST, Pay(4)), batch(Format::CURRENT, Pay(7))];
     let delivery = Deliver { from: PartitionId(1), after: 0, first: 0, batches };
-    database.begin(Header::default());
+    database.begin(Header { format: Format::CURRENT, ..Header::default() });
     database.call(&Invocation::new(None, &delivery).0, None).unwrap();
     database.finish();
     let till = database.tables::<Till>();

@@ -24,8 +24,9 @@ fn an_encoded_value_keeps_its_format() {
 
 #[test]
 fn a_panic_restores_the_format() {
+    let before = Format::in_force();
     std::panic::catch_unwind(|| Format(11).during(|| panic!("on purpose"))).unwrap_err();
-    assert_eq!(Format::in_force(), Format::CURRENT);
+    assert_eq!(Format::in_force(), before);
 }
 
 #[test]

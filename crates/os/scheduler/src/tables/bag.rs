@@ -90,6 +90,7 @@ mod tests {
 
     #[test]
     fn a_bag_takes_messages_from_both_sides_of_an_upgrade() {
+        Format::CURRENT.agree();
         let mut bag = Bag::default();
         for (seq, format) in (0..).zip([Format(11), Format::CURRENT, Format(11)]) {
             let message = Message { sender: "sender".into(), seq, body: Body::Inline("word".into()) };
