@@ -60,3 +60,39 @@ fn a_scalar_subquery_is_null_without_a_row_and_an_error_with_several() {
         assert!(session.fails(query, "22000").contains("more than one row"), "{query}");
     }
 }
+
+/// All tasks have one priority, so the order in which the partitions answer decides which come first.
+#[test]
+fn rows_that_depend_on_no_row_are_the_same_for_each_row_and_in_each_round() {
+    let cluster = Cluster::start(&["--partitions=8", "--workers=0"]);
+    let task = |n| serde_json::json!({"id": format!("t{n}"), "group": format!("g{n}"), "sim": {}});
+    cluster.with_job("submit", "night", (0..100).map(task)).ok();
+    let mut session = cluster.session();
+    for (query, expected) in [
+        (
+            "with first as (select id from tasks order by priority limit 5)
+             select count((select f.id from first f where f.id = t.id)) from tasks t",
+            "5",
+        ),
+        (
+            "with recursive numbered as (select id, row_number() over (order by priority) n from tasks),
+               walk(id, n) as (select null::text, 0::bigint
+                 union all select x.id, x.n from walk w join numbered x on x.n = w.n + 1)
+             select count(distinct id) from walk",
+            "100",
+        ),
+        (
+            "select count(distinct (select (select id from tasks order by priority limit 1) from tasks u where u.id = t.id))
+             from tasks t",
+            "1",
+        ),
+        // This `LIMIT` is of the last round's rows, so it is found anew.
+        (
+            "with recursive n(i) as (select 1 union all select i + 1 from (select i from n limit 1) last where i < 5)
+             select sum(i) from n",
+            "15",
+        ),
+    ] {
+        (0..3).for_each(|_| assert_eq!(session.query(query), expected, "{query}"));
+    }
+}
