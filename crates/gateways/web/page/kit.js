@@ -1,10 +1,22 @@
 // What every panel uses: asking the store, making elements, and writing numbers.
 
+/** The name under which the browser keeps it. */
+export const PASSWORD = "tablestack-password";
+/** An answer that is older is marked. */
+export const STALE_AFTER_MS = 8000;
+
+let hasRead = false;
+
 /** Sends statements. Returns a table for each query that began to answer, and the error if one ended them. */
 export async function ask(statements, signal = AbortSignal.timeout(30_000)) {
   try {
-    const headers = { "Content-Type": "application/sql" };
+    const password = localStorage.getItem(PASSWORD);
+    const headers = { "Content-Type": "application/sql", ...(password && { Authorization: `Bearer ${password}` }) };
     const response = await fetch("sql", { method: "POST", headers, body: statements, signal });
+    if (response.status === 401 && password && password === localStorage.getItem(PASSWORD)) localStorage.removeItem(PASSWORD);
+    // What a revoked password has read does not stay on the page.
+    if (response.status === 401 && hasRead) location.reload();
+    hasRead ||= response.ok;
     if (!response.ok) return { tables: [], error: { state: `${response.status}`, message: await response.text() } };
     return await response.json();
   } catch {

@@ -4,12 +4,11 @@
 // reads all the rest in one transaction, so the whole page is one instant and costs the cluster one snapshot.
 // Neither asks while the page is hidden, or before its last answer has come.
 
-import { Panel, ask, duration, make, moment, records } from "./kit.js";
+import { Panel, STALE_AFTER_MS, ask, duration, make, moment, records } from "./kit.js";
 import * as live from "./panels.js";
 import { Console, Failures, Files } from "./tools.js";
 
 const REST_MS = 2000;
-const STALE_AFTER_MS = 8000;
 const SPANS = { "1 min": 60, "5 min": 300, "15 min": 900 };
 
 const [failures, files, queryConsole] = [new Failures(), new Files(), new Console()];
@@ -17,6 +16,8 @@ const byId = (id) => document.getElementById(id);
 let span = SPANS["5 min"];
 let trouble = { down: [], weak: [] };
 let misfit;
+let absentHolders = [];
+let lacksWorkers = false;
 /** Counting them takes the stores a while if they are many, so that is then done seldom. */
 let volumes = { dueAt: 0 };
 
@@ -71,11 +72,13 @@ const map = new Loop([partitionsPanel], () => live.PARTITIONS, ([partitions]) =>
 
 const rest = new Loop(
   [...Object.values(otherPanels), failures.panel],
-  () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS,
+  () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS, live.ABSENT_HOLDERS,
     ...(Date.now() < volumes.dueAt ? [] : [live.VOLUMES]), "commit"].join(";\n"),
-  ([[{ now }], activity, jobs, workers, events, failing, misfits, counted]) => {
+  ([[{ now }], activity, jobs, workers, events, failing, misfits, holders, counted]) => {
     if (counted?.length) volumes = { ...counted[0], dueAt: Date.now() + counted[0].volumes / 20 };
     [misfit] = misfits;
+    absentHolders = holders.map(({ holder }) => holder);
+    lacksWorkers = jobs.some(({ state }) => state === "running") && !workers.some(live.isPresent);
     live.drawActivity(activity, moment(now), span, workers);
     live.drawJobs(jobs, moment(now));
     live.drawWorkers(workers);
@@ -84,9 +87,9 @@ const rest = new Loop(
   },
 );
 
-function name(numbers) {
+function name(numbers, noun = "Partition") {
   const listed = numbers.slice(0, 8).join(", ") + (numbers.length > 8 ? ` and ${numbers.length - 8} more` : "");
-  return numbers.length === 1 ? `Partition ${listed} has` : `Partitions ${listed} have`;
+  return numbers.length === 1 ? `${noun} ${listed} has` : `${noun}s ${listed} have`;
 }
 
 /** The page's condition: a class, a few words, and what to tell the reader. */
@@ -102,7 +105,11 @@ function judge() {
   if (trouble.shortage) return ["down", "full", `${trouble.shortage}, so new work is refused. Remove jobs or files, or add stores.`];
   if (volumes.lost > 0) return ["down", "files lost", `${volumes.lost} of ${volumes.volumes} volumes have blocks that no holder has; tablestack status names the files.`];
   if (trouble.weak.length) return ["weak", "degraded", `${name(trouble.weak)} an election under way, or a replica that is missing, down or catching up.`];
+  if (absentHolders.length) {
+    return ["weak", "degraded", `${name(absentHolders, "Holder")} stopped answering. A large file cannot be read while all its holders are down; tablestack status says more.`];
+  }
   if (volumes.weak > 0) return ["weak", "degraded", `${volumes.weak} of ${volumes.volumes} volumes are under-protected. The tables volumes and holders say more.`];
+  if (lacksWorkers) return ["weak", "no workers", "A job is running, and there is no worker. Start one with tablestack worker."];
   if (misfit) {
     const others = misfit.jobs > 1 ? ` The table misfits lists ${misfit.jobs} jobs with such tasks.` : "";
     return ["weak", "a task fits no worker", `Task ${misfit.task} of job ${misfit.job} waits for a worker that fits: ${misfit.reason}.${others}`];

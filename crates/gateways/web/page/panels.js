@@ -21,10 +21,12 @@ export const WORKERS = `select state, slots, busy, count(*) as workers
 from workers group by state, slots, busy`;
 
 export const JOBS = `select job, state, tasks, sealed, expected_tasks, done, running, failed, skipped, cancelled,
-  submitted_at, finished_at, submitter_lost
+  submitted_at, finished_at, submitter_lost, sum(case when state = 'running' then 1 else 0 end) over () as all_running, count(*) over () as all_jobs
 from jobs order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
 
 export const MISFITS = "select job, task, reason, count(*) over () as jobs from misfits order by job limit 1";
+
+export const ABSENT_HOLDERS = "select holder from holders where condition in ('silent', 'dead') order by holder";
 
 export const VOLUMES = `select count(*) as volumes, count(*) filter (where under_protected) as weak, count(*) filter (where lost) as lost
 from volumes`;
@@ -54,7 +56,7 @@ panels.partitions.query = PARTITIONS;
 panels.events.query = EVENTS;
 
 const charts = { done: new Chart(panels.tasks), messages: new Chart(panels.messages), busy: new Chart(panels.slots) };
-const isPresent = ({ state }) => ["active", "set aside", "draining"].includes(state);
+export const isPresent = ({ state }) => ["active", "set aside", "draining"].includes(state);
 
 export function drawActivity(rows, now, seconds, workers) {
   const first = Math.floor(now) - UNFINISHED_SECONDS - seconds;
@@ -97,8 +99,8 @@ export function drawJobs(jobs, now) {
       make("td.number.counts.bad", job.failed > 0 && `${whole(job.failed)} failed`),
       make("td.number.timing", timing(job)));
   };
-  const running = jobs.filter((job) => job.state === "running").length;
-  const note = `${running} running` + (jobs.length === MAX_JOBS ? `, of the latest ${MAX_JOBS}` : "");
+  const { all_running = 0, all_jobs = 0 } = jobs[0] ?? {};
+  const note = `${whole(all_running)} running` + (all_jobs > jobs.length ? `; ${jobs.length} of ${count(all_jobs, "job")} are listed` : "");
   panels.jobs.show(note, jobs.length ? make("table", jobs.map(row)) : empty("No jobs yet. Start one with tablestack run."));
 }
 

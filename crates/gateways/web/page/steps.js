@@ -14,7 +14,7 @@ const PHASES = {
 };
 const STATES = ["done", "running", "failed", "skipped"];
 
-const panels = Object.fromEntries(["steps", "failures", "waits", "memory"].map((id) => [id, new Panel(id)]));
+export const panels = Object.fromEntries(["steps", "failures", "waits", "memory"].map((id) => [id, new Panel(id)]));
 
 const stepsQuery = (where) => `select step, count(*) as tasks,
 ${STATES.map((state) => `  count(*) filter (where state = '${state}') as ${state}`).join(",\n")},
@@ -23,7 +23,7 @@ from tasks where ${where} group by step order by min(started_at), step limit ${M
 
 /** Errors that differ only in paths and sizes count as one. */
 const failuresQuery = (where) => `select step, regexp_replace(regexp_replace(error, '/[^ ]+', '/…', 'g'), '[0-9]+ MB', '… MB', 'g') as kind,
-  sum(tasks) as tasks, min(id) as id
+  sum(tasks) as tasks, min(id) as id, count(*) over () as kinds
 from (select step, error, count(*) as tasks, min(id) as id from tasks where ${where} and state = 'failed' group by step, error) as errors
 group by 1, 2 order by 3 desc, 1, 2 limit ${MAX_ERRORS}`;
 
@@ -31,7 +31,7 @@ const waitsQuery = (where) => `select waits_for, count(*) as tasks, min(id) as i
 from tasks where ${where} and waits_for is not null group by waits_for order by tasks desc`;
 
 const memoryQuery = (where) => `select step, count(*) as attempts, max(memory_mb) as asked_mb,
-  avg(peak_memory_bytes) as mean, max(peak_memory_bytes) as most
+  avg(peak_memory_bytes) as mean, max(peak_memory_bytes) as most, max(peak_memory_bytes::float8 / nullif(memory_mb, 0)) as most_a_mb
 from attempts where ${where} and peak_memory_bytes is not null group by step order by min(started_at) limit ${MAX_STEPS}`;
 
 /** Draws all four from one snapshot, and returns whether it could. A `sample` names the one partition to read. Failures are never sampled. */
@@ -40,7 +40,7 @@ export async function refresh(name, sample) {
   const some = sample ? `${all} and partition_id = ${sample.partition}` : all;
   const queries = { steps: stepsQuery(some), failures: failuresQuery(all), waits: waitsQuery(some), memory: memoryQuery(some) };
   const { tables, error } = await ask(["begin", ...Object.values(queries), "commit"].join(";\n"));
-  for (const [id, query] of Object.entries(queries)) Object.assign(panels[id], { query, stale: Boolean(error) });
+  for (const [id, query] of Object.entries(queries)) panels[id].query = query;
   if (error) {
     panels.steps.note.textContent = error.message;
     return false;
@@ -51,7 +51,7 @@ export async function refresh(name, sample) {
   drawSteps(steps, note);
   drawWaits(waits, name, note);
   drawMemory(memory, note);
-  await drawFailures(failures, name, when);
+  await drawFailures(failures, name, failures[0]?.kinds > MAX_ERRORS ? `${MAX_ERRORS} of ${count(failures[0].kinds, "kind")}, ${when}` : when);
   return true;
 }
 
@@ -89,7 +89,7 @@ function drawMemory(steps, note) {
   const asked = (step) => step.asked_mb * 2 ** 20;
   const megabytes = (size) => `${whole(size / 2 ** 20)} MB`;
   const row = (step) => {
-    const share = Math.round((100 * step.most) / asked(step));
+    const share = Math.round((100 * step.most_a_mb) / 2 ** 20);
     const bar = step.asked_mb && make("div.bar", { title: `At most ${bytes(step.most)}` }, make(share >= 90 ? "i.weak" : "i.done", { style: { width: `${Math.min(share, 100)}%` } }));
     return make("tr",
       make("td.name", { title: step.step }, step.step),
@@ -98,7 +98,8 @@ function drawMemory(steps, note) {
       make("td.number", step.asked_mb && `${share}%`));
   };
   const names = heading("step", "attempts", "asked for", "mean peak", "highest peak", "", "used");
-  panels.memory.show(note, steps.length ? make("table", names, steps.map(row)) : empty("No program or function has ended."));
+  const cut = steps.length === MAX_STEPS ? `the first ${MAX_STEPS}, ` : "";
+  panels.memory.show(cut + note, steps.length ? make("table", names, steps.map(row)) : empty("No program or function has ended."));
 }
 
 /** The failure that is open, by its step and kind. It is null if the reader has closed it. */

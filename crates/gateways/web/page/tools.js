@@ -7,6 +7,7 @@ const FAILURES_A_JOB = 20;
 /** Finding failures is a pass over tasks, so the page rests this many times as long as the last one took. */
 const REST_FACTOR = 20;
 const NAMES_A_PAGE = 200;
+const RETRY_MS = 4000;
 const CONSOLE_ROWS = 500;
 
 const problem = ({ message }) => make("p.problem", message);
@@ -21,7 +22,7 @@ export function failureDetails({ job, id, attempts, worker, error }, log, openin
   return make("div.details",
     make("p.quiet", opening, count(attempts, "attempt"), worker && `, the last on ${worker}`, log?.exit_code ? `, with exit code ${log.exit_code}` : ""),
     log?.error && problem(log.error),
-    !log?.stderr && make("pre", error),
+    make("pre", error),
     stream("stderr"),
     stream("stdout"),
     log && !log.error && make("p.quiet", "For more: ", command("task log", job, id)));
@@ -41,12 +42,14 @@ export class Failures {
   /** A name can pass to a new job, and after a retry as many tasks can fail as before. */
   static JOBS = `select job, submitted_at, failed, finished_at, retries, sum(failed) over () as all_failed, count(*) over () as all_jobs
 from jobs left join (select name as job, sum(round) as retries from sys.job_names join sys.parts using (job) where round > 0 group by name) as retried using (job)
-where failed > 0 order by state = 'running' desc, submitted_at desc limit ${FAILED_JOBS_READ}`;
+where failed > 0 order by state = 'running' desc, finished_at desc, submitted_at desc limit ${FAILED_JOBS_READ}`;
 
   /** Takes the rows of `JOBS`. It reads their failures again only if those rows have changed. */
   async follow(read) {
     const counts = JSON.stringify(read.map((job) => [job.job, job.submitted_at, job.failed, job.finished_at, job.retries]));
-    this.#note = read.length ? `${count(read[0].all_failed, "task")} in ${count(read[0].all_jobs, "job")}` : "";
+    const listed = total(read, (job) => Math.min(job.failed, FAILURES_A_JOB));
+    const cut = listed < read[0]?.all_failed ? `; ${listed} are listed` : "";
+    this.#note = read.length ? `${count(read[0].all_failed, "task")} in ${count(read[0].all_jobs, "job")}${cut}` : "";
     this.panel.note.textContent = this.#note;
     this.behindSince = counts === this.#read ? undefined : (this.behindSince ?? Date.now());
     if (counts === this.#read || performance.now() < this.#restsUntil) return;
@@ -118,13 +121,17 @@ order by path limit ${NAMES_A_PAGE}`);
     this.#show(path, make("table", Object.entries(facts).map(row)), make("p.quiet", "To read it: ", command("fs get", path, "-")));
   }
 
-  /** Returns nothing if it failed, or something else has been asked for since. */
+  /** Asks until it is answered. Returns nothing if something else has been asked for since. */
   async #ask(path, query) {
     const number = ++this.#asked;
     this.panel.query = query;
-    const { tables, error } = await ask(query);
-    if (number !== this.#asked) return;
-    return error ? this.#show(path, problem(error)) : records(tables[0]);
+    for (;;) {
+      const { tables, error } = await ask(query);
+      if (number !== this.#asked) return;
+      if (!error) return records(tables[0]);
+      this.#show(path, problem(error));
+      await new Promise((wake) => setTimeout(wake, RETRY_MS));
+    }
   }
 
   #show(path, ...children) {

@@ -2,11 +2,11 @@
 //!
 //! | path | answers with |
 //! | --- | --- |
-//! | `/health` | whether this store runs. It is the only one that needs no credential |
+//! | `/health` | whether this store runs. It needs no credential |
 //! | `/metrics` | the store's [`metrics`], for Prometheus |
-//! | `/`, `/job` | the dashboard: the files in `page/`, which are served as they are written |
+//! | `/`, `/job` | the dashboard: the files in `page/`, which are served to anybody |
 //! | `/sql` | the rows of the [`statements`] that are posted to it, which is all that the dashboard knows |
-//! | `/sign-in` | a cookie, for the password in the link that `up` prints |
+//! | `/sign-in` | a page that keeps the password in the link that `up` prints |
 //!
 //! [`port`] keeps connections few and short, and [`routes`] decides who is asking and for what. One
 //! thread does all of it, and no replica ever waits for that thread.
@@ -43,7 +43,7 @@ pub fn start(
     let tls = tablestack_net::password_acceptor(&access).map_err(io::Error::other)?;
     listener.set_nonblocking(true)?;
     let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-    let site = Arc::new(Site::new(&access.cluster, gate, sessions, instruments));
+    let site = Arc::new(Site::new(gate, sessions, instruments));
     // It too only reads, so a panic on it need not end the store.
     let thread = thread::Builder::new().name(QUERY_THREADS.into());
     thread.spawn(move || runtime.block_on(port::serve(listener, tls, site))).map(drop)

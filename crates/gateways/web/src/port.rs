@@ -5,7 +5,7 @@
 //! seat in the [`Lobby`], and a few seconds.
 
 use crate::exchange::{Exchange, Response};
-use crate::routes::{Admitted, Site, Transport, health, refusal};
+use crate::routes::{Admission, Admitted, Site, Transport, refusal};
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,8 +54,8 @@ async fn admit(socket: TcpStream, tls: TlsAcceptor, site: &Site) -> Option<(Exch
         _ => Exchange::new(socket),
     };
     match exchange.head().await.and_then(|request| site.admit(request, transport)) {
-        Ok(Some(admitted)) => Some((exchange, admitted)),
-        Ok(None) => finish(exchange, &health()).await.and(None),
+        Ok(Admission::Granted(admitted)) => Some((exchange, *admitted)),
+        Ok(Admission::Public(response)) => finish(exchange, &response).await.and(None),
         Err(refused) => finish(exchange, &refusal(refused)).await.and(None),
     }
 }

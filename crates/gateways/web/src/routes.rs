@@ -21,13 +21,14 @@ const REQUESTS: usize = 64;
 const QUERIES_WAITING: usize = 32;
 /// Of those, the ones that have a session.
 const QUERIES_RUNNING: usize = 8;
-const COOKIE_SECONDS: u32 = 30 * 86_400;
 
 const TEXT: &str = "text/plain; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
-const PAGE: [(&str, &str, &str); 11] = [
-    ("/", "text/html; charset=utf-8", include_str!("../page/index.html")),
-    ("/job", "text/html; charset=utf-8", include_str!("../page/job.html")),
+const HTML: &str = "text/html; charset=utf-8";
+/// These hold nothing of the cluster, and so need no password.
+const PAGE: [(&str, &str, &str); 12] = [
+    ("/", HTML, include_str!("../page/index.html")),
+    ("/job", HTML, include_str!("../page/job.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
     ("/icon.svg", "image/svg+xml", include_str!("../page/icon.svg")),
     ("/main.js", SCRIPT, include_str!("../page/main.js")),
@@ -36,6 +37,7 @@ const PAGE: [(&str, &str, &str); 11] = [
     ("/panels.js", SCRIPT, include_str!("../page/panels.js")),
     ("/tools.js", SCRIPT, include_str!("../page/tools.js")),
     ("/chart.js", SCRIPT, include_str!("../page/chart.js")),
+    ("/sign-in.js", SCRIPT, include_str!("../page/sign-in.js")),
     ("/kit.js", SCRIPT, include_str!("../page/kit.js")),
 ];
 /// Security headers. Names and errors come from users, and if one is ever taken for markup, it can run and fetch
@@ -48,8 +50,6 @@ const PRECAUTIONS: [(HeaderName, &str); 4] = [
 ];
 
 pub struct Site {
-    /// A host's cookies are shared by all its ports, and so by all its clusters.
-    cookie: String,
     gate: Gate,
     sessions: Sessions,
     instruments: Instruments,
@@ -66,6 +66,12 @@ pub enum Transport {
     Exposed,
 }
 
+pub enum Admission {
+    /// The answer to a request that needs no password.
+    Public(Response),
+    Granted(Box<Admitted>),
+}
+
 pub struct Admitted {
     pub visit: Visit,
     pub pass: Pass,
@@ -74,18 +80,15 @@ pub struct Admitted {
 
 pub struct Visit {
     request: Request<()>,
-    transport: Transport,
     caller: Credential,
-    password: String,
 }
 
 const BUSY: Refused =
     Refused(StatusCode::SERVICE_UNAVAILABLE, "This store has too many requests; try again.");
 
 impl Site {
-    pub fn new(cluster: &str, gate: Gate, sessions: Sessions, instruments: Instruments) -> Site {
+    pub fn new(gate: Gate, sessions: Sessions, instruments: Instruments) -> Site {
         Site {
-            cookie: format!("tablestack-{cluster}"),
             gate,
             sessions,
             instruments,
@@ -96,10 +99,9 @@ impl Site {
         }
     }
 
-    /// Returns nothing for the health check, which needs no admission.
-    pub fn admit(&self, request: Request<()>, transport: Transport) -> Result<Option<Admitted>, Refused> {
+    pub fn admit(&self, request: Request<()>, transport: Transport) -> Result<Admission, Refused> {
         let password = match request.uri().path() {
-            "/health" => return Ok(None),
+            "/health" => return Ok(Admission::Public(reply(StatusCode::OK, TEXT, "ok\n"))),
             _ if transport == Transport::Exposed => {
                 return Err(Refused(
                     StatusCode::FORBIDDEN,
@@ -107,7 +109,10 @@ impl Site {
                 ));
             }
             "/sign-in" => request.uri().query().and_then(|query| Some(query.strip_prefix("key=")?.into())),
-            _ => self.password_in(request.headers()),
+            path => match PAGE.iter().find(|(own, ..)| *own == path && is_get(request.method())) {
+                Some(&(_, kind, text)) => return Ok(Admission::Public(reply(StatusCode::OK, kind, text))),
+                None => self.password_in(request.headers()),
+            },
         };
         let password = password.unwrap_or_default();
         let unknown =
@@ -117,36 +122,29 @@ impl Site {
             return Err(Refused(StatusCode::FORBIDDEN, "This credential may not watch; use an observer's."));
         }
         let place = self.requests.clone().try_acquire_owned().map_err(|_| BUSY)?;
-        Ok(Some(Admitted {
-            visit: Visit { request, transport, caller: pass.credential(), password },
+        Ok(Admission::Granted(Box::new(Admitted {
+            visit: Visit { request, caller: pass.credential() },
             pass,
             place,
-        }))
+        })))
     }
 
     pub async fn answer(&self, visit: Visit, exchange: &mut Exchange) -> Result<Response, Refused> {
         let (path, method) = (visit.request.uri().path(), visit.request.method());
-        let is_get = matches!(*method, Method::GET | Method::HEAD);
-        match (path, PAGE.iter().find(|(own, ..)| *own == path)) {
-            (_, Some(&(_, kind, text))) if is_get => Ok(reply(StatusCode::OK, kind, text)),
-            ("/sign-in", _) if is_get => self.sign_in(&visit),
-            ("/metrics", _) if is_get => {
+        match path {
+            "/sign-in" if is_get(method) => self.sign_in(&visit),
+            "/metrics" if is_get(method) => {
                 let mut readings = self.instruments.read(Work::of).await;
                 self.reruns.lock().await.keep_from_falling(&mut readings);
                 Ok(reply(StatusCode::OK, metrics::FORMAT, metrics::report(&readings)))
             }
-            ("/sql", _) if method == Method::POST => self.query(&visit, exchange).await,
+            "/sql" if method == Method::POST => self.query(&visit, exchange).await,
             _ => Err(Refused(StatusCode::NOT_FOUND, "There are GET /, /metrics and /health, and POST /sql.")),
         }
     }
 
     fn password_in(&self, headers: &HeaderMap) -> Option<String> {
-        let Some(authorization) = headers.get(header::AUTHORIZATION) else {
-            let cookies = headers.get_all(header::COOKIE).iter().filter_map(|line| line.to_str().ok());
-            let mut cookies =
-                cookies.flat_map(|line| line.split(';')).filter_map(|it| it.trim().split_once('='));
-            return cookies.find(|(name, _)| *name == self.cookie).map(|(_, password)| password.into());
-        };
+        let authorization = headers.get(header::AUTHORIZATION)?;
         let (scheme, token) = authorization.to_str().ok()?.split_once(' ')?;
         if scheme.eq_ignore_ascii_case("basic") {
             let user_and_password = String::from_utf8(BASE64_STANDARD.decode(token).ok()?).ok()?;
@@ -156,17 +154,11 @@ impl Site {
     }
 
     /// A link ends up in histories and chats, so it must not be able to change anything.
-    fn sign_in(&self, Visit { transport, caller, password, .. }: &Visit) -> Result<Response, Refused> {
-        let secure = if *transport == Transport::Encrypted { "; Secure" } else { "" };
-        let cookie =
-            format!("{}={password}; Max-Age={COOKIE_SECONDS}; HttpOnly; SameSite=Lax{secure}", self.cookie);
-        let cookie = HeaderValue::try_from(cookie).ok().filter(|_| caller.role == Role::Observer);
-        let cookie = cookie.ok_or(Refused(StatusCode::FORBIDDEN, "Only an observer signs in by a link."))?;
-        let mut response = reply(StatusCode::SEE_OTHER, TEXT, "");
-        response
-            .headers_mut()
-            .extend([(header::SET_COOKIE, cookie), (header::LOCATION, HeaderValue::from_static("/"))]);
-        Ok(response)
+    fn sign_in(&self, visit: &Visit) -> Result<Response, Refused> {
+        match visit.caller.role {
+            Role::Observer => Ok(reply(StatusCode::OK, HTML, include_str!("../page/sign-in.html"))),
+            _ => Err(Refused(StatusCode::FORBIDDEN, "Only an observer signs in by a link.")),
+        }
     }
 
     async fn query(
@@ -191,8 +183,8 @@ impl Site {
     }
 }
 
-pub fn health() -> Response {
-    reply(StatusCode::OK, TEXT, "ok\n")
+fn is_get(method: &Method) -> bool {
+    matches!(*method, Method::GET | Method::HEAD)
 }
 
 pub fn refusal(Refused(status, why): Refused) -> Response {

@@ -85,11 +85,12 @@ def await_report(job, **outcome):
 
 def sign_in(health):
     browser.get(ORIGIN)
-    expect("body", "^Sign in with the link")
+    expect("#notice", "^Sign in with the link")
+    browser.get("about:blank")
     browser.get_log("browser")
     browser.get(LINK)
     expect("#health", health)
-    assert browser.current_url == ORIGIN + "/" and browser.execute_script("return document.cookie") == ""
+    assert browser.current_url == ORIGIN + "/" and browser.get_cookies() == []
 
 
 def read_every_panel():
@@ -282,6 +283,78 @@ def read_a_jobs_page():
     expect("#notice", "There is no job named other")
 
 
+def sql(query):
+    return tablestack("sql", query)
+
+
+def see_a_store_stay_dead():
+    dead = kill(is_own=False)
+    eventually("the store to be excused", lambda: "yes" in sql("select 'yes' from partitions having max(voters) = 2"))
+    browser.refresh()
+    expect("#partitions .chips", f"{dead}\ndown")
+    expect("#freshness", "live")
+    expect("#jobs", "No jobs yet")
+    assert text("#health") == "degraded" and not find(".tile.well")
+
+
+def see_holders_and_workers_go():
+    submit("job", [{"id": "long", "sim": {"sleep_ms": 3_600_000}}], state="running")
+    for node in nodes:
+        if node["role"] == "worker":
+            os.kill(node["pid"], signal.SIGKILL)
+    expect("#health", "no workers")
+    holder = next(node for node in nodes if node["role"] == "holder")
+    os.kill(holder["pid"], signal.SIGKILL)
+    expect("#notice", f"Holder {holder['name']} has stopped answering")
+
+
+def see_a_jobs_page_freeze():
+    submit("job", [{"id": "long", "sim": {"sleep_ms": 3_600_000}}], state="running")
+    click("#jobs a", "job")
+    expect("#steps", "long")
+    own = next(node for node in stores if node["http"] == ORIGIN)
+    os.kill(own["pid"], signal.SIGSTOP)
+    try:
+        eventually("five stale panels", lambda: len(find("section.stale")) == 5)
+        assert not text("#notice"), "the request has timed out before"
+    finally:
+        os.kill(own["pid"], signal.SIGCONT)
+    eventually("fresh panels", lambda: not find("section.stale"))
+
+
+def read_lists_that_are_cut():
+    letters = "abcdefghijklmnopqrstuvwxy"
+    submit("bad", [{"id": id, "sim": {"reads": ["/missing"]}} for id in letters], state="failed")
+    expect("#failures .note", "25 tasks in 1 job; 20 are listed")
+    for number in range(51):
+        submit(f"long-{number}", [{"id": "long", "sim": {"sleep_ms": 3_600_000}}])
+    expect("#jobs .note", "51 running; 50 of 52 jobs are listed")
+    browser.get(f"{ORIGIN}/job#name=bad")
+    expect("#failures .note", "20 of 25 kinds")
+
+
+def read_the_memory_of_unlike_tasks():
+    def hold(id, megabytes, limit):
+        script = f"import time; held = b'x' * ({megabytes} << 20); time.sleep(1)"
+        return {"id": id, "memory_mb": limit, "exec": {"argv": ["python3", "-Sc", script]}}
+
+    silent = {"id": "silent", "exec": {"argv": ["sh", "-c", "echo noise >&2"], "outputs": {"out": "/absent"}}}
+    submit("job", [hold("t1", 100, 200), hold("t2", 1, 1500), silent], state="failed", done=2)
+    browser.get(f"{ORIGIN}/job#name=job")
+    expect("#memory", r"t# 2 1,500 MB .* MB\s+[56]\d%")
+    expect("#failures .details", "noise")
+    [row] = json.loads(sql("select error from tasks where id = 'silent'"))
+    assert row["error"] in text("#failures .details")
+
+
+def be_revoked():
+    submit("secret", [{"id": "task", "sim": {}}], state="done")
+    expect("#jobs", "secret")
+    tablestack("credentials", "revoke", "observer")
+    expect("#health", "signed out")
+    eventually("an empty page", lambda: "secret" not in text("body"))
+
+
 def paste_its_commands():
     def words(selector):
         expect(selector, "^tablestack ")
@@ -299,8 +372,9 @@ for flag in ("--headless", "--no-sandbox", "--disable-dev-shm-usage", "--window-
     options.add_argument(flag)
 options.add_argument(f"--user-data-dir={FOLDER}/browser")
 options.set_capability("goog:loggingPrefs", {"browser": "WARNING"})
-with open(f"{FOLDER}/nodes.json") as nodes:
-    stores = [node for node in json.load(nodes) if node["role"] == "store"]
+with open(f"{FOLDER}/nodes.json") as file:
+    nodes = json.load(file)
+stores = [node for node in nodes if node["role"] == "store"]
 with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as browser:
     scenario = globals()[sys.argv[1]]
     sign_in("a task fits no worker" if scenario is read_a_jobs_page else "healthy")

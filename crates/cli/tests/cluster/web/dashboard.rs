@@ -106,6 +106,48 @@ fn a_jobs_page_shows_its_steps_failures_waits_and_memory() {
     browse(&cluster, &said, "read_a_jobs_page");
 }
 
+#[test]
+fn a_store_that_stays_dead_keeps_the_page_degraded() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "see_a_store_stay_dead");
+}
+
+#[test]
+fn dead_holders_and_a_lack_of_workers_are_told() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--holders=3", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "see_holders_and_workers_go");
+}
+
+#[test]
+fn a_jobs_page_whose_store_is_paused_marks_every_panel() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "see_a_jobs_page_freeze");
+}
+
+#[test]
+fn a_list_that_is_cut_says_so_and_its_count_is_whole() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "read_lists_that_are_cut");
+}
+
+#[test]
+fn each_attempts_memory_is_set_against_its_own_limit_and_stderr_hides_no_error() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--memory=2G", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "read_the_memory_of_unlike_tasks");
+}
+
+#[test]
+fn a_page_whose_observer_is_revoked_is_emptied() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "be_revoked");
+}
+
 /// Runs a function of `browser.py`, having signed in by the link that `up` has `said`.
 fn browse(cluster: &Cluster, said: &Outcome, function: &str) {
     let link = said.stderr.split_whitespace().find(|word| word.contains("/sign-in?key=observer-")).unwrap();

@@ -1,4 +1,4 @@
-//! Without credentials only the health check answers, and nothing that is sent costs much.
+//! Without credentials only the health check and the empty page answer, and nothing that is sent costs much.
 
 use super::{get, post_sql, send};
 use crate::harness::{Cluster, eventually, noise};
@@ -7,7 +7,7 @@ use std::io::Write;
 use std::net::TcpStream;
 use tablestack_net::Gate;
 
-const PATHS: [&str; 6] = ["/", "/main.js", "/metrics", "/sql", "/sign-in", "/nothing"];
+const PATHS: [&str; 4] = ["/metrics", "/sql", "/sign-in", "/nothing"];
 
 /// Also of a role that could not ask a store for its own.
 fn password_of(cluster: &Cluster, file: &str) -> String {
@@ -17,12 +17,14 @@ fn password_of(cluster: &Cluster, file: &str) -> String {
 }
 
 #[test]
-fn each_role_gets_what_it_may_and_a_stranger_only_the_health_check() {
+fn each_role_gets_what_it_may_and_a_stranger_only_the_health_check_and_the_empty_page() {
     let cluster = Cluster::start(&["--workers=0"]);
     cluster.with_job("submit", "job", [json!({"id": "a", "sim": {}})]).ok();
     let (store, observer) = (&cluster.http("store-2"), &cluster.observers_password());
     let (admin, worker) = (&password_of(&cluster, "access.toml"), &password_of(&cluster, "worker.toml"));
     assert_eq!(send(store, b"GET /health HTTP/1.1\r\n\r\n").body, "ok\n");
+    let page = send(store, b"GET / HTTP/1.1\r\n\r\n");
+    assert_eq!(page.body, include_str!("../../../../gateways/web/page/index.html"));
     for path in PATHS {
         assert_eq!(send(store, format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).status, 401, "{path}");
         assert_eq!(get(store, path, &observer.replace("observer", "admin")).status, 401, "{path}");
@@ -39,18 +41,12 @@ fn each_role_gets_what_it_may_and_a_stranger_only_the_health_check() {
 
     assert_eq!(get(store, &format!("/sign-in?key={admin}"), "").status, 403);
     let signed_in = get(store, &format!("/sign-in?key={observer}"), "");
-    let cookie = signed_in.head.split_once("set-cookie: ").unwrap().1.split(';').next().unwrap();
-    let with_cookie = |line: &str| {
-        send(
-            store,
-            format!("{line} HTTP/1.1\r\nCookie: other=1; {cookie}\r\nContent-Length: 0\r\n\r\n").as_bytes(),
-        )
-        .status
-    };
-    assert_eq!([signed_in.status, with_cookie("GET /"), with_cookie("POST /sql")], [303, 200, 415]);
+    assert_eq!((signed_in.status, signed_in.head.contains("set-cookie")), (200, false));
+    let form = format!("POST /sql HTTP/1.1\r\nAuthorization: Bearer {observer}\r\nContent-Length: 0\r\n\r\n");
+    assert_eq!(send(store, form.as_bytes()).status, 415);
 
     cluster.run(&["credentials", "revoke", "observer"]).ok();
-    eventually("the cookie is refused", || with_cookie("GET /") == 401);
+    eventually("the password is refused", || post_sql(store, "select 1", observer).status == 401);
     assert!(!cluster.log("store-2").contains(observer.rsplit('-').next().unwrap()));
 }
 

@@ -33,8 +33,8 @@ view! {
         committed: Integer = row.leader()?.status.as_ref()?.committed,
         /// How many of its replicas vote.
         voters: Integer = row.in_map.replicas.len() - row.in_map.excused.len(),
-        /// Whether those are fewer than the cluster keeps, as they are after an unsafe recovery until there are
-        /// stores for more.
+        /// Whether those are fewer than the cluster keeps, as they are while a store is excused, and after an unsafe
+        /// recovery until there are stores for more.
         lacks_copies: Boolean = row.lacks_copies,
         /// The store that one of its replicas is moving away from.
         moving_from: Text = Store::name_of(row.in_map.moving?.from?),
@@ -174,7 +174,7 @@ async fn partitions(wanted: &Wanted) -> Result<Vec<Partition>> {
             is_voter: learner != Some(*store) && !partition.excused.contains_key(store),
             stale,
         });
-        let lacks_copies = map.lacks_copies(partition);
+        let lacks_copies = map.lacks_copies(partition) || !partition.excused.is_empty();
         Partition { id, in_map: partition.clone(), lacks_copies, replicas: replicas.collect(), stale }
     });
     Ok(partitions.collect())
