@@ -116,6 +116,29 @@ fn the_alerts_fire_when_they_should() {
     promtool(&["test", "rules", "crates/cli/tests/cluster/web/alerts_test.yml"], "");
 }
 
+/// Store `a` leads a partition, and leads it again after `b` has done 600 of its tasks.
+#[test]
+fn grafana_counts_the_work_of_a_partition_once_though_its_leadership_returns() {
+    let grafana: Value = serde_json::from_str(&read("deploy/grafana.json")).unwrap();
+    let targets =
+        grafana["panels"].as_array().unwrap().iter().flat_map(|it| it["targets"].as_array().unwrap());
+    let queries = Vec::from_iter(targets.map(|it| it["expr"].as_str().unwrap()));
+    let tests = ["tasks_done", "tasks_submitted", "task_reruns", "messages", "file_bytes"].map(|name| {
+        let name = format!("tablestack_{name}_total");
+        let query = queries.iter().find(|it| it.contains(&name)).unwrap();
+        let query = query.replace("$job", "j").replace("$__rate_interval", "5m");
+        let series = |store, values| serde_json::json!({"series": format!("{name}{{job='j',partition='1',instance='{store}'}}"), "values": values});
+        serde_json::json!({
+            "interval": "5s",
+            "input_series": [series("a", "1000x20 stale _x18 1600x20"), series("b", "_x21 1000+30x19 stale")],
+            "promql_expr_test": [{"expr": format!("round(300 * {query}, 100)"), "eval_time": "5m", "exp_samples": [{"labels": "{}", "value": 600}]}],
+        })
+    });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, serde_json::json!({ "tests": tests }).to_string()).unwrap();
+    promtool(&["test", "rules", file.path().to_str().unwrap()], "");
+}
+
 struct Prometheus {
     address: String,
     _process: Background,
