@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use tablestack_jobfile::threads;
 use tablestack_net::Access;
 use tablestack_sql::client::{self, Client, Error};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -41,11 +42,22 @@ struct Console {
     patience: Duration,
     format: Format,
     client: Option<Client>,
+    /// Whether the latest session has a transaction or a setting, on which later statements rely.
+    has_state: bool,
+    /// Ctrl-C, while a statement runs at the prompt.
+    interrupts: Option<Signal>,
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let format = if global.json { Format::Json } else { args.format };
-    let mut console = Console { access: global.access()?, patience: global.timeout, format, client: None };
+    let mut console = Console {
+        access: global.access()?,
+        patience: global.timeout,
+        format,
+        client: None,
+        has_state: false,
+        interrupts: None,
+    };
     block_on(async {
         let directions =
             async || client::directions(&console.access, global.timeout).await.map_err(with_exit);
@@ -101,14 +113,16 @@ impl Console {
             }
             let line = lines.recv().await.transpose().context("cannot read standard input")?;
             text.extend(line.iter().flat_map(|line| [line, "\n"]));
-            if line.is_none() || is_complete(&text) {
+            if line.as_ref().is_none_or(|line| line.contains(';') && tablestack_sql::is_whole(&text)) {
                 let (statements, mut printer) = (std::mem::take(&mut text), Printer::new(self.format));
-                tokio::select! {
-                    outcome = self.run(&statements, &mut printer) => match outcome? {
-                        Err(error) if is_prompt => output::remark(format!("error: {error}")),
-                        outcome => outcome.map_err(with_exit)?,
-                    },
-                    _ = async { tokio::signal::ctrl_c().await }, if is_prompt => eprintln!("cancelled"),
+                self.interrupts = is_prompt.then(|| signal(SignalKind::interrupt())).transpose()?;
+                match self.run(&statements, &mut printer).await? {
+                    Err(error) if self.has_state && self.client.is_none() => {
+                        let lost = "the session is lost, with its transaction and settings";
+                        return Err(Exit::Unavailable.because(format!("{lost}: {error}")));
+                    }
+                    Err(error) if is_prompt => output::remark(format!("error: {error}")),
+                    outcome => outcome.map_err(with_exit)?,
                 }
             }
             if line.is_none() {
@@ -129,37 +143,55 @@ impl Console {
         Ok(outcome)
     }
 
-    /// The connection is kept only if its answer has been read to the end.
+    /// The connection is kept only if its answer has been read to the end. Ctrl-C cancels the statement, and a second
+    /// one gives up the session.
     async fn run_here(&mut self, statements: &str, printer: &mut Printer) -> io::Result<Result<(), Error>> {
-        let mut client = match self.send(statements).await {
-            Ok(client) => client,
-            Err(error) => return Ok(Err(error)),
+        let given_up = || Error::Broken(io::ErrorKind::Interrupted.into());
+        let sent = async {
+            let mut client = match self.client.take() {
+                Some(client) => client,
+                None => Client::connect(&self.access, self.patience).await?,
+            };
+            client.send(statements).await.map(|()| client)
         };
-        let silent = || {
+        let mut client =
+            match unless_interrupted(&mut self.interrupts, sent).await.ok_or_else(given_up).flatten() {
+                Ok(client) => client,
+                Err(error) => return Ok(Err(error)),
+            };
+        let silent = |_| {
             Error::Unreachable(format!(
                 "nothing came for {:?}; a long query needs a longer --timeout",
                 self.patience
             ))
         };
+        let mut is_cancelled = false;
         loop {
-            match timeout(self.patience, client.next()).await.unwrap_or_else(|_| Err(silent())) {
-                Ok(Some(piece)) => printer.take(piece)?,
-                ended @ (Ok(None) | Err(Error::Statement { .. })) => {
+            let next = unless_interrupted(&mut self.interrupts, timeout(self.patience, client.next())).await;
+            self.has_state = client.has_state();
+            match next.map(|next| next.map_err(silent).flatten()) {
+                Some(Ok(Some(piece))) => printer.take(piece)?,
+                Some(ended @ (Ok(None) | Err(Error::Statement { .. }))) => {
                     self.client = Some(client).filter(Client::is_open);
                     return Ok(ended.map(drop));
                 }
-                Err(error) => return Ok(Err(error)),
+                Some(Err(error)) => return Ok(Err(error)),
+                None if is_cancelled => return Ok(Err(given_up())),
+                None => match unless_interrupted(&mut self.interrupts, client.cancel()).await {
+                    Some(Ok(())) => is_cancelled = true,
+                    _ => return Ok(Err(given_up())),
+                },
             }
         }
     }
+}
 
-    async fn send(&mut self, statements: &str) -> Result<Client, Error> {
-        let mut client = match self.client.take() {
-            Some(client) => client,
-            None => Client::connect(&self.access, self.patience).await?,
-        };
-        client.send(statements).await?;
-        Ok(client)
+async fn unless_interrupted<T>(interrupts: &mut Option<Signal>, work: impl Future<Output = T>) -> Option<T> {
+    let Some(interrupts) = interrupts else { return Some(work.await) };
+    tokio::select! {
+        biased;
+        _ = interrupts.recv() => None,
+        outcome = work => Some(outcome),
     }
 }
 
@@ -178,21 +210,6 @@ fn input_lines() -> mpsc::Receiver<io::Result<String>> {
         };
     });
     lines
-}
-
-/// Whether it ends in a semicolon that is outside strings and comments.
-fn is_complete(text: &str) -> bool {
-    let (mut is_quoted, mut last) = (false, ' ');
-    for line in text.lines() {
-        for (position, letter) in line.char_indices() {
-            if !is_quoted && line[position..].starts_with("--") {
-                break;
-            }
-            is_quoted ^= letter == '\'';
-            last = if letter.is_whitespace() { last } else { letter };
-        }
-    }
-    !is_quoted && last == ';'
 }
 
 pub(super) fn with_exit(error: Error) -> anyhow::Error {

@@ -3,13 +3,16 @@
 use bytes::{Buf, BytesMut};
 use pgwire::api::Type;
 use pgwire::error::PgWireError;
+use pgwire::messages::cancel::CancelRequest;
 use pgwire::messages::data::{DataRow, FieldDescription};
 use pgwire::messages::response::TransactionStatus;
 use pgwire::messages::simplequery::Query;
+use pgwire::messages::startup::BackendKeyData;
 use pgwire::messages::{DecodeContext, Message, PgWireBackendMessage as Told, ProtocolVersion};
 use std::io;
 use tablestack_wire::{Name, Refusal};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 /// The SQLSTATE of a statement that needs a partition which is down.
 pub const UNAVAILABLE: &str = "57P03";
@@ -88,6 +91,8 @@ pub struct Client {
     max_message_bytes: usize,
     /// The address of its store, if it has logged in.
     pub(crate) store: Option<Name>,
+    /// The address of its SQL port, and the key by which that knows the session.
+    pub(crate) key: Option<(String, BackendKeyData)>,
     is_in_transaction: bool,
     has_set: bool,
     /// Whether the latest statements only read, and depend on nothing that earlier ones have left in this session.
@@ -105,6 +110,7 @@ impl Client {
             is_open: true,
             max_message_bytes: usize::MAX,
             store: None,
+            key: None,
             is_in_transaction: false,
             has_set: false,
             could_run_elsewhere: false,
@@ -118,7 +124,7 @@ impl Client {
 
     /// Sends one or more statements. Their answer must be read to its end with [`next`](Client::next).
     pub async fn send(&mut self, statements: &str) -> Result<(), Error> {
-        self.could_run_elsewhere = !self.is_in_transaction && !self.has_set && only_read(statements);
+        self.could_run_elsewhere = !self.has_state() && only_read(statements);
         write(&mut self.socket, Query::new(statements.replace('\0', " "))).await
     }
 
@@ -134,6 +140,7 @@ impl Client {
                 }
                 Told::CommandComplete(complete) => {
                     self.has_set |= complete.tag == "SET";
+                    self.is_in_transaction |= matches!(&*complete.tag, "BEGIN" | "START TRANSACTION");
                     Piece::Complete(complete.tag)
                 }
                 Told::ReadyForQuery(ready) => {
@@ -161,6 +168,20 @@ impl Client {
     /// Whether the store has not yet ended the session.
     pub fn is_open(&self) -> bool {
         self.is_open
+    }
+
+    /// Whether a statement may mean something else here than in a new session.
+    pub fn has_state(&self) -> bool {
+        self.is_in_transaction || self.has_set
+    }
+
+    /// Ends the statement that is running, if one is, with an error. The session goes on.
+    pub async fn cancel(&self) -> Result<(), Error> {
+        let (address, key) = self.key.as_ref().ok_or_else(|| io::Error::other("the session has no key"))?;
+        let mut socket = TcpStream::connect(address).await?;
+        write(&mut socket, CancelRequest::new(key.pid, key.secret_key.clone())).await?;
+        // The store hangs up once it has acted, so no later statement is cancelled.
+        Ok(socket.read(&mut [0]).await.map(drop)?)
     }
 
     /// All the rows of all the statements.

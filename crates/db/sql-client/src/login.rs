@@ -155,6 +155,10 @@ impl Client {
                     scram.update(&challenge)?;
                     PasswordMessageFamily::SASLResponse(SASLResponse::new(scram.message().to_vec().into()))
                 }
+                Told::BackendKeyData(key) => {
+                    client.key = Some((address.into(), key));
+                    continue;
+                }
                 Told::ErrorResponse(error) => return Err(failure(&error.fields)),
                 Told::ReadyForQuery(_) => return Ok(client),
                 _ => continue,

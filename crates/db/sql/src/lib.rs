@@ -45,5 +45,6 @@ pub use holder::Snapshots;
 pub use limits::Limits;
 pub use runner::{COMMAND as RUNNER_COMMAND, run as run_runner};
 pub use server::{Server, Sessions, Settings, StartError};
+pub use session::is_whole;
 pub use snapshot::{Allowance, Cluster, GlobalSnapshot, Isolation, LongQuestion, Question};
 pub use tablestack_sql_client as client;

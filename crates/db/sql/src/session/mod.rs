@@ -15,7 +15,7 @@ mod words;
 
 pub use copy::{CopyFormat, Layout};
 pub use settings::of_login;
-pub use statement::{Statement, parse, quote};
+pub use statement::{Statement, is_whole, parse, quote};
 
 use crate::dialect::Type;
 use crate::error::{Error, Result};

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::Tokenizer;
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 
 #[derive(Clone)]
 pub enum Statement {
@@ -66,6 +66,12 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
     let statements =
         Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens).parse_statements()?;
     statements.into_iter().map(classify).collect()
+}
+
+/// Whether it ends in a semicolon that is outside strings, names and comments.
+pub fn is_whole(text: &str) -> bool {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
+    tokens.iter().rfind(|token| !matches!(token, Token::Whitespace(_))) == Some(&Token::SemiColon)
 }
 
 fn classify(mut statement: ast::Statement) -> Result<Statement> {
