@@ -133,8 +133,19 @@ impl fmt::Display for Path {
 }
 
 /// A list of paths in one allocation, each followed by NUL.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Deserialize)]
 pub struct Paths(Box<str>);
+
+/// A query sees a list.
+impl Serialize for Paths {
+    fn serialize<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            to.collect_seq(self.iter())
+        } else {
+            to.serialize_newtype_struct("Paths", &self.0)
+        }
+    }
+}
 
 impl Paths {
     /// Allocates once, where collecting must guess at the size.

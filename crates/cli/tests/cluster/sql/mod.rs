@@ -1,5 +1,6 @@
 //! SQL against running clusters.
 
+mod catalogs;
 mod clients;
 mod cookbook;
 mod crowding;
@@ -8,6 +9,7 @@ mod instants;
 mod limits;
 mod order;
 mod postgres;
+mod prompt;
 mod settings;
 mod snapshots;
 mod stored;

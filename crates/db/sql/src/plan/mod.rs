@@ -120,14 +120,15 @@ impl Engine {
 
 fn provide(catalog: &'static Catalog) -> Result<Arc<dyn CatalogProvider>> {
     let schemas = MemoryCatalogProvider::new();
-    for name in [PUBLIC, SYS, pg_catalog::NAME] {
+    for name in [PUBLIC, SYS, pg_catalog::NAME, pg_catalog::STANDARD] {
         let schema = MemorySchemaProvider::new();
         for &view in catalog.views().iter().filter(|view| view.shape.schema == name) {
             schema.register_table(view.shape.name.into(), Arc::new(scan::Provider { catalog, view }))?;
         }
         let schema: Arc<dyn SchemaProvider> = match name {
             SYS => Arc::new(schema),
-            _ => Arc::new(pg_catalog::WithPgCatalog { catalog, own: schema }),
+            pg_catalog::STANDARD => Arc::new(pg_catalog::Described::standard(catalog, schema)),
+            _ => Arc::new(pg_catalog::Described::pg_catalog(catalog, schema)),
         };
         schemas.register_schema(name, schema)?;
     }
@@ -136,10 +137,8 @@ fn provide(catalog: &'static Catalog) -> Result<Arc<dyn CatalogProvider>> {
 
 fn configuration() -> SessionConfig {
     // The cluster's partitions are all the parallelism that a query gets.
-    let mut config = SessionConfig::new()
-        .with_target_partitions(1)
-        .with_information_schema(true)
-        .with_default_catalog_and_schema(DATABASE, PUBLIC);
+    let mut config =
+        SessionConfig::new().with_target_partitions(1).with_default_catalog_and_schema(DATABASE, PUBLIC);
     let options = config.options_mut();
     options.execution.time_zone = Some("+00:00".into());
     // It fails a plan whose operators are less sure than the planner was that a `CASE` is never null.

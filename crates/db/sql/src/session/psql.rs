@@ -1,12 +1,47 @@
 //! `\dt` and `\d`.
 //!
 //! psql asks PostgreSQL's catalog, in a dialect that nothing else speaks, and a little differently in each
-//! release. But it always reads its answer by position. So its query is known by its first table, and is
-//! rewritten item by item into one on our `columns`. Any other use of that catalog fails as usual.
+//! release. But it always reads its answer by position. So its query is known by its first items and by every
+//! line from `FROM` on, and is rewritten item by item into one on our `columns`. Any other query is run as it is written.
 
-/// What psql asks about a table, and no table of ours has.
-const EMPTY: [&str; 4] =
-    ["pg_policy pol", "pg_statistic_ext", "pg_publication p", "pg_class c, pg_catalog.pg_inherits i"];
+/// What psql asks about a table, and no table of ours has: how the items begin, and how the tables do.
+const EMPTY: [(&str, &str); 4] = [
+    ("pol.polname, pol.polpermissive,", "pg_policy pol"),
+    ("oid, stxrelid::pg_catalog.regclass,", "pg_statistic_ext"),
+    ("pubname\n", "pg_publication p"),
+    ("c.oid::pg_catalog.regclass", "pg_class c, pg_catalog.pg_inherits i"),
+];
+
+/// How the items of its other queries begin.
+const OPENINGS: [&str; 4] = [
+    "n.nspname as \"Schema\",\n  c.relname as \"Name\",\n  CASE c.relkind WHEN 'r' THEN 'table'",
+    "c.oid,\n  n.nspname,\n  c.relname",
+    "c.relchecks, c.relkind, c.relhasindex,",
+    "a.attname,\n  pg_catalog.format_type(a.atttypid, a.atttypmod),\n  (SELECT ",
+];
+
+/// The lines of those queries, without a first `WHERE` or `AND`. A `?` is a string.
+const LINES: [&str; 19] = [
+    "pg_class c",
+    "pg_attribute a",
+    "LEFT JOIN pg_catalog.pg_namespace n ON n.oid = c.relnamespace",
+    "LEFT JOIN pg_catalog.pg_am am ON am.oid = c.relam",
+    "LEFT JOIN pg_catalog.pg_am am ON (c.relam = am.oid)",
+    "LEFT JOIN pg_catalog.pg_class tc ON (c.reltoastrelid = tc.oid)",
+    "LEFT JOIN pg_catalog.pg_index i ON i.indexrelid = c.oid",
+    "LEFT JOIN pg_catalog.pg_class c2 ON i.indrelid = c2.oid",
+    "n.nspname <> 'pg_catalog'",
+    "n.nspname <> 'information_schema'",
+    "n.nspname !~ '^pg_toast'",
+    "pg_catalog.pg_table_is_visible(c.oid)",
+    "c.relname OPERATOR(pg_catalog.~) ?",
+    "n.nspname OPERATOR(pg_catalog.~) ?",
+    "c.oid = ?",
+    "a.attrelid = ? AND a.attnum > 0 AND NOT a.attisdropped",
+    "ORDER BY 1,2",
+    "ORDER BY 2, 3",
+    "ORDER BY a.attnum",
+];
 
 /// A table's name without its schema.
 const BARE_NAME: &str = "replace(table_name, 'sys.', '')";
@@ -34,8 +69,17 @@ const ITEMS: [(&str, &str); 17] = [
 
 pub fn translate(query: &str) -> Option<String> {
     let (items, rest) = query.trim_start().strip_prefix("SELECT ")?.split_once("\nFROM pg_catalog.")?;
-    if EMPTY.iter().any(|table| rest.starts_with(table)) {
+    if EMPTY
+        .iter()
+        .any(|(opening, table)| format!("{items}\n").starts_with(opening) && rest.starts_with(table))
+    {
         return Some("SELECT 1 WHERE false".into());
+    }
+    let is_psqls = OPENINGS.iter().any(|opening| items.starts_with(opening))
+        && rest.contains("WHERE ")
+        && rest.trim_end().trim_end_matches(';').lines().all(is_known);
+    if !is_psqls {
+        return None;
     }
     let quoted_after = |text| rest.split_once(text)?.1.split_once('\'').map(|(value, _)| value);
     let conditions = if rest.starts_with("pg_attribute a\n") {
@@ -59,6 +103,15 @@ pub fn translate(query: &str) -> Option<String> {
     let items: Vec<_> =
         split(items).enumerate().map(|(position, item)| translate_item(position, item.trim())).collect();
     Some(format!("SELECT {} FROM columns WHERE {conditions}", items.join(", ")))
+}
+
+fn is_known(line: &str) -> bool {
+    let line = line.trim().trim_start_matches("WHERE ").trim_start_matches("AND ");
+    let line = line.trim_end_matches(" COLLATE pg_catalog.default");
+    let without_strings = Vec::from_iter(line.split('\'').step_by(2)).join("?");
+    LINES.contains(&line)
+        || LINES.contains(&&*without_strings)
+        || without_strings.replace("?,", "") == "c.relkind IN (?)"
 }
 
 fn translate_item(position: usize, item: &str) -> String {

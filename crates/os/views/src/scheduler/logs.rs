@@ -38,7 +38,7 @@ struct Row<'a> {
 
 /// PostgreSQL's text has no NUL.
 fn text(printed: &Printed) -> String {
-    String::from_utf8_lossy(&printed.end).replace('\0', "\u{fffd}")
+    String::from_utf8_lossy(&printed.end).into_owned()
 }
 
 async fn plan(wanted: &Wanted) -> Result<Vec<Piece<Known>>> {

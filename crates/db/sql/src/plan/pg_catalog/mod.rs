@@ -8,4 +8,4 @@ mod idioms;
 mod rows;
 
 pub use idioms::rewrite;
-pub use rows::{NAME, WithPgCatalog};
+pub use rows::{Described, NAME, STANDARD};

@@ -13,24 +13,38 @@ use std::fmt;
 use std::sync::Arc;
 
 pub const NAME: &str = "pg_catalog";
+pub const STANDARD: &str = "information_schema";
 /// The oid of `pg_class` itself.
 pub const CLASS_OID: i64 = 1259;
 const SCHEMAS: [(i64, &str); 3] = [(11, NAME), (2200, PUBLIC), (2201, SYS)];
 
-/// The tables of `pg_catalog`, and behind them a schema's `own`. That is the order of PostgreSQL's search path.
-pub struct WithPgCatalog {
-    pub catalog: &'static Catalog,
-    pub own: MemorySchemaProvider,
+type Columns = Vec<(&'static str, ArrayRef)>;
+
+/// The tables that describe the catalog, and behind them a schema's `own`. That is the order of PostgreSQL's search path.
+pub struct Described {
+    catalog: &'static Catalog,
+    columns_of: fn(&str, &[Shape]) -> Option<Columns>,
+    own: MemorySchemaProvider,
+}
+
+impl Described {
+    pub fn pg_catalog(catalog: &'static Catalog, own: MemorySchemaProvider) -> Described {
+        Described { catalog, columns_of, own }
+    }
+
+    pub fn standard(catalog: &'static Catalog, own: MemorySchemaProvider) -> Described {
+        Described { catalog, columns_of: standard_columns_of, own }
+    }
 }
 
 #[async_trait]
-impl SchemaProvider for WithPgCatalog {
+impl SchemaProvider for Described {
     fn table_names(&self) -> Vec<String> {
         self.own.table_names()
     }
 
     async fn table(&self, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
-        let Some(columns) = columns_of(name, self.catalog.shapes()) else {
+        let Some(columns) = (self.columns_of)(name, self.catalog.shapes()) else {
             return self.own.table(name).await;
         };
         let rows =
@@ -39,11 +53,11 @@ impl SchemaProvider for WithPgCatalog {
     }
 
     fn table_exist(&self, name: &str) -> bool {
-        self.own.table_exist(name) || columns_of(name, &[]).is_some()
+        self.own.table_exist(name) || (self.columns_of)(name, &[]).is_some()
     }
 }
 
-impl fmt::Debug for WithPgCatalog {
+impl fmt::Debug for Described {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.own.fmt(f)
     }
@@ -67,7 +81,7 @@ pub fn tables(shapes: &[Shape]) -> impl Iterator<Item = (i64, &Shape)> {
 }
 
 #[allow(clippy::needless_question_mark, reason = "`None?` is how a value says that it is null")]
-fn columns_of(table: &str, shapes: &[Shape]) -> Option<Vec<(&'static str, ArrayRef)>> {
+fn columns_of(table: &str, shapes: &[Shape]) -> Option<Columns> {
     let tables = || tables(shapes);
     let descriptions = || {
         tables().flat_map(|(oid, shape)| {
@@ -130,6 +144,38 @@ fn columns_of(table: &str, shapes: &[Shape]) -> Option<Vec<(&'static str, ArrayR
             typcollation: Int64Array = collation_of(oid),
             typrelid: Int64Array = 0,
             typarray: Int64Array = array
+        ),
+        _ => return None,
+    })
+}
+
+/// The tables of `information_schema`.
+#[allow(clippy::needless_question_mark, reason = "`None?` is how a value says that it is null")]
+fn standard_columns_of(table: &str, shapes: &[Shape]) -> Option<Columns> {
+    let columns = || shapes.iter().flat_map(|shape| (1..).zip(shape.columns).map(move |it| (shape, it)));
+    let type_of = |column| TYPES.iter().find(|it| it.1 == type_oid(column));
+    Some(match table {
+        "schemata" => table!([NAME, STANDARD, PUBLIC, SYS].into_iter(), |name|
+            catalog_name: StringArray = DATABASE,
+            schema_name: StringArray = name
+        ),
+        "tables" => table!(shapes.iter(), |shape|
+            table_catalog: StringArray = DATABASE,
+            table_schema: StringArray = shape.schema,
+            table_name: StringArray = shape.name,
+            table_type: StringArray = "BASE TABLE"
+        ),
+        "columns" => table!(columns(), |(shape, (number, column))|
+            table_catalog: StringArray = DATABASE,
+            table_schema: StringArray = shape.schema,
+            table_name: StringArray = shape.name,
+            column_name: StringArray = column.name,
+            ordinal_position: Int32Array = number,
+            column_default: StringArray = None::<&str>?,
+            is_nullable: StringArray = "YES",
+            data_type: StringArray = type_of(column)?.3,
+            character_maximum_length: Int32Array = None::<i32>?,
+            udt_name: StringArray = type_of(column)?.0.name()
         ),
         _ => return None,
     })
