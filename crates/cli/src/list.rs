@@ -24,9 +24,12 @@ pub fn read(path: &Path) -> anyhow::Result<Items> {
     }
     if path.to_string_lossy().to_lowercase().trim_end_matches(".gz").ends_with(".csv") {
         // Excel names its separator in a first line, and writes an emptied row as separators alone.
-        lines.retain(|(number, line)| !(*number == 1 && ["sep=,", "sep=;"].contains(&line.as_str())));
+        let names = |line: &str| ["sep=,", "sep=;"].contains(&line).then(|| line.as_bytes()[4]);
+        let named = lines.first().filter(|(number, _)| *number == 1).and_then(|(_, line)| names(line));
+        lines.drain(..usize::from(named.is_some()));
         lines.retain(|(_, line)| !line.trim_matches([',', ';']).is_empty());
-        let column = only_column(&lines)
+        let column = named
+            .map_or_else(|| only_column(&lines), |it| only_column_by(it, &lines))
             .map_err(|number| anyhow!("{}: a quoted value goes on past the line's end", place(number)))?;
         return Ok(column.unwrap_or(lines));
     }
@@ -47,7 +50,14 @@ pub fn read(path: &Path) -> anyhow::Result<Items> {
 /// The values of a table that fills only its first column, without the quotes and separators that its writer has
 /// added. The error is the number of a line that ends within quotes.
 fn only_column(lines: &Items) -> Result<Option<Items>, u64> {
-    let separator = if lines.iter().all(|(_, line)| line.ends_with(';')) { b';' } else { b',' };
+    let has_padding = |line: &str| line.trim_end_matches("\"\"").ends_with(';');
+    match lines.iter().any(|(_, line)| has_padding(line)).then(|| only_column_by(b';', lines)) {
+        Some(Ok(Some(column))) => Ok(Some(column)),
+        _ => only_column_by(b',', lines),
+    }
+}
+
+fn only_column_by(separator: u8, lines: &Items) -> Result<Option<Items>, u64> {
     let text = String::from_iter(lines.iter().flat_map(|(_, line)| [line, "\n"]));
     let mut reader = csv::ReaderBuilder::new();
     let mut table =
@@ -57,8 +67,8 @@ fn only_column(lines: &Items) -> Result<Option<Items>, u64> {
         let row = row.ok().filter(|row| !row.as_slice().contains('\n')).ok_or(*number)?;
         has_others |= row.iter().skip(1).any(|value| !trim(value).is_empty());
         // The parser reads on if anything but its separator follows a quoted value.
-        has_others |=
-            line.starts_with('"') && !line.starts_with(&format!("\"{}\"", row[0].replace('"', "\"\"")));
+        let begins_with = |value: &str| line.starts_with(&format!("\"{}\"", value.replace('"', "\"\"")));
+        has_others |= line.starts_with('"') && !begins_with(&row[0]) && !begins_with(row[0].trim_end());
         items.extend(item(*number, &row[0]));
     }
     Ok((!has_others).then_some(items))
