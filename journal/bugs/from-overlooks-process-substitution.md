@@ -11,3 +11,5 @@
 **Test.** `submitting::a_job_from_a_command_is_whole_only_if_the_command_succeeds`.
 
 **Cost.** Bash remembers only so many statuses. A loop with 1,000 process substitutions in the main shell passed, and one with 5,000 gets an error though nothing failed.
+
+The traps were later [replaced](from-overlooks-what-traps-cannot-see.md).

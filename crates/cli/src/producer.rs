@@ -1,30 +1,22 @@
 //! The bash command of `--from`. Its output is whole only if no part of it has failed.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use std::io;
 use std::process::{Child, ChildStdout, Command, Stdio};
 use tempfile::NamedTempFile;
+use tree_sitter::{Node, Parser};
 
 /// Without these, only the last command of a list, loop or pipeline would count.
-const STRICT: [&str; 8] = ["-o", "errexit", "-o", "errtrace", "-o", "pipefail", "-O", "inherit_errexit"];
+const STRICT: [&str; 6] = ["-o", "errexit", "-o", "pipefail", "-O", "inherit_errexit"];
 
-/// Bash drops the status of `<(...)`, and of a `$(...)` among other words. But their subshells inherit the trap, which
-/// empties the witness. A bare `wait` drops the status of background jobs, so each job is noted with its parent
-/// shell, and waited for by its id.
+/// A watcher is a subshell around a part of the command. It empties the witness if that part fails, other than by
+/// SIGPIPE, which means that its reader wanted no more. A relay waits for a background job, and can be killed in its place.
+/// After an error in an expansion bash goes on with the next command, so the braces make it all one.
 const SCRIPT: &str = r#"readonly tablestack_witness=$1 tablestack_command=$2; set --
-trap ': >| "$tablestack_witness"' ERR
-wait() {
-    local job
-    for job; do [[ $job == *[!0-9]* ]] || tablestack_parents[job]=none; done
-    if (($#)); then builtin wait "$@"; return; fi
-    for job in "${!tablestack_parents[@]}"; do
-        [[ ${tablestack_parents[job]} != "$BASHPID" ]] || wait "$job" || return
-    done
-    builtin wait
-}
-tablestack_parents=(none); set -o functrace; trap ': "${tablestack_parents[${!:-0}]:=$BASHPID}" "$_"' DEBUG
-eval "$tablestack_command"
-wait"#;
+tablestack_watch() { trap 'case $? in 0 | 141) ;; *) : >| "$tablestack_witness" ;; esac' EXIT; }
+tablestack_relay() { trap 'trap - EXIT; kill $!; wait $! || exit; exit' TERM HUP; wait $!; }
+eval "{ :; $tablestack_command
+}""#;
 
 pub struct Producer {
     shell: Child,
@@ -37,7 +29,7 @@ impl Producer {
         let witness = NamedTempFile::new().context("cannot make the temporary file that --from needs")?;
         witness.as_file().set_len(1)?;
         let mut bash = Command::new("bash");
-        bash.args(STRICT).args(["-c", SCRIPT, "bash"]).arg(witness.path()).arg(command);
+        bash.args(STRICT).args(["-c", SCRIPT, "bash"]).arg(witness.path()).arg(watched(command)?);
         let mut shell =
             bash.stdout(Stdio::piped()).spawn().context("cannot start bash, which --from needs")?;
         let output = shell.stdout.take().expect("its output is piped");
@@ -48,10 +40,139 @@ impl Producer {
         let cause = match self.shell.wait()? {
             status if !status.success() => status.to_string(),
             _ if self.witness.as_file().metadata()?.len() == 0 => {
-                "in a subshell, such as $(...) or <(...); add `|| true` there if that part may fail".into()
+                "in $(...), <(...) or a background job; add `|| true` there if that part may fail".into()
             }
             _ => return Ok(()),
         };
         Err(io::Error::other(format!("the command of --from failed ({cause})")))
+    }
+}
+
+/// Puts a watcher around each part whose status bash would drop.
+fn watched(command: &str) -> anyhow::Result<String> {
+    let mut parser = Parser::new();
+    parser.set_language(&tree_sitter_bash::LANGUAGE.into())?;
+    let tree = parser.parse(command, None).context("cannot parse the command of --from")?;
+    let (mut insertions, mut nodes) = (Vec::new(), vec![tree.root_node()]);
+    while let Some(node) = nodes.pop() {
+        let parts = Vec::from_iter(node.children(&mut node.walk()));
+        match (node.kind(), &parts[..]) {
+            ("command_substitution" | "process_substitution", [opening, .., closing]) if is_dropped(node) => {
+                insertions
+                    .extend([(opening.end_byte(), "tablestack_watch; ( "), (closing.start_byte(), "\n) ")]);
+            }
+            ("&", _) if let Some(job) = node.prev_named_sibling().filter(|_| !is_arithmetic(node)) => {
+                // Whoever holds the output is waited for, and a job that has sent its own elsewhere may never end.
+                let relay = match writes_elsewhere(job, command) {
+                    true => " exec >&-; tablestack_relay; } &",
+                    false => " tablestack_relay; } &",
+                };
+                insertions.extend([(job.start_byte(), "{ tablestack_watch; "), (node.end_byte(), relay)]);
+            }
+            _ => {}
+        }
+        nodes.extend(parts);
+    }
+    ensure!(
+        !tree.root_node().has_error() || !["$(", "`", "<(", ">(", "&"].iter().any(|it| command.contains(it)),
+        "cannot parse the command of --from, to see which of its parts fail; mend it, or put it in a script"
+    );
+    insertions.sort_by_key(|&(at, _)| at);
+    let mut watched = command.to_owned();
+    insertions.into_iter().rev().for_each(|(at, text)| watched.insert_str(at, text));
+    Ok(watched)
+}
+
+/// The substitution that ends a bare assignment gives that its status, and one in `[ ]` only decides a test.
+fn is_dropped(substitution: Node) -> bool {
+    let mut inside = substitution.named_children(&mut substitution.walk()).collect::<Vec<_>>().into_iter();
+    if !inside.any(|it| !["comment", "file_redirect"].contains(&it.kind())) {
+        return false;
+    }
+    if substitution.kind() == "process_substitution" {
+        return true;
+    }
+    let mut around = std::iter::successors(substitution.parent(), Node::parent);
+    let is_word =
+        |it: &Node| ["string", "concatenation"].contains(&it.kind()) || it.kind().ends_with("_expression");
+    match around.find(|it| !is_word(it)) {
+        Some(it) if it.kind() == "test_command" => false,
+        Some(it) if it.kind() == "variable_assignment" => {
+            let is_last = it.end_byte() - substitution.end_byte() <= "\"".len();
+            let is_bare =
+                |it: Node| !["command", "declaration_command", "variable_assignments"].contains(&it.kind());
+            !(is_last && it.parent().is_none_or(is_bare))
+        }
+        _ => true,
+    }
+}
+
+fn is_arithmetic(operator: Node) -> bool {
+    operator.parent().is_some_and(|it| it.kind().ends_with("_expression"))
+}
+
+fn writes_elsewhere(job: Node, command: &str) -> bool {
+    match job.kind() {
+        "pipeline" => {
+            job.named_children(&mut job.walk()).last().is_some_and(|it| writes_elsewhere(it, command))
+        }
+        _ => job.children_by_field_name("redirect", &mut job.walk()).any(|redirect| {
+            [">", "1>", "&>"].iter().any(|it| command[redirect.byte_range()].starts_with(it))
+        }),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn run(command: &str) -> anyhow::Result<String> {
+        let (mut producer, output) = Producer::start(command)?;
+        let text = io::read_to_string(output)?;
+        Ok(producer.check_end().map(|()| text)?)
+    }
+
+    #[test]
+    fn a_failure_counts_wherever_bash_would_drop_it() {
+        for command in [
+            "sort <(echo a; false) | uniq && echo b",
+            "cat <(echo a) <(false) || exit 1",
+            "echo $(echo a; false || exit 1)",
+            "echo \"`false`\"",
+            "cat <(cd /no/such/folder && echo a)",
+            "cat <(trap : ERR EXIT; exec false)",
+            "cat <(kill -9 $BASHPID)",
+            "a=$(false)$(true)",
+            "export a=$(false)",
+            "a=$(false) true",
+            "cat <<END\n$(false)\nEND",
+            "false && echo a & true && echo b & wait",
+            "for a in true false true; do $a & done | sort",
+            "false & exit 0",
+            "false > /dev/null & wait",
+            "echo $(echo $(false))",
+            "for a in 07 08; do echo $((a)); done\necho end",
+        ] {
+            let error = run(command).expect_err(command).to_string();
+            assert!(error.contains("--from failed"), "{command}: {error}");
+        }
+    }
+
+    #[test]
+    fn a_sound_command_prints_what_it_prints_in_bash() {
+        for (command, expected) in [
+            ("for a in 1 2; do echo $a | cat > /dev/null & done; echo a | cat & wait; wait", "a\n"),
+            ("exec 2> >(cat >&2); exec > >(tr a b); echo a", "b\n"),
+            ("sleep 600 & echo a; until pgrep -P $! sleep > /dev/null; do :; done; kill $!", "a\n"),
+            ("head -n 1 <(yes)", "y\n"),
+            ("a=$(false) || a=1; b=\"$(false)\" || b=2; [[ -z $(false) ]] && echo $a$b", "12\n"),
+            ("echo $((6 & 3)) $(< /dev/null) '$(false) &' $(echo a # b\n)", "2 $(false) & a\n"),
+            ("echo `echo a`$(case b in b) echo b ;; esac) $(cat <<END\nc\nEND\n)", "ab c\n"),
+            ("for a in $(seq 2000); do : < <(:); done; echo $a", "2000\n"),
+            ("echo $(echo a & wait) && echo b 2>&1 |& cat", "a\nb\n"),
+            ("cat <<END &\na\nEND\nwait", "a\n"),
+        ] {
+            assert_eq!(run(command).map_err(|it| it.to_string()).as_deref(), Ok(expected), "{command}");
+        }
     }
 }
