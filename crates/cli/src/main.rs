@@ -1,6 +1,6 @@
 //! The `tablestack` binary.
 
-use rustix::fs::{Mode, OFlags};
+use nix::sys::socket::{AddressFamily, SockFlag, SockType, socket};
 use std::os::fd::AsRawFd;
 
 #[global_allocator]
@@ -13,15 +13,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[used]
 static BEFORE_MAIN: extern "C" fn() = keep_closed_streams_unusable;
 
-/// Fills the place of a closed standard input or output with a file that is open only for the other direction.
+/// Fills the place of a closed standard input or output with a socket that is not connected. That can be neither read
+/// nor written, nor opened anew as `/dev/stdin`.
 extern "C" fn keep_closed_streams_unusable() {
-    for (stream, direction) in [(0, OFlags::WRONLY), (1, OFlags::RDONLY)] {
-        // A new descriptor gets the lowest number that is free.
-        if let Ok(null) = rustix::fs::open(c"/dev/null", direction, Mode::empty())
-            && null.as_raw_fd() == stream
-        {
-            std::mem::forget(null);
-        }
+    // A new descriptor gets the lowest number that is free.
+    while let Ok(unusable) = socket(AddressFamily::Unix, SockType::SeqPacket, SockFlag::empty(), None)
+        && unusable.as_raw_fd() <= 1
+    {
+        std::mem::forget(unusable);
     }
 }
 

@@ -4,11 +4,13 @@
 use crate::{escape, local_file};
 use indicatif::HumanCount;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::socket::{getsockopt, sockopt};
 use rustix::fs::{FileType, OFlags};
 use serde::Serialize;
+use std::ffi::c_int;
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::OnceLock;
 use tablestack_protocol::Time;
 
@@ -38,21 +40,37 @@ impl Write for Stdout {
     }
 }
 
-/// If standard output is a pipe, waits until its reader has taken all that was written.
+/// If standard output is a pipe or a socket, waits until its reader has taken all that was written.
 pub fn await_reader() -> io::Result<()> {
     let stdout = io::stdout();
-    if FileType::from_raw_mode(rustix::fs::fstat(&stdout)?.st_mode) != FileType::Fifo {
-        return Ok(());
-    }
+    let kind = FileType::from_raw_mode(rustix::fs::fstat(&stdout)?.st_mode);
+    let is_unread = || match kind {
+        FileType::Fifo => io::Result::Ok(rustix::io::ioctl_fionread(&stdout)? > 0),
+        FileType::Socket => Ok(unsent_bytes(stdout.as_fd())? > 0),
+        _ => Ok(false),
+    };
     let mut has_left = false;
-    while rustix::io::ioctl_fionread(&stdout)? > 0 {
+    while is_unread()? {
         if has_left {
             std::process::exit(READER_HAS_LEFT);
         }
         // Linux reports that the last reader has left, but has no event for an empty pipe.
         has_left = poll(&mut [PollFd::new(stdout.as_fd(), PollFlags::empty())], 5u8) == Ok(1);
     }
+    // A socket is also emptied when its reader leaves, but then it has an error.
+    if kind == FileType::Socket && getsockopt(&stdout, sockopt::SocketError)? != 0 {
+        std::process::exit(READER_HAS_LEFT);
+    }
     Ok(())
+}
+
+#[allow(unsafe_code)]
+fn unsent_bytes(socket: BorrowedFd) -> io::Result<c_int> {
+    nix::ioctl_read_bad!(queued, nix::libc::TIOCOUTQ, c_int);
+    let mut bytes = 0;
+    // SAFETY: this request writes one `int`, and the descriptor is open.
+    unsafe { queued(socket.as_raw_fd(), &raw mut bytes) }?;
+    Ok(bytes)
 }
 
 /// Fails if it cannot be written at all.

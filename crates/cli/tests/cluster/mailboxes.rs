@@ -48,12 +48,29 @@ fn messages_are_consumed_only_once_they_have_left_the_pipe() {
 }
 
 #[test]
+fn messages_are_consumed_only_once_they_have_left_a_socket() {
+    use std::io::Read;
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    cluster.run(&["mail", "send", "box", "one"]).ok();
+    for (taken, code, left) in [(1, 141, "one\n"), (4, 0, "")] {
+        let (mut reader, writer) = std::os::unix::net::UnixStream::pair().unwrap();
+        let output = std::os::fd::OwnedFd::from(writer);
+        let mut receiver = cluster.command(&["mail", "receive", "box"]).stdout(output).spawn().unwrap();
+        reader.read_exact(&mut vec![0; taken]).unwrap();
+        drop(reader);
+        assert_eq!(receiver.wait().unwrap().code(), Some(code));
+        assert_eq!(cluster.run(&["mail", "receive", "box", "--peek"]).ok().text(), left);
+    }
+}
+
+#[test]
 fn a_closed_stream_takes_no_message_and_empties_no_file() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
     cluster.run(&["mail", "send", "box", "one"]).ok();
     cluster.put("/calls", b"calls");
-    bash(&cluster, "$0 mail receive box >&-").fails(1, "Bad file descriptor");
-    bash(&cluster, "$0 fs put --force - /calls <&-").fails(1, "standard input");
+    bash(&cluster, "$0 mail receive box >&-").fails(1, "not connected");
+    bash(&cluster, "$0 fs put --force /dev/stdin /calls <&-").fails(1, "/dev/stdin");
+    bash(&cluster, "$0 fs put --force - /calls <&-").fails(1, "not connected");
     assert_eq!(cluster.get("/calls"), b"calls");
     assert_eq!(bash(&cluster, "$0 mail receive box <&-").ok().text(), "one\n");
 }
