@@ -114,6 +114,10 @@ fn batch(format: Format, message: Pay) -> Batch {
 
 #[test]
 fn old_entries_are_replayed_and_then_rows_and_messages_are_converted() {
+    [Format::FIRST_ROLLING, Format::CURRENT].into_iter().for_each(upgrade_to);
+}
+
+fn upgrade_to(format: Format) {
     let mut database = Database::blank(&APPLICATION);
     let read = APPLICATION.prepare(&Invocation::new(None, &GetMap)).unwrap();
     for euros in [2, 3] {
@@ -124,9 +128,9 @@ fn old_entries_are_replayed_and_then_rows_and_messages_are_converted() {
     assert!(database.has_chores(), "its leader logs the entry that upgrades it");
     assert_eq!(database.read(&read), Err(Refusal::Busy));
 
-    let batches = vec![batch(Format::OLDEST, Pay(4)), batch(Format::CURRENT, Pay(7))];
+    let batches = vec![batch(Format::OLDEST, Pay(4)), batch(format, Pay(7))];
     let delivery = Deliver { from: PartitionId(1), after: 0, first: 0, batches };
-    database.begin(Header { format: Format::CURRENT, ..Header::default() });
+    database.begin(Header { format, ..Header::default() });
     database.call(&Invocation::new(None, &delivery).0, None).unwrap();
     database.finish();
     let till = database.tables::<Till>();

@@ -90,14 +90,17 @@ mod tests {
 
     #[test]
     fn a_bag_takes_messages_from_both_sides_of_an_upgrade() {
-        Format::CURRENT.agree();
+        [Format::FIRST_ROLLING, Format::CURRENT].into_iter().for_each(|it| it.during(|| fill_in(it)));
+    }
+
+    fn fill_in(newer: Format) {
         let mut bag = Bag::default();
-        for (seq, format) in (0..).zip([Format(11), Format::CURRENT, Format(11)]) {
+        for (seq, format) in (0..).zip([Format(11), newer, Format(11)]) {
             let message = Message { sender: "sender".into(), seq, body: Body::Inline("word".into()) };
             let bytes = &format.during(|| codec::encode(&message));
             bag.push(&EncodedMessage { format, bytes, stored: None }, 1);
         }
-        assert_eq!(bag.format, Some(Format::CURRENT));
+        assert_eq!(bag.format, Some(newer));
         assert!(bag.messages().map(|message| message.seq).eq(0..3));
     }
 }
