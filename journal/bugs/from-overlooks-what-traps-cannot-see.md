@@ -10,4 +10,4 @@
 
 **Test.** `producer::tests`, for both failures and sound commands.
 
-**Cost.** One more process for each such part. A command with such parts that tree-sitter cannot parse is refused. Within a part, bash's own rules for `-e` hold: left of `&&`, only its last status counts.
+**Cost.** One more process for each such part. A command with such parts that tree-sitter cannot parse is refused: `cat <<END &` and an empty `$()` are two. Within a part, bash's own rules for `-e` hold: left of `&&`, only its last status counts.

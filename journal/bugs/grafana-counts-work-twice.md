@@ -6,6 +6,6 @@
 
 **Cause.** A partition's counter moves with its leadership. A plain `rate` saw a jump in the series of a store that led it again.
 
-**Fix.** The panels join the series by partition first, in steps of 5 s.
+**Fix.** The panels join the series by partition first. With steps of 5 s, Prometheus's extrapolation of a series that was 40 s old gave 22,684, so the counters take steps of 2 s. The histogram has many more series, and keeps 5 s.
 
 **Test.** `web::metrics::grafana_counts_the_work_of_a_partition_once_though_its_leadership_returns`.

@@ -6,7 +6,7 @@
 
 **Cause.** Rows were kept only if their name was written twice. One use can also run many times, and each run gets the partitions' rows in another order.
 
-**Fix.** `once::share_among_runs` keeps whatever is unsteady and depends neither on the row nor on the last round. It is called at the two places that repeat a plan.
+**Fix.** `share_among_runs` keeps whatever is unsteady and depends neither on the row nor on the last round. It is called at the two places that repeat a plan.
 
 **Test.** `sql::subqueries::rows_that_depend_on_no_row_are_the_same_for_each_row_and_in_each_round`.
 

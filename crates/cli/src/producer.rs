@@ -159,6 +159,11 @@ mod tests {
     }
 
     #[test]
+    fn a_command_whose_parts_cannot_be_told_apart_is_refused() {
+        assert!(run("cat <<END &\na\nEND\nwait").unwrap_err().to_string().contains("put it in a script"));
+    }
+
+    #[test]
     fn a_sound_command_prints_what_it_prints_in_bash() {
         for (command, expected) in [
             ("for a in 1 2; do echo $a | cat > /dev/null & done; echo a | cat & wait; wait", "a\n"),
@@ -170,7 +175,6 @@ mod tests {
             ("echo `echo a`$(case b in b) echo b ;; esac) $(cat <<END\nc\nEND\n)", "ab c\n"),
             ("for a in $(seq 2000); do : < <(:); done; echo $a", "2000\n"),
             ("echo $(echo a & wait) && echo b 2>&1 |& cat", "a\nb\n"),
-            ("cat <<END &\na\nEND\nwait", "a\n"),
         ] {
             assert_eq!(run(command).map_err(|it| it.to_string()).as_deref(), Ok(expected), "{command}");
         }

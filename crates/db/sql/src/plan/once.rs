@@ -3,18 +3,16 @@
 //! DataFusion runs a `WITH` query anew for each use. The snapshot is the same each time, but the order in which its
 //! partitions answer is not, and with it what a `LIMIT` or a window picks. So such *unsteady* rows are found once, and kept.
 
-use super::dependent::is_closed;
 use crate::dialect::{MORE_THAN_ALL_ROWS, SHARED_MARK};
 use crate::sync::lock;
 use async_trait::async_trait;
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::datasource::cte_worktable::CteWorkTable;
 use datafusion::datasource::memory::MemorySourceConfig;
-use datafusion::datasource::{provider_as_source, source_as_provider};
+use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{
     Distinct, Expr, LogicalPlan, LogicalPlanBuilder, SubqueryAlias, TableType, lit,
 };
@@ -47,49 +45,9 @@ pub fn share_if_unsteady(rows: LogicalPlan) -> Result<LogicalPlan> {
     }
 }
 
-/// For a plan that is run many times: for each row, or in each round of a recursion. Whatever in it depends on neither
-/// has the same rows in every run.
-pub fn share_among_runs(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let is_to_keep = |rows: &LogicalPlan| {
-        has(rows, is_unsteady) && !is_random(rows) && is_closed(rows) && !reads_last_round(rows, &[])
-    };
-    let share = |operator| match operator {
-        LogicalPlan::SubqueryAlias(it)
-            if !matches!(*it.input, LogicalPlan::Subquery(_)) && is_to_keep(&it.input) =>
-        {
-            share_if_unsteady(LogicalPlan::SubqueryAlias(it)).map(Transformed::yes)
-        }
-        LogicalPlan::Subquery(it) if is_to_keep(&it.subquery) => {
-            let kept = LogicalPlanBuilder::from(it.subquery.clone()).alias(SHARED_MARK)?.build()?;
-            let columns = kept.schema().columns().into_iter().zip(it.subquery.schema().columns());
-            let columns = columns.map(|(kept, own)| Expr::from(kept).alias_qualified(own.relation, own.name));
-            let rows = LogicalPlanBuilder::from(share_if_unsteady(kept)?).project(columns)?.build()?;
-            Ok(Transformed::yes(LogicalPlan::Subquery(it.with_plan(rows.into()))))
-        }
-        other => Ok(Transformed::no(other)),
-    };
-    plan.transform_down_with_subqueries(share).data()
-}
-
-/// Whether it reads a recursive query from the inside, other than those that it contains and those that are `own`.
-fn reads_last_round(plan: &LogicalPlan, own: &[&str]) -> bool {
-    use TreeNodeRecursion::{Continue, Jump, Stop};
-    let found = plan.apply_with_subqueries(|operator| {
-        Ok(match operator {
-            LogicalPlan::RecursiveQuery(it) => {
-                let own = [own, &[&it.name]].concat();
-                if operator.inputs().iter().any(|term| reads_last_round(term, &own)) { Stop } else { Jump }
-            }
-            LogicalPlan::TableScan(scan) => {
-                match source_as_provider(&scan.source)?.downcast_ref::<CteWorkTable>() {
-                    Some(table) if !own.contains(&table.name()) => Stop,
-                    _ => Continue,
-                }
-            }
-            _ => Continue,
-        })
-    });
-    !matches!(found, Ok(Continue | Jump))
+/// Whether its rows depend on the order in which partitions answer, and not on `random()`.
+pub fn depends_on_order(plan: &LogicalPlan) -> bool {
+    has(plan, is_unsteady) && !is_random(plan)
 }
 
 pub fn is_random(plan: &LogicalPlan) -> bool {

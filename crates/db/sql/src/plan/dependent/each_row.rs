@@ -39,7 +39,7 @@ type Plan = Arc<dyn ExecutionPlan>;
 
 /// Each of these rows, beside each row that the subquery has for it.
 pub fn join(rows: LogicalPlan, subquery: LogicalPlan) -> Result<LogicalPlan> {
-    let subquery = once::share_among_runs(subquery)?;
+    let subquery = super::runs::share_among_runs(subquery)?;
     let given = free(&subquery)?.into_iter().map(|(column, _)| column).collect();
     Ok(LogicalPlan::Extension(Extension { node: Arc::new(EachRow::new(rows, subquery, given)?) }))
 }

@@ -7,11 +7,12 @@
 mod each_row;
 mod listed;
 mod references;
+mod runs;
 mod steps;
 mod tied;
 
 pub use each_row::Planner;
-pub use references::{check_aggregates, is_closed};
+pub use references::check_aggregates;
 
 use super::once;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -25,7 +26,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
-use references::{as_outer, is_lateral, map_named, named_in};
+use references::{as_outer, is_closed, is_lateral, map_named, named_in};
 use steps::{beside, filtered, subquery_of};
 use tied::{Tied, Total};
 
@@ -59,7 +60,7 @@ impl Names {
         let wider = match operator {
             LogicalPlan::SubqueryAlias(_) => return once::share_if_marked(operator),
             LogicalPlan::RecursiveQuery(mut query) => {
-                query.recursive_term = once::share_among_runs((*query.recursive_term).clone())?.into();
+                query.recursive_term = runs::share_among_runs((*query.recursive_term).clone())?.into();
                 return Ok(LogicalPlan::RecursiveQuery(query));
             }
             LogicalPlan::Values(list) if list.values.iter().flatten().any(listed::has_subquery) => {
