@@ -18,6 +18,7 @@ pub struct Client {
     pub(crate) caller: Arc<Caller>,
     /// For a mailbox whose oldest messages the caller has been told are lost: its version then, and how many they are.
     pub(crate) lost_mail: Arc<Mutex<BTreeMap<Name, (u64, usize)>>>,
+    pub(crate) in_flight: Arc<crate::in_flight::InFlight>,
 }
 
 impl Client {
@@ -56,7 +57,7 @@ impl Client {
 
 impl From<Driver> for Client {
     fn from(driver: Driver) -> Client {
-        Client { driver, caller: Arc::default(), lost_mail: Arc::default() }
+        Client { driver, caller: Arc::default(), lost_mail: Arc::default(), in_flight: Arc::default() }
     }
 }
 

@@ -12,6 +12,7 @@ pub mod cipher;
 mod client;
 pub mod files;
 pub mod growing;
+mod in_flight;
 pub mod jobs;
 pub mod logs;
 pub mod mail;

@@ -20,6 +20,7 @@
 use crate::content::{Blob, batch_len};
 use crate::{Client, Error, Result, cipher};
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use std::mem;
 use tablestack_protocol::cluster::GetMap;
 use tablestack_protocol::content::{Content, IsLive, NewContent};
@@ -100,6 +101,7 @@ impl Mailbox {
         limits::NAME.check(self.name.len())?;
         limits::NAME.check(sender.len())?;
         bodies.iter().try_for_each(|body| limits::MESSAGE.check(body.len()))?;
+        self.client.await_own_mail(self.home, Some(self.client.map().home_of(sender))).await?;
         let mut has_saved = false;
         while !bodies.is_empty() {
             let batch;
@@ -130,16 +132,22 @@ impl Mailbox {
     pub async fn commit(&self, Step { version, consume, state, sends }: Step) -> Result<u64> {
         limits::STATE.check(state.len())?;
         sends.iter().try_for_each(|(_, body)| limits::MESSAGE.check(body.len()))?;
+        let receivers = BTreeSet::from_iter(sends.iter().map(|(to, _)| self.client.map().home_of(to)));
         let mut blob = Blob::default();
         let sends =
             sends.into_iter().map(|(to, body)| (to, self.client.pack_body(&mut blob, body))).collect();
         let consume = consume as u32;
         let step = mail::Step { mailbox: self.name.clone(), version, consume, state, sends };
-        self.client.call_with(self.home, step, blob.into_bytes()).await
+        let outcome = self.client.call_with(self.home, step, blob.into_bytes()).await;
+        if !matches!(outcome, Err(Error::Refused(_))) {
+            receivers.into_iter().for_each(|to| self.client.in_flight.note(self.home, to));
+        }
+        outcome
     }
 
     /// Deletes the mailbox, with its state and messages.
     pub async fn remove(&self) -> Result<()> {
+        self.client.await_own_mail(self.home, None).await?;
         self.client.call(self.home, RemoveMailbox { mailbox: self.name.clone() }).await
     }
 

@@ -170,3 +170,32 @@ fn a_senders_numbers_rise_though_its_name_is_used_again() {
         Ok(())
     });
 }
+
+/// The step's message cannot leave its store, first since the receiver's is dead, and then since its own is paused.
+#[test]
+fn neither_a_send_nor_a_removal_overtakes_the_messages_of_the_same_clients_step() {
+    let cluster = Cluster::start(&["--stores=3", "--replicas=1", "--partitions=6", "--workers=0"]);
+    let leaders = Vec::from_iter((0..=6).map(|partition| cluster.leader(partition)));
+    cluster.with_client(async |client| {
+        let store_of = |name: &String| &leaders[client.map().home_of(name).0 as usize];
+        let mut names = (0..).map(|number| format!("box{number}")).filter(|it| *store_of(it) != leaders[0]);
+        let from = names.next().unwrap();
+        let to = names.find(|it| store_of(it) != store_of(&from)).unwrap();
+        let (relay, receiver) = (client.mailbox(&from), client.mailbox(&to));
+        cluster.kill(&[store_of(&to)]);
+        relay.commit(relay.peek(1).await?.step().send(&to, "first")).await?;
+        cluster.pause(store_of(&from));
+        let _restart =
+            crate::driving::Background::start(&mut cluster.command(&["up", "--dir", &cluster.path("")]));
+        receiver.send(&to, "unrelated").await?;
+
+        let hasty = client.with_timeout(std::time::Duration::from_secs(2)).mailbox(&to);
+        assert!(matches!(hasty.send(&from, "too early").await, Err(Error::Unavailable { .. })));
+        assert!(matches!(hasty.remove().await, Err(Error::Unavailable { .. })));
+        cluster.resume(store_of(&from));
+        receiver.send(&from, "second").await?;
+        let letters = receiver.peek(9).await?.letters;
+        assert_eq!(Vec::from_iter(letters.iter().map(|it| &it.body)), ["unrelated", "first", "second"]);
+        Ok(())
+    });
+}

@@ -8,6 +8,7 @@
 //! which other services send, and the `repair` after an unsafe recovery.
 
 mod delivery;
+mod marks;
 mod post;
 mod procedures;
 mod repair;
@@ -18,6 +19,7 @@ pub use post::{Post, adopt_body, page};
 pub use tables::{Mail, Mailbox};
 
 use tablestack_engine::{Occasion, Service, Stored, System, Txn, check};
+use tablestack_protocol::delivery::{AwaitMark, MarkSent};
 use tablestack_protocol::mail::{Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::MAIL;
@@ -29,6 +31,8 @@ impl Service for Mail {
         Stored::call::<Step>(),
         Stored::call::<RemoveMailbox>(),
         Stored::read::<Receive>(),
+        Stored::read::<MarkSent>(),
+        Stored::read::<AwaitMark>(),
         Stored::message::<MailMessage>(),
         Stored::message::<repair::Scan>(),
     ];

@@ -15,6 +15,7 @@
 pub mod admin;
 pub mod capture;
 pub mod command_line;
+pub mod delivery;
 pub mod encrypted;
 pub mod exchange;
 pub mod files;

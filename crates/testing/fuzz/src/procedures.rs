@@ -13,6 +13,7 @@ use tablestack_protocol::cluster::{
     AnnounceUnsureSave, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, RaiseFormat,
 };
 use tablestack_protocol::content::{BeginUpload, IsLive, ReserveRoom, TouchUploads};
+use tablestack_protocol::delivery::{AwaitMark, MarkSent};
 use tablestack_protocol::exchange::{DrainWorker, Exchange};
 use tablestack_protocol::files::{DateDirectory, GetDirectoryTimes, List, Transact};
 use tablestack_protocol::growing::{BeginJob, CloseJob, FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
@@ -76,7 +77,7 @@ any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,
     LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
     ListDemanding, IsLive, FindConflict, GetDirectoryTimes, GetSites, Review, ListHolders, GetProtection,
-    LocatePlace
+    LocatePlace, MarkSent, AwaitMark
 );
 
 impl Call {

@@ -1,5 +1,6 @@
 use super::MAIL;
 use crate::cost::{Class, ROW_WEIGHT, Tally};
+use crate::delivery::{AwaitMark, MarkSent};
 use crate::mail::{Inbox, Receive, RemoveMailbox, SendMail, Step};
 use crate::procedure::{Call, Read};
 use crate::{Refusal, limits};
@@ -10,6 +11,8 @@ tablestack_wire::procedures! {
     1: Step -> u64, needs Submit to "consume messages";
     2: RemoveMailbox -> (), needs Submit to "consume messages";
     3: Receive -> Inbox, needs Watch to "look at mailboxes";
+    4: MarkSent -> u64, needs Submit to "consume messages";
+    5: AwaitMark -> (), needs Submit to "consume messages";
 }
 
 impl Call for SendMail {
@@ -52,3 +55,6 @@ impl Read for Receive {
         Ok(0)
     }
 }
+
+impl Read for MarkSent {}
+impl Read for AwaitMark {}

@@ -1,0 +1,24 @@
+//! A mark is the number of the first batch that a stream has yet to send.
+
+use crate::tables::Mail;
+use tablestack_engine::{Query, System};
+use tablestack_protocol::delivery::{AwaitMark, MarkSent};
+use tablestack_protocol::{Refusal, ensure};
+
+impl Query<Mail> for MarkSent {
+    fn answer(&self, _: &Mail, system: &System) -> Result<u64, Refusal> {
+        let outbox = system.streams.outboxes.get(&self.to);
+        Ok(outbox.filter(|it| !it.is_empty()).map_or(0, |it| it.end()))
+    }
+}
+
+impl Query<Mail> for AwaitMark {
+    fn answer(&self, _: &Mail, system: &System) -> Result<(), Refusal> {
+        let streams = &system.streams;
+        let next = match self.from == system.here() {
+            true => streams.outboxes.get(&self.from).map(|own| own.first()),
+            false => streams.received.get(&self.from).copied(),
+        };
+        ensure(next.unwrap_or(0) >= self.mark, Refusal::NotYet)
+    }
+}
