@@ -1,5 +1,7 @@
 # The order of a mount's saves
 
+> Since then, [each file has one state](mount-one-state.md), and a save [follows a rename within its directory](bugs/mount-loses-the-save-of-a-renamed-file.md).
+
 **Problem.** Three scripts lost a program's output while every exit code was 0: a killed attempt's save replaced its rerun's result, an outage
 of 40 s left a file empty for good, and so did a move of its directory. The mount trusted that an error from `close` is heard. Linux drops that error at an exit,
 and shells ignore it. All choices here rest on reasoning and tests; none was timed against another.
@@ -45,10 +47,10 @@ cannot be found, since there is no index from inodes to names. Its draft stays i
 
 - If you were waiting in `close` while another machine rewrote the whole file, your `close` succeeds, and the other machine's version stays.
 - A program that a signal kills never replaces a version that it has not seen.
-- Late appends of a program that has ended are refused if the file has since been rewritten or edited.
+- Late appends of a program that has ended are refused if the file has since been rewritten. An edit counts too if the program was killed, or if the append is in doubt.
 - A process that stands in a directory, or has it open, gets `ESTALE` there once another machine has moved or removed the directory, or `ENOENT` for a name that the directory lacks.
   The process never finds itself in another directory of the same name.
 - A file that is replaced or deleted through the reader's own mount stays readable. A file that is deleted while open is kept on the local disk.
-- Every `close` of a copy of a writer's descriptor saves. A mode or owner that the writer has set is saved with the bytes.
+- Every `close` of a copy of a writer's descriptor saves. Times that are set in the middle of writing are saved with the bytes.
 - A task waits only for the mounts on which it opened a file for writing. The wait covers mapped pages, and files that are still open.
 - Unless the mount runs as root, Linux lets only `/sys/module/fuse/parameters/max_user_bgreq` reads wait at once.

@@ -48,8 +48,8 @@ pub fn type_of_file(special: Option<&Special>) -> FileType {
 
 impl Entry {
     fn given_attributes(&self) -> Attributes {
-        let unsaved = self.file().map(|file| file.status.lock().unsaved_attributes).unwrap_or_default();
-        unsaved.over(*self.saved_attributes.lock())
+        let accessed_at = self.file().ok().and_then(|file| file.status.lock().accessed_at);
+        Attributes { accessed_at, ..Attributes::default() }.over(*self.saved_attributes.lock())
     }
 
     /// What has been given no owner belongs to whoever runs the mount.
@@ -115,6 +115,7 @@ impl Volume {
     pub async fn change(&self, thread: Thread, entry: &Entry, changes: Changes) -> Result<()> {
         let mut setting = self.setting(entry, &changes)?;
         self.await_backlog(thread, Some(entry).filter(|it| it.has_changes_to_save())).await?;
+        self.require_no_refusal(thread, Some(entry.identity))?;
         if let Kind::Directory(directory) = &entry.kind {
             // The root has no row. Its mode stays, without an error, so that a tree can be copied into it.
             if entry.number != INodeNo::ROOT {

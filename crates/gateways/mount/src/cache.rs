@@ -49,6 +49,17 @@ impl Version {
         self.file.size()
     }
 
+    /// Whether it is `earlier` with more bytes at the end.
+    pub fn extends(&self, earlier: &Version) -> bool {
+        self.appends.since == earlier.appends.since
+            && !self.appends.signatures.is_empty()
+            && self.size() > earlier.size()
+    }
+
+    pub fn was_written_after(&self, time: Time) -> bool {
+        self.appends.since > time || !self.appends.signatures.is_empty() && self.stamped_at > time
+    }
+
     async fn fill(&self, block: u64, cell: &OnceCell<Bytes>) -> Result<Bytes> {
         let fetch = async || {
             let mut pieces = pin!(self.file.stream(block * BLOCK..(block + 1) * BLOCK));

@@ -17,7 +17,7 @@ use tablestack_protocol::{Inode, Time};
 /// After a listing has failed, the mount rests this many times as long as it took.
 const REST: u32 = 10;
 /// `stat` gives up a listing after this long, and shows the present.
-const PATIENCE: Duration = Duration::from_secs(5);
+pub const PATIENCE: Duration = Duration::from_secs(5);
 
 pub struct Directory {
     inode: Inode,

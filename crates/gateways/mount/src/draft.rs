@@ -12,16 +12,12 @@ use crate::Volume;
 use crate::cache::{BLOCK, Version};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
-use rustix::fs::{AtFlags, CWD, linkat};
 use std::ops::Range;
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::{fs, io};
 use tablestack_client::Result;
 use tablestack_client::files::Tail;
-use tempfile::TempPath;
 
 pub struct Draft {
     pub base: Arc<Version>,
@@ -32,7 +28,7 @@ pub struct Draft {
     shared: u64,
     /// The draft has the bytes of `base` up to here, even where they are local.
     unchanged: u64,
-    local: Option<fs::File>,
+    local: Option<Arc<fs::File>>,
 }
 
 impl Draft {
@@ -141,23 +137,23 @@ impl Draft {
         Ok(())
     }
 
-    /// Gives the local file a name in the scratch folder. Also returns the offset from which the file has the bytes.
-    pub fn keep(&mut self, volume: &Volume) -> io::Result<(TempPath, u64)> {
-        let source = format!("/proc/self/fd/{}", self.local(volume)?.as_raw_fd());
-        fs::set_permissions(&source, fs::Permissions::from_mode(0o600))?;
-        let mut names = tempfile::Builder::new();
-        names.prefix("tablestack-unsaved-");
-        let link = |name: &Path| Ok(linkat(CWD, &source, CWD, name, AtFlags::SYMLINK_FOLLOW)?);
-        if let Ok(linked) = names.make_in(&volume.scratch, link) {
-            return Ok((linked.into_temp_path(), self.shared));
-        }
-        // Not every file system can name a file that has no name.
-        let copy = names.tempfile_in(&volume.scratch)?.into_temp_path();
-        fs::copy(&source, &copy).map(|_| (copy, self.shared))
+    /// The local file, and the offset from which it has the bytes.
+    pub fn local_bytes(&self) -> Option<(Arc<fs::File>, u64)> {
+        Some((self.local.clone()?, self.shared))
+    }
+
+    pub fn is_local(&self) -> bool {
+        self.shared == 0
+    }
+
+    /// Whether it is its base with more bytes at the end.
+    pub fn extends_base(&self) -> bool {
+        self.unchanged >= self.base.size() && self.size > self.base.size()
     }
 
     fn local(&mut self, volume: &Volume) -> io::Result<&fs::File> {
-        let local = self.local.take().map_or_else(|| tempfile::tempfile_in(&volume.scratch), Ok)?;
+        let local =
+            self.local.take().map_or_else(|| tempfile::tempfile_in(&volume.scratch).map(Arc::new), Ok)?;
         Ok(self.local.insert(local))
     }
 }

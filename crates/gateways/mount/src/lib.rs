@@ -11,6 +11,7 @@
 //!   its `draft`, or in the `cache`.
 //! - `locks` are those of `flock` and `fcntl`, which the mount holds in the cluster under a `lease`.
 //! - `process` reads what `/proc` says of a caller, and `accounts` tells workers whether their tasks' writes are saved.
+//! - `script` stops a script whose output was refused.
 //! - `attributes` and `directory_times` are what `stat` says, `permissions` what modes allow, and `errors` chooses each errno.
 
 mod accounts;
@@ -27,24 +28,25 @@ mod names;
 mod permissions;
 mod process;
 mod requests;
+mod script;
 mod walks;
 
 use accounts::Accounts;
 use cache::Cache;
 use entries::Entries;
-use file::Backlog;
+use file::{Backlog, Drafts, Reopeners, Signers};
 use fuser::{Config, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
 use locks::{Directories, Locks, Openers};
 use parking_lot::Mutex;
-use process::Thread;
+use process::{Descriptor, Device};
 use requests::Requests;
-use std::collections::VecDeque;
+use script::Refusals;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use tablestack_client::Client;
-use tablestack_protocol::{Inode, Time};
+use tablestack_protocol::Time;
 use tokio::sync::RwLock;
 use walks::Walks;
 
@@ -84,8 +86,11 @@ struct Volume {
     openers: Openers,
     backlog: Backlog,
     accounts: Accounts,
-    /// The versions that the latest refused saves were to replace, each with its writer's session.
-    refusals: Mutex<VecDeque<(Inode, Thread)>>,
+    drafts: Drafts,
+    refusals: Refusals,
+    signers: Signers,
+    reopeners: Reopeners,
+    device: OnceLock<Device>,
     notifier: OnceLock<Notifier>,
     saves: AtomicU64,
     files_opened: AtomicU64,
@@ -127,7 +132,11 @@ impl Mount {
             walks: Walks::default(),
             openers,
             backlog: Backlog::default(),
-            refusals: Mutex::default(),
+            drafts: Drafts::default(),
+            refusals: Refusals::default(),
+            signers: Signers::default(),
+            reopeners: Reopeners::default(),
+            device: OnceLock::new(),
             notifier,
             saves,
             scratch,
@@ -144,7 +153,11 @@ impl Mount {
         config.mount_options = vec![MountOption::FSName("tablestack".into()), MountOption::NoAtime];
         config.mount_options.extend(read_only.then_some(MountOption::RO));
         config.acl = if allow_other { SessionACL::All } else { SessionACL::Owner };
-        let session = Session::new(Requests::new(volume.clone()), folder, &config)?;
+        let folder = folder.canonicalize()?;
+        let session = Session::new(Requests::new(volume.clone()), &folder, &config)?;
+        let root =
+            Descriptor::at(&folder).ok_or_else(|| io::Error::other("the system call statx has failed"))?;
+        volume.device.get_or_init(|| root.device);
         volume.notifier.get_or_init(|| session.notifier());
         tokio::spawn(file::keep_retrying(Arc::downgrade(&volume)));
         Ok(Mount(session, volume))
@@ -182,13 +195,16 @@ impl Unsaved {
         futures::future::join_all(leases.iter().map(|lease| lease.set(Some(Vec::new())))).await;
     }
 
-    /// The mount is ending. Logs the files that are still unsaved, and returns how many have lost changes in all.
+    /// The mount is ending. Keeps the bytes that are still unsaved, and returns how many files have lost changes in all.
     pub fn report(&self) -> usize {
         let mut files = self.0.entries.lock().files();
-        files.retain(|entry| entry.has_changes_to_save());
+        let is_refused = |it: &entries::Entry| {
+            it.require_not_failed().is_err() && self.0.drafts.history(it.number).is_some()
+        };
+        files.retain(|entry| entry.has_changes_to_save() || is_refused(entry));
         for entry in &files {
-            tracing::error!("the last changes to {} are lost: the mount was stopped", entry.last_path());
+            self.0.report_loss(entry, "the mount was stopped");
         }
-        self.0.losses.load(Ordering::Relaxed) + files.len()
+        self.0.losses.load(Ordering::Relaxed)
     }
 }

@@ -9,10 +9,12 @@ use crate::cache::Version;
 use crate::directory_times::Directory;
 use crate::entries::{ChildName, Entry, Kind, Setting};
 use crate::errors::{Failure, Result, unless_stale};
-use crate::file::{File, Locked, STALL};
+use crate::file::{File, Locked, Occasion, STALL};
 use crate::process::Thread;
 use fuser::{Errno, FileType};
 use futures::{StreamExt, TryStreamExt, stream};
+use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 use tablestack_client::Error;
@@ -22,7 +24,7 @@ use tablestack_protocol::unix::{Attributes, Special};
 use tablestack_protocol::{Inode, Name, Path};
 
 impl Volume {
-    pub async fn look_up(&self, place: &ChildName) -> Result<Arc<Entry>> {
+    pub async fn look_up(&self, thread: Thread, place: &ChildName) -> Result<Arc<Entry>> {
         let mut has_saved_appends = false;
         loop {
             let (paths, asked_at) = (self.paths.read().await, Instant::now());
@@ -39,7 +41,16 @@ impl Volume {
                 if behind.is_empty() || has_saved_appends {
                     known.retain(|entry| entry.shows(&node));
                     // A lock can bring an older entry up to date. A newcomer then joins those who work in that one.
-                    known.sort_by_cached_key(|it| (self.is_open_under_a_map(it), it.has_changes_to_save()));
+                    known.sort_by_cached_key(|it| {
+                        let is_locked =
+                            self.locks.find(it.identity, |lock| lock.entry == it.number).is_some();
+                        (
+                            self.is_open_under_a_map(it),
+                            it.has_changes_to_save(),
+                            is_locked,
+                            self.is_open_in_lineage(thread, it),
+                        )
+                    });
                     return Ok(match known.pop() {
                         Some(entry) => entries.tell(entry.refreshed(&node, asked_at)),
                         None => entries.add(place, &node, self.kind_of(&path, &node, asked_at, None)),
@@ -50,7 +61,11 @@ impl Volume {
             // This machine is to see its own appends, and also what another has saved. Only a new version has both.
             drop(paths);
             for entry in behind {
-                self.lock(&entry).await?.save_appends().await?;
+                match self.save(&entry, Occasion::Lookup).await {
+                    Err(failure) if failure.is_outage() => return Err(failure),
+                    // A refusal concerns the writers.
+                    _ => {}
+                }
             }
             has_saved_appends = true;
         }
@@ -66,6 +81,11 @@ impl Volume {
             Err(failure) if failure.is_stale() => ask(vec![peek]).await?,
             found => found?,
         };
+        if let [Some(parent), _] = &found[..]
+            && parent.inode == directory
+        {
+            *place.parent.saved_attributes.lock() = parent.attributes();
+        }
         match &found[..] {
             [.., None] => Err(Errno::ENOENT.into()),
             [Some(parent), Some(node)] if parent.inode == directory => Ok(node.clone()),
@@ -98,10 +118,24 @@ impl Volume {
         }
     }
 
-    /// Fails with `ESTALE` if another machine has moved or removed the directory.
+    /// Looks for the file under the other names of its directory, and returns whether it has moved the entry there. There is
+    /// no index from inodes to names, so a file that has left its directory cannot be found.
+    pub async fn follow_rename(&self, entry: &Entry) -> Result<bool> {
+        let Some(from) = entry.place() else { return Ok(false) };
+        let listing = self.client.files().list_directory(from.parent.identity);
+        let mut found = pin!(listing.try_filter(|it| ready(it.node.first_version() == entry.identity)));
+        let Some(found) = found.try_next().await?.filter(|it| it.name != from.name) else { return Ok(false) };
+        let _paths = self.paths.write().await;
+        self.entries.lock().rename(&from, &ChildName { name: found.name, ..from.clone() }, entry.identity);
+        Ok(true)
+    }
+
+    /// Fails with `ESTALE` if another machine has moved or removed the directory. Refreshes its mode and owner.
     pub async fn require_in_place(&self, directory: &Entry) -> Result<()> {
         let _paths = self.paths.read().await;
-        self.newest(directory).await.map(drop)
+        let (_, node) = self.newest(directory).await?;
+        *directory.saved_attributes.lock() = node.attributes();
+        Ok(())
     }
 
     pub async fn list(&self, directory: &Entry) -> Result<Vec<(Name, FileType, Inode)>> {
@@ -153,7 +187,7 @@ impl Volume {
                 Err(failure) if !exclusive && matches!(failure.refusal(), Some(FileError::Exists(_))) => {}
                 made => return Ok((made?, true)),
             }
-            match self.look_up(place).await {
+            match self.look_up(thread, place).await {
                 // That file has been deleted again, as lock files are.
                 Err(Failure::Plain(errno)) if errno == Errno::ENOENT && !thread.is_dying() => {}
                 found => return Ok((found?, false)),
@@ -162,7 +196,7 @@ impl Volume {
     }
 
     pub async fn remove_file(&self, thread: Thread, place: &ChildName) -> Result<()> {
-        self.await_backlog(thread, None).await?;
+        self.await_turn(thread).await?;
         let doomed = self.entries.lock().at(place);
         self.save_under_locks_on(&doomed).await?;
         let _doomed = self.prepare_to_lose(&doomed).await?;
@@ -171,7 +205,7 @@ impl Volume {
     }
 
     pub async fn remove_directory(&self, thread: Thread, place: &ChildName) -> Result<()> {
-        self.await_backlog(thread, None).await?;
+        self.await_turn(thread).await?;
         let _paths = self.paths.read().await;
         self.remove(thread, place, self.client.files().removal_if_empty(&place.path()?).await?).await
     }
@@ -183,18 +217,23 @@ impl Volume {
         to: &ChildName,
         replace: bool,
     ) -> Result<()> {
-        self.await_backlog(thread, None).await?;
+        self.await_turn(thread).await?;
         let [moved, doomed] = [from, to].map(|place| self.entries.lock().at(place));
         self.save_under_locks_on(&[&moved[..], &doomed].concat()).await?;
         // Whoever writes a file and then renames it wants it to appear whole. A writer whom another machine has
         // overtaken hears of that when it closes.
         for entry in moved.iter().filter(|entry| entry.file().is_ok()) {
-            unless_stale(self.lock(entry).await?.sync(thread, None).await)?;
+            self.save_to_move(entry, Occasion::Sync(thread, None)).await?;
             if !doomed.is_empty() && moved.last().is_some_and(|newest| newest.number == entry.number) {
-                self.require_not_refused(thread, entry)?;
+                self.require_fit_to_replace(thread, entry)?;
             }
         }
         let is_directory = moved.iter().any(|entry| entry.file().is_err());
+        if is_directory {
+            for entry in self.openers.within(&from.path()?) {
+                self.save_to_move(&entry, Occasion::Order(thread)).await?;
+            }
+        }
         let _doomed = self.prepare_to_lose(&doomed).await?;
         let _paths = self.paths.write().await;
         let (source, target) = (from.path()?, to.new_path()?);
@@ -223,6 +262,13 @@ impl Volume {
         Ok(())
     }
 
+    async fn save_to_move(&self, entry: &Entry, occasion: Occasion) -> Result<()> {
+        if self.openers.is_edited(entry) {
+            self.drop_pages(entry).await?;
+        }
+        unless_stale(self.save(entry, occasion).await)
+    }
+
     /// Returns the changed node.
     pub async fn set(&self, thread: Thread, entry: &Entry, setting: Setting) -> Result<Node> {
         let _paths = self.paths.read().await;
@@ -247,7 +293,7 @@ impl Volume {
         attributes: Attributes,
         op: impl FnOnce(Path) -> FileOp,
     ) -> Result<Arc<Entry>> {
-        self.await_backlog(thread, None).await?;
+        self.await_turn(thread).await?;
         let _paths = self.paths.read().await;
         let (path, asked_at) = (place.new_path()?, Instant::now());
         // The usual mode takes no room in the row.
@@ -296,7 +342,7 @@ impl Volume {
         ops: Vec<FileOp>,
         run: impl Fn(Vec<FileOp>) -> F,
     ) -> Result<T> {
-        let (fence, mut patience) = (self.locks.fence(thread, None), 2 * STALL);
+        let (fence, mut patience) = (self.fence(thread, None), 2 * STALL);
         loop {
             let guards = fence.step()?.into_iter().chain([FileOp::Before(self.now().after(patience))]);
             match run(guards.chain(ops.clone()).collect()).await {

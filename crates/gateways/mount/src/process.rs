@@ -1,7 +1,10 @@
 //! What `/proc` says about the thread that made a request. FUSE gives only the thread's number.
 
-use std::ffi::OsString;
-use std::sync::LazyLock;
+use nix::time::ClockId;
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use std::path::{Path, PathBuf};
+use std::sync::{LazyLock, mpsc};
+use std::time::{Duration, Instant};
 use std::{fs, io, iter};
 use tablestack_client::settling::{KEEPER_NAME, socket_of, socket_of_hidden};
 
@@ -9,12 +12,70 @@ use tablestack_client::settling::{KEEPER_NAME, socket_of, socket_of_hidden};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Thread(pub u32);
 
+/// A process, told apart from later ones with its number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Process {
+    pub id: Thread,
+    /// In ticks since the machine started.
+    began_at: u64,
+}
+
+impl Process {
+    pub fn is_gone(self) -> bool {
+        self.id.stat(START_TIME) != Some(self.began_at) || self.id.is_gone()
+    }
+
+    pub fn began_before(self, uptime: Duration) -> bool {
+        self.began_at < uptime.as_millis() as u64 * rustix::param::clock_ticks_per_second() / 1000
+    }
+}
+
+/// The clock by which Linux dates the starts of processes.
+pub fn uptime() -> Duration {
+    ClockId::CLOCK_BOOTTIME.now().map_or(Duration::ZERO, Duration::from)
+}
+
+pub type Device = (u32, u32);
+
+/// How Linux knows a file of this mount. It shows whichever of the entry's two numbers it has heard last.
+#[derive(Clone, Copy)]
+pub struct FileId {
+    pub device: Option<Device>,
+    pub inodes: [u64; 2],
+}
+
+pub struct Descriptor {
+    link: PathBuf,
+    pub device: Device,
+    inode: u64,
+}
+
+impl Descriptor {
+    /// Takes what Linux has cached, and so asks no file system.
+    pub fn at(link: &Path) -> Option<Descriptor> {
+        let it = statx(CWD, link, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).ok()?;
+        Some(Descriptor {
+            link: link.into(),
+            device: (it.stx_dev_major, it.stx_dev_minor),
+            inode: it.stx_ino,
+        })
+    }
+
+    pub fn is_of(&self, file: FileId) -> bool {
+        file.device == Some(self.device) && file.inodes.contains(&self.inode)
+    }
+}
+
+/// A read of `/proc` that takes this long is waiting for an `exec`.
+const EXEC_PATIENCE: Duration = Duration::from_secs(1);
+
 /// Ends a walk through parents, should reused numbers make a loop.
 const MOST_ANCESTORS: usize = 256;
 
 // Fields of `stat`, as proc(5) numbers them.
 const SESSION: usize = 6;
 const FLAGS: usize = 9;
+const START_TIME: usize = 22;
 const WAIT_STATUS: usize = 52;
 
 const PF_EXITING: u64 = 4;
@@ -42,9 +103,60 @@ impl Thread {
         ids.map(|(process, _)| process).take(MOST_ANCESTORS)
     }
 
-    /// How many calls of the `write` family the thread has finished.
+    /// The lineage, as far as it lies within the thread's session or task.
+    pub fn script(self) -> Vec<Process> {
+        let session = self.session();
+        let within = self.lineage().take_while(|it| it.session() == session && !it.is_keeper());
+        within.map_while(|id| Some(Process { id, began_at: id.stat(START_TIME)? })).collect()
+    }
+
+    /// Every process.
+    pub fn all() -> impl Iterator<Item = Thread> {
+        let names = fs::read_dir("/proc").into_iter().flatten().flatten();
+        names.filter_map(|it| it.file_name().to_str()?.parse().ok().map(Thread))
+    }
+
+    /// How many calls of the `write` family the thread has finished. It must be waiting in one.
     pub fn writes_done(self) -> Option<u64> {
         field(&self.read(&format!("task/{}/io", self.0))?, "syscw:")
+    }
+
+    /// The same count, whatever the thread is doing.
+    pub fn writes_done_by_now(self) -> Option<u64> {
+        field(&self.read_unless_in_exec(format!("task/{}/io", self.0))?, "syscw:")
+    }
+
+    /// Whether the thread has called `close`. An exit, an `exec` and a `dup2` close files too, but drop the errors.
+    pub fn is_in_close(self) -> bool {
+        !self.is_exiting() && self.system_call().is_none_or(|(number, _)| number == nix::libc::SYS_close)
+    }
+
+    /// Whether the thread has called `pwritev2` with `RWF_NOAPPEND`, which FUSE does not pass on.
+    pub fn opts_out_of_appending(self) -> bool {
+        const RWF_NOAPPEND: u64 = 0x20;
+        self.system_call()
+            .is_some_and(|(number, last)| number == nix::libc::SYS_pwritev2 && last & RWF_NOAPPEND != 0)
+    }
+
+    /// The number and the sixth argument of the call in which the thread waits. Linux may show that only to root.
+    fn system_call(self) -> Option<(nix::libc::c_long, u64)> {
+        let began = Instant::now();
+        loop {
+            let line = self.read_unless_in_exec(format!("task/{}/syscall", self.0))?;
+            match Vec::from_iter(line.split_ascii_whitespace())[..] {
+                // It has sent its request, and is about to wait for the answer.
+                ["running"] if began.elapsed() < EXEC_PATIENCE => {
+                    std::thread::sleep(Duration::from_micros(100))
+                }
+                [number, _, _, _, _, _, last, ..] => {
+                    return Some((
+                        number.parse().ok()?,
+                        u64::from_str_radix(last.strip_prefix("0x")?, 16).ok()?,
+                    ));
+                }
+                _ => return None,
+            }
+        }
     }
 
     /// Whether this is one of the thread's supplementary groups.
@@ -79,23 +191,33 @@ impl Thread {
         self.is_exiting() && self.stat(WAIT_STATUS).is_some_and(|status| status & 0x7f != 0)
     }
 
+    /// Whether the thread is exiting with a status that tells its parent of a failure.
+    pub fn is_failing(self) -> bool {
+        self.is_exiting() && self.stat(WAIT_STATUS).is_some_and(|status| status != 0)
+    }
+
     /// The leader of the thread's session, which a terminal's or a script's programs share.
     pub fn session(self) -> Thread {
         self.stat(SESSION).map_or(Thread::UNKNOWN, |leader| Thread(leader as u32))
     }
 
-    /// Whether the process has a descriptor of a file whose path ends in `path`.
-    pub fn has_open(self, path: &str) -> bool {
-        self.descriptors_of(path).next().is_some()
+    pub fn has_open(self, file: FileId) -> bool {
+        self.descriptors().any(|it| it.is_of(file))
+    }
+
+    /// Has Linux ask the mount for the size of a file that the process has open. This waits for the answer.
+    pub fn refresh(self, file: FileId) {
+        // A descriptor that has been closed meanwhile needs no size.
+        self.descriptors().filter(|it| it.is_of(file)).for_each(|it| drop(fs::metadata(it.link)));
     }
 
     /// If Linux itself has given the process a `flock` on this directory, whether that lock is exclusive.
-    pub fn flock_on(self, path: &str, inodes: [u64; 2]) -> Option<bool> {
-        self.descriptors_of(path.trim_end_matches('/')).find_map(|descriptor| {
-            let about = self.read(&format!("fdinfo/{}", descriptor.to_str()?))?;
+    pub fn flock_on(self, directory: FileId) -> Option<bool> {
+        self.descriptors().filter(|it| it.is_of(directory)).find_map(|descriptor| {
+            let about = self.read(&format!("fdinfo/{}", descriptor.link.file_name()?.to_str()?))?;
             let lock = Vec::from_iter(text_field(&about, "lock:")?.split_ascii_whitespace());
-            let [_, "FLOCK", _, mode, _, file, ..] = lock[..] else { return None };
-            inodes.contains(&file.rsplit(':').next()?.parse().ok()?).then_some(mode == "WRITE")
+            let [_, "FLOCK", _, mode, ..] = lock[..] else { return None };
+            Some(mode == "WRITE")
         })
     }
 
@@ -105,10 +227,9 @@ impl Thread {
 
     /// The keeper of the task that the thread belongs to, and the name of that keeper's socket.
     pub fn keeper(self) -> io::Result<Option<(Thread, String)>> {
-        let is_keeper = |name: String| name.trim_end().as_bytes() == KEEPER_NAME.to_bytes();
         let mut eldest = self;
         for process in self.lineage().skip(1) {
-            if process.read("comm").is_some_and(is_keeper) {
+            if process.is_keeper() {
                 return Ok(Some((process, socket_of(process.0)?)));
             }
             eldest = process;
@@ -121,13 +242,13 @@ impl Thread {
         Ok(socket.map(|socket| (Thread(parent), socket)))
     }
 
-    fn descriptors_of(self, path: &str) -> impl Iterator<Item = OsString> {
-        let descriptors = fs::read_dir(format!("/proc/{}/fd", self.0)).into_iter().flatten().flatten();
-        descriptors
-            .filter(move |it| {
-                fs::read_link(it.path()).is_ok_and(|target| target.to_string_lossy().ends_with(path))
-            })
-            .map(|it| it.file_name())
+    fn is_keeper(self) -> bool {
+        self.read("comm").is_some_and(|name| name.trim_end().as_bytes() == KEEPER_NAME.to_bytes())
+    }
+
+    pub fn descriptors(self) -> impl Iterator<Item = Descriptor> {
+        let links = fs::read_dir(format!("/proc/{}/fd", self.0)).into_iter().flatten().flatten();
+        links.filter_map(|link| Descriptor::at(&link.path()))
     }
 
     /// Whether the process has a shared, writable map of a file with one of these inode numbers. If Linux does not
@@ -139,7 +260,8 @@ impl Thread {
             }
             _ => false,
         };
-        self.read("maps").is_none_or(|maps| maps.lines().filter(|line| line.contains("s ")).any(is_it))
+        let maps = self.read_unless_in_exec("maps".into());
+        maps.is_none_or(|maps| maps.lines().filter(|line| line.contains("s ")).any(is_it))
     }
 
     /// The thread's process, and that process's parent.
@@ -152,6 +274,14 @@ impl Thread {
         // The second field is the program's name, which may have spaces.
         let line = self.read(&format!("task/{}/stat", self.0))?;
         line.rsplit_once(") ")?.1.split_ascii_whitespace().nth(number - 3)?.parse().ok()
+    }
+
+    /// For the files that Linux locks during an `exec`. Most kernels close files under that lock, and so may be waiting for
+    /// this mount.
+    fn read_unless_in_exec(self, name: String) -> Option<String> {
+        let (sender, receiver) = mpsc::channel();
+        std::thread::Builder::new().spawn(move || sender.send(self.read(&name))).ok()?;
+        receiver.recv_timeout(EXEC_PATIENCE).ok()?
     }
 
     fn read(self, name: &str) -> Option<String> {

@@ -69,7 +69,11 @@ impl Volume {
                 return Ok(entry);
             }
         }
-        let entry = self.look_up(place).await?;
+        let mut entry = self.look_up(thread, place).await?;
+        while !self.keep_for_reopener(thread, &entry).await {
+            self.entries.lock().forget(entry.number, 1);
+            entry = self.look_up(thread, place).await?;
+        }
         // All threads outside the mount's PID namespace have one number.
         if entry.file().is_err() && thread != Thread::UNKNOWN {
             stand_at(&entry, Vec::new());
@@ -92,7 +96,8 @@ impl Volume {
         let path = last.path().ok()?;
         let found = tokio::time::timeout(PATIENCE, self.client.files().transact_within(&path, ops)).await;
         let mut nodes = found.ok()?.ok()?;
-        nodes.pop()?.filter(|parent| parent.inode == place.parent.identity)?;
+        let parent = nodes.pop()?.filter(|parent| parent.inode == place.parent.identity)?;
+        *place.parent.saved_attributes.lock() = parent.attributes();
         let in_place = |((entry, _), node): ((Arc<Entry>, _), Option<Node>)| {
             node.filter(|node| node.inode == entry.identity).map(|node| (entry, node))
         };

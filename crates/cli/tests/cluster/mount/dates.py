@@ -42,7 +42,9 @@ for version in "old", "new":
 for write in by_put, by_mount:
     path = HERE / write.__name__
     source = f"file = open('{path}', 'wb', 0); file.write(b'earlier'); print(flush=True); input()"
-    earlier = subprocess.Popen([sys.executable, "-c", source], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    # In a session of its own, or its refused save would fail this script's next change.
+    earlier = subprocess.Popen([sys.executable, "-c", source], start_new_session=True, **pipes)
     earlier.stdout.readline()
     assert began < path.stat().st_mtime < time.time() + 1
     time.sleep(STALL + 0.5)

@@ -37,11 +37,11 @@ def patiently(action, *arguments):
 
 
 @contextlib.contextmanager
-def outage():
+def outage(spared=0):
     def has_stopped(thread):
         return outcome(lambda: (thread / "stat").read_text().rsplit(") ", 1)[1][0]) in ["T", "ENOENT", "ESRCH"]
 
-    stores = sys.argv[4:]
+    stores = sys.argv[4 + spared :]
     try:
         for store in stores:
             os.kill(int(store), signal.SIGSTOP)
@@ -115,7 +115,10 @@ def path_taken_there():
         run.rename(f"{run}-old")
         run.mkdir()
 
-    ways = move_directory, lambda run: (run / "file").rename(run / "old"), lambda run: (run / "file").unlink()
+    def rename(run):
+        (run / "file").rename(run / "old")
+
+    ways = move_directory, rename, lambda run: (run / "file").unlink()
     for number, (flags, vacate) in enumerate((flags, way) for flags in [EMPTY, APPEND] for way in ways):
         here, there = HERE / f"{number}", THERE / f"{number}"
         here.mkdir()
@@ -127,9 +130,13 @@ def path_taken_there():
         if vacate is move_directory:
             os.close(monday)
             assert Path(f"{there}-old/file").read_bytes() == b"monday"
+        elif vacate is rename:
+            os.close(monday)
+            assert (there / "old").read_bytes() == b"monday"
         else:
             fails(errno.ESTALE, os.close, monday)
-        fails(errno.ESTALE, os.utime, idle, (1, 1))
+        assert outcome(os.utime, idle, (1, 1)) == (None if vacate is rename else "ESTALE")
+        assert (there / "file").stat().st_mtime > 1
         assert (here / "file").read_bytes() == (there / "file").read_bytes() == b"tuesday"
 
 

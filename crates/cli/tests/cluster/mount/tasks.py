@@ -46,9 +46,14 @@ def save_in_an_outage():
     assert (THERE / "out").read_text() == "result\n"
 
 
+def move_out_of_reach():
+    (THERE / "away").mkdir()
+    (THERE / "out").rename(THERE / "away/out")
+
+
 def refused_at_exit():
     task = start_task()
-    (THERE / "out").rename(THERE / "rotated")
+    move_out_of_reach()
     GO.touch()
     assert task.wait() == 0
     assert (THERE / "out").read_text() == "result\n"
@@ -56,7 +61,7 @@ def refused_at_exit():
 
 def refusal_ignored():
     task = start_task(then="exec >&-; true")
-    (THERE / "out").rename(THERE / "rotated")
+    move_out_of_reach()
     GO.touch()
     assert task.wait() == 0
     assert (THERE / "out").read_text() == "result\n"

@@ -1,8 +1,12 @@
 //! What keeps an append in one piece, and has it saved exactly once.
 
-use super::{Caller, State};
+use super::{Caller, Occasion, State};
+use parking_lot::Mutex;
+use std::collections::HashSet;
+use std::sync::Arc;
 use tablestack_protocol::files::Appends;
 use tablestack_protocol::limits::MAX_APPENDERS;
+use tablestack_protocol::{Inode, Time};
 
 const PAGE: u64 = 4096;
 
@@ -16,9 +20,14 @@ pub struct Append {
 }
 
 impl Append {
+    /// Whether Linux will show when the `write` is over.
+    pub fn has_visible_end(&self) -> bool {
+        self.writes_before.is_some()
+    }
+
     /// Whether the thread may still be in this `write`.
-    pub fn is_running(&self) -> bool {
-        match (self.writes_before, self.caller.thread.writes_done()) {
+    fn is_running(&self) -> bool {
+        match (self.writes_before, self.caller.thread.writes_done_by_now()) {
             (Some(before), Some(now)) => before == now,
             _ => !self.caller.thread.has_ended(),
         }
@@ -37,12 +46,45 @@ impl State {
 
     /// The append of which more may be on its way. An asynchronous write outlasts its call, but is cut only at the
     /// ends of pages.
-    pub(super) fn unfinished_append(&self) -> Option<Append> {
-        self.last_append.filter(|append| self.draft.size.is_multiple_of(PAGE) || append.is_running())
+    pub(super) fn unfinished_append(&self, occasion: Occasion) -> Option<Append> {
+        let may_go_on = |it: &Append| self.draft.size.is_multiple_of(PAGE) || it.is_running();
+        self.last_append.filter(|it| match occasion {
+            Occasion::Close(caller) => it.caller.closes_apart_from(caller) && may_go_on(it),
+            Occasion::Sync(..) => false,
+            Occasion::Order(thread) => it.caller.thread != thread && it.is_running(),
+            Occasion::Lookup => may_go_on(it),
+        })
     }
 }
 
-/// A signature's upper bits name its mount, and the others count the mount's saves, in twos.
+/// The names under which this mount's drafts are signing. A version keeps only each name's latest signature, so two drafts
+/// of one file must not share a name while either has a save in doubt. Names are reused, since a version keeps few.
+#[derive(Default)]
+pub struct Signers(Arc<Mutex<HashSet<(Inode, u64)>>>);
+
+pub struct Signer {
+    all: Signers,
+    file: Inode,
+    pub number: u64,
+}
+
+impl Signers {
+    pub(super) fn take(&self, file: Inode) -> Signer {
+        let (mut taken, mut number) = (self.0.lock(), 0);
+        while !taken.insert((file, number)) {
+            number += 1;
+        }
+        Signer { all: Signers(self.0.clone()), file, number }
+    }
+}
+
+impl Drop for Signer {
+    fn drop(&mut self) {
+        self.all.0.lock().remove(&(self.file, self.number));
+    }
+}
+
+/// A signature's upper bits name its [`Signer`], and the others count the mount's saves, in twos.
 pub const COUNTER_BITS: u32 = 24;
 /// The lowest bit says that the writer held a write lock.
 pub const UNDER_LOCK: u64 = 1;
@@ -50,6 +92,12 @@ pub const UNDER_LOCK: u64 = 1;
 /// The latest signature in this run of the mount that made `signature`.
 pub fn latest_like(signature: u64, appends: &Appends) -> Option<u64> {
     appends.signatures.iter().copied().find(|other| other >> COUNTER_BITS == signature >> COUNTER_BITS)
+}
+
+/// The empty run after a rewrite or an edit. Its time also names it, so it must differ from that of the run before. It need
+/// not be later: a row of format 11 has only the time that a tool has set, which may lie in the future.
+pub fn begun(before: &Appends, written_at: Time, follows_edit: bool) -> Appends {
+    Appends::after(Time(written_at.0 + u64::from(written_at == before.since)), follows_edit)
 }
 
 /// The run of appends, with one more.
@@ -62,9 +110,20 @@ pub fn extended(appends: &Appends, signature: u64) -> Appends {
     Appends { signatures, ..*appends }
 }
 
-/// Whether `now` proves that the append with this signature, which was to follow `before`, has not taken effect.
+/// Whether `now`, which lacks this signature, proves that its append, which was to follow `before`, has not taken effect.
 pub fn has_missed(signature: u64, before: &Appends, now: &Appends) -> bool {
     let latest = latest_like(signature, now);
     let may_be_forgotten = latest.is_none() && now.signatures.len() == MAX_APPENDERS;
-    now.since == before.since && latest == latest_like(signature, before) && !may_be_forgotten
+    now.since == before.since && !may_be_forgotten
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_run_has_the_time_of_its_write_even_after_one_that_is_dated_ahead() {
+        let since = |before| begun(&Appends::after(Time(before), false), Time(100), false).since;
+        assert_eq!([since(1), since(100), since(86_400)], [Time(100), Time(101), Time(100)]);
+    }
 }

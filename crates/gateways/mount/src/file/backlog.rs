@@ -1,9 +1,10 @@
-//! The saves that an outage has put off, in the order of their `close`s.
+//! The saves that no program waits for, in order: those that an outage has put off, and those of unmapped pages.
 //!
 //! In `program > out && touch done && rm input`, the shell goes on though the save of `out` has failed. So every later
 //! change from that session waits for the session's backlog, up to the timeout. Other sessions do not wait,
 //! since their files may be on healthy partitions.
 
+use super::Occasion;
 use crate::Volume;
 use crate::entries::Entry;
 use crate::errors::{Failure, Result};
@@ -29,36 +30,53 @@ struct PutOff {
 }
 
 impl Backlog {
-    pub(super) fn add(&self, file: INodeNo, thread: Thread) {
-        let (session, mut saves) = (thread.session(), self.0.lock());
-        let has_it = |it: &PutOff| it.file == file && (it.session == session || thread == Thread::UNKNOWN);
-        if !saves.iter().any(has_it) {
-            saves.push(PutOff { file, session });
-        }
+    pub fn is_empty(&self) -> bool {
+        self.0.lock().is_empty()
     }
 
     pub(super) fn remove(&self, file: INodeNo) {
         self.0.lock().retain(|it| it.file != file);
     }
 
-    /// The first save that must come before this thread's next change, or before the save of `file`.
-    fn first_before(&self, session: impl FnOnce() -> Thread, file: Option<INodeNo>) -> Option<INodeNo> {
-        if self.0.lock().is_empty() {
+    /// The first save that must come before these sessions' next change, or before the save of `file`.
+    fn first_before(&self, sessions: impl FnOnce() -> Vec<Thread>, file: Option<INodeNo>) -> Option<INodeNo> {
+        if self.is_empty() {
             return None;
         }
-        let (session, saves) = (session(), self.0.lock());
+        let (sessions, saves) = (sessions(), self.0.lock());
         let own = saves.iter().position(|it| Some(it.file) == file);
-        let is_related =
-            |it: &&PutOff| it.session == session || own.is_some_and(|own| it.session == saves[own].session);
+        let is_related = |it: &&PutOff| sessions.contains(&it.session);
         saves[..own.unwrap_or(saves.len())].iter().find(is_related).map(|it| it.file)
     }
 }
 
 impl Volume {
+    /// Has the later changes of the thread's session, and of those that wrote the file, wait for the file's save.
+    pub fn add_to_backlog(&self, file: INodeNo, thread: Thread) {
+        let (sessions, mut saves) = (self.sessions(thread, Some(file)), self.backlog.0.lock());
+        for session in sessions {
+            if !saves.iter().any(|it| it.file == file && it.session == session) {
+                saves.push(PutOff { file, session });
+            }
+        }
+    }
+
+    fn sessions(&self, thread: Thread, file: Option<INodeNo>) -> Vec<Thread> {
+        let mut sessions = file.map(|file| self.drafts.sessions(file)).unwrap_or_default();
+        sessions.extend((thread != Thread::UNKNOWN).then(|| thread.session()));
+        sessions
+    }
+
+    /// Comes before the thread changes a name. What its script has written before is saved, or this fails.
+    pub async fn await_turn(&self, thread: Thread) -> Result<()> {
+        self.await_backlog(thread, None).await?;
+        self.require_no_refusal(thread, None)
+    }
+
     /// Comes before the thread changes a name or saves `file`. Fails only in an outage. The caller locks no file.
     pub async fn await_backlog(&self, thread: Thread, file: Option<&Entry>) -> Result<()> {
         let (began, number) = (Instant::now(), file.map(|file| file.number));
-        while self.backlog.first_before(|| thread.session(), number).is_some()
+        while self.backlog.first_before(|| self.sessions(thread, number), number).is_some()
             && file.is_none_or(Entry::has_changes_to_save)
         {
             if began.elapsed() > self.client.timeout() + RETRY {
@@ -70,13 +88,13 @@ impl Volume {
     }
 
     async fn finish_saves(&self, session: Thread) -> Result<()> {
-        while let Some(number) = self.backlog.first_before(|| session, None) {
+        while let Some(number) = self.backlog.first_before(|| vec![session], None) {
             let Ok(entry) = self.entries.lock().get(number) else {
                 self.backlog.remove(number);
                 continue;
             };
             let mut file = self.lock(&entry).await?;
-            match file.save_unasked().await {
+            match file.save(Occasion::Order(Thread::UNKNOWN), Ok(())).await {
                 Err(failure) if failure.is_outage() => return Err(failure),
                 // A refused draft is reported when its writer is released.
                 _ => self.backlog.remove(number),

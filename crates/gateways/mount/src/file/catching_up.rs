@@ -4,37 +4,47 @@
 //! that takes a lock expects the newest bytes through the descriptor that it has. And a version that only appends has
 //! all the bytes of the old one, so readers can go on in it, as `tail -f` does.
 
-use super::status::Change;
-use super::{File, Locked};
+use super::status::Standing;
+use super::{File, Locked, Occasion};
 use crate::Volume;
 use crate::cache::Version;
 use crate::draft::Draft;
 use crate::entries::Entry;
 use crate::errors::{Failure, Result};
+use crate::process::Thread;
 use fuser::Errno;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tablestack_protocol::files::VersionId;
-use tablestack_protocol::locks::{FileLock, LockKind};
 use tokio::runtime::Handle;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// The pause in which a neighbour's `write` can go on.
+const YIELD: Duration = Duration::from_millis(1);
 
 impl Volume {
-    pub async fn catch_up(&self, entry: &Entry) -> Result<()> {
+    /// Shows the newest version to a thread that is taking a lock.
+    pub async fn catch_up(&self, thread: Thread, entry: &Entry) -> Result<()> {
         let Ok(File { status, dropping_pages, .. }) = entry.file() else { return Ok(()) };
         entry.require_not_failed()?;
         let newest = {
             let _paths = self.paths.read().await;
             self.newest_version(entry).await
         };
+        let shown = status.lock().version;
         match newest {
-            Ok(node) if VersionId::of(&node) == status.lock().version => {}
+            // A truncation that stayed unsaved would later undo what others have written under their locks.
+            Ok(node) if VersionId::of(&node) == shown && !entry.has_rewrite_to_save() => {}
             Ok(_) => {
                 // Pages that were changed through a map belong to the old version, and must reach the draft first.
                 self.drop_pages(entry).await?;
-                self.lock(entry).await?.catch_up().await?;
+                self.await_backlog(thread, Some(entry)).await?;
+                while !self.lock(entry).await?.catch_up(thread).await? {
+                    if thread.is_dying() {
+                        return Err(Errno::EINTR.into());
+                    }
+                    tokio::time::sleep(YIELD).await;
+                }
             }
             // As on a local disk, a file without a name can be locked. Programs look at its count of links.
             Err(failure) if failure.is_stale() => status.lock().nameless_at = Some(Instant::now()),
@@ -42,26 +52,30 @@ impl Volume {
         }
         let _dropping = dropping_pages.lock().await;
         if std::mem::take(&mut status.lock().has_stale_pages) {
-            // Linux does not ask for the size before an append. To store nothing at the end tells it that the file has
-            // grown. If that fails, so does the next step.
-            let size = status.lock().size;
-            let _ = self.notifier.get().map(|notifier| notifier.store(entry.number, size, &[]));
             self.drop_pages(entry).await?;
+            // Linux does not ask for the size before an append, and takes a smaller one only from an answer to `stat`.
+            let file = self.file_id(entry);
+            tokio::task::spawn_blocking(move || thread.refresh(file)).await.map_err(|_| Errno::EIO)?;
         }
         Ok(())
     }
 
-    /// Looks in the background for other machines' appends, unless it has done so lately.
-    pub fn watch_for_appends(self: &Arc<Self>, entry: Arc<Entry>, runtime: &Handle) {
-        let Ok(mut status) = entry.file().map(|file| file.status.lock()) else { return };
-        if status.change.is_some() || status.looked_at.elapsed() < LOOK_EVERY {
+    /// Comes before Linux is told the size. Shows other machines' appends, and looks for more in the background, unless it
+    /// has done so lately.
+    pub fn watch_for_appends(self: &Arc<Self>, entry: &Arc<Entry>, runtime: &Handle) {
+        let Ok(file @ File { status, readers, state, .. }) = entry.file() else { return };
+        if let Ok(state) = state.try_write() {
+            Locked { volume: self, entry, status, readers, state }.follow_later(file);
+        }
+        let mut status = status.lock();
+        if status.standing != Standing::Clean || status.looked_at.elapsed() < LOOK_EVERY {
             return;
         }
         status.looked_at = Instant::now();
         let (volume, entry) = (self.clone(), entry.clone());
         runtime.spawn(async move {
             let node = volume.newest_version(&entry).await?;
-            volume.lock(&entry).await?.follow(Version::new(&volume.client, &entry.last_path(), &node));
+            *entry.file()?.later.lock() = Some(Version::new(&volume.client, &entry.last_path(), &node));
             Ok::<_, Failure>(())
         });
     }
@@ -79,42 +93,57 @@ impl Volume {
 }
 
 impl Locked<'_> {
-    /// Unsaved changes are saved first, which fails if they would undo another machine's.
-    async fn catch_up(&mut self) -> Result<()> {
-        let change = self.status.lock().change;
-        if change.is_some_and(|change| change != Change::Rewritten) {
-            self.save_unasked().await?;
-            if self.entry.has_changes_to_save() {
-                // Another process is in the middle of an append.
-                self.save(None).await?;
+    /// Unsaved changes are saved first, which fails if they would undo another machine's. Returns false if another process
+    /// is in the middle of an append.
+    async fn catch_up(&mut self, thread: Thread) -> Result<bool> {
+        if self.entry.has_rewrite_to_save() && self.state.draft.size == 0 {
+            let newest = self.newest().await?;
+            if newest.id != self.state.draft.base.id && newest.was_written_after(self.state.written_at) {
+                // The file was only emptied here, and another machine has filled it since.
+                self.show(newest, 0);
+                self.note_all_saved();
             }
         }
-        let newest = self.newest().await?;
-        if change == Some(Change::Rewritten) {
-            self.rest_on(newest);
-            (self.state.due, self.state.written_at) = (None, self.volume.now());
-        } else if newest.id != self.state.draft.base.id {
-            self.show(newest);
+        self.save(Occasion::Order(thread), Ok(())).await?;
+        if self.entry.has_changes_to_save() {
+            if self.state.last_append.is_some_and(|it| it.has_visible_end()) {
+                return Ok(false);
+            }
+            self.save(Occasion::Sync(thread, None), Ok(())).await?;
         }
-        Ok(())
+        self.entry.require_not_failed()?;
+        let (newest, base) = (self.newest().await?, &self.state.draft.base);
+        if newest.id != base.id {
+            let kept = if newest.extends(base) { base.size() } else { 0 };
+            self.show(newest, kept);
+        }
+        Ok(true)
     }
 
-    /// Shows the readers a later version, if it only appends to theirs.
+    pub(super) fn follow_later(&mut self, file: &File) {
+        let later = file.later.lock().take();
+        later.into_iter().for_each(|later| self.follow(later));
+    }
+
+    /// Shows the readers a later version, if it only appends to theirs. This machine's own appends may have moved in it.
     fn follow(&mut self, later: Arc<Version>) {
-        let base = &self.state.draft.base;
-        let extends = later.appends.since == base.appends.since
-            && !later.appends.signatures.is_empty()
-            && later.size() > base.size();
-        let is_untouched = self.status.lock().change.is_none() && self.state.draft.size == base.size();
-        if extends && is_untouched && self.state.writers.is_empty() {
-            self.show(later);
+        let (draft, writers) = (&self.state.draft, &self.state.writers);
+        let is_first = draft.size == 0 && writers.is_empty() && later.stamped_at > draft.base.stamped_at;
+        let has_own_appends = later.stamped_at >= self.state.saved_until;
+        if (is_first || later.extends(&draft.base) && has_own_appends)
+            && later.size() > draft.size
+            && self.standing() == Standing::Clean
+            && !self.entry.is_removed()
+            && writers.values().all(|it| !it.has_emptied)
+        {
+            self.show(later, draft.base.size());
         }
     }
 
-    /// Replaces the draft, all of whose changes are saved, by a version with other machines' bytes.
-    pub(super) fn show(&mut self, version: Arc<Version>) {
+    /// Replaces the draft, all of whose changes are saved, by a version with other machines' bytes from `kept` on.
+    pub(super) fn show(&mut self, version: Arc<Version>, kept: u64) {
         self.state.writers.values_mut().for_each(|writer| writer.has_emptied = false);
-        self.state.end_has_moved |= version.size() != self.state.draft.size;
+        self.readers.lock().replace_from(kept);
         self.state.draft = Draft::new(version.clone());
         self.rest_on(version.clone());
         let mut status = self.status.lock();
@@ -135,38 +164,11 @@ impl Locked<'_> {
         if !failure.was_replaced() {
             return false;
         }
-        if self.holds_part(|_| true) && !self.status.lock().has_failed {
-            let _ = self.catch_up().await;
+        if self.volume.is_shared_by_ranges(self.entry) && !self.standing().is_refused() {
+            let _ = self.catch_up(Thread::UNKNOWN).await;
         } else if let Ok(newest) = self.newest().await {
             self.follow(newest);
         }
         self.state.draft.base.id != failed_on
-    }
-
-    /// Notes a change in place. While all such changes lie in parts that this mount has locked, they can be made again
-    /// on another machine's version.
-    pub(super) fn note_patch(&mut self, bytes: Range<u64>) {
-        const MOST_PATCHES: usize = 1 << 16;
-        let is_locked = self
-            .holds_part(|it| it.exclusive && it.first_byte <= bytes.start && bytes.end <= it.last_byte + 1);
-        let has_room = self.state.patches.len() < MOST_PATCHES;
-        match self.state.patches.last_mut() {
-            _ if !is_locked => self.state.has_unlocked_change = true,
-            Some(last) if last.end == bytes.start => last.end = bytes.end,
-            _ if has_room => self.state.patches.push(bytes),
-            _ => self.state.has_unlocked_change = true,
-        }
-    }
-
-    /// Whether the cluster has granted such a lock on less than the whole file.
-    fn holds_part(&self, is_it: impl Fn(&FileLock) -> bool) -> bool {
-        self.holds(|it| {
-            it.kind == LockKind::Fcntl && (it.first_byte, it.last_byte) != (0, FileLock::END) && is_it(it)
-        })
-    }
-
-    /// Whether the cluster has granted this mount such a lock on the file.
-    pub(super) fn holds(&self, is_it: impl Fn(&FileLock) -> bool) -> bool {
-        self.volume.locks.lease(self.entry.identity).is_some_and(|lease| lease.locks().iter().any(is_it))
     }
 }

@@ -1,31 +1,67 @@
-//! The calls that save a draft, and what becomes of a draft that they cannot save.
+//! The calls that save a draft, and the one function that settles its [`Standing`].
 //!
 //! Linux drops the error of a `close` at a program's exit, and shells ignore it too. So an error is never enough. After
-//! an outage the mount keeps the draft, and saves it when the cluster is back. If the cluster refuses the draft for
-//! good, the mount leaves it in the scratch folder, logs where, and exits with 1 in the end.
+//! an outage the mount keeps the draft, and saves it when the cluster is back. If the cluster refuses the draft, the
+//! mount leaves it in the scratch folder, logs where, [stops the script](crate::script), and exits with 1 in the end.
 
 use super::due::Due;
-use super::status::{Change, Status};
-use super::{Caller, Changes, Locked, RETRY, State, only_reads};
+use super::status::{Change, Standing};
+use super::{Caller, Locked, RETRY, State, only_reads};
 use crate::Volume;
+use crate::draft::Draft;
 use crate::entries::Entry;
 use crate::errors::Result;
 use crate::process::Thread;
+use crate::script::Notice;
 use fuser::{Errno, FileHandle, INodeNo};
 use std::sync::atomic::Ordering;
 use tablestack_protocol::Time;
 
-/// So many refused drafts are left in the scratch folder. Later ones are only logged.
-const MOST_LEFT: usize = 100;
-const MOST_REFUSALS: usize = 4096;
+/// What asks for a save.
+#[derive(Clone, Copy)]
+pub enum Occasion {
+    /// One copy of a writer's descriptor is being closed.
+    Close(Caller),
+    /// An `fsync` of this handle, or a rename. Linux lets no `write` be half done meanwhile.
+    Sync(Thread, Option<FileHandle>),
+    /// Something else must come after the save: a lock, an unlock, a directory's move, or the rest of the backlog.
+    Order(Thread),
+    /// A lookup is to show this machine's appends together with another's.
+    Lookup,
+}
+
+impl Occasion {
+    fn thread(self) -> Thread {
+        match self {
+            Occasion::Close(Caller { thread, .. }) | Occasion::Sync(thread, _) | Occasion::Order(thread) => {
+                thread
+            }
+            Occasion::Lookup => Thread::UNKNOWN,
+        }
+    }
+
+    /// Who hears of a refusal.
+    fn notice(self) -> Notice {
+        match self {
+            Occasion::Close(caller) if caller.thread.is_failing() => Notice::Script(None),
+            Occasion::Close(caller) if !caller.thread.is_in_close() => Notice::Nobody,
+            _ => self.thread().script().first().map_or(Notice::Nobody, |it| Notice::Caller(*it)),
+        }
+    }
+}
 
 impl Volume {
+    /// Saves a file, after the saves that must come before it.
+    pub async fn save(&self, entry: &Entry, occasion: Occasion) -> Result<()> {
+        let turn = self.await_backlog(occasion.thread(), Some(entry)).await;
+        self.lock(entry).await?.save(occasion, turn).await
+    }
+
     /// Saves for a `close`. A task's outwaits an outage, so that the outage does not cost it an attempt.
     pub async fn close(&self, entry: &Entry, caller: Caller) -> Result<()> {
         let thread = caller.thread;
         loop {
-            let turn = self.await_backlog(thread, Some(entry)).await;
-            let Err(failure) = self.lock(entry).await?.close(caller, turn).await else { return Ok(()) };
+            let Err(failure) = self.save(entry, Occasion::Close(caller)).await else { return Ok(()) };
             if !failure.is_outage() || !thread.is_of_a_task() || thread.is_dying() || thread.was_killed() {
                 return Err(failure);
             }
@@ -36,200 +72,232 @@ impl Volume {
     /// Returns once the cluster has taken or refused all that a writer has changed, also through a map that it still has.
     pub async fn settle(&self, number: INodeNo, handle: FileHandle) {
         let Ok(entry) = self.entries.lock().get(number) else { return };
-        if let Some(notifier) = self.notifier.get().filter(|_| self.openers.edits(handle)).cloned() {
-            // Linux writes out dirty pages before it drops them. It refuses only if it has no pages of the file.
-            let _ = tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0)).await;
+        if self.openers.edits(handle) {
+            // Linux refuses only if it has no pages of the file.
+            let _ = self.drop_pages(&entry).await;
         }
-        loop {
-            let turn = self.await_backlog(Thread::UNKNOWN, Some(&entry)).await;
-            let Ok(mut file) = self.lock(&entry).await else { return };
-            if file.try_settle(handle, turn).await {
-                return;
-            }
-            drop(file);
-            tokio::time::sleep(RETRY).await;
-        }
-    }
-
-    /// In `program > new && mv new file`, the shell goes on though the save was refused. That must not cost it `file`.
-    pub fn require_not_refused(&self, thread: Thread, entry: &Entry) -> Result<()> {
-        let version = entry.version();
-        if self.refusals.lock().iter().any(|it| it.0 == version && it.1 == thread.session()) {
-            tracing::warn!("{} may replace no other file, since its save has failed", entry.last_path());
-            return Err(Errno::EIO.into());
-        }
-        Ok(())
-    }
-
-    fn note_refusal(&self, thread: Thread, entry: &Entry) {
-        let refusal = (entry.version(), thread.session());
-        let mut refusals = self.refusals.lock();
-        refusals.push_front(refusal);
-        refusals.truncate(MOST_REFUSALS);
+        drop(self.settled(&entry, handle).await);
     }
 
     /// Gives up a handle. If its changes are unsaved, this lasts until the cluster has taken or refused them.
     pub async fn release(&self, entry: &Entry, handle: FileHandle) -> Result<()> {
-        loop {
-            let turn = self.await_backlog(Thread::UNKNOWN, Some(entry)).await;
-            if self.lock(entry).await?.try_release(handle, turn).await {
-                return Ok(());
-            }
+        let mut file = self.settled(entry, handle).await?;
+        let is_last = file.state.writers.iter().all(|(other, it)| it.has_changes == (*other == handle));
+        if let Standing::Refused { errno, .. } = file.standing()
+            && file.has_changes(handle)
+            && is_last
+        {
+            self.report_loss(entry, &std::io::Error::from_raw_os_error(errno.code()).to_string());
+        }
+        file.forget(handle);
+        Ok(())
+    }
+
+    /// Mapped pages can be written after `close`, so this may have to save.
+    async fn settled<'a>(&'a self, entry: &'a Entry, handle: FileHandle) -> Result<Locked<'a>> {
+        let occasion = Occasion::Close(Caller { handle, thread: Thread::UNKNOWN });
+        while !only_reads(handle) && self.save(entry, occasion).await.is_err_and(|it| it.is_outage()) {
             tokio::time::sleep(RETRY).await;
         }
+        self.lock(entry).await
+    }
+
+    pub fn report_loss(&self, entry: &Entry, why: &str) {
+        self.losses.fetch_add(1, Ordering::Relaxed);
+        let (path, kept) = (entry.last_path(), self.drafts.keep(entry.number, &self.scratch));
+        self.drafts.abandon(entry.number);
+        tracing::error!("the last changes to {path} are lost: {why}; {kept}");
     }
 }
 
 impl Locked<'_> {
-    /// Resizes and saves a file that the caller has not opened.
-    pub async fn truncate(&mut self, thread: Thread, size: u64, time: Option<Time>) -> Result<()> {
-        let caller = Caller { handle: self.open(thread, true, false)?, thread };
-        let mut outcome = self.resize(caller, size);
-        if outcome.is_ok() {
-            self.state.time = time;
-            outcome = self.save(None).await;
-            // The caller hears of a failure, and has written no bytes that would be worth keeping.
-            self.status.lock().has_failed |= outcome.is_err();
-        }
-        self.forget(caller.handle);
-        outcome
-    }
-
-    /// Saves every writer's changes, for a rename, or an `fsync` of `handle`. Linux lets no `write` be half done meanwhile.
-    pub async fn sync(&mut self, thread: Thread, handle: Option<FileHandle>) -> Result<()> {
-        let own = handle.and_then(|handle| self.state.writers.get(&handle));
-        if !self.state.has_save_to_come() && own.is_none_or(|writer| writer.changes == Changes::Saved) {
-            return Ok(());
-        }
-        self.begin_save(thread);
-        self.save(None).await
-    }
-
-    /// Saves the appends that are whole. If the cluster refuses them, their writers try again and are told.
-    pub async fn save_appends(&mut self) -> Result<()> {
-        if !self.entry.has_appends_to_save() {
-            return Ok(());
-        }
-        let saved = self.save(self.state.unfinished_append().map(|append| append.start)).await;
-        saved.or_else(|failure| if failure.is_outage() { Err(failure) } else { Ok(()) })
-    }
-
-    /// Saves for an unlock or after an outage, when no writer waits for the outcome.
-    pub async fn save_unasked(&mut self) -> Result<()> {
-        let saved =
-            self.save(self.state.unfinished_append().filter(|it| it.is_running()).map(|it| it.start)).await;
-        saved.inspect_err(|failure| self.status.lock().has_failed |= !failure.is_outage())
-    }
-
-    /// One copy of a writer's descriptor is being closed. Somebody else may be in the middle of an append, which
-    /// is left out, so that no other machine's bytes land inside it. `turn` is the outcome of the wait for the backlog.
-    async fn close(&mut self, caller: Caller, turn: Result<()>) -> Result<()> {
-        if self.state.writers.get(&caller.handle).is_none_or(|writer| writer.changes == Changes::Saved) {
-            return Ok(());
-        }
-        let left_out = self.state.unfinished_append().filter(|it| it.caller.closes_apart_from(caller));
-        self.state.last_append = left_out;
-        self.begin_save(caller.thread);
-        let saved = match turn {
-            Ok(()) => self.save(left_out.map(|append| append.start)).await,
-            put_off => put_off,
+    /// Saves the draft, and records what became of it. `turn` is the outcome of the wait for the backlog.
+    pub(super) async fn save(&mut self, occasion: Occasion, turn: Result<()>) -> Result<()> {
+        let (standing, thread) = (self.standing(), occasion.thread());
+        let is_wanted = match occasion {
+            Occasion::Close(caller) => self.has_changes(caller.handle),
+            Occasion::Sync(_, Some(handle)) if self.has_changes(handle) => true,
+            Occasion::Sync(..) | Occasion::Order(_) => self.entry.has_changes_to_save(),
+            Occasion::Lookup => self.entry.has_appends_to_save(),
         };
-        match saved {
-            Ok(()) if left_out.is_some_and(|append| append.caller.handle == caller.handle) => {}
-            Ok(()) => self.set_changes(caller.handle, Changes::Saved),
-            Err(failure) if failure.is_outage() => {
-                self.state.due = self.state.due.map(Due::given_up);
-                self.volume.backlog.add(self.entry.number, caller.thread);
-                if self.state.copy.is_none() {
-                    let (path, kept) = (self.entry.last_path(), self.keep_copy());
-                    tracing::warn!("{path} will be saved when the cluster is back; until then {kept}");
+        let Some(change) = standing.change().filter(|_| is_wanted && !self.entry.is_removed()) else {
+            return Ok(());
+        };
+        // Somebody may be in the middle of an append. That is left out, so that no other machine's bytes land inside it.
+        let left_out = self.state.unfinished_append(occasion).filter(|_| change == Change::Appended);
+        let mut due = self.due(thread);
+        if matches!(occasion, Occasion::Close(_) | Occasion::Sync(..)) {
+            self.add_fence(self.volume.fence(thread, Some(self.entry.identity)));
+        }
+        let end = left_out.map_or(self.state.draft.size, |append| append.start);
+        let saved = match self.require_savable(thread).and(turn) {
+            Ok(()) => self.race_to_save(change, end, &mut due).await,
+            barred => barred,
+        };
+        self.state.due = saved.is_err().then(|| Due::given_up(due));
+        match (saved, left_out) {
+            (Ok(()), None) => self.note_all_saved(),
+            (Ok(()), Some(append)) => {
+                self.status.lock().standing = Standing::Changed(change);
+                self.volume.backlog.remove(self.entry.number);
+                for (handle, writer) in &mut self.state.writers {
+                    writer.has_changes = *handle == append.caller.handle;
                 }
+            }
+            (Err(failure), _) if failure.is_outage() => {
+                self.state.last_append = left_out;
+                self.put_off(change, thread);
                 return Err(failure);
             }
-            Err(failure) => {
-                let errno = failure.report();
-                self.volume.note_refusal(caller.thread, self.entry);
-                self.volume.accounts.note_refusal(caller.handle);
-                self.status.lock().has_failed = true;
-                self.set_changes(caller.handle, Changes::Refused(errno));
-                return Err(errno.into());
+            (Err(failure), _) => {
+                return Err(self.refuse(change, failure.or_stale().report(), occasion).into());
             }
         }
         Ok(())
     }
 
-    /// Mapped pages can be written after `close`, so this may have to save. Returns false if an outage prevents that.
-    async fn try_settle(&mut self, handle: FileHandle, turn: Result<()>) -> bool {
-        self.changes(handle) != Some(Changes::Unsaved)
-            || !self
-                .close(Caller { handle, thread: Thread::UNKNOWN }, turn)
-                .await
-                .is_err_and(|it| it.is_outage())
+    fn require_savable(&self, thread: Thread) -> Result<()> {
+        let history = self.volume.drafts.history(self.entry.number).unwrap_or_default();
+        let was_misled =
+            history.authors.iter().any(|it| self.volume.refusals.has_misled(it, history.wrote_at));
+        match (self.standing(), self.state.lost_page) {
+            (_, Some(errno)) => Err(errno.into()),
+            (Standing::Refused { errno, is_final, .. }, _) if is_final || thread == Thread::UNKNOWN => {
+                Err(errno.into())
+            }
+            _ if was_misled => Err(Errno::EIO.into()),
+            _ => Ok(()),
+        }
     }
 
-    fn changes(&self, handle: FileHandle) -> Option<Changes> {
-        self.state.writers.get(&handle).map(|writer| writer.changes)
+    fn put_off(&mut self, change: Change, thread: Thread) {
+        let (volume, number) = (self.volume, self.entry.number);
+        let before = std::mem::replace(&mut self.status.lock().standing, Standing::PutOff(change));
+        volume.drafts.note_put_off(number);
+        volume.add_to_backlog(number, thread);
+        if !matches!(before, Standing::PutOff(_)) {
+            let (path, kept) = (self.entry.last_path(), volume.drafts.keep(number, &volume.scratch));
+            tracing::warn!("{path} will be saved when the cluster is back; until then {kept}");
+        }
     }
 
-    async fn try_release(&mut self, handle: FileHandle, turn: Result<()>) -> bool {
-        if !self.try_settle(handle, turn).await {
-            return false;
+    fn refuse(&mut self, change: Change, errno: Errno, occasion: Occasion) -> Errno {
+        let (volume, number, before) = (self.volume, self.entry.number, self.standing());
+        let is_final =
+            !self.state.fence.0.is_empty() || matches!(before, Standing::Refused { is_final: true, .. });
+        self.status.lock().standing = Standing::Refused { change, errno, is_final };
+        for (handle, _) in self.state.writers.iter().filter(|(_, writer)| writer.has_changes) {
+            volume.accounts.note_refusal(*handle);
         }
-        let is_last =
-            self.state.writers.iter().all(|(other, it)| *other == handle || it.changes == Changes::Saved);
-        if let Some(Changes::Refused(errno)) = self.changes(handle).filter(|_| is_last) {
-            self.report_loss(errno);
+        // Whoever waits for the backlog must find the refusal.
+        volume.note_refusal(self.entry, occasion.notice());
+        volume.backlog.remove(number);
+        if !before.is_refused() {
+            let (path, kept) = (self.entry.last_path(), volume.drafts.keep(number, &volume.scratch));
+            let why = match errno {
+                Errno::ESTALE => "another machine has changed its name or its bytes".into(),
+                _ => std::io::Error::from_raw_os_error(errno.code()).to_string(),
+            };
+            tracing::warn!("{path} was not saved: {why}; {kept}");
         }
-        self.forget(handle);
-        true
+        errno
+    }
+
+    pub(super) fn note_all_saved(&mut self) {
+        let (volume, number) = (self.volume, self.entry.number);
+        self.drop_fence();
+        for author in volume.drafts.history(number).unwrap_or_default().authors {
+            volume.refusals.make_good(self.entry.identity, &author);
+        }
+        if volume.drafts.remove(number) {
+            tracing::warn!("{} has now been saved", self.entry.last_path());
+        }
+        let state = &mut *self.state;
+        state.writers.values_mut().for_each(|writer| writer.has_changes = false);
+        (state.due, state.last_append, state.patches, state.has_truncation) = Default::default();
+        (state.in_doubt, state.signer) = Default::default();
+        // A writer that has emptied the file will save it again even if another machine has replaced this version.
+        let needs_own_bytes = state.writers.values().any(|writer| writer.has_emptied);
+        if state.draft.size == state.draft.base.size() && !needs_own_bytes {
+            state.draft = Draft::new(state.draft.base.clone());
+        }
+        self.status.lock().clean();
+        volume.backlog.remove(number);
+        if let Ok(file) = self.entry.file() {
+            self.follow_later(file);
+        }
+    }
+
+    /// Resizes and saves a file that the caller has not opened. If that fails, the draft is as it was.
+    pub async fn truncate(&mut self, thread: Thread, size: u64, time: Option<Time>) -> Result<()> {
+        let caller = Caller { handle: self.open(thread, true, false)?, thread };
+        let outcome = match self.entry.is_removed() {
+            true => self.resize(caller, size),
+            false => self.save_resized(caller, size, time).await,
+        };
+        self.forget(caller.handle);
+        outcome
+    }
+
+    async fn save_resized(&mut self, caller: Caller, size: u64, time: Option<Time>) -> Result<()> {
+        self.save(Occasion::Sync(caller.thread, None), Ok(())).await?;
+        let (status, trial) = (*self.status.lock(), Draft::new(self.state.draft.base.clone()));
+        let draft = std::mem::replace(&mut self.state.draft, trial);
+        let mut outcome = self.resize(caller, size);
+        if let Some(change) = self.standing().change() {
+            time.inspect(|time| self.status.lock().time = *time);
+            outcome = self.race_to_save(change, size, &mut self.due(caller.thread)).await;
+        }
+        match outcome {
+            Ok(()) => self.state.writers.values_mut().for_each(|writer| writer.has_emptied &= size == 0),
+            Err(_) => {
+                self.volume.drafts.remove(self.entry.number);
+                (self.state.draft, *self.status.lock()) = (draft, status);
+            }
+        }
+        self.note_all_saved();
+        outcome.map_err(|failure| failure.or_stale())
+    }
+
+    pub(super) fn standing(&self) -> Standing {
+        self.status.lock().standing
+    }
+
+    fn has_changes(&self, handle: FileHandle) -> bool {
+        self.state.writers.get(&handle).is_some_and(|writer| writer.has_changes)
     }
 
     pub fn writers(&self) -> Vec<FileHandle> {
         self.state.writers.keys().copied().collect()
     }
 
-    fn report_loss(&mut self, errno: Errno) {
-        let has_room = self.volume.losses.fetch_add(1, Ordering::Relaxed) < MOST_LEFT;
-        let kept =
-            if has_room { self.keep_copy() } else { format!("only the first {MOST_LEFT} drafts are kept") };
-        if let Some(mut copy) = self.state.copy.take() {
-            copy.disable_cleanup(has_room);
-        }
-        let (path, why) = (self.entry.last_path(), std::io::Error::from_raw_os_error(errno.code()));
-        tracing::error!("the last changes to {path} are lost: {why}; {kept}");
-    }
-
-    /// Gives the draft a name in the scratch folder, so that it outlives the mount. Returns words for the log.
-    fn keep_copy(&mut self) -> String {
-        match self.state.draft.keep(self.volume) {
-            Ok((copy, start)) => {
-                format!("its bytes from offset {start} on are in {}", self.state.copy.insert(copy).display())
-            }
-            Err(error) => format!("no copy could be kept ({error})"),
-        }
-    }
-
     pub fn forget(&mut self, handle: FileHandle) {
         self.state.readers = self.state.readers.saturating_sub(usize::from(only_reads(handle)));
         self.state.writers.remove(&handle);
+        self.readers.lock().forget(handle);
         self.volume.accounts.forget(handle);
         let mut status = self.status.lock();
-        if !self.state.writers.values().any(|it| it.has_emptied && it.changes != Changes::Saved) {
+        if let Standing::Refused { is_final, .. } = &mut status.standing {
+            // Whoever writes next must not bring back what was reported as lost.
+            *is_final |= self.state.writers.values().all(|it| !it.has_changes);
+        }
+        if !self.state.writers.values().any(|it| it.has_emptied && it.has_changes) {
             // Whoever writes next has not asked to replace what other machines have saved.
-            status.change = status.change.min(Some(Change::Edited));
+            status.standing.change_mut().into_iter().for_each(|it| *it = Change::Edited.min(*it));
         }
         if !self.state.is_open() {
+            if self.state.is_awaited && self.entry.is_removed() {
+                self.volume.drafts.remove(self.entry.number);
+                return;
+            }
             let base = self.state.draft.base.clone();
-            *status = Status {
-                signature: None,
-                size: base.size(),
-                change: None,
-                has_failed: false,
-                unsaved_attributes: Default::default(),
-                ..*status
-            };
+            (status.signature, status.size) = (None, base.size());
+            status.clean();
+            drop(status);
             self.drop_fence();
-            *self.state = State::new(base);
+            self.volume.drafts.remove(self.entry.number);
+            *self.readers.lock() = Default::default();
+            *self.state = State { is_awaited: self.state.is_awaited, ..State::new(base) };
         }
     }
 }

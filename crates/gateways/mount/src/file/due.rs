@@ -21,6 +21,8 @@ pub struct Due {
     pub late_from: Time,
     /// The thread that has waited for the outcome ever since, if one has.
     pub waiter: Option<Thread>,
+    /// Whether a signal has ended the writer, so that the file may be its rerun's by now.
+    pub was_killed: bool,
 }
 
 impl Due {

@@ -8,12 +8,20 @@ mod backlog;
 mod catching_up;
 mod closing;
 mod due;
+mod patches;
+mod readers;
+mod reopening;
 mod saving;
 mod status;
+mod turns;
+mod unsaved;
 
-pub use appends::UNDER_LOCK;
+pub use appends::{Signers, UNDER_LOCK};
 pub use backlog::{Backlog, RETRY, keep_retrying};
+pub use closing::Occasion;
 pub use due::STALL;
+pub use reopening::Reopeners;
+pub use unsaved::Drafts;
 
 use crate::Volume;
 use crate::cache::Version;
@@ -22,20 +30,21 @@ use crate::entries::{Entry, Setting};
 use crate::errors::{Failure, Result};
 use crate::lease::Fence;
 use crate::process::Thread;
-use appends::Append;
+use crate::script::Author;
+use appends::{Append, Signer};
 use due::Due;
 use fuser::{Errno, FileHandle};
 use parking_lot::Mutex;
+use patches::Patches;
+use readers::Readers;
 use saving::Attempt;
-use status::{Change, Status};
-use std::collections::{HashMap, HashSet};
-use std::ops::Range;
+use status::{Change, Standing, Status};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Instant;
 use tablestack_protocol::Time;
 use tablestack_protocol::unix::Attributes;
-use tempfile::TempPath;
 use tokio::sync::{RwLock, RwLockWriteGuard};
 
 /// A handle's number tells this, so that a reader's `close` need not wait for the file's lock.
@@ -45,6 +54,9 @@ pub fn only_reads(handle: FileHandle) -> bool {
 
 pub struct File {
     pub status: Mutex<Status>,
+    pub readers: Mutex<Readers>,
+    /// A newer version, in which the readers will go on if it only appends to theirs.
+    later: Mutex<Option<Arc<Version>>>,
     state: RwLock<State>,
     /// Held while stale pages go, so that a second lock's taker waits for that too.
     dropping_pages: tokio::sync::Mutex<()>,
@@ -54,45 +66,35 @@ struct State {
     draft: Draft,
     readers: usize,
     writers: HashMap<FileHandle, Writer>,
-    /// The time that the next version is to have, if it was set after the last write.
-    time: Option<Time>,
     last_append: Option<Append>,
-    /// Whether Linux may have another size for the file, since the draft has caught up with another machine.
-    end_has_moved: bool,
-    /// The unsaved changes in place to parts of the file that this mount had locked.
-    patches: Vec<Range<u64>>,
-    /// Whether the draft has any other unsaved change.
-    has_unlocked_change: bool,
+    patches: Patches,
+    /// Whether the draft has been resized since its last save.
+    has_truncation: bool,
     /// The leases under which the unsaved changes were made.
     fence: Fence,
     /// The thread whose leases were last added, and the count of [grants](crate::locks::Locks::grants) then.
     fenced_for: Option<(Thread, u64)>,
+    /// How often the draft or its times have been changed.
+    changes: u64,
     /// When the draft was last changed.
     written_at: Time,
+    /// When the latest version with this draft's changes was saved.
+    saved_until: Time,
     due: Option<Due>,
-    /// The draft's name in the scratch folder, while it waits for the cluster.
-    copy: Option<TempPath>,
     /// Why the draft lacks a page that was written through a map. Linux says so once, perhaps to nobody.
     lost_page: Option<Errno>,
     /// The saves that got no answer, since the last that did.
     in_doubt: Vec<Attempt>,
+    signer: Option<Signer>,
+    /// Whether [an `open`](reopening) may come that must find the bytes, even once the name has gone.
+    is_awaited: bool,
 }
 
-#[derive(Default)]
 struct Writer {
-    opener: Thread,
+    opener: Arc<Author>,
     has_emptied: bool,
-    changes: Changes,
-}
-
-/// What has become of a writer's changes.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Changes {
-    #[default]
-    Saved,
-    Unsaved,
-    /// The cluster has refused them, and a `close` has said why. A copy of the descriptor may try again.
-    Refused(Errno),
+    /// Whether some of the unsaved changes are this writer's.
+    has_changes: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -122,14 +124,16 @@ impl File {
             has_stale_pages: false,
             looked_at: Instant::now(),
             newest_at: asked_at,
-            change: None,
-            unsaved_attributes: Attributes::default(),
-            has_failed: false,
+            standing: Standing::Clean,
+            accessed_at: None,
+            has_mapped_change: false,
             saved_at,
         };
         File {
             status: Mutex::new(status),
             state: RwLock::new(State::new(version)),
+            readers: Mutex::default(),
+            later: Mutex::default(),
             dropping_pages: Default::default(),
         }
     }
@@ -141,16 +145,17 @@ impl State {
             draft: Draft::new(version),
             readers: 0,
             writers: HashMap::new(),
-            time: None,
             last_append: None,
-            end_has_moved: false,
-            patches: Vec::new(),
-            has_unlocked_change: false,
+            patches: Patches::default(),
+            has_truncation: false,
             fence: Fence::default(),
             fenced_for: None,
+            changes: 0,
             written_at: Time::default(),
+            saved_until: Time::default(),
             due: None,
-            copy: None,
+            signer: None,
+            is_awaited: false,
             lost_page: None,
             in_doubt: Vec::new(),
         }
@@ -158,10 +163,6 @@ impl State {
 
     fn is_open(&self) -> bool {
         self.readers > 0 || !self.writers.is_empty()
-    }
-
-    fn has_save_to_come(&self) -> bool {
-        self.writers.values().any(|writer| writer.changes == Changes::Unsaved)
     }
 }
 
@@ -178,6 +179,7 @@ pub struct Locked<'a> {
     volume: &'a Volume,
     entry: &'a Entry,
     status: &'a Mutex<Status>,
+    readers: &'a Mutex<Readers>,
     state: RwLockWriteGuard<'a, State>,
 }
 
@@ -187,6 +189,9 @@ impl Volume {
             let state = entry.file()?.state.read().await;
             let version = state.draft.base.id;
             let bytes = state.draft.read(self, offset, len.into()).await.map_err(Failure::from);
+            if let Ok(bytes @ [_, ..]) = bytes.as_deref() {
+                entry.file()?.readers.lock().note_served(offset + bytes.len() as u64);
+            }
             drop(state);
             match bytes {
                 Err(failure) if self.lock(entry).await?.recovers_from(&failure, version).await => {}
@@ -196,15 +201,16 @@ impl Volume {
     }
 
     pub async fn lock<'a>(&'a self, entry: &'a Entry) -> Result<Locked<'a>> {
-        let File { status, state, .. } = entry.file()?;
-        Ok(Locked { volume: self, entry, status, state: state.write().await })
+        let File { status, readers, state, .. } = entry.file()?;
+        Ok(Locked { volume: self, entry, status, readers, state: state.write().await })
     }
 }
 
 impl Locked<'_> {
     pub fn open(&mut self, thread: Thread, writes: bool, empties: bool) -> Result<FileHandle> {
-        let has_lost_bytes = self.entry.is_removed() && !self.state.is_open() && self.state.draft.size > 0;
-        if has_lost_bytes || self.status.lock().has_failed {
+        let has_lost_bytes = self.entry.is_removed() && !self.state.is_open() && !self.state.draft.is_local();
+        self.volume.reopeners.note_open(thread, has_lost_bytes);
+        if has_lost_bytes || self.standing().is_refused() {
             // That has happened since it was looked up. Linux looks again.
             return Err(Errno::ESTALE.into());
         }
@@ -220,7 +226,9 @@ impl Locked<'_> {
             return Ok(handle);
         }
         self.volume.charge(thread, handle, self.entry.number)?;
-        self.state.writers.insert(handle, Writer { opener: thread, ..Writer::default() });
+        self.state
+            .writers
+            .insert(handle, Writer { opener: Author::of(thread), has_emptied: false, has_changes: false });
         if empties && let Err(failure) = self.resize(Caller { handle, thread }, 0) {
             self.state.writers.remove(&handle);
             self.volume.accounts.forget(handle);
@@ -231,17 +239,18 @@ impl Locked<'_> {
 
     pub async fn write(&mut self, caller: Caller, mut at: Where, bytes: &[u8]) -> Result<()> {
         match at {
-            Where::End(offset) if offset == self.state.draft.size => self.state.end_has_moved = false,
-            // Only the offset tells that the call had `RWF_NOAPPEND`.
-            Where::End(offset) if !self.state.end_has_moved => at = Where::At(offset),
-            // Linux names any one of the writers, so the page counts as written under the locks of them all.
+            Where::End(offset) if offset == self.state.draft.size => {}
+            Where::End(offset) if caller.thread.opts_out_of_appending() => at = Where::At(offset),
+            // Linux names any one of the writers, so the page counts as written by them all.
             Where::Mapped(_) => {
-                let openers = HashSet::<Thread>::from_iter(self.state.writers.values().map(|it| it.opener));
-                for opener in openers {
-                    self.add_fence(self.volume.locks.fence(opener, None));
+                for opener in Vec::from_iter(self.state.writers.values().map(|it| it.opener.clone())) {
+                    let process = opener.process().map_or(Thread::UNKNOWN, |it| it.id);
+                    self.add_fence(self.volume.fence(process, None));
+                    self.volume.drafts.note_author(self.entry.number, opener);
                 }
             }
-            // Linux has put the bytes into the wrong pages. It keeps those locked until this write is answered.
+            // Linux has an old size, and has put the bytes into the wrong pages. A `read` drops those, and this does so
+            // for maps. Linux keeps them locked until this write is answered.
             Where::End(_) => {
                 let (notifier, number) = (self.volume.notifier.get().cloned(), self.entry.number);
                 tokio::task::spawn_blocking(move || notifier.map(|it| it.inval_inode(number, 0, 0)));
@@ -252,18 +261,19 @@ impl Locked<'_> {
         match at {
             Where::At(_) => {
                 let start = written?;
-                self.note_patch(start..start + bytes.len() as u64);
-                self.note_edit(caller.handle, start < self.state.draft.saved);
+                let is_in_own_range = self.note_patch(start..start + bytes.len() as u64);
+                self.note_edit(caller.handle, is_in_own_range || start < self.state.draft.saved);
             }
             Where::End(_) => {
                 self.state.note_append(caller, written?);
-                self.state.has_unlocked_change = true;
+                self.state.patches.spoil();
                 self.note(caller.handle, Change::Appended);
             }
             Where::Mapped(_) => {
-                self.state.has_unlocked_change = true;
+                self.state.patches.spoil();
+                self.status.lock().has_mapped_change = true;
                 self.note_edit(caller.handle, true);
-                self.state.writers.values_mut().for_each(|writer| writer.changes = Changes::Unsaved);
+                self.state.writers.values_mut().for_each(|writer| writer.has_changes = true);
                 written.map_err(|failure| *self.state.lost_page.insert(failure.report()))?;
             }
         }
@@ -291,50 +301,59 @@ impl Locked<'_> {
             (self.state.lost_page, self.state.due) = (None, None);
             self.state.writers.entry(handle).and_modify(|writer| writer.has_emptied = true);
         }
-        self.state.has_unlocked_change = true;
+        self.state.has_truncation = true;
+        self.state.patches.spoil();
         self.note_edit(handle, false);
         Ok(())
     }
 
-    /// What is set in the middle of writing a file, as `tar` and `cp -a` do, is saved with its bytes.
-    pub async fn set(&mut self, thread: Thread, mut setting: Setting) -> Result<()> {
+    /// A mode or an owner is saved at once. Times that are set in the middle of writing, as `tar` and `cp -a` do, are
+    /// saved with the bytes.
+    pub async fn set(&mut self, thread: Thread, setting: Setting) -> Result<()> {
         let (is_removed, now) = (self.entry.is_removed(), self.volume.date());
-        if !self.state.has_save_to_come() && !is_removed {
+        if !self.entry.has_changes_to_save() && !is_removed {
             let node = self.volume.set(thread, self.entry, setting).await?;
             let mut status = self.status.lock();
             (status.time, status.changed_at) = (node.created_at, node.changed_at());
             return Ok(());
         }
-        let time = setting.time.take();
-        // Anybody but a writer has no `close` to come, which would tell of a failure.
-        let is_put_off = is_removed || self.state.writers.values().any(|writer| writer.opener == thread);
-        if !is_put_off && (Attributes { accessed_at: None, ..setting.attributes }) != Attributes::default() {
-            self.volume.set(thread, self.entry, setting).await?;
+        let attributes = Attributes { accessed_at: None, ..setting.attributes };
+        if is_removed {
+            let mut saved = self.entry.saved_attributes.lock();
+            *saved = attributes.over(*saved);
+        } else if attributes != Attributes::default() {
+            self.volume.set(thread, self.entry, Setting { attributes, time: None }).await?;
         }
+        self.state.changes += 1;
         let mut status = self.status.lock();
-        (status.unsaved_attributes, status.changed_at) =
-            (setting.attributes.over(status.unsaved_attributes), now);
-        if let Some(at) = time {
-            (self.state.time, status.time) = (at, at.unwrap_or(now));
+        (status.accessed_at, status.changed_at) =
+            (setting.attributes.accessed_at.or(status.accessed_at), now);
+        if let Some(at) = setting.time {
+            status.time = at.unwrap_or(now);
         }
         Ok(())
     }
 
     /// Fetches all the bytes of an open file that is about to be deleted or replaced, so that its handles still work.
     pub async fn keep_for_handles(&mut self) -> Result<()> {
-        if self.state.is_open() {
+        if self.state.is_open() || self.state.is_awaited {
             self.state.draft.fetch_from(self.volume, 0).await?;
         }
         Ok(())
     }
 
-    /// Ties the draft to the locks under which this thread changes it. Fails if one of them has expired.
+    /// Ties the draft to the locks under which this thread changes it. Fails if one of them has expired, or if the
+    /// thread's script must stop.
     fn require_leases(&mut self, thread: Thread) -> Result<()> {
+        self.volume.require_no_refusal(thread, Some(self.entry.identity))?;
         let current = Some((thread, self.volume.locks.grants()));
         if self.state.fenced_for != current {
-            let fence = self.volume.locks.fence(thread, Some(self.entry.identity));
+            let fence = self.volume.fence(thread, Some(self.entry.identity));
             fence.step()?;
             self.add_fence(fence);
+            if thread != Thread::UNKNOWN {
+                self.volume.drafts.note_author(self.entry.number, Author::of(thread));
+            }
             self.state.fenced_for = current;
         }
         self.state.fence.step().map(drop)
@@ -353,10 +372,10 @@ impl Locked<'_> {
         }
     }
 
-    /// A writer that goes back to change what it has saved is editing the file, even if it once emptied it. Other
-    /// machines may be editing other parts, and it must not undo those.
-    fn note_edit(&mut self, handle: FileHandle, changes_saved_bytes: bool) {
-        let is_editing = changes_saved_bytes && self.status.lock().change != Some(Change::Rewritten);
+    /// A writer that changes what it has saved, or a range that it has locked, is editing the file, even if it once
+    /// emptied it. Other machines may be editing other parts, and it must not undo those.
+    fn note_edit(&mut self, handle: FileHandle, is_in_place: bool) {
+        let is_editing = is_in_place && self.standing().change() != Some(Change::Rewritten);
         let has_emptied = self.state.writers.get_mut(&handle).is_some_and(|writer| {
             writer.has_emptied &= !is_editing;
             writer.has_emptied
@@ -366,15 +385,15 @@ impl Locked<'_> {
     }
 
     fn note(&mut self, handle: FileHandle, change: Change) {
-        self.set_changes(handle, Changes::Unsaved);
+        self.state.writers.entry(handle).and_modify(|writer| writer.has_changes = true);
+        self.volume.drafts.note_change(self.entry.number, &self.state.draft);
         let mut status = self.status.lock();
-        status.change = status.change.max(Some(change));
+        match status.standing.change_mut() {
+            Some(earlier) => *earlier = change.max(*earlier),
+            None => status.standing = Standing::Changed(change),
+        }
         let now = self.volume.client.stamp();
         (status.size, status.time, status.changed_at) = (self.state.draft.size, now.date(), now.date());
-        (self.state.time, self.state.written_at) = (None, now.time);
-    }
-
-    fn set_changes(&mut self, handle: FileHandle, changes: Changes) {
-        self.state.writers.entry(handle).and_modify(|writer| writer.changes = changes);
+        (self.state.written_at, self.state.changes) = (now.time, self.state.changes + 1);
     }
 }

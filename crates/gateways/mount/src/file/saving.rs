@@ -7,10 +7,10 @@
 //! replace, or else its file and a deadline.
 
 use super::due::{Due, STALL};
-use super::status::{Change, Status};
-use super::{Changes, Locked, appends};
+use super::status::Change;
+use super::turns::RACES_BEFORE_A_TURN;
+use super::{Locked, appends};
 use crate::cache::{BLOCK, Version};
-use crate::draft::Draft;
 use crate::entries::Setting;
 use crate::errors::{Failure, Result};
 use crate::process::Thread;
@@ -22,7 +22,7 @@ use std::time::Duration;
 use tablestack_client::Error;
 use tablestack_client::files::Staged;
 use tablestack_protocol::Time;
-use tablestack_protocol::files::{Appends, FileError, FileOp};
+use tablestack_protocol::files::{FileError, FileOp};
 use tablestack_protocol::unix::Attributes;
 
 /// A save that has lost a race waits up to this long, times the races lost, so that one of them wins.
@@ -39,73 +39,65 @@ pub struct Attempt {
     end: u64,
     /// Whether it has another machine's bytes besides the draft's changes.
     is_rebased: bool,
+    /// Whether it keeps all the bytes that it replaces, and so goes on with their run of appends.
+    extends: bool,
+    /// The draft's count of changes then.
+    changes: u64,
 }
 
 impl Locked<'_> {
-    /// Notes that a thread asks for a save, and under which locks.
-    pub(super) fn begin_save(&mut self, thread: Thread) {
-        self.state.due = Some(self.due(thread));
-        self.add_fence(self.volume.locks.fence(thread, Some(self.entry.identity)));
-    }
-
-    fn due(&self, thread: Thread) -> Due {
+    pub(super) fn due(&self, thread: Thread) -> Due {
         let (state, now, is_exiting) = (&self.state, self.volume.now(), thread.is_exiting());
-        let only_appends = self.status.lock().change == Some(Change::Appended);
+        let only_appends = self.standing().change() == Some(Change::Appended);
         let due = state.due.unwrap_or_else(|| {
             // An append undoes nothing, so it may lie idle for any time.
             let since = if only_appends { now } else { state.written_at };
             let late_from = since.after(STALL);
-            // The cluster's clock may have been set back since the draft's version was saved.
-            let since = since.max(state.draft.base.appends.since);
-            Due { since, late_from, waiter: (!is_exiting && now < late_from).then_some(thread) }
+            Due {
+                since,
+                late_from,
+                waiter: (!is_exiting && now < late_from).then_some(thread),
+                was_killed: false,
+            }
         });
         if is_exiting && thread.was_killed() {
             // A task's rerun may have written the file, even before this attempt woke up for its last write.
             let since = if only_appends { due.since.min(state.written_at) } else { Time::default() };
-            return Due { since, ..due.given_up() };
+            return Due { since, was_killed: true, ..due.given_up() };
         }
         due
     }
 
-    /// Saves the draft, less any appends from `left_out` on.
-    pub(super) async fn save(&mut self, left_out: Option<u64>) -> Result<()> {
-        let change = self.status.lock().change;
-        let Some(change) = change.filter(|_| !self.entry.is_removed()) else {
-            self.state.due = None;
-            return Ok(());
-        };
-        if let Some(errno) = self.state.lost_page {
-            return Err(errno.into());
-        }
-        let end = left_out.filter(|_| change == Change::Appended).unwrap_or(self.state.draft.size);
-        let mut due = self.due(Thread::UNKNOWN);
-        self.state.due = None;
-        if let Err(failure) = self.race_to_save(change, end, &mut due).await {
-            self.state.due = Some(due.given_up());
-            if failure.is_stale() {
-                let path = self.entry.last_path();
-                tracing::warn!(
-                    "{path} was not saved, since another machine has changed its name or its bytes"
-                );
-            }
-            return Err(failure.or_stale());
-        }
-        if left_out.is_none() || end == self.state.draft.size || change != Change::Appended {
-            self.note_all_saved();
-        }
-        Ok(())
-    }
-
-    async fn race_to_save(&mut self, change: Change, end: u64, due: &mut Due) -> Result<()> {
-        let (mut races, mut may_extend) = (0, true);
+    /// Saves the draft up to `end`.
+    pub(super) async fn race_to_save(&mut self, mut change: Change, end: u64, due: &mut Due) -> Result<()> {
+        let (mut races, mut may_extend, mut turn) = (0, true, None);
         loop {
+            let mut has_waited = false;
+            if change == Change::Appended && turn.is_none() {
+                match races < RACES_BEFORE_A_TURN {
+                    true => has_waited = self.volume.give_way(self.entry).await,
+                    false => turn = Some(self.volume.take_turn(self.entry).await),
+                }
+            }
             let state = &self.state;
-            let looks =
-                races > 0 || state.draft.saved != state.draft.base.size() || !state.in_doubt.is_empty();
-            let newest = if looks { self.newest().await? } else { state.draft.base.clone() };
+            let looks = races > 0
+                || has_waited
+                || state.draft.saved != state.draft.base.size()
+                || !state.in_doubt.is_empty();
+            let is_all = |it: &Attempt| (it.changes, it.end, it.is_rebased) == (state.changes, end, false);
+            let has_sent_all = !state.in_doubt.is_empty() && state.in_doubt.iter().all(is_all);
+            let newest = if looks { self.newest_to_save().await? } else { state.draft.base.clone() };
+            if has_sent_all && self.state.in_doubt.is_empty() {
+                // That save has landed, whatever has become of its locks or its file since.
+                return Ok(());
+            }
             due.note_progress(self.volume.now());
+            let is_whole = self.state.draft.is_local() && !self.state.patches.fit(&newest);
+            if change == Change::Edited && is_whole && self.was_emptied_by_rival(&newest) {
+                change = Change::Rewritten;
+            }
             if !self.has_work(change, end, &newest, *due)? {
-                return self.save_attributes().await;
+                return Ok(());
             }
             match self.try_to_save(change, end, newest, due, looks, may_extend).await {
                 Err(failure) if matches!(failure.refusal(), Some(FileError::NotExtensible(_))) => {
@@ -123,20 +115,18 @@ impl Locked<'_> {
         }
     }
 
-    /// Saves what was to be saved with the bytes, when those need no save.
-    async fn save_attributes(&mut self) -> Result<()> {
-        let attributes = self.status.lock().unsaved_attributes;
-        if attributes != Attributes::default() {
-            self.volume.set(Thread::UNKNOWN, self.entry, Setting { attributes, time: None }).await?;
-            self.status.lock().unsaved_attributes = Attributes::default();
-        }
-        Ok(())
+    /// Whether a rival for this mount's lock has opened the file with `>`. That must not cost the holder its bytes.
+    fn was_emptied_by_rival(&self, newest: &Version) -> bool {
+        newest.id != self.state.draft.base.id
+            && newest.size() == 0
+            && self.locks().iter().any(|it| it.exclusive)
     }
 
     /// Whether anything is left to save. Fails with `ESTALE` if the draft must not follow `newest`.
     fn has_work(&mut self, change: Change, end: u64, newest: &Arc<Version>, due: Due) -> Result<bool> {
         let (state, now) = (&self.state, self.volume.now());
-        let is_overtaken = due.is_overtaken_by(newest, now);
+        let is_overtaken =
+            newest.appends.since != state.draft.base.appends.since && due.is_overtaken_by(newest, now);
         let has_missed =
             |it: &Attempt| appends::has_missed(it.signature, &it.replaces.appends, &newest.appends);
         let may_follow = match change {
@@ -144,18 +134,19 @@ impl Locked<'_> {
             _ if newest.id == state.draft.base.id => true,
             // An unanswered append may lie under another machine's bytes, and nothing must be appended twice.
             Change::Appended => {
-                (due.is_awaited() || !due.is_late(now) || !is_overtaken)
+                // On a local disk, a later rewrite would have wiped the append, and a later edit would have kept it.
+                let is_wiped = is_overtaken && (due.was_killed || !newest.appends.follows_edit);
+                (due.is_awaited() || !due.is_late(now) || !is_wiped)
                     && state.in_doubt.iter().all(|it| it.replaces.id == newest.id || has_missed(it))
             }
-            Change::Edited => !state.has_unlocked_change,
+            Change::Edited => state.patches.fit(newest),
             Change::Rewritten if !is_overtaken && !due.precedes_append_in(newest, now) => true,
             // Both machines have only emptied the file, as users of a lock file do.
             Change::Rewritten if end == 0 && newest.size() == 0 => {
-                self.show(newest.clone());
+                self.show(newest.clone(), 0);
                 return Ok(false);
             }
-            // A rival for the lock has opened the file with `>`. That must not cost the holder its bytes.
-            Change::Rewritten if newest.size() == 0 && self.holds(|lock| lock.exclusive) => true,
+            Change::Rewritten if self.was_emptied_by_rival(newest) => true,
             // A later rewrite came while the caller waited. All is as if this save had arrived just before that one.
             Change::Rewritten if due.is_awaited() && is_overtaken && !newest.appends.follows_edit => {
                 tracing::warn!(
@@ -187,7 +178,9 @@ impl Locked<'_> {
         let rebased = match change {
             _ if newest.id == draft.base.id => None,
             Change::Appended => Some(draft.appended_to(volume, newest.clone(), appended).await?),
-            Change::Edited => Some(draft.patched_onto(volume, newest.clone(), &self.state.patches).await?),
+            Change::Edited => {
+                Some(draft.patched_onto(volume, newest.clone(), &self.state.patches.ranges).await?)
+            }
             Change::Rewritten => None,
         };
         let (sent, size) = rebased.as_ref().map_or((draft, end), |rebased| (rebased, rebased.size));
@@ -200,17 +193,23 @@ impl Locked<'_> {
         };
         due.note_progress(volume.now());
 
+        let has_only_grown = newest.id == draft.base.id && draft.extends_base() && !self.state.has_truncation;
+        let extends = change == Change::Appended || has_only_grown;
         // To name one version would have a rewrite lose to a busy writer for ever, and send all its bytes each time.
         let over_any = !due.is_overtaken_by(&newest, volume.now())
             && change == Change::Rewritten
             && tail.is_none()
+            && !extends
             && (has_looked || size > BLOCK)
             && !due.is_late(volume.now());
         let count = volume.saves.fetch_add(2, Ordering::Relaxed) % (1 << appends::COUNTER_BITS);
         let is_locked = self.state.fence.0.iter().flat_map(|lease| lease.locks()).any(|lock| lock.exclusive);
+        let signer = self.state.signer.get_or_insert_with(|| volume.signers.take(self.entry.identity));
+        let name = volume.id.wrapping_add(signer.number);
         let signature =
-            volume.id << appends::COUNTER_BITS | count | if is_locked { appends::UNDER_LOCK } else { 0 };
-        let attempt = Attempt { signature, change, replaces: newest, end, is_rebased: rebased.is_some() };
+            name << appends::COUNTER_BITS | count | if is_locked { appends::UNDER_LOCK } else { 0 };
+        let (is_rebased, changes) = (rebased.is_some(), self.state.changes);
+        let attempt = Attempt { signature, change, replaces: newest, end, is_rebased, extends, changes };
         self.link(staged, attempt, over_any.then_some(*due), has_looked).await
     }
 
@@ -222,7 +221,7 @@ impl Locked<'_> {
         by_directory: bool,
     ) -> Result<()> {
         let _paths = self.volume.paths.read().await;
-        let (path, time, signature) = (self.entry.last_path(), self.state.time, attempt.signature);
+        let (path, status, signature) = (self.entry.last_path(), *self.status.lock(), attempt.signature);
         let mut ops = Vec::from_iter(self.state.fence.step()?);
         ops.extend(
             self.entry.place().filter(|_| by_directory).map(|it| FileOp::InDirectory(it.parent.identity)),
@@ -238,14 +237,13 @@ impl Locked<'_> {
         });
         let (before, written_at) = (&attempt.replaces.appends, self.state.written_at);
         let appends = Some(Box::new(match attempt.change {
-            Change::Appended => appends::extended(before, signature),
-            // The time also names the run, so it must differ from that of the run before.
-            change => Appends::after(
-                Time(written_at.0 + u64::from(written_at == before.since)),
-                change == Change::Edited,
-            ),
+            _ if attempt.extends => appends::extended(before, signature),
+            change => appends::begun(before, written_at, change == Change::Edited),
         }));
-        let setting = Setting { attributes: self.status.lock().unsaved_attributes, time: time.map(Some) };
+        // The time is that of the last write, which may be another machine's.
+        let time = if attempt.is_rebased { status.time.max(attempt.replaces.time) } else { status.time };
+        let attributes = Attributes { accessed_at: status.accessed_at, ..Attributes::default() };
+        let setting = Setting { attributes, time: Some(Some(time)) };
         let is_tail = staged.is_tail;
         let ops = |content| {
             ops.push(match is_tail {
@@ -268,13 +266,24 @@ impl Locked<'_> {
         if !attempt.is_rebased {
             self.state.draft.note_same_as_base();
         } else if attempt.change == Change::Edited {
-            self.show(version);
+            self.show(version, 0);
+        } else {
+            *self.entry.file()?.later.lock() = Some(version);
         }
         *self.entry.saved_attributes.lock() = node.attributes();
         let mut status = self.status.lock();
-        status.unsaved_attributes = Attributes::default();
         (status.time, status.changed_at) = (node.created_at, node.changed_at());
         Ok(())
+    }
+
+    /// Another machine may have renamed the file, as in the rotation of a log.
+    async fn newest_to_save(&mut self) -> Result<Arc<Version>> {
+        loop {
+            match self.newest().await {
+                Err(failure) if failure.is_stale() && self.volume.follow_rename(self.entry).await? => {}
+                found => return found,
+            }
+        }
     }
 
     /// The file's newest version. If that is or follows a save which was in doubt, the draft goes on from that save.
@@ -299,27 +308,9 @@ impl Locked<'_> {
     /// A version with another machine's bytes in it does not become the draft's, or a reader would get parts of both.
     fn took_effect(&mut self, attempt: &Attempt, version: Arc<Version>) {
         self.state.in_doubt.clear();
-        self.state.draft.saved = attempt.end;
+        (self.state.draft.saved, self.state.saved_until) = (attempt.end, version.stamped_at);
         if !attempt.is_rebased {
             self.rest_on(version);
         }
-    }
-
-    fn note_all_saved(&mut self) {
-        self.drop_fence();
-        self.volume.backlog.remove(self.entry.number);
-        let state = &mut *self.state;
-        state.writers.values_mut().for_each(|writer| writer.changes = Changes::Saved);
-        (state.time, state.last_append, state.patches, state.has_unlocked_change) = Default::default();
-        if state.copy.take().is_some() {
-            tracing::warn!("{} has now been saved", self.entry.last_path());
-        }
-        // A writer that has emptied the file will save it again even if another machine has replaced this version.
-        let needs_own_bytes = state.writers.values().any(|writer| writer.has_emptied);
-        if state.draft.size == state.draft.base.size() && !needs_own_bytes {
-            state.draft = Draft::new(state.draft.base.clone());
-        }
-        let mut status = self.status.lock();
-        *status = Status { change: None, has_failed: false, ..*status };
     }
 }

@@ -6,7 +6,6 @@ use fuser::Errno;
 use std::sync::Arc;
 use std::time::Instant;
 use tablestack_protocol::files::{Node, VersionId};
-use tablestack_protocol::unix::Attributes;
 use tablestack_protocol::{Inode, Time};
 
 #[derive(Clone, Copy)]
@@ -18,12 +17,11 @@ pub struct Status {
     pub size: u64,
     pub time: Time,
     pub changed_at: Time,
-    /// What a writer has set, and its next save will record.
-    pub unsaved_attributes: Attributes,
-    /// `None` if all is saved.
-    pub change: Option<Change>,
-    /// Whether the cluster has refused the changes for good. The draft is then only for those who have it open.
-    pub has_failed: bool,
+    /// A time of access that the next save must set again, since a new version has none.
+    pub accessed_at: Option<Time>,
+    pub standing: Standing,
+    /// Whether any unsaved change came through a map, and so may have no `close` to come.
+    pub has_mapped_change: bool,
     /// When it was found that another machine has taken away the file's name.
     pub nameless_at: Option<Instant>,
     /// Whether Linux may have pages of an earlier version.
@@ -34,6 +32,47 @@ pub struct Status {
     pub newest_at: Instant,
     /// When it was last saved from here. What the cluster said before that is out of date.
     pub saved_at: Option<Instant>,
+}
+
+impl Status {
+    pub(super) fn clean(&mut self) {
+        (self.standing, self.accessed_at, self.has_mapped_change) = (Standing::Clean, None, false);
+    }
+}
+
+/// What has become of a file's changes. A write makes a clean file changed, and only a save does anything else.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    Clean,
+    Changed(Change),
+    /// An outage has prevented a save, and the mount keeps trying.
+    PutOff(Change),
+    /// The draft is only for those who have it open. Its writers may try again, unless they wrote under a lock, which
+    /// may have passed on since.
+    Refused {
+        change: Change,
+        errno: Errno,
+        is_final: bool,
+    },
+}
+
+impl Standing {
+    pub fn change(mut self) -> Option<Change> {
+        self.change_mut().copied()
+    }
+
+    pub(super) fn change_mut(&mut self) -> Option<&mut Change> {
+        match self {
+            Standing::Clean => None,
+            Standing::Changed(change) | Standing::PutOff(change) | Standing::Refused { change, .. } => {
+                Some(change)
+            }
+        }
+    }
+
+    pub fn is_refused(self) -> bool {
+        matches!(self, Standing::Refused { .. })
+    }
 }
 
 /// How a draft differs from its version. Two changes together count as whichever comes later in this list.
@@ -57,7 +96,7 @@ impl Entry {
     pub fn shows(&self, node: &Node) -> bool {
         let Some(status) = self.status() else { return self.identity == node.inode };
         let is_own = status.signature.is_some() && status.signature == node.signature();
-        !status.has_failed && (status.version == VersionId::of(node) || is_own)
+        !status.standing.is_refused() && (status.version == VersionId::of(node) || is_own)
     }
 
     /// Answers overtake each other, so one that was asked for earlier does not give a file its name back.
@@ -67,7 +106,7 @@ impl Entry {
             let mut status = file.status.lock();
             status.nameless_at.take_if(|at| *at < asked_at);
             (status.looked_at, status.newest_at) = (Instant::now(), status.newest_at.max(asked_at));
-            if status.change.is_none() && status.version == VersionId::of(node) {
+            if status.standing == Standing::Clean && status.version == VersionId::of(node) {
                 (status.time, status.changed_at) = (node.created_at, node.changed_at());
             }
         }
@@ -80,7 +119,11 @@ impl Entry {
 
     /// Fails if the cluster has refused the draft, which then has neither the newest bytes nor a way to save its own.
     pub fn require_not_failed(&self) -> Result<()> {
-        if self.status().is_some_and(|status| status.has_failed) { Err(Errno::ESTALE.into()) } else { Ok(()) }
+        if self.status().is_some_and(|status| status.standing.is_refused()) {
+            Err(Errno::ESTALE.into())
+        } else {
+            Ok(())
+        }
     }
 
     pub fn has_changes_to_save(&self) -> bool {
@@ -91,8 +134,12 @@ impl Entry {
         self.change_to_save() == Some(Change::Appended)
     }
 
+    pub fn has_rewrite_to_save(&self) -> bool {
+        self.change_to_save() == Some(Change::Rewritten)
+    }
+
     fn change_to_save(&self) -> Option<Change> {
-        self.status().filter(|status| !status.has_failed && !self.is_removed())?.change
+        self.status().filter(|status| !status.standing.is_refused() && !self.is_removed())?.standing.change()
     }
 
     fn status(&self) -> Option<Status> {

@@ -1,7 +1,7 @@
 //! `flock` on directories.
 //!
-//! Linux grants such a lock by itself, and never tells the mount. But `/proc` shows it, and its holder can reach no file
-//! without looking up a name. So the holder's first lookup takes the lock in the cluster, and waits for it there.
+//! Linux grants such a lock by itself, and never tells the mount. But `/proc` shows it. So the holder's first lookup, or its
+//! first read of a file that it has open for editing, takes the lock in the cluster, and waits for it there.
 
 use super::Lock;
 use crate::Volume;
@@ -20,66 +20,123 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Directories {
-    /// Each open directory, with the process that opened it.
-    open: Mutex<HashMap<FileHandle, (Thread, Arc<Entry>)>>,
+    /// Each open directory, with the process that opened it. Once that has ended, its heirs take its place.
+    open: Mutex<HashMap<FileHandle, Open>>,
     /// Those that Linux has locked. Each has a task that waits for the end of that.
     locked: Mutex<HashMap<Inode, Arc<tokio::sync::Mutex<Holders>>>>,
+}
+
+type Open = (Vec<Thread>, Arc<Entry>);
+
+/// A lock that Linux has granted.
+struct Held {
+    handle: FileHandle,
+    holder: Thread,
+    entry: Arc<Entry>,
+    exclusive: bool,
 }
 
 #[derive(Default)]
 struct Holders {
     /// Those that act under the cluster's lock.
-    admitted: HashSet<Thread>,
+    admitted: HashSet<FileHandle>,
     /// Those that have waited in vain. They have missed a read, so they must not go on to write.
-    refused: HashSet<Thread>,
+    refused: HashSet<FileHandle>,
 }
 
 impl Directories {
     pub fn open(&self, handle: FileHandle, thread: Thread, entry: Arc<Entry>) {
         let opener = thread.process();
-        self.open.lock().insert(handle, (opener, entry));
+        self.open.lock().insert(handle, (vec![opener], entry));
     }
 
     pub fn close(&self, handle: FileHandle) {
         self.open.lock().remove(&handle);
     }
 
-    /// The directories that these openers have locked, each with its holder and whether the lock is exclusive.
-    fn held(&self, is_wanted: impl Fn(Thread, &Entry) -> bool) -> Vec<(Thread, Arc<Entry>, bool)> {
-        let open = Vec::from_iter(self.open.lock().values().filter(|it| is_wanted(it.0, &it.1)).cloned());
-        let held = open.into_iter().filter_map(|(opener, entry)| {
-            let exclusive =
-                opener.flock_on(entry.last_path().as_str(), [entry.number.0, entry.identity.0])?;
-            Some((opener, entry, exclusive))
-        });
-        held.collect()
+    pub fn is_any_open(&self) -> bool {
+        !self.open.lock().is_empty()
+    }
+
+    /// How often these processes have opened a directory.
+    pub(super) fn count(&self, directory: Inode, processes: &[Thread]) -> usize {
+        let is_wanted = |(users, entry): &&Open| {
+            entry.identity == directory && users.iter().any(|it| processes.contains(it))
+        };
+        self.open.lock().values().filter(is_wanted).count()
     }
 }
 
 impl Volume {
+    /// The directories that these processes have locked.
+    fn held_directories(&self, is_wanted: impl Fn(Thread, &Entry) -> bool) -> Vec<Held> {
+        let (open, mut held, mut gone) = (self.directories.open.lock().clone(), Vec::new(), HashMap::new());
+        for (handle, (mut users, entry)) in open {
+            let id = self.file_id(&entry);
+            let locks_of = |users: &[Thread]| {
+                Vec::from_iter(users.iter().filter(|it| is_wanted(**it, &entry)).filter_map(|&holder| {
+                    Some(Held { handle, holder, entry: entry.clone(), exclusive: holder.flock_on(id)? })
+                }))
+            };
+            // The locks come first, so that a holder which ends in between is seen to have ended.
+            let mut locks = locks_of(&users);
+            let mut has_ended = |it: &Thread| match is_wanted(*it, &entry) {
+                true => it.is_gone(),
+                false => *gone.entry(*it).or_insert_with(|| it.is_gone()),
+            };
+            if locks.is_empty()
+                && users.iter().any(&mut has_ended)
+                && self.directories.open.lock().contains_key(&handle)
+            {
+                users = Thread::all().filter(|it| it.has_open(id)).collect();
+                let mut open = self.directories.open.lock();
+                let Some((known, _)) = open.get_mut(&handle) else { continue };
+                known.clone_from(&users);
+                drop(open);
+                locks = locks_of(&users);
+            }
+            held.append(&mut locks);
+        }
+        held
+    }
+
     /// Returns once the cluster has granted the locks on directories under which this thread acts.
     pub async fn await_directory_locks(self: &Arc<Self>, thread: Thread) -> Result<()> {
-        if self.directories.open.lock().is_empty() {
+        if !self.directories.is_any_open() {
             return Ok(());
         }
         let lineage = Vec::from_iter(thread.lineage());
-        let mut held = self.directories.held(|opener, _| lineage.contains(&opener));
+        let mut held = self.held_directories(|opener, _| lineage.contains(&opener));
         // Children inherit the descriptor, and the eldest is the holder. All machines go by one order of directories.
-        held.sort_by_key(|(holder, entry, _)| {
-            (entry.identity, lineage.iter().rev().position(|it| it == holder))
+        held.sort_by_key(|it| {
+            (it.entry.identity, lineage.iter().rev().position(|process| *process == it.holder), it.handle.0)
         });
-        held.dedup_by_key(|(_, entry, _)| entry.identity);
-        for (holder, entry, exclusive) in held {
+        held.dedup_by_key(|it| it.entry.identity);
+        for Held { handle: opened, holder, entry, exclusive } in held {
             let range = FileLock { exclusive, pid: holder.0, ..FileLock::whole(LockKind::Flock) };
             // Linux has settled the conflicts on this machine, so the mount is the only owner.
             let (owner, handle) = (LockOwner(0), FileHandle(0));
-            let lock = Lock { range, owner, handle, holder, taken_at: Time::default(), is_leaving: false };
-            self.lock_directory(thread, &entry, lock).await?;
+            let lock = Lock {
+                range,
+                owner,
+                handle,
+                entry: entry.number,
+                holder,
+                thread,
+                taken_at: Time::default(),
+                is_leaving: false,
+            };
+            self.lock_directory(opened, &entry, lock).await?;
         }
         Ok(())
     }
 
-    async fn lock_directory(self: &Arc<Self>, thread: Thread, entry: &Arc<Entry>, lock: Lock) -> Result<()> {
+    async fn lock_directory(
+        self: &Arc<Self>,
+        opened: FileHandle,
+        entry: &Arc<Entry>,
+        lock: Lock,
+    ) -> Result<()> {
         let watch = || {
             tokio::spawn(self.clone().release_with_linux(entry.clone()));
             Arc::default()
@@ -88,29 +145,29 @@ impl Volume {
         let began = Instant::now();
         loop {
             let mut holders = turn.lock().await;
-            if holders.refused.contains(&lock.holder) {
+            if holders.refused.contains(&opened) {
                 return Err(Errno::ENOLCK.into());
             }
             if self.locks.find(entry.identity, |it| it.range == lock.range).is_some() {
                 return Ok(());
             }
-            let held = self.directories.held(|_, it| it.identity == entry.identity);
-            holders.admitted.retain(|holder| held.iter().any(|it| it.0 == *holder));
+            let held = self.held_directories(|_, it| it.identity == entry.identity);
+            holders.admitted.retain(|handle| held.iter().any(|it| it.handle == *handle));
             if holders.admitted.is_empty() {
                 // Linux hands the lock on with no gap. Other machines get their chance here, or a busy one would keep it
                 // for ever. A failure concerns the last holder, whose lost draft is logged.
                 let _ = self.drop_locks(entry, |_| true).await;
             }
             match self.take_lock(entry, lock, None).await {
-                Err(Failure::Plain(errno)) if errno == Errno::EAGAIN && !thread.is_dying() => {}
-                outcome => return outcome.map(|()| holders.admitted.extend([lock.holder])),
+                Err(Failure::Plain(errno)) if errno == Errno::EAGAIN && !lock.thread.is_dying() => {}
+                outcome => return outcome.map(|()| holders.admitted.extend([opened])),
             }
             if began.elapsed() > self.client.timeout() {
                 let path = entry.last_path();
                 tracing::warn!(
                     "another machine has locked the directory {path}; to wait longer, lock a file"
                 );
-                holders.refused.insert(lock.holder);
+                holders.refused.insert(opened);
             }
         }
     }
@@ -120,8 +177,8 @@ impl Volume {
             tokio::time::sleep(LOOK_EVERY).await;
             let Some(turn) = self.directories.locked.lock().get(&entry.identity).cloned() else { return };
             let mut holders = turn.lock().await;
-            let held = self.directories.held(|_, it| it.identity == entry.identity);
-            holders.refused.retain(|holder| held.iter().any(|it| it.0 == *holder));
+            let held = self.held_directories(|_, it| it.identity == entry.identity);
+            holders.refused.retain(|handle| held.iter().any(|it| it.handle == *handle));
             if held.is_empty() {
                 // Nobody is left to hear of a failure. A lost draft is logged.
                 let _ = self.drop_locks(&entry, |_| true).await;

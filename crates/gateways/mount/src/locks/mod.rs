@@ -8,6 +8,7 @@
 //! WAL mode, the mount holds one [`LockKind::Map`] in the cluster, which keeps all other machines' locks out.
 
 mod directories;
+mod holders;
 mod showing;
 mod table;
 
@@ -19,7 +20,7 @@ use crate::Volume;
 use crate::cache::Version;
 use crate::entries::Entry;
 use crate::errors::Result;
-use crate::file::RETRY;
+use crate::file::{Occasion, RETRY};
 use crate::lease::Lease;
 use crate::process::Thread;
 use fuser::{Errno, INodeNo, RequestId};
@@ -66,7 +67,7 @@ impl Volume {
     ) -> Result<()> {
         if !self.may_write
             && version.was_saved_under_lock
-            && self.locks.was_held_before(thread, version.stamped_at)
+            && self.locks_of(thread).iter().any(|(_, lock)| lock.taken_at < version.stamped_at)
         {
             let path = entry.last_path();
             tracing::warn!(
@@ -87,8 +88,8 @@ impl Volume {
         let (file, is_flock) = (entry.identity, wanted.range.kind == LockKind::Flock);
         if is_flock {
             // A `flock` belongs to the open file. In `exec 9>lock; flock 9`, its real holder is the shell.
-            let path = entry.last_path();
-            let sharers = wanted.holder.lineage().skip(1).take_while(|parent| parent.has_open(path.as_str()));
+            let id = self.file_id(entry);
+            let sharers = wanted.holder.lineage().skip(1).take_while(|parent| parent.has_open(id));
             wanted.holder = sharers.last().unwrap_or(wanted.holder);
         }
         let mut may_linger = is_flock;
@@ -205,7 +206,7 @@ impl Volume {
             Err(failure) if failure.is(LockRefusal::Conflict) => return Ok(Some(Obstacle::Elsewhere)),
             published => published?,
         }
-        if let Err(failure) = self.show_newest(&changing, entry, wanted.taker(), mapped.is_some()).await {
+        if let Err(failure) = self.show_newest(&changing, entry, wanted, mapped.is_some()).await {
             // If this fails too, the locks go with the next change, or expire with the lease.
             let _ = self.publish(&changing, entry, &before, was_mapped).await;
             changing.record().lease.take_if(|_| before.is_empty());
@@ -250,9 +251,22 @@ impl Volume {
         if self.openers.is_edited(locked) {
             self.drop_pages(locked).await?;
         }
+        let mut numbers = self.drafts_under(lease, locked).await?;
+        numbers.remove(&locked.number);
+        // The locked file often tells of the others, so it comes last.
+        self.save_drafts(numbers.into_iter().chain([locked.number]).collect()).await
+    }
+
+    /// The files that were changed under a lease, or by the holders of its write locks before they took those.
+    async fn drafts_under(&self, lease: &Lease, locked: &Entry) -> Result<HashSet<INodeNo>> {
         let mut numbers = self.collect_mapped_pages(locked).await?;
-        numbers.extend(lease.drafts.lock().iter().chain([&locked.number]));
-        self.save_drafts(numbers).await
+        numbers.extend(lease.drafts.lock().iter());
+        if lease.locks().iter().any(|lock| lock.exclusive) {
+            numbers.extend(
+                self.locks.holders(locked.identity).into_iter().flat_map(|it| self.drafts.written_by(it)),
+            );
+        }
+        Ok(numbers)
     }
 
     /// Comes before these entries lose their name. Another machine can then lock a new file of that name, so for the
@@ -262,10 +276,9 @@ impl Volume {
             entries.iter().filter(|it| self.locks.find(it.identity, |it| it.range.exclusive).is_some())
         {
             let Some(lease) = self.locks.lease(locked.identity) else { continue };
-            let mut numbers = self.collect_mapped_pages(locked).await?;
-            numbers.extend(lease.drafts.lock().iter());
+            let mut numbers = self.drafts_under(&lease, locked).await?;
             numbers.retain(|number| entries.iter().all(|it| it.number != *number));
-            match self.save_drafts(numbers).await {
+            match self.save_drafts(Vec::from_iter(numbers)).await {
                 Err(failure) if failure.is_outage() => return Err(failure),
                 // A refused draft's writer is told when it closes.
                 _ => {}
@@ -278,7 +291,7 @@ impl Volume {
     pub async fn collect_mapped_pages(&self, locked: &Entry) -> Result<HashSet<INodeNo>> {
         let mut numbers = HashSet::new();
         for holder in self.locks.holders(locked.identity) {
-            for other in self.openers.edited_by(holder) {
+            for other in self.edited_by(holder) {
                 if other.number != locked.number && other.is_mapped_by(holder) {
                     // To drop a file's pages, Linux first writes those that were changed.
                     self.drop_pages(&other).await?;
@@ -290,12 +303,12 @@ impl Volume {
     }
 
     /// An outage comes first among the failures.
-    async fn save_drafts(&self, numbers: HashSet<INodeNo>) -> Result<()> {
+    async fn save_drafts(&self, numbers: Vec<INodeNo>) -> Result<()> {
         let mut outcome = Ok(());
         for number in numbers {
             let Ok(entry) = self.entries.lock().get(number) else { continue };
             if entry.has_changes_to_save() {
-                match self.lock(&entry).await?.save_unasked().await {
+                match self.save(&entry, Occasion::Order(Thread::UNKNOWN)).await {
                     Err(failure) if failure.is_outage() => return Err(failure),
                     saved => outcome = outcome.and(saved),
                 }

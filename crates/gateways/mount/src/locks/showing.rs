@@ -4,10 +4,11 @@
 //! its own draft and pages. So that one process is up to date says nothing of its neighbour, and every lock brings its
 //! own taker's files up to date.
 
-use super::table::Changing;
+use super::table::{Changing, Lock};
 use crate::Volume;
 use crate::entries::Entry;
 use crate::errors::{Result, unless_stale};
+use crate::file::Occasion;
 use crate::process::Thread;
 use fuser::{Errno, FileHandle};
 use futures::future::join_all;
@@ -17,6 +18,7 @@ use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Instant;
+use tablestack_protocol::{Inode, Path};
 
 const MOST_TAKERS: usize = 4096;
 
@@ -37,6 +39,7 @@ impl Default for Openers {
 struct Opener {
     process: Thread,
     entry: Arc<Entry>,
+    reads: bool,
     /// Whether the handle both reads and writes, as it must for a shared, writable map.
     edits: bool,
     /// Whether a copy of the descriptor has been closed, so that the others may outlive the opener.
@@ -56,27 +59,23 @@ impl Openers {
         self.by_handle.lock().get(&handle).is_some_and(|it| it.edits)
     }
 
-    pub(super) fn is_edited(&self, entry: &Entry) -> bool {
+    pub fn is_edited(&self, entry: &Entry) -> bool {
         self.by_handle.lock().values().any(|it| it.edits && it.entry.number == entry.number)
     }
 
-    /// The files that this process has opened for reading and writing, or may have inherited so.
-    pub(super) fn edited_by(&self, process: Thread) -> Vec<Arc<Entry>> {
-        let lineage = Vec::from_iter(process.lineage().chain([process]));
-        let mut edited = self.entries(|it| it.edits && lineage.contains(&it.process));
-        // A daemon has its descriptors from a parent that has ended.
-        let copied = |it: &&Opener| it.edits && it.was_closed && !lineage.contains(&it.process);
-        let copies = Vec::from_iter(
-            self.by_handle.lock().values().filter(copied).map(|it| (it.process, it.entry.clone())),
-        );
-        for (opener, entry) in copies {
-            if opener.is_gone()
-                && (process.has_open(entry.last_path().as_str()) || entry.is_mapped_by(process))
-            {
-                edited.push(entry);
-            }
-        }
-        each_once(edited)
+    pub fn reads(&self, handle: FileHandle) -> bool {
+        self.by_handle.lock().get(&handle).is_some_and(|it| it.reads)
+    }
+
+    /// The handles of a file that these processes have opened.
+    pub(super) fn handles(&self, file: Inode, processes: &[Thread]) -> Vec<FileHandle> {
+        let is_wanted = |it: &Opener| it.entry.identity == file && processes.contains(&it.process);
+        self.by_handle.lock().iter().filter(|(_, it)| is_wanted(it)).map(|(handle, _)| *handle).collect()
+    }
+
+    /// The open files in a directory, at any depth.
+    pub fn within(&self, directory: &Path) -> Vec<Arc<Entry>> {
+        self.entries(|it| it.entry.path().is_ok_and(|path| directory.contains(&path)))
     }
 
     fn entries(&self, is_wanted: impl Fn(&Opener) -> bool) -> Vec<Arc<Entry>> {
@@ -93,6 +92,30 @@ fn each_once(mut entries: Vec<Arc<Entry>>) -> Vec<Arc<Entry>> {
 }
 
 impl Volume {
+    /// The files that this process has opened for reading and writing, or may have inherited so.
+    pub(super) fn edited_by(&self, process: Thread) -> Vec<Arc<Entry>> {
+        let lineage = Vec::from_iter(process.lineage().chain([process]));
+        let mut edited = self.openers.entries(|it| it.edits && lineage.contains(&it.process));
+        // A daemon has its descriptors from a parent that has ended.
+        let copied = |it: &&Opener| it.edits && it.was_closed && !lineage.contains(&it.process);
+        let copies = Vec::from_iter(
+            self.openers.by_handle.lock().values().filter(copied).map(|it| (it.process, it.entry.clone())),
+        );
+        for (opener, entry) in copies {
+            if opener.is_gone() && (process.has_open(self.file_id(&entry)) || entry.is_mapped_by(process)) {
+                edited.push(entry);
+            }
+        }
+        each_once(edited)
+    }
+
+    /// Whether the thread's process or one of its ancestors has opened this entry.
+    pub fn is_open_in_lineage(&self, thread: Thread, entry: &Entry) -> bool {
+        let lineage = Vec::from_iter(thread.lineage());
+        let is_it = |it: &Opener| it.entry.number == entry.number && lineage.contains(&it.process);
+        !self.openers.entries(is_it).is_empty()
+    }
+
     /// Notes who has opened a file. A lock that another of its threads has taken since the lookup has missed the file,
     /// so this makes up for that.
     pub async fn note_open(
@@ -100,17 +123,18 @@ impl Volume {
         handle: FileHandle,
         thread: Thread,
         entry: &Arc<Entry>,
+        reads: bool,
         edits: bool,
     ) -> Result<()> {
         let process = thread.process();
         self.openers
             .by_handle
             .lock()
-            .insert(handle, Opener { process, entry: entry.clone(), edits, was_closed: false });
+            .insert(handle, Opener { process, entry: entry.clone(), reads, edits, was_closed: false });
         let newest_at = entry.file()?.status.lock().newest_at;
         let was_missed = self.openers.shown_at.lock().peek(&process).is_some_and(|at| *at > newest_at);
         if was_missed && (edits || self.locks.lease(entry.identity).is_some()) {
-            self.catch_up_all(None, std::slice::from_ref(entry)).await?;
+            self.catch_up_all(thread, None, std::slice::from_ref(entry)).await?;
         }
         Ok(())
     }
@@ -120,16 +144,39 @@ impl Volume {
         &self,
         changing: &Changing<'_>,
         locked: &Entry,
-        taker: Thread,
+        lock: Lock,
         is_mapped: bool,
     ) -> Result<()> {
+        self.catch_up_for(changing, locked, lock, is_mapped).await?;
+        let own = self
+            .openers
+            .entries(|it| it.process == lock.taker() && (it.edits || it.entry.identity == locked.identity));
+        for entry in own.iter().map(|it| &**it).chain([locked]) {
+            let Ok(file) = entry.file() else { continue };
+            for handle in
+                self.openers.handles(entry.identity, &[lock.taker()]).into_iter().chain([lock.handle])
+            {
+                file.readers.lock().forget(handle);
+            }
+        }
+        Ok(())
+    }
+
+    async fn catch_up_for(
+        &self,
+        changing: &Changing<'_>,
+        locked: &Entry,
+        lock: Lock,
+        is_mapped: bool,
+    ) -> Result<()> {
+        let (taker, thread) = (lock.taker(), lock.thread);
         let was_mapped = changing.record().mapped.is_some();
         if !was_mapped || self.locks.find(locked.identity, |lock| lock.taker() == taker).is_none() {
             self.openers.shown_at.lock().put(taker, Instant::now());
         }
         let mut companions = self.companions(locked, taker);
         if !is_mapped {
-            return self.catch_up_all(Some(locked), &companions).await;
+            return self.catch_up_all(thread, Some(locked), &companions).await;
         }
         // The map keeps other machines out. So a file that was shown under it can have changed only through another entry.
         companions.retain(|it| changing.record().shown.get(&it.identity) != Some(&Some(it.number)));
@@ -142,10 +189,10 @@ impl Volume {
             |it: &Entry| companions.iter().any(|own| own.identity == it.identity && own.number != it.number);
         for twin in self.openers.entries(|it| is_twin(&it.entry)) {
             if twin.has_changes_to_save() {
-                self.lock(&twin).await?.save_unasked().await?;
+                self.save(&twin, Occasion::Order(thread)).await?;
             }
         }
-        self.catch_up_all((!was_mapped).then_some(locked), &companions).await?;
+        self.catch_up_all(thread, (!was_mapped).then_some(locked), &companions).await?;
 
         let open: HashSet<_> = self.openers.entries(|_| true).iter().map(|it| it.identity).collect();
         let shown = &mut changing.record().shown;
@@ -173,16 +220,21 @@ impl Volume {
             it.identity == locked.identity
                 || self.locks.find(it.identity, |lock| lock.taker() == taker).is_some()
         });
-        companions.extend(self.openers.edited_by(taker));
+        companions.extend(self.edited_by(taker));
         companions.retain(|it| it.number != locked.number);
         each_once(companions)
     }
 
-    async fn catch_up_all(&self, locked: Option<&Entry>, companions: &[Arc<Entry>]) -> Result<()> {
-        let saved = companions.iter().filter(|it| !it.has_changes_to_save());
+    async fn catch_up_all(
+        &self,
+        thread: Thread,
+        locked: Option<&Entry>,
+        companions: &[Arc<Entry>],
+    ) -> Result<()> {
+        let shown = companions.iter().filter(|it| !it.has_rewrite_to_save());
         let (own, others) = tokio::join!(
-            join_all(locked.map(|it| self.catch_up(it))),
-            join_all(saved.map(|it| self.catch_up(it)))
+            join_all(locked.map(|it| self.catch_up(thread, it))),
+            join_all(shown.map(|it| self.catch_up(thread, it)))
         );
         others
             .into_iter()

@@ -3,7 +3,7 @@
 //! Linux would keep them itself, but by FUSE's node number, and a file gets a new number whenever another machine saves
 //! it. So they are kept here, by the file's identity.
 
-use crate::lease::{Fence, Lease};
+use crate::lease::Lease;
 use crate::process::Thread;
 use fuser::{FileHandle, INodeNo, LockOwner, RequestId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -19,8 +19,12 @@ pub struct Lock {
     pub range: FileLock,
     pub owner: LockOwner,
     pub handle: FileHandle,
-    /// This process and its descendants act under the lock.
+    /// The handle's entry.
+    pub entry: INodeNo,
+    /// This process and its descendants act under the lock. So do [those who inherit it](super::holders).
     pub holder: Thread,
+    /// The thread that asked for it.
+    pub thread: Thread,
     pub taken_at: Time,
     /// Its file has been closed, and the lock will go once its holder's changes are saved.
     pub is_leaving: bool,
@@ -122,33 +126,16 @@ impl Locks {
         self.lease(file).is_some_and(|it| it.is_lost()) && self.find(file, |it| it.handle == handle).is_some()
     }
 
-    /// Rises whenever the answer of [`fence`](Locks::fence) may have grown.
+    /// Rises whenever the answer of [`fence`](crate::Volume::fence) may have grown.
     pub fn grants(&self) -> u64 {
         self.grants.load(Ordering::SeqCst)
     }
 
-    /// The leases under which a thread acts, and that of the `file` which it changes. A program often locks one file
-    /// to protect others, so a lock fences all that its holder does.
-    pub fn fence(&self, thread: Thread, file: Option<Inode>) -> Fence {
-        if self.files.lock().is_empty() {
-            return Fence::default();
-        }
-        let lineage = Vec::from_iter(thread.lineage().chain([thread]));
+    /// The locks whose files are still open.
+    pub(super) fn all(&self) -> Vec<(Inode, Lock)> {
         let files = self.files.lock();
-        let relied_on = files.iter().filter(|(locked, record)| {
-            record
-                .held
-                .iter()
-                .any(|lock| Some(**locked) == file || !lock.is_leaving && lineage.contains(&lock.holder))
-        });
-        Fence(relied_on.filter_map(|(_, record)| record.lease.clone()).collect())
-    }
-
-    /// Whether the thread acts under a lock that was taken before this time.
-    pub(super) fn was_held_before(&self, thread: Thread, time: Time) -> bool {
-        let (lineage, files) = (Vec::from_iter(thread.lineage().chain([thread])), self.files.lock());
-        let mut held = files.values().flat_map(|record| &record.held);
-        held.any(|lock| lock.taken_at < time && !lock.is_leaving && lineage.contains(&lock.holder))
+        let held = files.iter().flat_map(|(file, record)| record.held.iter().map(|lock| (*file, *lock)));
+        held.filter(|(_, lock)| !lock.is_leaving).collect()
     }
 
     pub fn note_release(&self, file: Inode, handle: FileHandle) {

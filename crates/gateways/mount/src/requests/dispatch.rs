@@ -13,13 +13,16 @@ impl Filesystem for Requests {
         // Linux queues reads and releases behind this many others, which may all wait for one store that is down. It
         // lowers the number to `max_user_bgreq` unless the mount runs as root.
         let _ = config.set_max_background(u16::MAX);
-        let locks = config.add_capabilities(InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS);
-        locks.map(drop).map_err(|_| io::ErrorKind::Unsupported.into())
+        // With the last, Linux asks for a file's attributes before each `read`, and drops its pages if they have changed.
+        let needed =
+            InitFlags::FUSE_POSIX_LOCKS | InitFlags::FUSE_FLOCK_LOCKS | InitFlags::FUSE_AUTO_INVAL_DATA;
+        config.add_capabilities(needed).map(drop).map_err(|_| io::ErrorKind::Unsupported.into())
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        let place = self.entry_for(request, parent, SEARCH).and_then(|_| self.place(parent, name));
-        if let Some(entry) = place.as_ref().ok().and_then(|it| self.volume.go_on(Thread(request.pid()), it)) {
+        let (place, user) = (self.place(parent, name), self.user(request));
+        let allowed = place.as_ref().ok().filter(|it| user.require(&it.parent, SEARCH).is_ok());
+        if let Some(entry) = allowed.and_then(|it| self.volume.go_on(user.thread, it)) {
             return introduce(&entry, reply);
         }
         answer!(
@@ -28,7 +31,14 @@ impl Filesystem for Requests {
             reply,
             |volume, thread| {
                 volume.await_directory_locks(thread).await?;
-                volume.walk_to(thread, &place?).await
+                let place = place?;
+                // The answer also brings the directory's present mode.
+                let found = volume.walk_to(thread, &place).await;
+                let allowed = user.require(&place.parent, SEARCH);
+                if let (Ok(entry), Err(_)) = (&found, &allowed) {
+                    volume.entries.lock().forget(entry.number, 1);
+                }
+                allowed.and(found)
             },
             |entry| introduce(&entry, reply)
         )
@@ -38,11 +48,26 @@ impl Filesystem for Requests {
         self.volume.entries.lock().forget(number, times);
     }
 
-    fn getattr(&self, request: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+    fn getattr(&self, request: &Request, number: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        // Linux names a handle before a `read` or a seek to the end, and not for `fstat`.
+        let may_be_under_directory_lock =
+            handle.is_some_and(|it| self.volume.directories.is_any_open() && self.volume.openers.edits(it));
         match self.entry(number) {
+            Ok(entry) if may_be_under_directory_lock && entry.file().is_ok() => answer!(
+                self,
+                request,
+                reply,
+                |volume, thread| {
+                    volume.await_directory_locks(thread).await?;
+                    file_attributes(&volume, &Handle::current(), thread, &entry, handle)
+                },
+                |attributes| reply.attr(&Duration::ZERO, &attributes)
+            ),
             Ok(entry) if entry.file().is_ok() => {
-                reply.attr(&Duration::ZERO, &entry.attributes());
-                self.volume.watch_for_appends(entry, &self.runtime);
+                match file_attributes(&self.volume, &self.runtime, Thread(request.pid()), &entry, handle) {
+                    Ok(attributes) => reply.attr(&Duration::ZERO, &attributes),
+                    Err(failure) => reply.error(failure.report()),
+                }
             }
             entry => answer!(
                 self,
@@ -53,7 +78,9 @@ impl Filesystem for Requests {
                     if let Kind::Directory(directory) = &entry.kind
                         && !entry.is_removed()
                     {
-                        directory.update(&volume).await;
+                        // A directory that is out of reach keeps its last mode.
+                        let mode = tokio::time::timeout(PATIENCE, volume.require_in_place(&entry));
+                        let _ = tokio::join!(mode, directory.update(&volume));
                     }
                     Ok(entry.attributes())
                 },
@@ -217,7 +244,21 @@ impl Filesystem for Requests {
         _: Option<LockOwner>, reply: ReplyData,
     ) {
         let entry = self.entry(number).and_then(|entry| require_locks(&self.volume, &entry, handle).map(|()| entry));
-        answer!(self, request, reply, |volume, _| volume.read(&*entry?, offset, len).await, |bytes| reply.data(&bytes))
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, thread| {
+                let entry = entry?;
+                let bytes = volume.read(&entry, offset, len).await?;
+                // `sendfile` and maps do not ask for the attributes first. A writable map is memory that all share.
+                if only_reads(handle) {
+                    volume.admit_read(thread, &entry, handle)?;
+                }
+                Ok(bytes)
+            },
+            |bytes| reply.data(&bytes)
+        )
     }
 
     #[rustfmt::skip]
@@ -254,11 +295,7 @@ impl Filesystem for Requests {
             self,
             request,
             reply,
-            |volume, thread| {
-                let entry = entry?;
-                volume.await_backlog(thread, Some(&entry)).await?;
-                volume.lock(&entry).await?.sync(thread, Some(handle)).await
-            },
+            |volume, thread| volume.save(&*entry?, Occasion::Sync(thread, Some(handle))).await,
             |()| reply.ok()
         )
     }
@@ -271,6 +308,10 @@ impl Filesystem for Requests {
         let (Ok(entry), volume) = (self.entry(number), self.volume.clone()) else { return reply.ok() };
         // At once, since `close` has returned already, and the next request may be for this lock.
         volume.locks.note_release(entry.identity, handle);
+        let has_pages = entry.file().is_ok_and(|file| file.status.lock().has_mapped_change);
+        if has_pages && volume.openers.edits(handle) && entry.has_changes_to_save() {
+            volume.add_to_backlog(number, Thread::UNKNOWN);
+        }
         volume.openers.remove(handle);
         // The entry stays known while its draft waits for the cluster, even if Linux forgets it.
         let entry = volume.entries.lock().tell(entry);
@@ -287,7 +328,7 @@ impl Filesystem for Requests {
         &self, request: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64,
         mode: i32, _: u32, reply: ReplyLock,
     ) {
-        let (entry, wanted) = (self.entry(number), lock(request, handle, owner, mode, bytes(first, last)));
+        let (entry, wanted) = (self.entry(number), lock(request, number, handle, owner, mode, bytes(first, last)));
         answer!(self, request, reply, |volume, _| volume.find_conflict(&*entry?, wanted).await, |found| match found {
             Some(it) => reply.locked(it.first_byte, it.last_byte, if it.exclusive { F_WRLCK } else { F_RDLCK }, it.pid),
             None => reply.locked(first, last, F_UNLCK, 0),
@@ -299,7 +340,7 @@ impl Filesystem for Requests {
         &self, request: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, first: u64, last: u64,
         mode: i32, _: u32, blocks: bool, reply: ReplyEmpty,
     ) {
-        self.set_lock(request, number, lock(request, handle, owner, mode, bytes(first, last)), mode, blocks, reply)
+        self.set_lock(request, number, lock(request, number, handle, owner, mode, bytes(first, last)), mode, blocks, reply)
     }
 
     #[rustfmt::skip]
@@ -307,7 +348,7 @@ impl Filesystem for Requests {
         &self, request: &Request, number: INodeNo, handle: FileHandle, owner: LockOwner, mode: i32, _: u32,
         blocks: bool, reply: ReplyEmpty,
     ) {
-        let wanted = lock(request, handle, owner, mode, FileLock::whole(LockKind::Flock));
+        let wanted = lock(request, number, handle, owner, mode, FileLock::whole(LockKind::Flock));
         self.set_lock(request, number, wanted, mode, blocks, reply)
     }
 
@@ -318,7 +359,7 @@ impl Filesystem for Requests {
     }
 
     fn opendir(&self, request: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        let entry = self.entry_for(request, number, READ);
+        let (entry, user) = (self.entry(number), self.user(request));
         let handle = FileHandle(self.directories_opened.fetch_add(1, Ordering::Relaxed));
         answer!(
             self,
@@ -328,6 +369,7 @@ impl Filesystem for Requests {
                 let entry = entry?;
                 volume.await_directory_locks(thread).await?;
                 volume.require_in_place(&entry).await?;
+                user.require(&entry, READ)?;
                 volume.directories.open(handle, thread, entry);
                 Ok(())
             },
@@ -382,11 +424,20 @@ impl Filesystem for Requests {
     }
 
     fn access(&self, request: &Request, number: INodeNo, rights: AccessFlags, reply: ReplyEmpty) {
-        self.volume.walks.end(Thread(request.pid()));
-        match self.entry_for(request, number, rights.bits() as u16) {
-            Ok(_) => reply.ok(),
-            Err(failure) => reply.error(failure.report()),
-        }
+        let (entry, user) = (self.entry(number), self.user(request));
+        answer!(
+            self,
+            request,
+            reply,
+            |volume, _| {
+                let entry = entry?;
+                if entry.file().is_err() && !entry.is_removed() {
+                    crate::errors::unless_stale(volume.require_in_place(&entry).await)?;
+                }
+                user.require(&entry, rights.bits() as u16)
+            },
+            |()| reply.ok()
+        )
     }
 
     /// The room for drafts, which is the most that one file can take.

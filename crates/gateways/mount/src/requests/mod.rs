@@ -2,9 +2,10 @@
 
 use crate::Volume;
 use crate::attributes::Changes;
+use crate::directory_times::PATIENCE;
 use crate::entries::{ChildName, Entry, Kind};
 use crate::errors::Result;
-use crate::file::{Caller, Where, only_reads};
+use crate::file::{Caller, Occasion, Where, only_reads};
 use crate::locks::Lock;
 use crate::permissions::{READ, SEARCH, User, WRITE};
 use crate::process::Thread;
@@ -158,6 +159,17 @@ fn introduce(entry: &Entry, reply: ReplyEntry) {
     reply.entry(&Duration::ZERO, &entry.introduction(), Generation(0));
 }
 
+fn file_attributes(
+    volume: &Arc<Volume>,
+    runtime: &Handle,
+    thread: Thread,
+    entry: &Arc<Entry>,
+    reader: Option<FileHandle>,
+) -> Result<FileAttr> {
+    volume.watch_for_appends(entry, runtime);
+    reader.map_or(Ok(()), |it| volume.admit_read(thread, entry, it)).map(|()| entry.attributes())
+}
+
 fn has(flags: i32, flag: OFlags) -> bool {
     flags as u32 & flag.bits() != 0
 }
@@ -174,7 +186,8 @@ async fn open(volume: &Volume, thread: Thread, entry: &Arc<Entry>, flags: i32) -
         return Err(Errno::EACCES.into());
     }
     let handle = volume.lock(entry).await?.open(thread, writes, has(flags, OFlags::TRUNC))?;
-    if let Err(failure) = volume.note_open(handle, thread, entry, has(flags, OFlags::RDWR)).await {
+    let reads = !has(flags, OFlags::WRONLY);
+    if let Err(failure) = volume.note_open(handle, thread, entry, reads, has(flags, OFlags::RDWR)).await {
         volume.openers.remove(handle);
         volume.lock(entry).await?.forget(handle);
         return Err(failure);
@@ -204,10 +217,18 @@ fn require_locks(volume: &Volume, entry: &Entry, handle: FileHandle) -> Result<(
     if volume.locks.has_lost(entry.identity, handle) { Err(Errno::EIO.into()) } else { Ok(()) }
 }
 
-fn lock(request: &Request, handle: FileHandle, owner: LockOwner, mode: i32, range: FileLock) -> Lock {
-    let holder = Thread(request.pid()).process();
+fn lock(
+    request: &Request,
+    entry: INodeNo,
+    handle: FileHandle,
+    owner: LockOwner,
+    mode: i32,
+    range: FileLock,
+) -> Lock {
+    let thread = Thread(request.pid());
+    let holder = thread.process();
     let range = FileLock { exclusive: mode == F_WRLCK, pid: holder.0, ..range };
-    Lock { range, owner, handle, holder, taken_at: Time::default(), is_leaving: false }
+    Lock { range, owner, handle, entry, holder, thread, taken_at: Time::default(), is_leaving: false }
 }
 
 fn bytes(first_byte: u64, last_byte: u64) -> FileLock {

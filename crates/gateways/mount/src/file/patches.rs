@@ -1,0 +1,68 @@
+//! Changes in place that were made under locks, and so can be made again on another machine's version.
+
+use super::Locked;
+use crate::cache::Version;
+use std::ops::Range;
+use tablestack_protocol::locks::{FileLock, LockKind};
+
+const MOST_PATCHES: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Patches {
+    pub ranges: Vec<Range<u64>>,
+    weakest: Cover,
+}
+
+/// What has protected a change, from the strongest to the weakest.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Cover {
+    #[default]
+    OwnRange,
+    /// A lock on some other range, such as a byte of a lock file that stands for a record.
+    OtherRange,
+    Nothing,
+}
+
+impl Patches {
+    /// The draft has a change that is no patch.
+    pub fn spoil(&mut self) {
+        self.weakest = Cover::Nothing;
+    }
+
+    pub fn fit(&self, version: &Version) -> bool {
+        self.weakest == Cover::OwnRange || self.weakest == Cover::OtherRange && version.was_saved_under_lock
+    }
+}
+
+impl Locked<'_> {
+    /// Notes a change in place, and returns whether this mount has locked all its bytes with `fcntl`.
+    pub(super) fn note_patch(&mut self, bytes: Range<u64>) -> bool {
+        let is_range = |it: &FileLock| it.kind == LockKind::Fcntl && it.exclusive;
+        let mut own = self.locks();
+        own.retain(is_range);
+        own.sort_by_key(|it| it.first_byte);
+        let reach =
+            |end: u64, it: &FileLock| if it.first_byte <= end { end.max(it.last_byte + 1) } else { end };
+        let cover = if own.iter().fold(bytes.start, reach) >= bytes.end {
+            Cover::OwnRange
+        } else if self.state.fence.0.iter().any(|lease| lease.locks().iter().any(is_range)) {
+            Cover::OtherRange
+        } else {
+            Cover::Nothing
+        };
+        let patches = &mut self.state.patches;
+        patches.weakest = patches.weakest.max(cover);
+        let has_room = patches.ranges.len() < MOST_PATCHES && patches.weakest != Cover::Nothing;
+        match patches.ranges.last_mut() {
+            Some(last) if last.end == bytes.start => last.end = bytes.end,
+            _ if has_room => patches.ranges.push(bytes),
+            _ => patches.spoil(),
+        }
+        cover == Cover::OwnRange
+    }
+
+    /// The locks on the file that the cluster has granted to this mount.
+    pub(super) fn locks(&self) -> Vec<FileLock> {
+        self.volume.locks.lease(self.entry.identity).map(|lease| lease.locks()).unwrap_or_default()
+    }
+}
