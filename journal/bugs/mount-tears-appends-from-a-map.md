@@ -4,7 +4,7 @@
 
 **Cause.** Linux also cuts a write where the caller's buffer is not paged in. And the mount ignored the offset of a write with `O_APPEND`.
 
-**Fix.** An append is unfinished until its thread's count of writes in `/proc` has risen. A write goes to its offset if that is not the end.
+**Fix.** An append is unfinished until its thread's count of writes in `/proc` has risen. A write goes to its offset if that is not the end. That [garbled logs](mount-garbles-an-emptied-log.md), and was replaced.
 
 **Test.** `mount::saving`: `appends_from_a_fresh_map_stay_whole` and `a_write_that_opts_out…`.
 

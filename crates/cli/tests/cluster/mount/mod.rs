@@ -3,10 +3,16 @@
 //! Any process that this one starts would close, and so save, the files that this one has open. So all
 //! that opens files runs in a process of its own: a shell, or a scenario of `scenarios.py`.
 
+mod appending;
+mod comparing;
 mod dates;
+mod inheriting;
 mod locking;
+mod ordering;
+mod reading;
 mod saving;
 mod sharing;
+mod standing;
 mod tasks;
 mod tools;
 
