@@ -77,3 +77,13 @@ def test_fsspec_takes_a_link_neither_for_an_empty_file_nor_for_an_empty_director
             look(f"/linked/link{below}")
     files.rm("/linked/link")
     assert files.find("/linked") == ["/linked/real/empty"]
+
+
+def test_a_put_of_a_tree_replaces_a_link(mounted, tmp_path):
+    cluster, folder, fs = mounted
+    cluster.files.mkdir("/run")
+    (folder / "run/latest").symlink_to("other")
+    for name in "latest", "other":
+        (tmp_path / name).write_text(name)
+    subprocess.run([*fs, "put", "--recursive", tmp_path, "/run"], check=True)
+    assert cluster.files.cat("/run/*") == {"/run/latest": b"latest", "/run/other": b"other"}

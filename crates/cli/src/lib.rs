@@ -27,7 +27,6 @@ mod queries;
 pub mod report;
 mod results;
 mod revoked;
-mod steady_file;
 pub mod survey;
 mod trees;
 pub mod usage;

@@ -1,9 +1,8 @@
 //! `tablestack fs …`
 
 use crate::input::Input;
-use crate::local_file::{self, Target};
+use crate::local_file;
 use crate::output::{self, Stdout};
-use crate::steady_file::SteadyFile;
 use crate::{Exit, Global, OrExit, block_on, escape, trees};
 use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
@@ -15,7 +14,8 @@ use std::path::PathBuf;
 use std::pin::pin;
 use tablestack_client::Client;
 use tablestack_client::Error;
-use tablestack_client::files::{File, Files, WriteOptions};
+use tablestack_client::files::local_file::Target;
+use tablestack_client::files::{File, Files, SteadyFile, WriteOptions};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, Node};
 use tablestack_protocol::unix::Special;

@@ -7,15 +7,17 @@ use anyhow::bail;
 use std::path::PathBuf;
 use std::sync::Arc;
 use tablestack_client::Client;
-use tablestack_protocol::Path;
 use tablestack_protocol::content::Content;
+use tablestack_protocol::files::VersionId;
 use tablestack_protocol::limits::{BLOCK_BYTES, CALL_BYTES, MAX_BLOB_CONTENT_BYTES};
+use tablestack_protocol::{Path, Time};
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-const FILES_A_BATCH: usize = 256;
+/// Each takes two steps of a transaction.
+const FILES_A_BATCH: usize = 128;
 /// This bounds memory, threads and open files.
 const BLOCKS_IN_FLIGHT: u64 = 64;
 /// As many as the client keeps in flight for one file.
@@ -29,6 +31,8 @@ pub(super) struct Item {
     pub size: u64,
     /// What the cluster has at `path`.
     pub stored: Option<Content>,
+    /// The version and the time of that.
+    pub dated: Option<(VersionId, Time)>,
 }
 
 impl Item {

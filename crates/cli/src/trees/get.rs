@@ -3,7 +3,6 @@
 use super::batches::{self, Item};
 use super::stored::{self, Stored};
 use super::tally::Tally;
-use crate::local_file::{MOST_LINKS, Target};
 use anyhow::Context;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::{self, File};
@@ -11,8 +10,11 @@ use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 use tablestack_client::files::Unreadable;
+use tablestack_client::files::local_file::{MOST_LINKS, Target};
 use tablestack_client::{Client, Error};
+use tablestack_protocol::files::VersionId;
 use tablestack_protocol::{Inode, Path};
 
 /// Copies all that is in the directory `root` into `folder`.
@@ -29,14 +31,18 @@ pub async fn get(
         io::Result::Ok(())
     };
     make_folder(folder).with_context(|| format!("cannot make the folder {}", folder.display()))?;
-    for (path, node) in stored::list(client, (root.clone(), inode), |_| true).await? {
-        let local = folder.join(path.as_str()[root.as_str().len()..].trim_start_matches('/'));
+    let local_of = |path: &Path| folder.join(path.as_str()[root.as_str().len()..].trim_start_matches('/'));
+    let on_gone = |path: &Path, error| tally.failed(&local_of(path), error);
+    for (path, node) in stored::list(client, (root.clone(), inode), |_| true, on_gone).await? {
+        let (local, dated) = (local_of(&path), Some((VersionId::of(&node), node.created_at)));
         if let Err(error) = node.require_not_special(path.as_str()) {
             tally.failed(&local, error);
             continue;
         }
         match node.content {
-            Some(content) => items.push(Item { local, path, size: content.size(), stored: Some(content) }),
+            Some(content) => {
+                items.push(Item { local, path, size: content.size(), stored: Some(content), dated })
+            }
             None => make_folder(&local).unwrap_or_else(|error| tally.failed(&local, error)),
         }
     }
@@ -44,7 +50,7 @@ pub async fn get(
     batches::run(client, &tally, items, get_batch).await?;
     tally.bar.reset();
     batches::run(client, &tally, aliases, compare_aliases).await?;
-    // One sync for all new files is far quicker than one for each.
+    // This saves the new folders.
     let synced = file_systems.values().try_for_each(rustix::fs::syncfs);
     synced.with_context(|| format!("cannot write {}", folder.display()))?;
     Ok(tally)
@@ -89,6 +95,9 @@ async fn compare_aliases(client: &Client, tally: &Tally, batch: &[Item]) -> anyh
 async fn get_batch(client: &Client, tally: &Tally, batch: &[Item]) -> anyhow::Result<()> {
     for file in Stored::of_batch(client, batch).await? {
         if file.is_unchanged(tally).await? {
+            if let Err(error) = File::open(&file.item.local).and_then(|local| copy_time(file.item, &local)) {
+                tally.failed(&file.item.local, format!("its time cannot be set: {error}"));
+            }
             continue;
         }
         match download(&file, tally).await {
@@ -116,6 +125,15 @@ async fn download(file: &Stored<'_>, tally: &Tally) -> Result<(), Error> {
         replacement.partial.write_all(piece).map(|()| true)
     };
     file.read(write).await?;
-    // A power cut must not take an old file and leave nothing in its place.
-    Ok(if old.is_some() { replacement.finish() } else { replacement.finish_unsynced() }?)
+    copy_time(file.item, replacement.partial.as_file())?;
+    Ok(replacement.finish()?)
+}
+
+/// `make` and its like tell by the times which files are stale.
+fn copy_time(item: &Item, local: &File) -> io::Result<()> {
+    let Some((_, time)) = item.dated else { return Ok(()) };
+    if stored::time_of(local.metadata()?.modified()?) == time {
+        return Ok(());
+    }
+    local.set_modified(SystemTime::UNIX_EPOCH + Duration::from_micros(time.0))
 }

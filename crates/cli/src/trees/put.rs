@@ -3,15 +3,14 @@
 use super::batches::{self, Item};
 use super::stored::{self, DIRECTORIES_AT_ONCE, Stored};
 use super::tally::Tally;
-use crate::steady_file::SteadyFile;
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::sync::Arc;
-use tablestack_client::files::WriteOptions;
+use tablestack_client::files::{SteadyFile, WriteOptions};
 use tablestack_client::{Client, Error};
-use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::files::{FileError, FileOp, Node, VersionId};
 use tablestack_protocol::{Path, path};
 use tokio_util::io::InspectReader;
 use walkdir::{DirEntry, WalkDir};
@@ -33,10 +32,11 @@ pub async fn put(client: &Client, folder: &std::path::Path, root: &Path) -> anyh
                 "{} is a directory in the cluster and a file here; nothing was copied",
                 item.path
             );
-            item.stored = Some(
-                node.into_bytes(item.path.as_str())
-                    .map_err(|it| anyhow::anyhow!("{it}; nothing was copied"))?,
-            );
+            // A link or a pipe has no bytes to compare, and is replaced.
+            if node.special().is_none() {
+                item.dated = Some((VersionId::of(&node), node.created_at));
+                item.stored = node.content;
+            }
         }
     }
 
@@ -61,9 +61,13 @@ fn walk(folder: &std::path::Path, root: &Path, tally: &Tally) -> (Vec<Path>, Vec
         }
         match entry.metadata()? {
             found if found.is_dir() => directories.push(path),
-            found if found.is_file() => {
-                items.push(Item { local: entry.path().into(), path, size: found.len(), stored: None })
-            }
+            found if found.is_file() => items.push(Item {
+                local: entry.path().into(),
+                path,
+                size: found.len(),
+                stored: None,
+                dated: None,
+            }),
             _ => bail!("it is neither a regular file nor a folder"),
         }
         Ok(())
@@ -93,36 +97,51 @@ async fn list_existing(
     };
     let wanted: HashSet<_> = directories.iter().map(Path::as_str).collect();
     let below = match top.is_directory() {
-        true => stored::list(client, (root.clone(), top.inode), |it| wanted.contains(it.as_str())).await?,
+        true => {
+            stored::list(client, (root.clone(), top.inode), |it| wanted.contains(it.as_str()), |_, _| {})
+                .await?
+        }
         false => Vec::new(),
     };
     Ok(below.into_iter().chain([(root.clone(), top)]).map(|(path, node)| (path.to_string(), node)).collect())
 }
 
+/// Each file gets its source's time, since `make` and its like tell by the times which files are stale.
 async fn put_batch(client: &Client, tally: &Tally, batch: &[Item]) -> anyhow::Result<()> {
-    let (together, mut sizes) = (client.files().begin(&batch[0].path), Vec::new());
+    let (together, mut sizes, mut has_steps) = (client.files().begin(&batch[0].path), Vec::new(), false);
     for file in Stored::of_batch(client, batch).await? {
         let item = file.item;
+        let set_time = |at| together.add(FileOp::SetTime { path: item.path.clone(), at });
+        let time = item.local.metadata().and_then(|it| it.modified()).ok().map(stored::time_of);
         if file.is_unchanged(tally).await? {
+            if let Some((version, _)) = item.dated.filter(|(_, stored)| Some(*stored) != time) {
+                together.add(FileOp::ExpectVersion { path: item.path.clone(), version });
+                set_time(time);
+                has_steps = true;
+            }
             continue;
         }
         let write = async {
             let source = SteadyFile::new(File::open(&item.local)?)?;
+            let time = source.modified().map(stored::time_of);
             if item.is_small() {
                 let bytes = source.read_all()?;
+                together.write(item.path.clone(), &bytes[..], bytes.len() as u64, true).await?;
+                set_time(time);
                 sizes.push(bytes.len() as u64);
-                return together.write(item.path.clone(), &bytes[..], bytes.len() as u64, true).await;
+                has_steps = true;
+                return Ok(());
             }
             let source = InspectReader::new(source.into_async()?, |piece| tally.bar.inc(piece.len() as u64));
             let options = WriteOptions { replace: true, expected_size: Some(item.size) };
-            client.files().write(&item.path, source, options).await.map(|size| tally.copied(size))
+            client.files().write_dated(&item.path, source, options, time).await.map(|size| tally.copied(size))
         };
         match write.await {
             Err(Error::Local(error)) => tally.failed(&item.local, error),
             written => written.with_context(|| format!("cannot copy {}", item.local.display()))?,
         }
     }
-    if !sizes.is_empty() {
+    if has_steps {
         together.commit().await?;
         tally.bar.inc(sizes.iter().sum());
         sizes.into_iter().for_each(|size| tally.copied(size));

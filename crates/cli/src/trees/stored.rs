@@ -7,28 +7,38 @@ use futures::{StreamExt, TryStreamExt, stream};
 use std::fs::File;
 use std::io::{self, Read};
 use std::pin::pin;
+use std::time::SystemTime;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::Node;
-use tablestack_protocol::{Inode, Path, Refusal};
+use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::{Inode, Path, Refusal, Time};
 
 pub(super) const DIRECTORIES_AT_ONCE: usize = 32;
 
 /// All that is below a directory, parents first. Only directories that pass `is_wanted` are looked into.
+/// `on_gone` hears of each that is deleted or replaced meanwhile.
 pub(super) async fn list(
     client: &Client,
     root: (Path, Inode),
     is_wanted: impl Fn(&Path) -> bool,
+    on_gone: impl Fn(&Path, Error),
 ) -> anyhow::Result<Vec<(Path, Node)>> {
     let list_one = |(directory, inode): (Path, Inode)| async move {
-        let entries: Vec<_> = client.files().list_found(&directory, inode).try_collect().await?;
-        anyhow::Ok((directory, entries))
+        let entries = client.files().list_found(&directory, inode).try_collect::<Vec<_>>().await;
+        (directory, entries)
     };
     let (mut found, mut level) = (Vec::new(), vec![root]);
     while !level.is_empty() {
         let directories = stream::iter(std::mem::take(&mut level));
         let mut listings = directories.map(list_one).buffer_unordered(DIRECTORIES_AT_ONCE);
-        while let Some((directory, entries)) = listings.try_next().await? {
+        while let Some((directory, entries)) = listings.next().await {
+            let entries = match entries {
+                Err(error) if error.named::<FileError>().is_some() => {
+                    on_gone(&directory, error);
+                    continue;
+                }
+                entries => entries?,
+            };
             for entry in entries {
                 let path = Path::of_any_length(&format!(
                     "{}/{}",
@@ -43,6 +53,11 @@ pub(super) async fn list(
         }
     }
     Ok(found)
+}
+
+/// The cluster has no times before 1970.
+pub(super) fn time_of(local: SystemTime) -> Time {
+    Time(local.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as u64)
 }
 
 /// A file as the cluster has it.

@@ -8,6 +8,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::time::{Duration, UNIX_EPOCH};
 
 fn write(folder: &str, name: &str, bytes: &[u8]) {
     let path = Path::new(folder).join(name);
@@ -69,6 +70,30 @@ fn a_second_copy_takes_exactly_what_is_missing_or_differs() {
     assert_eq!(copy(&cluster, "put", source, "/in/tree"), [0, 601]);
     assert_eq!(copy(&cluster, "get", "/", &cluster.path("all")), [605, 0]);
     assert_same_trees(back, &cluster.path("all/in/tree"));
+}
+
+#[test]
+fn files_keep_their_times_in_both_directions() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let (source, back) = (&cluster.path("source"), &cluster.path("back"));
+    let files = [("empty", 0), ("small", 100), ("large", 3_000_000)];
+    files.iter().for_each(|&(name, size)| write(source, name, &noise(1, size)));
+    // The second round changes only the times.
+    for (start, expected) in [(1_000_000_000, [3, 0]), (900_000_000, [0, 3])] {
+        let time = |size| UNIX_EPOCH + Duration::new(start - size as u64, 123_456_000);
+        for (name, size) in files {
+            File::open(format!("{source}/{name}")).unwrap().set_modified(time(size)).unwrap();
+        }
+        assert_eq!(copy(&cluster, "put", source, "/tree"), expected);
+        assert_eq!(copy(&cluster, "get", "/tree", back), expected);
+        for (name, size) in files {
+            assert_eq!(
+                fs::metadata(format!("{back}/{name}")).unwrap().modified().unwrap(),
+                time(size),
+                "{name}"
+            );
+        }
+    }
 }
 
 #[test]

@@ -4,13 +4,16 @@
 //! partition by the directory's path, so a directory is made where its names will later be used.
 
 mod list;
+pub mod local_file;
 mod read;
+mod steady_file;
 mod together;
 mod transact;
 mod write;
 
 pub use list::Entry;
 pub use read::{File, Tail, Unreadable};
+pub use steady_file::SteadyFile;
 pub use together::Transaction;
 pub use transact::Staged;
 pub use write::WriteOptions;

@@ -6,10 +6,10 @@ use crate::{Error, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
-use tablestack_protocol::Path;
 use tablestack_protocol::content::NewContent;
-use tablestack_protocol::files::{FileError, FileOp};
+use tablestack_protocol::files::{FileError, FileOp, Transact};
 use tablestack_protocol::limits::{BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES};
+use tablestack_protocol::{Path, Time};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -25,15 +25,30 @@ impl Files<'_> {
     pub async fn write(
         self,
         path: &Path,
-        mut source: impl AsyncRead + Unpin + Send,
+        source: impl AsyncRead + Unpin + Send,
         options: WriteOptions,
     ) -> Result<u64> {
-        let link = |content| FileOp::Write { path: path.clone(), content, replace: options.replace };
+        self.write_dated(path, source, options, None).await
+    }
+
+    /// Like [`write`](Files::write). The file appears with this `time`, if one is given.
+    pub async fn write_dated(
+        self,
+        path: &Path,
+        mut source: impl AsyncRead + Unpin + Send,
+        options: WriteOptions,
+        time: Option<Time>,
+    ) -> Result<u64> {
+        let link = |content| {
+            let mut ops = vec![FileOp::Write { path: path.clone(), content, replace: options.replace }];
+            ops.extend(time.map(|_| FileOp::SetTime { path: path.clone(), at: time }));
+            Transact { ops }
+        };
         let first = read_block(&mut source, options.expected_size).await?;
         let partition = self.near(path).await;
         if first.len() <= MAX_BLOB_CONTENT_BYTES {
             let mut blob = Blob::default();
-            self.run(partition, link(blob.add(&first)), blob.into_bytes()).await?;
+            self.0.call_with(partition, link(blob.add(&first)), blob.into_bytes()).await?;
             return Ok(first.len() as u64);
         }
 
@@ -49,7 +64,7 @@ impl Files<'_> {
             NewContent::Placed(blocks) => blocks.iter().map(|block| u64::from(block.place.span.len)).sum(),
             NewContent::Empty | NewContent::InBlob { .. } => 0,
         };
-        self.run(partition, link(content), Bytes::new()).await?;
+        self.0.call_with(partition, link(content), Bytes::new()).await?;
         Ok(size)
     }
 

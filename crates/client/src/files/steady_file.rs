@@ -44,6 +44,21 @@ impl SteadyFile {
         self.before.map(|(size, _)| size)
     }
 
+    pub fn modified(&self) -> Option<SystemTime> {
+        self.before.map(|(_, time)| time)
+    }
+
+    /// The next piece, which is empty at the end. If the file has changed, an error takes the place of that.
+    pub fn read_piece(&mut self) -> io::Result<Vec<u8>> {
+        let mut piece = Vec::new();
+        (&self.file).take(PIECE as u64).read_to_end(&mut piece)?;
+        self.note(&piece);
+        if piece.is_empty() {
+            self.require_unchanged()?;
+        }
+        Ok(piece)
+    }
+
     pub fn read_all(mut self) -> io::Result<Vec<u8>> {
         let mut bytes = Vec::new();
         self.file.read_to_end(&mut bytes)?;
