@@ -1,3 +1,5 @@
+from decimal import Decimal
+
 import pyarrow
 import pytest
 
@@ -24,3 +26,9 @@ def test_values_and_nulls(cluster):
     assert cluster.query("select job, tasks from jobs where false").shape == (0, 2)
     with pytest.raises(tablestack.QueryError, match="nowhere"):
         cluster.query("select * from nowhere")
+
+
+def test_a_decimal_loses_no_digit(cluster):
+    table = cluster.query("select * from (values (12345678901234567.89, 0.25), (null, null))")
+    assert table[0].to_pylist() == [Decimal("12345678901234567.89"), None]
+    assert table[1].type == pyarrow.float64()

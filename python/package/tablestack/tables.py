@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+from decimal import Decimal
 from typing import Any
 
 try:
@@ -27,11 +28,13 @@ _TYPES = {
 def _array(kind: str, cells: list[str | None]) -> Any:
     if kind == "bool":
         return pyarrow.array([cell and cell == "t" for cell in cells], pyarrow.bool_())
-    # The sum of a bigint column is a numeric, which a float would round.
-    if kind == "numeric" and all(
-        cell is None or ("." not in cell and abs(int(cell)) < 2**63) for cell in cells
-    ):
-        kind = "int8"
+    if kind == "numeric":
+        numbers = [Decimal(cell) for cell in cells if cell is not None]
+        # The sum of a bigint column is a numeric, which a float would round.
+        if all(number.as_tuple().exponent == 0 and abs(number) < 2**63 for number in numbers):
+            kind = "int8"
+        elif any(number.is_finite() and Decimal(repr(float(number))) != number for number in numbers):
+            return pyarrow.array([cell and Decimal(cell) for cell in cells])
     return pyarrow.array(cells, pyarrow.string()).cast(_TYPES.get(kind, pyarrow.string()))
 
 
