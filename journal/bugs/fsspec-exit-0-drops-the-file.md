@@ -7,3 +7,5 @@
 **Fix.** `sys.exit(0)` and `GeneratorExit` save a file. A transaction and a mailbox's step commit only on the first, since a closed generator may have been halfway.
 
 **Test.** `python/tests/test_exits.py`: `a_program_that_ends_well_saves_what_it_wrote`.
+
+**Later.** That committed half a step at SIGTERM. See [a stopped receiver](stopped-receiver-loses-its-messages.md).

@@ -1,9 +1,13 @@
-# `fs put --recursive` saved a file that never existed
+# `put` saved a mixture of two versions of a local file
 
-**How it showed.** A file of 200 MiB was rewritten with one line during the copy. The cluster got its first 56 MiB, and the exit code was 0.
+**Who found it.** A model that tested the Python client and had not written it.
 
-**Cause.** The end of the reading was taken for the end of the file.
+**How it showed.** The source was rewritten during `put`, which succeeded.
 
-**Fix.** A file whose size or time has changed by then is not saved, and the command fails at its end. `fs put` of one file does not check this.
+**Cause.** Python never looked at the source again.
 
-**Test.** `trees::a_file_that_is_being_rewritten_is_never_saved_as_a_mixture`.
+**Fix.** It reads through the command line's `SteadyFile`, which has moved into the client.
+
+**Test.** `python/tests/test_files_together.py`: `a_put_of_a_file_that_changes_leaves_the_old_one`.
+
+**Cost.** The source is read twice.

@@ -18,6 +18,7 @@ use tablestack_client::files::WriteOptions;
 use tablestack_client::submit::{Pace, Submission};
 use tablestack_client::{Client, Error, Options};
 use tablestack_net::{Access, Connector};
+use tablestack_protocol::files::VersionId;
 use tablestack_sql_client::{self as sql, Piece};
 
 #[pyclass(frozen, module = "tablestack._native")]
@@ -44,6 +45,12 @@ impl Connection {
         let (home, addresses) = (Home::here()?, access.stores.iter().map(Into::into).collect::<Vec<_>>());
         let client = home.wait(python, Client::connect(connector, &addresses, options))?;
         Ok(Connection { home, client, access })
+    }
+
+    /// Tells this cluster from all others, whichever access file has led to it.
+    #[getter]
+    fn cluster(&self) -> &str {
+        &self.access.cluster
     }
 
     fn begin(&self, python: Python<'_>, name: &str, reuse: bool) -> PyResult<Job> {
@@ -116,9 +123,9 @@ impl Connection {
     fn open(&self, python: Python<'_>, at: &str) -> PyResult<Reader> {
         let at = existing_path(at)?;
         let node = self.home.wait(python, self.client.files().stat(&at))?;
-        let stat = stat(&node);
+        let (stat, version) = (stat(&node), VersionId::of(&node));
         let content = node.into_bytes(at.as_str()).map_err(|error| Error::refused(error).raise())?;
-        Ok(Reader { home: self.home, file: self.client.files().open_content(&at, content), stat })
+        Ok(Reader { home: self.home, file: self.client.files().open_content(&at, content), version, stat })
     }
 
     fn create(&self, at: &str, replace: bool) -> PyResult<Writer> {

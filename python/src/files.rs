@@ -12,8 +12,7 @@ use std::task::{Context, Poll};
 use tablestack_client::Error;
 use tablestack_client::files::{self, File};
 use tablestack_client::task::Owned;
-use tablestack_protocol::Inode;
-use tablestack_protocol::files::{FileOp, Node};
+use tablestack_protocol::files::{FileOp, Node, VersionId};
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, DuplexStream, ReadBuf};
 
@@ -29,6 +28,7 @@ pub fn stat(node: &Node) -> Stat {
 pub struct Reader {
     pub home: Home,
     pub file: File,
+    pub version: VersionId,
     #[pyo3(get)]
     pub stat: Stat,
 }
@@ -120,8 +120,8 @@ impl Transaction {
         Ok(Writer::new(self.home, |source| async move { steps.write(at, source, size, replace).await }))
     }
 
-    fn expect(&self, at: &str, inode: u64) -> PyResult<()> {
-        self.steps.add(FileOp::Expect { path: existing_path(at)?, inode: Inode(inode) });
+    fn expect(&self, at: &str, base: &Reader) -> PyResult<()> {
+        self.steps.add(FileOp::ExpectVersion { path: existing_path(at)?, version: base.version });
         Ok(())
     }
 

@@ -168,6 +168,15 @@ impl Job {
         Ok(())
     }
 
+    fn current(&self, python: Python<'_>) -> PyResult<jobs::Job> {
+        let found = self.home.wait(python, self.client.jobs().get(&self.job.name))?;
+        if found.id == self.job.id {
+            Ok(found)
+        } else {
+            Err(Error::refused(NotFound::Job(found.name)).raise())
+        }
+    }
+
     fn convert(&self, python: Python<'_>, Ended { id, state, error, value }: Ended) -> PyResult<Ending> {
         let value = match value {
             None => python.None(),
@@ -200,6 +209,12 @@ impl Job {
     #[getter]
     fn grows(&self) -> bool {
         self.job.grows
+    }
+
+    /// The client's, in seconds.
+    #[getter]
+    fn timeout(&self) -> f64 {
+        self.client.timeout().as_secs_f64()
     }
 
     #[getter]
@@ -246,12 +261,13 @@ impl Job {
     }
 
     fn report(&self, python: Python<'_>) -> PyResult<Report> {
-        let found = self.home.wait(python, self.client.jobs().get(&self.job.name))?;
-        if found.id == self.job.id {
-            Ok(report(found))
-        } else {
-            Err(Error::refused(NotFound::Job(found.name)).raise())
-        }
+        self.current(python).map(report)
+    }
+
+    /// When it ended, if it has settled. A retry changes that.
+    fn ended_at(&self, python: Python<'_>) -> PyResult<Option<u64>> {
+        let job = self.current(python)?;
+        Ok(job.finished_at.filter(|_| job.settled).map(|time| time.0))
     }
 
     /// `None` if it has not settled in time.

@@ -8,6 +8,7 @@ mod connection;
 mod errors;
 mod files;
 mod job;
+mod local_files;
 mod mail;
 mod meter;
 mod runtime;
@@ -20,6 +21,7 @@ mod _native {
         connection::Connection,
         files::{Reader, Transaction, Writer},
         job::{Follower, Job, LargeValue, Needs, constant_id},
+        local_files::{LocalSource, LocalTarget},
         mail::{Delivery, Mailbox},
         worker::{Worker, empty_folder},
     };

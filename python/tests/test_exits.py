@@ -56,7 +56,6 @@ def saved(cluster, name):
     [
         *(ending % opener for ending in ENDINGS for opener in OPENERS),
         ENDINGS[0] % "fsspec.open(f'tablestack://{path}.gz', 'wt', compression='gzip')",
-        ENDINGS[0] % "files.transaction, files.open(path, 'w')",
         ENDINGS[2] % "gzip.open(files.open(path + '.gz', 'wb'), 'wt')",
         "fsspec.filesystem('simplecache', fs=files).open(path, 'wb').write(b'whole')",
         "logging.StreamHandler.terminator = ''\n"

@@ -162,7 +162,8 @@ def test_a_transaction_that_cannot_be_whole_saves_nothing(files, other, name):
 
     def lose_a_name():
         files.pipe_file(f"/{name}-taken", b"", mode="create")
-        other.touch(f"/{name}-taken")
+        with concurrent.futures.ThreadPoolExecutor() as rival:
+            rival.submit(other.touch, f"/{name}-taken").result()
 
     for flaw, refusal in [
         (lambda: kept.append(files.open(f"/{name}/open", "w")), ValueError),
@@ -586,3 +587,105 @@ def test_a_move_takes_any_collection_for_a_list(files, name):
     assert contents(files, f"/{name}") == {"/to/folder/f": b"f", "/to/g": b"g"}
     files.mv(moves.keys(), moves.values())
     assert contents(files, f"/{name}") == {"/moved/f": b"f", "/h": b"g"}
+
+
+def test_a_transaction_covers_every_way_to_its_cluster_and_no_other_cluster(
+    files, cluster, lone, name, tmp_path
+):
+    (copy := tmp_path / "access.toml").write_bytes(cluster.access_file.read_bytes())
+    copy.chmod(0o600)
+
+    def publish(version):
+        frame = pandas.DataFrame({"key": ["a", "b"], "version": version})
+        frame.to_csv(f"tablestack:///{name}/{version}/url", storage_options={"access_file": str(copy)})
+        frame.to_parquet(f"/{name}/{version}/parts", filesystem=files, partition_cols=["key"])
+        cluster.files.pipe(f"/{name}/{version}/index", b"")
+        lone.files.pipe(f"/{name}/{version}", b"")
+        assert files.find(name) == []
+
+    with pytest.raises(KeyError), files.transaction:
+        publish(1)
+        raise KeyError
+    with files.transaction:
+        publish(2)
+    assert files.find(name) == files.find(f"/{name}/2") and len(files.find(name)) == 4
+    assert len(lone.files.find(name)) == 2
+
+
+def test_a_transaction_refuses_what_it_could_not_undo(files, name):
+    files.pipe(f"/{name}/old", b"old")
+    files.mkdir(f"/{name}/empty")
+    for change, *paths in [(files.mv, "old", "new"), (files.rm, "old"), (files.rmdir, "empty")]:
+        with pytest.raises(tablestack.Error, match="before or after"), files.transaction:
+            change(*(f"/{name}/{path}" for path in paths))
+    assert files.ls(name, detail=False) == [f"/{name}/empty", f"/{name}/old"]
+
+
+def test_a_file_is_moved_only_once_it_is_closed(files, other, name):
+    files.pipe(f"/{name}/day/draft", b"old")
+    with files.open(f"/{name}/day/draft", "wb") as file:
+        file.write(b"new")
+        for source in ["day/draft", "day", "day/*"]:
+            with pytest.raises(OSError, match="still being written"):
+                other.mv(f"/{name}/{source}", f"/{name}/final")
+    files.mv(f"/{name}/day/draft", f"/{name}/final")
+    assert contents(files, f"/{name}") == {"/final": b"new"}
+
+
+def test_a_pattern_for_folders_leaves_files_alone(files, name):
+    top, tree = f"/{name}", {"/a/x": b"x", "/b[1]/y": b"y", "/notes": b"notes"}
+    files.pipe({f"{top}/from{path}": data for path, data in tree.items()})
+    files.mv(f"{top}/from/*/", f"{top}/to/", recursive=True)
+    assert sorted(contents(files, top)) == ["/from/notes", "/to/a/x", "/to/b[1]/y"]
+    files.pipe(f"{top}/to/notes", b"notes")
+    files.rm(f"{top}/to/*/", recursive=True)
+    with pytest.raises(FileNotFoundError):
+        files.rm(f"{top}/to/*/", recursive=True)
+    assert sorted(contents(files, top)) == ["/from/notes", "/to/notes"]
+
+
+def test_a_copy_of_a_pattern_for_folders_takes_no_other_file(copier):
+    copy, top, to, copied = copier
+    copy(f"{top}/*/", f"{to}/", recursive=True)
+    assert sorted(copied()) == ["/deep/only/f", "/deep/only/g", "/one/f"]
+
+
+@pytest.mark.parametrize("source", [".", PurePath("."), "../inner/."])
+def test_a_put_of_the_current_folder_puts_what_it_holds(files, name, tmp_path, monkeypatch, source):
+    make_local(tmp_path, "inner/f")
+    monkeypatch.chdir(tmp_path / "inner")
+    for _ in range(2):
+        files.put(source, f"/{name}", recursive=True)
+    assert contents(files, f"/{name}") == {"/f": b"inner/f"}
+
+
+class Meanwhile(fsspec.callbacks.Callback):
+    def __init__(self, action):
+        super().__init__()
+        self.action = action
+
+    def relative_update(self, inc=1):
+        self.action()
+
+
+def test_a_get_that_fails_leaves_the_local_file(files, name, tmp_path):
+    files.pipe(name, b"new")
+    (local := tmp_path / "local").write_bytes(b"old")
+    local.chmod(0o640)
+    with pytest.raises(ZeroDivisionError):
+        files.get_file(name, local, callback=Meanwhile(lambda: 1 / 0))
+    assert (local.read_bytes(), os.listdir(tmp_path)) == (b"old", ["local"])
+    files.get(name, local)
+    assert (local.read_bytes(), local.stat().st_mode & 0o777) == (b"new", 0o640)
+
+
+def test_a_put_of_a_file_that_changes_leaves_the_old_one(files, name, tmp_path):
+    files.pipe(name, b"old")
+    (local := tmp_path / "local").write_bytes(b"1" * (3 << 20))
+    with pytest.raises(OSError, match="changed while"):
+        files.put_file(local, name, callback=Meanwhile(lambda: local.write_bytes(b"2" * (3 << 20))))
+    with pytest.raises(FileNotFoundError) as caught:
+        files.put_file(missing := f"{tmp_path}/missing", name)
+    assert (files.cat(name), caught.value.filename) == (b"old", missing)
+    files.put(local, name)
+    assert files.cat(name) == local.read_bytes()

@@ -138,7 +138,7 @@ def test_a_thread_that_is_cut_short_after_its_function_has_returned_fails_the_ta
         threading.main_thread().join()
         concurrent.futures.ThreadPoolExecutor().submit(int)
 
-    with pytest.raises(tablestack.Error, match="a thread that it left then raised"):
+    with pytest.raises(tablestack.Error, match="a thread of the function raised"):
         executor.submit(lambda: threading.Thread(target=use_a_pool_late).start()).result()
 
 

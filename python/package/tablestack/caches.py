@@ -10,7 +10,6 @@ import contextlib
 import functools
 import os
 import re
-import sys
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -27,8 +26,7 @@ from fsspec.implementations.cached import (
 from fsspec.spec import AbstractFileSystem
 from fsspec.transaction import Transaction
 
-from . import exits
-from .open_files import discard_if_a_block_has_failed
+from . import closing, exits
 
 # The local copies that hold writes which the cluster lacks.
 _unsaved: weakref.WeakValueDictionary[str, _Rewrite] = weakref.WeakValueDictionary()
@@ -61,12 +59,12 @@ class _Rewrite(LocalTempFile, exits.Wrappable):  # type: ignore[misc]
     fn: str
 
     def begin(self) -> None:
-        self._handled_at_open, self._has_ended_well = sys.exc_info()[1], False
+        self._opening, self._has_ended_well = closing.Opening(), False
         if "x" in self.mode:
             self.kwargs["mode"] = "create"
         self._process, _unsaved[self.fn] = os.getpid(), self
         if self.autocommit:
-            exits.save_at_end(self, _ours_under(self.fs)._access_file)
+            exits.save_at_end(self, _ours_under(self.fs)._connection.cluster)
 
     def write(self, data: Any) -> int:
         """The local copy's own method would not keep this object alive during `open(...).write(...)`."""
@@ -81,16 +79,16 @@ class _Rewrite(LocalTempFile, exits.Wrappable):  # type: ignore[misc]
                 self.close()
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        self._has_ended_well = not exits.is_failure(error)
+        self._has_ended_well = not exits.cuts_short(error)
         if not self._has_ended_well and not self.closed:
-            self.discard()
+            closing.discard(self, error)
         self.close()
 
     def close(self) -> None:
         if self.closed:
             return
         if not self._has_ended_well:
-            discard_if_a_block_has_failed(self, self._handled_at_open)
+            self._opening.discard_if_cut_short(self, _ours_under(self.fs))
         if not self.fh.closed and not os.path.isdir(os.path.dirname(self.fn)):
             # At the program's end, fsspec removes a temporary cache before this file is saved.
             self.fn = f"/proc/self/fd/{os.dup(self.fh.fileno())}"

@@ -12,7 +12,7 @@ import operator
 import pickle
 import re
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Protocol
 
 from . import _native, own_modules, pickling, randomness
@@ -41,12 +41,16 @@ class TaskId:
     """Stands for a task of the same job, wherever a future could."""
 
     id: str
+    # Whether `spawn` gave it, so that the task is on its way once its parent is done.
+    _was_spawned: bool = field(default=False, compare=False, repr=False)
 
 
 class Function(NamedTuple):
     constant: bytes
     generators: list[object]
     modules: bytes
+    # What the arguments refer to, instead of bringing a second copy.
+    contents: pickling.Contents | None
 
 
 class Call(NamedTuple):
@@ -66,6 +70,8 @@ class Call(NamedTuple):
     modules: bytes = b""
     # Whether the arguments are a pickled list of pieces, each as its bytes or as a tuple of a constant's id.
     is_in_pieces: bool = False
+    # Whether the arguments' pickle goes on from the function's, and so needs the same unpickler.
+    goes_on: bool = False
 
 
 class Options:
@@ -120,6 +126,8 @@ class Caller:
     def __init__(self, destination: Destination, task_of: Callable[[object], str | None]) -> None:
         self._destination, self._task_of = destination, task_of
         self._sent: set[bytes] = set()
+        # Gives a reduction for each object among the arguments that must not be sent as a copy.
+        self.by_reference: pickling.StandIn | None = None
         # The last bundle that was sent, and its id.
         self._modules = b"", b""
         # The `id` of each argument of the last call, if those were large.
@@ -132,43 +140,54 @@ class Caller:
     def function(self, function: Callable[..., object]) -> Function:
         if not callable(function):
             raise TypeError(f"{function!r} is not callable")
-        pickled, generators = pickling.dump_function(function)
+        pickled, generators, contents = pickling.dump_function(function, TaskId)
+        if not self._sent:
+            own_modules.packer.refresh()
         sent, modules = self._modules
         if (bundle := own_modules.packer.bundle(function)) is not sent:
             self._modules = bundle, (modules := bundle and own_modules.store(bundle, self._constant))
-        return Function(self._constant(pickled), generators, modules)
+        return Function(self._constant(pickled), generators, modules, contents)
 
     def call(
         self, id: str, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any], options: Options
     ) -> None:
         used: dict[str, None] = {}
         generators: list[object] = []
-        pieces = self._in_pieces(args, kwargs, used) if self._last_large else None
+        contents = function.contents
+        pieces = self._in_pieces(args, kwargs, used, contents) if self._last_large else None
+        goes_on = contents is not None
         if not pieces:
-            if not kwargs and pickling.PLAIN.issuperset(map(type, args)):
+            if is_plain := not kwargs and pickling.PLAIN.issuperset(map(type, args)):
                 arguments = pickle.dumps((args, kwargs), 5)
             else:
-                arguments, generators = pickling.dump_part((args, kwargs), lambda it: self._note(it, used))
-            pieces = self._in_pieces(args, kwargs, used) if len(arguments) > _SHARED_BYTES else None
+                arguments, generators = pickling.dump_arguments(
+                    (args, kwargs), lambda item: self._stand_in(item, used), contents
+                )
+            pieces = self._in_pieces(args, kwargs, used, contents) if len(arguments) > _SHARED_BYTES else None
+            goes_on &= bool(pieces) or not is_plain
         arguments = pieces or arguments
         is_large = len(arguments) > _ROW_BYTES
         if is_large:
             arguments = self._constant(arguments)
         call: tuple[object, ...] = (function.constant, is_large, arguments, (*used,), options.reads)
         kills = options.leftovers == "kill"
-        if kills or function.generators or generators or function.modules or pieces:
+        if kills or function.generators or generators or function.modules or pieces or goes_on:
             call += (kills, randomness.next_labels(function.generators), randomness.next_labels(generators))
-            call += (function.modules, bool(pieces))
+            call += (function.modules, bool(pieces), goes_on)
         self._destination.add(id, pickle.dumps(call, 5), [*used, *self._after(options)], options.needs)
 
     def _in_pieces(
-        self, args: tuple[Any, ...], kwargs: dict[str, Any], used: dict[str, None]
+        self,
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        used: dict[str, None],
+        contents: pickling.Contents | None,
     ) -> bytes | None:
         """An argument's bytes depend on those before it. So the ones that the last call had too go first."""
         named = [*((None, value) for value in args), *kwargs.items()]
         arguments = [(position, name, value) for position, (name, value) in enumerate(named)]
         arguments.sort(key=lambda it: (type(it[2]) in pickling.PLAIN, id(it[2]) not in self._last_large))
-        pieces = pickling.dump_in_pieces(arguments, lambda item: self._note(item, used))
+        pieces = pickling.dump_in_pieces(arguments, lambda item: self._stand_in(item, used), contents)
         is_large = pieces and sum(map(len, pieces)) > _SHARED_BYTES
         self._last_large = {id(value) for _, value in named} if is_large else set()
         if not pieces or not is_large:
@@ -208,10 +227,11 @@ class Caller:
             raise TypeError(f"`after` takes futures and task ids, and not {item!r}")
         return id
 
-    def _note(self, item: object, used: dict[str, None]) -> str | None:
+    def _stand_in(self, item: object, used: dict[str, None]) -> Any:
         if (id := self._task_of(item)) is not None:
             used[id] = None
-        return id
+            return pickling.stand_in_for_task(id)
+        return self.by_reference(item) if self.by_reference else None
 
     def _constant(self, pickled: bytes) -> bytes:
         if (id := _native.constant_id(pickled)) not in self._sent:

@@ -14,7 +14,7 @@ from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypeVar
 
-from . import _native, exits
+from . import _native, exits, task
 from .errors import Error, TaskFailed, Unavailable
 from .job import InUse, Job
 from .mail import Mailbox
@@ -31,6 +31,8 @@ def find_access_file(given: str | os.PathLike[str] | None) -> Path:
     """Looks where the command line does."""
     if named := given or os.environ.get("TABLESTACK_CLUSTER"):
         return Path(named).absolute()
+    if task.is_within_an_interpreter():
+        raise Error("a function must name the access file of a client; the default may be another cluster's")
     data = os.environ.get("XDG_DATA_HOME") or Path.home() / ".local/share"
     if not (default := Path(data, "tablestack/local/access.toml")).exists():
         raise Unavailable("there is no local cluster; use LocalCluster(), or name a cluster's access file")

@@ -10,7 +10,7 @@ from __future__ import annotations
 import errno
 import os
 import posixpath
-from glob import has_magic
+from glob import escape, has_magic
 from typing import Any
 
 from fsspec.spec import AbstractFileSystem
@@ -21,6 +21,20 @@ Pairs = list[tuple[Any, Any]]
 
 def path_or_list(paths: Any) -> str | list[Any]:
     return os.fspath(paths) if isinstance(paths, (str, os.PathLike)) else list(paths)
+
+
+def without_patterns_for_folders(system: AbstractFileSystem, paths: Any) -> list[Any]:
+    """A pattern that ends in `/` gives way to the directories that it matches. fsspec's `expand_path` adds the files."""
+    given, found = path_or_list(paths), []
+    for path in [given] if isinstance(given, str) else given:
+        if isinstance(path, str) and has_magic(path) and path.endswith(("/", "/.")):
+            matches = system.glob(system._strip_protocol(path.removesuffix(".")))
+            found += [escape(match) for match in matches if system.isdir(match)]
+        else:
+            found.append(path)
+    if given and not found:
+        raise FileNotFoundError(errno.ENOENT, "no directory matches it", given)
+    return found
 
 
 def ends_of_copy(
@@ -65,13 +79,13 @@ def _to_one_path(
 ) -> Pairs:
     place = destination._strip_protocol(target)
     if isinstance(sources, list):
-        found = origin.expand_path(sources, recursive=recursive, maxdepth=maxdepth)
+        found = origin.expand_path(without_patterns_for_folders(origin, sources), recursive, maxdepth)
         return [(each, posixpath.join(place, posixpath.basename(each))) for each in found]
     if has_magic(top := origin._strip_protocol(sources)):
         found = _expanded(origin, sources, recursive, maxdepth)
         return list(zip(found, other_paths(found, place, exists=len(found) == 1))) if found else []
     is_tree = origin.isdir(top)
-    means_contents = is_tree and (sources.endswith("/") or top.endswith("/.."))
+    means_contents = is_tree and posixpath.basename(sources) in ("", ".", "..")
     if not means_contents and (target.endswith("/") or destination.isdir(place)):
         place = posixpath.join(place, posixpath.basename(top))
     if is_tree:
@@ -80,7 +94,8 @@ def _to_one_path(
 
 
 def _expanded(origin: AbstractFileSystem, source: str, recursive: bool, maxdepth: int | None) -> list[str]:
-    return _copied(origin, origin.expand_path(source, recursive, maxdepth), recursive and maxdepth is None)
+    found = origin.expand_path(without_patterns_for_folders(origin, source), recursive, maxdepth)
+    return _copied(origin, found, recursive and maxdepth is None)
 
 
 def _tree(origin: AbstractFileSystem, top: Any, target: Any, maxdepth: int | None) -> Pairs:

@@ -9,14 +9,16 @@ import functools
 import gc
 import itertools
 import os
+import posixpath
 import sys
+import threading
 import traceback
 import weakref
 from collections.abc import Callable, Iterable, Iterator
-from pathlib import Path
 from types import GeneratorType
 from typing import Any
 
+from . import signals
 from .errors import Error
 
 # What Python exits with if it cannot flush a standard stream.
@@ -24,9 +26,9 @@ LOSS_EXIT_CODE = 120
 # How many wrappers deep a file is looked for.
 _LAYERS = 5
 
-# The files that `close` would save, each with its cluster's access file.
+# The files that `close` would save, each with its cluster.
 # They are kept by id, since fsspec hashes some files by their details.
-_writers: dict[int, tuple[weakref.ref[Any], Path]] = {}
+_writers: dict[int, tuple[weakref.ref[Any], str]] = {}
 # What the collection that is under way must not finalize.
 _spared: list[Any] = []
 # The first loss that happened where no caller could catch it.
@@ -36,13 +38,27 @@ last_steps: list[Callable[[], None]] = []
 
 
 def is_clean_exit(error: BaseException | None) -> bool:
-    """Whether a `with` block that ended with `error` ran to its end, or left by `sys.exit(0)`."""
+    """Whether `error` is none at all, or that of `sys.exit(0)`."""
     return error is None or (isinstance(error, SystemExit) and error.code in (None, 0))
 
 
 def is_failure(error: BaseException | None) -> bool:
     """A generator that has yielded its last item may still end by `GeneratorExit`, as it does under `zip`."""
     return not is_clean_exit(error) and not isinstance(error, GeneratorExit)
+
+
+def cuts_short(error: BaseException | None) -> bool:
+    """Whether a file whose block has ended with `error` may be half written."""
+    return is_failure(error) or (isinstance(error, SystemExit) and signals.has_come)
+
+
+def tell_of_dropped_work(error: BaseException | None, what: str) -> None:
+    """An exit prints nothing by itself. It goes on, since another exception might be caught, and keep the program alive."""
+    if isinstance(error, SystemExit) and is_clean_exit(error):
+        print(f"tablestack: {what}, since the program exited inside its block", file=sys.__stderr__)
+        error.code = LOSS_EXIT_CODE
+        if threading.current_thread() is not threading.main_thread():
+            note_loss(Error(what))
 
 
 def note_loss(error: BaseException) -> None:
@@ -66,12 +82,13 @@ class Wrappable:
         """The streams that are written in C call this as they are finalized. The others get `_finalizing` set."""
         self._is_abandoned = True
 
+    def _is_closed_unawares(self) -> bool:
+        frames = [frame for frame, _ in traceback.walk_stack(sys._getframe())]
+        closers = [frame.f_locals.get("self") for frame in frames if frame.f_code.co_name == "close"]
+        return self._is_abandoned or any("_finalizing" in getattr(it, "__dict__", ()) for it in closers)
+
     def _report_if_unheard(self, error: BaseException) -> None:
-        frames = [
-            frame for frame, _ in traceback.walk_stack(sys._getframe()) if frame.f_code.co_name == "close"
-        ]
-        closers = [getattr(frame.f_locals.get("self"), "__dict__", ()) for frame in frames]
-        if self._is_abandoned or any("_finalizing" in closer for closer in closers):
+        if self._is_closed_unawares():
             report_loss(self, error)
 
 
@@ -91,10 +108,10 @@ def take_loss() -> BaseException | None:
     return loss
 
 
-def save_at_end(file: Any, access_file: Path) -> None:
+def save_at_end(file: Any, cluster: str) -> None:
     if _spare_inner_layers not in gc.callbacks:
         gc.callbacks.append(_spare_inner_layers)
-    _writers[id(file)] = weakref.ref(file, functools.partial(_writers.pop, id(file))), access_file
+    _writers[id(file)] = weakref.ref(file, functools.partial(_writers.pop, id(file))), cluster
 
 
 def forget(file: Any) -> None:
@@ -102,15 +119,17 @@ def forget(file: Any) -> None:
     _writers.pop(id(file), None)
 
 
-def open_files(access_file: Path | None = None) -> list[Any]:
+def open_files(cluster: str | None = None) -> list[Any]:
     """The files that are being written to one cluster, or to any."""
-    alive = [reference() for reference, its in _writers.copy().values() if access_file in (None, its)]
+    alive = [reference() for reference, its in _writers.copy().values() if cluster in (None, its)]
     return [file for file in alive if file is not None and not file.closed]
 
 
-def save_open_files(access_file: Path | None = None) -> bool:
+def save_open_files(cluster: str | None = None) -> bool:
     """Closes the open files of one cluster, or of all. Returns whether there were any."""
-    return close_all(with_wrappers(open_files(access_file)))
+    for file in (files := open_files(cluster)):
+        file._is_abandoned = True
+    return close_all(with_wrappers(files))
 
 
 def close_all(items: list[Any]) -> bool:
@@ -125,7 +144,7 @@ def close_all(items: list[Any]) -> bool:
 
 def with_wrappers(files: list[Any]) -> list[Any]:
     """The files and all that is wrapped around them, in the order in which they must be closed."""
-    wrappers = _find_wrappers() if files else {}
+    wrappers = _find_wrappers(files) if files else {}
     return list(_outermost_first(files, wrappers, set()))
 
 
@@ -137,7 +156,7 @@ def _outermost_first(items: list[Any], wrappers: dict[int, list[Any]], met: set[
             yield item
 
 
-def _find_wrappers() -> dict[int, list[Any]]:
+def _find_wrappers(files: list[Any]) -> dict[int, list[Any]]:
     """Maps an object's id to the objects that hold it and that Python would close on collecting them.
 
     A `GzipFile`, `ZipFile` or `TextIOWrapper` keeps its last bytes until it is closed, so it must be closed before its file.
@@ -146,7 +165,23 @@ def _find_wrappers() -> dict[int, list[Any]]:
     for item in _self_closing(gc.get_objects()):
         for part in _parts(item):
             wrappers[id(part)].append(item)
+        if path := _path_of_parquet_writer(item):
+            for file in files:
+                if id(file) in _writers and file.path == path:
+                    wrappers[id(file)].append(item)
     return wrappers
+
+
+def _path_of_parquet_writer(item: Any) -> str | None:
+    """It holds its file through compiled code, where the collector cannot look."""
+    kind = getattr(sys.modules.get("pyarrow.parquet"), "ParquetWriter", None)
+    if (
+        kind
+        and issubclass(type(item), kind)
+        and isinstance(where := vars(item).get("where"), (str, os.PathLike))
+    ):
+        return posixpath.normpath("/" + os.fsdecode(where).rpartition("://")[2].lstrip("/"))
+    return None
 
 
 def _self_closing(objects: list[Any]) -> list[Any]:

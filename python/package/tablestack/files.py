@@ -12,7 +12,6 @@ import errno
 import functools
 import os
 import posixpath
-import threading
 import weakref
 from collections.abc import Callable, Iterator
 from datetime import datetime, timezone
@@ -27,14 +26,14 @@ from fsspec.core import get_compression
 from fsspec.implementations.local import LocalFileSystem
 from fsspec.mapping import FSMap
 from fsspec.spec import AbstractFileSystem
-from fsspec.utils import tokenize
+from fsspec.utils import isfilelike, tokenize
 
-from . import _native, task, task_files
+from . import _native, exits, signals, task, task_files
 from .caches import patch_caches
 from .client import find_access_file
-from .copying import ends_of_copy, path_or_list
+from .copying import ends_of_copy, path_or_list, without_patterns_for_folders
 from .errors import Error
-from .open_files import Compressed, File, Text, Transaction, details_of, lineage, pieces_of
+from .open_files import Compressed, File, Text, Transaction, details_of, lineage, open_transaction, pieces_of
 
 # How many names one transaction moves or removes.
 _NAMES_AT_ONCE = 1000
@@ -44,6 +43,10 @@ _WRITE_MODES = {"overwrite": "wb", "create": "xb"}
 
 def _read(file: _native.Reader, start: int | None, end: int | None) -> bytes:
     return file.read(*slice(start, end).indices(file.size)[:2])
+
+
+def _add_rename(steps: _native.Transaction, source: str, target: str) -> None:
+    steps.rename(source, target)
 
 
 def _outermost(paths: list[str]) -> list[str]:
@@ -88,7 +91,7 @@ def _access_file(given: str | None) -> Path:
 
     It must not fall back on the file of `tablestack up`, which is either hidden or another cluster's.
     """
-    if task.running is not None and not (given or os.environ.get("TABLESTACK_CLUSTER")):
+    if task.is_within_an_interpreter() and not (given or os.environ.get("TABLESTACK_CLUSTER")):
         return _THROUGH_WORKER
     return find_access_file(given)
 
@@ -121,17 +124,19 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
 
     Failed blocks. A `with` block that raises saves nothing. If a context manager then calls `close`, that call
     raises, unless the manager is Python's own or a well-known wrapper's. To save there, use `with file:`.
-    `sys.exit(0)` is no failure. Nor is the closing of a generator, even by a consumer that has failed.
+    `sys.exit(0)` is no failure, unless SIGTERM, SIGINT or an exit by another signal's handler has come. Nor is the
+    closing of a generator, even by a consumer that has failed.
 
     Patterns. `rm`, `mv`, `copy`, `get`, `put` and `cat` take a path with `*`, `?` or `[` for a pattern. They
     refuse a path that is also a name, if the two meanings differ. Use `glob.escape`, or `rm_file` and the like.
+    A pattern that ends in `/` matches only directories.
 
     Copies. The files of a list all go to the top of the target, so two of one name are refused. With a list of
     targets, each source goes to its own. A recursive `put` refuses a link to a folder, and a copy refuses to
     overwrite a file that it has yet to read. `mv("/day/", "/archive")` moves what `/day` holds.
 
-    Transactions. Their files wait in temporary files, and cannot be moved or removed until the end. A generator
-    that is closed inside a transaction saves nothing, and counts as a failed save.
+    Transactions. Their files wait in temporary files. A generator that is closed inside a transaction saves
+    nothing, and counts as a failed save.
 
     Caches. A cache such as `simplecache::` may give a reader an old copy. `r+` and `a+` fetch the file anew and
     replace it at `close`, and need fsspec 2026.2. A cache's own transaction saves one file after another, and
@@ -149,7 +154,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
             self._connection = cast(_native.Connection, task_files.Connection())
         else:
             self._connection = _native.Connection(self._access_file, timeout)
-        self._timeout, self._thread = timeout, threading.local()
+        self._timeout = timeout
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -224,8 +229,10 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
     def expand_path(
         self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any
     ) -> Any:
-        paths = _listed(self, path)
-        if not options.get("assume_literal"):
+        if options.get("assume_literal"):
+            paths = _listed(self, path)
+        else:
+            paths = _listed(self, without_patterns_for_folders(self, path))
             _require_sources(self, paths, recursive)
         return super().expand_path(paths, recursive, maxdepth, **options)
 
@@ -241,6 +248,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
         self._connection.make_directory(self._strip_protocol(path), exist_ok)
 
     def rmdir(self, path: str) -> None:
+        self._require_free([self._strip_protocol(path)])
         self._connection.remove_directory(self._strip_protocol(path))
 
     def rm_file(self, path: str) -> None:
@@ -268,9 +276,20 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
                 if error.errno not in (errno.ENOTEMPTY, errno.ENOENT):
                     raise
 
+    def _require_free(self, paths: list[str]) -> None:
+        """Moves and removals happen at once. No failed block would undo them, and they would miss a file that is yet to appear."""
+        if self._intrans:
+            raise Error("a transaction cannot move or remove anything; do that before or after its block")
+        for file in exits.open_files(self._connection.cluster):
+            if not lineage(file.path).isdisjoint(paths):
+                raise OSError(
+                    errno.EBUSY,
+                    "it is still being written; close it before it is moved or removed",
+                    file.path,
+                )
+
     def _change_names(self, changes: list[tuple[str, ...]], add: Callable[..., None]) -> None:
-        if transaction := self._open_transaction():
-            transaction.require_unwritten([path for change in changes for path in change])
+        self._require_free([path for change in changes for path in change])
         for start in range(0, len(changes), _NAMES_AT_ONCE):
             steps = self._connection.transaction(changes[start][-1])
             for change in changes[start : start + _NAMES_AT_ONCE]:
@@ -288,7 +307,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
             if source != target and (str(path2).endswith("/") or self.isdir(target)):
                 target = posixpath.join(target, posixpath.basename(source))
             if maxdepth is None:
-                return self._change_names([(source, target)], _native.Transaction.rename)
+                return self._change_names([(source, target)], _add_rename)
             pairs = [(source, target)]
         elif is_one:
             pairs = [(self._strip_protocol(path1), self._strip_protocol(path2))]
@@ -336,7 +355,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
         for source, target in pairs:
             if source != target and (lineage(target) & sources or targets[target] > 1):
                 raise OSError(errno.EINVAL, "the move would overwrite what it moves", target)
-        self._change_names(pairs, _native.Transaction.rename)
+        self._change_names(pairs, _add_rename)
 
     def copy(
         self,
@@ -429,11 +448,33 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
     ) -> None:
         if os.path.isdir(lpath):
             return self.makedirs(rpath, exist_ok=True)
-        with open(lpath, "rb") as source, self.open(rpath, _WRITE_MODES[mode], **options) as file:
-            callback.set_size(os.fstat(source.fileno()).st_size)
-            while piece := source.read(self.blocksize):
+        source = _native.LocalSource(lpath)
+        with self.open(rpath, _WRITE_MODES[mode], **options) as file:
+            callback.set_size(source.size)
+            while piece := source.read():
                 file.write(piece)
                 callback.relative_update(len(piece))
+
+    def get_file(
+        self,
+        rpath: str,
+        lpath: Any = None,
+        callback: Any = DEFAULT_CALLBACK,
+        outfile: Any = None,
+        **options: Any,
+    ) -> None:
+        """The local file is replaced only by a whole copy."""
+        if outfile is not None or isfilelike(lpath) or self.isdir(rpath):
+            super().get_file(rpath, lpath, callback, outfile, **options)
+            return
+        with self.open(rpath, "rb", **options) as source:
+            os.makedirs(os.path.dirname(os.path.abspath(lpath)), exist_ok=True)
+            with contextlib.closing(_native.LocalTarget(lpath)) as target:
+                callback.set_size(source.size)
+                while piece := source.read(self.blocksize):
+                    target.write(piece)
+                    callback.relative_update(len(piece))
+                target.finish()
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
         try:
@@ -456,8 +497,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
             file = self.open(path, binary, block_size, cache_options, compression, **options)
             try:
                 return Text(file, **text)
-            except BaseException:
-                file.end_block(file, has_raised=True)
+            except BaseException as error:
+                file.end_block(file, error)
                 raise
         if compression is None or "r" in mode:
             return super().open(path, mode, block_size, cache_options, compression, **options)
@@ -481,8 +522,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
 
     def _open_transaction(self) -> Transaction | None:
         """Threads share a file system, and one's failure must not undo another's writes."""
-        transaction = getattr(self._thread, "transaction", None)
-        return transaction if transaction and transaction.process == os.getpid() else None
+        return open_transaction(self._connection.cluster)
 
     @property
     def _intrans(self) -> bool:
@@ -568,3 +608,4 @@ def _make_plain_mappings_ours() -> None:
 
 _make_plain_mappings_ours()
 patch_caches()
+signals.watch()

@@ -182,6 +182,7 @@ class _Interpreter:
         self._garbage, self._local_files = _Garbage(), leftovers.LocalFiles()
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
         self._processes, self._hooks = leftovers.Processes(), exit_hooks.ExitHooks()
+        self._threads = leftovers.Threads()
         self._is_spent = self._kills_leftovers = False
         # The task's function and arguments, until its open files have been found.
         self._in_use: object = None
@@ -232,22 +233,25 @@ class _Interpreter:
         worker, call = self._worker, Call(*pickle.loads(pickled))
         self._kills_leftovers = call.kills_leftovers
         pickling.forget_classes()
+        self._threads.forget()
         own_modules.importer.use(call.modules, worker.constant)
-        function = pickling.load_function(self._pickled_function(call.function), call.function_labels)
-        used = call.used
-        values = dict(zip(used, map(pickling.load_value, worker.values(list(used))))) if used else {}
+        pickled = self._pickled_function(call.function)
+        values = worker.values(list(call.used)) if call.used else []
         arguments = worker.constant(call.arguments) if call.is_large else call.arguments
         arguments = self._shared.join(pickle.loads(arguments) if call.is_in_pieces else [arguments])
-        args, kwargs = pickling.load_arguments(arguments, values, call.argument_labels, call.is_in_pieces)
-        del arguments
-        self._in_use = function, args, kwargs
-        self._hooks.adopt_package_of(function)
         self._generators.reseed()
+        # A module may use the cluster's files as it is imported.
         task.begin((worker, id, attempt, slots, call.reads, sizes))
+        self._in_use = function, args, kwargs = pickling.load_call(call, pickled, arguments, values)
+        del arguments
+        self._hooks.adopt_package_of(function)
+        self._threads.watch()
         value = pickling.dump_value(function(*args, **kwargs))
         if not call.kills_leftovers and leftovers.must_be_joined() and os.getpid() == self._process:
             self._is_spent = True
+            self._threads.watch()
             leftovers.join()
+        self._threads.require_none_died()
         task.require_no_forked_use()
         return value
 

@@ -28,6 +28,7 @@ from .errors import Error
 
 # How long the threads and processes that a function leaves may go on.
 SECONDS = _native.LEFTOVER_SECONDS
+_LIMITS = [value for name, value in vars(resource).items() if name.startswith("RLIMIT_")]
 _BUFFERED = frozenset(map(id, [io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom]))
 
 
@@ -60,19 +61,46 @@ def join() -> None:
             'later; join that, or submit the function with options(leftovers="kill")'
         )
 
-    # A thread that gives work to a pool from now on is refused.
-    deaths: list[threading.ExceptHookArgs] = []
-    threading.excepthook = deaths.append
     signal.signal(signal.SIGALRM, give_up)
     signal.alarm(SECONDS)
+    # A thread that gives work to a pool from now on is refused.
     threading._shutdown()  # type: ignore[attr-defined]
     if _has_processes_to_join():
         sys.modules["multiprocessing.util"]._exit_function()
     while forks.are_left():
         time.sleep(0.01)
     signal.alarm(0)
-    if causes := [death.exc_value for death in deaths if death.exc_type is not SystemExit]:
-        raise Error("the function returned, but a thread that it left then raised; join that") from causes[0]
+
+
+class Threads:
+    """A thread that is no daemon and raises may be halfway through the task's effects."""
+
+    def __init__(self) -> None:
+        self._hook: Callable[[Any], object] = threading.excepthook
+        self._death: BaseException | None = None
+
+    def watch(self) -> None:
+        if threading.excepthook != self._note:
+            self._hook, threading.excepthook = threading.excepthook, self._note
+
+    def _note(self, death: Any) -> None:
+        if death.exc_type is not SystemExit and not (death.thread and death.thread.daemon):
+            self._death = self._death or death.exc_value
+        # A hook that has taken the place of this one may call it in turn.
+        is_nested = any(
+            frame.f_code is Threads._note.__code__ for frame, _ in traceback.walk_stack(sys._getframe(1))
+        )
+        (threading.__excepthook__ if is_nested else self._hook)(death)
+
+    def forget(self) -> None:
+        self._death = None
+
+    def require_none_died(self) -> None:
+        if (death := self._death) is not None:
+            self.forget()
+            raise Error(
+                "a thread of the function raised; catch that in the thread, or use a future"
+            ) from death
 
 
 def has_thread_or_alarm() -> bool:
@@ -147,8 +175,19 @@ def _writes_to_disk(file: Any) -> bool:
     return False
 
 
+def _is_importing() -> bool:
+    """What a module sets as it is imported lasts as long as the module, since the import is not repeated."""
+    return any(frame.f_code.co_name == "_find_and_load" for frame, _ in traceback.walk_stack(sys._getframe()))
+
+
+def _settings() -> tuple[object, ...]:
+    blocked, niceness = signal.pthread_sigmask(signal.SIG_BLOCK, ()), os.getpriority(os.PRIO_PROCESS, 0)
+    timers = [signal.getitimer(it) for it in (signal.ITIMER_VIRTUAL, signal.ITIMER_PROF)]
+    return blocked, niceness, timers, os.sched_getaffinity(0), [*map(resource.getrlimit, _LIMITS)]
+
+
 class Surroundings:
-    """The folder, `TMPDIR`, environment and umask with which the worker started this interpreter."""
+    """The folder, `TMPDIR`, environment, umask and other settings with which the worker started this interpreter."""
 
     def __init__(self) -> None:
         self._folder, self._temporary = os.getcwd(), os.environ["TMPDIR"]
@@ -162,12 +201,17 @@ class Surroundings:
         os.putenv, os.unsetenv = self._noting(os.putenv), self._noting(os.unsetenv)
         # Whether a task here has set a handler for SIGTERM, even one that it took back before it returned.
         self.has_handled_sigterm = False
+        self._settings = _settings()
+        # The handler that the next task should find, for each signal that has been given one.
+        self._handlers: dict[int, object] = {}
         set_handler = signal.signal
 
         @functools.wraps(set_handler, ["__name__", "__qualname__", "__doc__"])
         def note_handler(signalnum: int, handler: Any) -> Any:
             self.has_handled_sigterm |= signalnum == signal.SIGTERM
-            return set_handler(signalnum, handler)
+            earlier = set_handler(signalnum, handler)
+            self._handlers[signalnum] = handler if _is_importing() else self._handlers.get(signalnum, earlier)
+            return earlier
 
         note_handler.__module__ = "signal"
         signal.signal = note_handler
@@ -176,9 +220,7 @@ class Surroundings:
         def noted(name: Any, *value: Any) -> None:
             change(name, *value)
             name, now = os.fsencode(name), os.fsencode(*value) if value else None
-            # What a module sets as it is imported lasts as long as the module, since the import is not repeated.
-            frames = traceback.walk_stack(sys._getframe())
-            if any(frame.f_code.co_name == "_find_and_load" for frame, _ in frames):
+            if _is_importing():
                 self._expected[name] = now
             (self._changed.discard if self._expected.get(name) == now else self._changed.add)(name)
 
@@ -199,6 +241,10 @@ class Surroundings:
         A module may remember that it has set a variable, or made a file in `TMPDIR`. So those are never undone.
         """
         os.umask(self._umask)
+        if _settings() != self._settings or any(
+            signal.getsignal(n) != it for n, it in self._handlers.items()
+        ):
+            return False
         if tempfile.tempdir not in (None, self._temporary):
             return False
         try:

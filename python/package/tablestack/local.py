@@ -110,7 +110,7 @@ class LocalCluster(Client):
 
     def _release(self) -> None:
         try:
-            exits.save_open_files(self.access_file)
+            exits.save_open_files(self._connection.cluster)
         finally:
             self._stop()
 

@@ -8,13 +8,14 @@ once, whoever crashes.
 from __future__ import annotations
 
 import contextlib
+import inspect
 from collections.abc import Callable, Iterable
 from types import TracebackType
 from typing import NamedTuple
 
 from . import _native
-from .errors import MailboxChanged
-from .exits import is_clean_exit
+from .errors import Error, MailboxChanged, OutcomeUnknown
+from .exits import tell_of_dropped_work
 
 
 class Letter(NamedTuple):
@@ -33,12 +34,15 @@ def _bytes(body: bytes | str) -> bytes:
 class Step:
     """A mailbox's state and its oldest messages, at one instant, and what to do about them.
 
-    As a context manager it is committed at the end of the block, unless that raises.
+    As a context manager it is committed at the end of the block, unless that raises or exits.
     """
 
     def __init__(self, mailbox: _native.Mailbox, delivery: _native.Delivery) -> None:
         self._mailbox, self._delivery = mailbox, delivery
         self._sends: list[tuple[str, bytes]] = []
+        # What has been committed, and whether a commit has had no answer.
+        self._committed: object = None
+        self._is_in_doubt = False
         self.letters = [Letter(*letter) for letter in delivery.letters]
         self.waiting = delivery.waiting
         """All the messages in the mailbox, `letters` included."""
@@ -52,8 +56,29 @@ class Step:
         self._sends.append((mailbox, _bytes(body)))
 
     def commit(self) -> None:
-        """Raises `MailboxChanged`, and does nothing, if another receiver has taken a step meanwhile."""
-        self._mailbox.commit(self._delivery, self.consume, self.state, self._sends)
+        """Raises `MailboxChanged`, and does nothing, if another receiver has taken a step meanwhile.
+
+        A step takes effect once, however often it is committed.
+        """
+        step = self.consume, self.state, list(self._sends)
+        if self._committed is not None:
+            if step != self._committed:
+                raise Error("the step is committed already, without the changes that were made to it since")
+            return
+        if self.consume > len(self._delivery.letters):
+            raise ValueError(f"a step cannot consume {self.consume} letters, since it was given fewer")
+        try:
+            self._mailbox.commit(self._delivery, *step)
+        except MailboxChanged as error:
+            if self._is_in_doubt:
+                raise OutcomeUnknown("a step has been taken, which may be this one's first try") from error
+            raise
+        except BaseException as error:
+            self._is_in_doubt |= isinstance(error, OutcomeUnknown) or not isinstance(
+                error, (Error, ValueError, TypeError)
+            )
+            raise
+        self._committed = step
 
     def __enter__(self) -> Step:
         return self
@@ -61,8 +86,10 @@ class Step:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
-        if is_clean_exit(error):
+        if error is None:
             self.commit()
+        elif self._committed is None:
+            tell_of_dropped_work(error, "a mailbox's step is not committed")
 
 
 class Mailbox:
@@ -108,7 +135,11 @@ class Mailbox:
         while not until(step.state):
             if step.letters:
                 with contextlib.suppress(MailboxChanged), step:
-                    handle(step)
+                    made = handle(step)
+                    if inspect.iscoroutine(made) or inspect.isgenerator(made) or inspect.isasyncgen(made):
+                        raise TypeError(
+                            "`handle` must do its work when it is called, without `async` or `yield`"
+                        )
             else:
                 # Another receiver may take the last messages, so this looks at the state now and then.
                 self._mailbox.receive(0, 1.0)

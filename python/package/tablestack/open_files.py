@@ -8,7 +8,6 @@ from __future__ import annotations
 
 import collections
 import contextlib
-import dis
 import errno
 import functools
 import io
@@ -28,7 +27,7 @@ import fsspec.transaction
 from fsspec.core import PickleableTextIOWrapper
 from fsspec.spec import AbstractBufferedFile
 
-from . import _native, exits
+from . import _native, closing, exits
 from .errors import Error
 
 if TYPE_CHECKING:
@@ -38,8 +37,8 @@ if TYPE_CHECKING:
 _PIECE_BYTES = 16 << 20
 # What an append meets if the file is saved, deleted or made by somebody else meanwhile.
 _LOST_RACE = (errno.ESTALE, errno.ENOENT, errno.EEXIST)
-# They close a file after a failed block only to be rid of it. An error would take the place of that block's.
-_WRAPPERS = {"dask", "fsspec", "numpy", "pandas", "polars", "pyarrow", "tablestack", "xarray", "zarr"}
+# The open transactions, by their process, cluster and thread.
+_transactions: dict[tuple[int, str, threading.Thread], Transaction] = {}
 
 
 def details_of(path: str, stat: _Stat) -> dict[str, Any]:
@@ -51,36 +50,6 @@ def details_of(path: str, stat: _Stat) -> dict[str, Any]:
 def pieces_of(reader: _native.Reader) -> Iterator[bytes]:
     for start in range(0, reader.size, _PIECE_BYTES):
         yield reader.read(start, start + _PIECE_BYTES)
-
-
-def _frames_since_a_failed_block() -> list[FrameType] | None:
-    """The calls that lead here from a `with` block that has raised, if this comes from one."""
-    frames: list[FrameType] = []
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        if dis.opname[frame.f_code.co_code[frame.f_lasti]] == "WITH_EXCEPT_START":
-            return frames
-        frames.append(frame)
-    return None
-
-
-def _is_a_wrappers(frame: FrameType) -> bool:
-    package = frame.f_globals.get("__name__", "").partition(".")[0]
-    return package in _WRAPPERS or package in sys.stdlib_module_names
-
-
-def discard_if_a_block_has_failed(file: Any, handled_at_open: BaseException | None) -> None:
-    """For a `close`. A library's wrapper only closes the file, also when its block has raised. That saves nothing.
-
-    An `__exit__` that we do not know may be such a wrapper, or may mean to save a report of the failure. It gets an error.
-    """
-    if (error := sys.exc_info()[1]) is handled_at_open or not exits.is_failure(error):
-        return
-    if (frames := _frames_since_a_failed_block()) is None:
-        return
-    file.discard()
-    if not all(map(_is_a_wrappers, frames)):
-        why = "it was closed because a block has raised, and is not saved; to save it, close it by `with`"
-        raise OSError(errno.ECANCELED, why, file.path)
 
 
 def _makes_a_text_wrapper(frame: FrameType | None) -> bool:
@@ -106,7 +75,6 @@ class File(exits.Wrappable, AbstractBufferedFile):  # type: ignore[misc]
         self.compressor: IO[bytes] | None = None
         # Known once the file's own `with` block has ended.
         self._block_has_raised: bool | None = None
-        self._handled_at_open = sys.exc_info()[1]
         if mode == "rb":
             self._reader = fs._connection.open(path)
             self.details = details_of(path, self._reader.stat)
@@ -116,12 +84,14 @@ class File(exits.Wrappable, AbstractBufferedFile):  # type: ignore[misc]
                 raise OSError(errno.ESTALE, "it has been replaced since it was opened", path)
         elif mode == "xb" and fs.exists(path):
             raise FileExistsError(errno.EEXIST, os.strerror(errno.EEXIST), path)
+        else:
+            self._opening = closing.Opening()
         super().__init__(fs, path, mode, block_size, **options)
         self._transaction = None if self.autocommit or mode == "rb" else fs._open_transaction()
         if self._transaction:
             self._transaction.unclosed.append(self)
         elif self.autocommit and mode != "rb":
-            exits.save_at_end(self, fs._access_file)
+            exits.save_at_end(self, fs._connection.cluster)
 
     def _fetch_range(self, start: int, end: int) -> bytes:
         return self._reader.read(start, end)
@@ -157,6 +127,8 @@ class File(exits.Wrappable, AbstractBufferedFile):  # type: ignore[misc]
 
     def write(self, data: Any) -> int:
         with self._lock:
+            if self.closed and self._is_abandoned and not self._has_failed and len(data):
+                exits.note_loss(Error(f"{self.path} was saved before its writer had finished"))
             return super().write(data)  # type: ignore[no-any-return]
 
     def flush(self, force: bool = False) -> None:
@@ -231,11 +203,14 @@ class File(exits.Wrappable, AbstractBufferedFile):  # type: ignore[misc]
         while piece := self._spool.read(_PIECE_BYTES):
             yield piece
 
+    def _is_being_written(self) -> bool:
+        return self.mode != "rb" and not self.closed
+
     def close(self) -> None:
-        if self.writable() and self._block_has_raised:
+        if self._is_being_written() and self._block_has_raised:
             self.discard()
-        elif self.writable() and self._block_has_raised is None:
-            discard_if_a_block_has_failed(self, self._handled_at_open)
+        elif self._is_being_written() and self._block_has_raised is None:
+            self._opening.discard_if_cut_short(self, self.fs)
         try:
             super().close()
         finally:
@@ -251,11 +226,13 @@ class File(exits.Wrappable, AbstractBufferedFile):  # type: ignore[misc]
             self.close()
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        self.end_block(self, has_raised=exits.is_failure(error))
+        self.end_block(self, error)
 
-    def end_block(self, outermost: io.IOBase, has_raised: bool) -> None:
+    def end_block(self, outermost: io.IOBase, error: BaseException | None) -> None:
         """Closes this file by what is wrapped around it. A block that raises leaves no half of a file."""
-        self._block_has_raised = has_raised
+        self._block_has_raised = exits.cuts_short(error)
+        if self._block_has_raised and self._is_being_written():
+            exits.tell_of_dropped_work(error, f"{self.path} is not saved")
         outermost.close()
 
 
@@ -272,7 +249,7 @@ class Text(io.TextIOWrapper):
             self._finalize()
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        self._end_block(self, has_raised=exits.is_failure(error))
+        self._end_block(self, error)
 
 
 class Compressed(io.BufferedIOBase):
@@ -286,7 +263,7 @@ class Compressed(io.BufferedIOBase):
         self._file.__del__()
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        self.end_block(self, has_raised=exits.is_failure(error))
+        self.end_block(self, error)
 
     def writable(self) -> bool:
         return True
@@ -324,17 +301,20 @@ class Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
         super().__init__(fs)
         self.unclosed: list[File] = []
         self.written: list[File] = []
-        self.process = os.getpid()
+        self._key = os.getpid(), fs._connection.cluster, threading.current_thread()
 
     def start(self) -> None:
         if self.fs._open_transaction():
             raise Error("a transaction cannot begin inside another")
-        self.fs._thread.transaction = self
+        self._key = os.getpid(), self.fs._connection.cluster, threading.current_thread()
+        _transactions[self._key] = self
 
     def __exit__(self, kind: object, error: BaseException | None, traceback: object) -> None:
-        is_abandoned = isinstance(error, GeneratorExit) and bool(self.written or self.unclosed)
-        self.complete(commit=exits.is_clean_exit(error))
-        if is_abandoned:
+        has_work = bool(self.written or self.unclosed)
+        self.complete(commit=error is None)
+        if has_work:
+            exits.tell_of_dropped_work(error, "a transaction is not committed")
+        if has_work and isinstance(error, GeneratorExit):
             # The generator may have had more to write, and half of a transaction must never appear.
             exits.note_loss(
                 loss := Error("nothing was saved, since a generator was closed inside its transaction")
@@ -342,7 +322,8 @@ class Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
             raise loss
 
     def complete(self, commit: bool = True) -> None:
-        self.fs._thread.transaction = None
+        if _transactions.get(self._key) is self:
+            del _transactions[self._key]
         unclosed, written, self.unclosed, self.written = self.unclosed, self.written, [], []
         self.files.clear()
         try:
@@ -356,11 +337,26 @@ class Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
             for file in unclosed + written:
                 file.discard()
 
-    def require_unwritten(self, paths: list[str]) -> None:
-        """Moves and removals happen at once, and so would miss a file that is yet to appear."""
-        for file in self.unclosed + self.written:
-            if lineage(file.path).intersection(paths):
-                raise Error(f"{file.path} cannot be moved or removed in the transaction that writes it")
+
+def open_transaction(cluster: str) -> Transaction | None:
+    """This thread's. Arrow and the like write through threads of their own, which act for the one that has called them."""
+    process, own = os.getpid(), threading.current_thread()
+    begun = {key[2]: it for key, it in _transactions.copy().items() if key[:2] == (process, cluster)}
+    if not begun or own in begun:
+        return begun.get(own)
+    stacks = {id: [it for it, _ in traceback.walk_stack(top)] for id, top in sys._current_frames().items()}
+    has_users_code = {id for id, stack in stacks.items() if not all(map(closing.is_a_wrappers, stack))}
+    if threading.get_ident() in has_users_code:
+        return None
+    callers = {
+        id for id in has_users_code if closing.LIBRARIES.intersection(map(closing.package_of, stacks[id]))
+    }
+    found = [it for thread, it in begun.items() if thread.ident in callers]
+    if found and len(callers) > 1:
+        raise Error(
+            "a library's thread writes, and several threads have called libraries, one in a transaction"
+        )
+    return found[0] if found else None
 
 
 def lineage(path: str) -> set[str]:
@@ -404,8 +400,8 @@ def _add(
     else:
         try:
             base = fs._connection.open(path)
-            extended[path] = inode = base.stat[1]
-            transaction.expect(path, inode)
+            extended[path] = base.stat[1]
+            transaction.expect(path, base)
         except FileNotFoundError:
             extended[path], replace = None, False
     size = (base.size if base else 0) + sum(part.loc for part in parts)

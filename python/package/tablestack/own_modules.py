@@ -10,15 +10,27 @@ import dis
 import functools
 import importlib.abc
 import importlib.util
+import io
 import os
 import pickle
+import pkgutil
 import sys
 import sysconfig
 import threading
 import weakref
 import zlib
 from collections.abc import Callable, Iterable, Iterator
-from importlib.machinery import ModuleSpec, PathFinder
+from importlib.machinery import (
+    BYTECODE_SUFFIXES,
+    EXTENSION_SUFFIXES,
+    SOURCE_SUFFIXES,
+    ExtensionFileLoader,
+    FileFinder,
+    ModuleSpec,
+    PathFinder,
+    SourceFileLoader,
+    SourcelessFileLoader,
+)
 from types import CodeType, ModuleType
 from typing import Any
 
@@ -29,6 +41,8 @@ _FOLDERS_OF_PACKAGES = {"site-packages", "dist-packages"}
 
 # A module's file and its bytes, which a namespace package lacks; and a package's folders.
 Source = tuple[str | None, bytes, list[str] | None]
+# The modules in a package's folders, each with whether it is a package.
+Listing = list[tuple[str, bool]]
 
 
 def _imports(code: CodeType, package: str | None) -> Iterator[str]:
@@ -79,6 +93,8 @@ class _Packer:
         self._missing: set[str] = set()
         self._scanned: weakref.WeakSet[CodeType] = weakref.WeakSet()
         self._state: object = None
+        self._listings: dict[str, Listing] = {}
+        self._edited: set[str] = set()
         self._bundle = b""
         self._renew_lock()
         os.register_at_fork(after_in_child=self._renew_lock)
@@ -86,15 +102,31 @@ class _Packer:
     def _renew_lock(self) -> None:
         self._lock = threading.RLock()
 
+    def refresh(self) -> None:
+        """Has the next bundle take in what has been edited, as a new process pool would."""
+        with self._lock:
+            self._state = None
+            for name, (file, text, folders) in self._sources.items():
+                if (file and _read(file) not in (text, None)) or self._listings.get(name) != _listing(
+                    folders
+                ):
+                    self._edited.add(name)
+
     def bundle(self, function: object) -> bytes:
         """It is the same object for as long as nothing has changed, and empty if there are no such modules."""
         if importer.is_installed:
             return importer.bundle
         with self._lock:
-            names = [name for name, spec in self._specs.items() if _spec_of(name) is not spec]
+            names = [
+                name
+                for name, spec in self._specs.items()
+                if _spec_of(name) is not spec or name in self._edited
+            ]
+            self._edited.clear()
             has_changed = bool(names)
             for name in names:
                 del self._specs[name], self._sources[name]
+                self._listings.pop(name, None)
                 self._seen.discard(name)
             if self._state != (state := (len(sys.modules), *sys.path)) or has_changed:
                 # What could not be found before may be there now.
@@ -106,7 +138,8 @@ class _Packer:
                 self._scanned.add(code)
                 names += _imports(code, None)
             if self._add(names) or has_changed:
-                self._bundle = zlib.compress(pickle.dumps(self._sources, 5), 1) if self._sources else b""
+                pickled = pickle.dumps(self._sources, 5) + pickle.dumps(self._listings, 5)
+                self._bundle = zlib.compress(pickled, 1) if self._sources else b""
             return self._bundle
 
     def _add(self, names: list[str]) -> bool:
@@ -131,7 +164,12 @@ class _Packer:
                 folders = spec.submodule_search_locations
                 self._sources[name] = spec.origin, text, None if folders is None else list(folders)
                 self._specs[name], has_added = _spec_of(name), True
-                names += _imports_of_source(text, spec.parent)
+                names += (imports := list(_imports_of_source(text, spec.parent)))
+                if (listing := _listing(self._sources[name][2])) is not None:
+                    self._listings[name] = listing
+                if "pkgutil" in imports:
+                    # It may import whatever its package holds.
+                    names += [f"{spec.parent}.{it}" for it, _ in self._listings.get(spec.parent or "", ())]
         return has_added
 
     def _find(self, name: str, parent: str) -> ModuleSpec | None:
@@ -144,6 +182,10 @@ class _Packer:
             spec, part = ModuleSpec(name, None), name.rpartition(".")[2]
             spec.submodule_search_locations = [f"{it}/{part}" for it in self._sources[parent][2] or []]
             return spec
+
+
+def _listing(folders: list[str] | None) -> Listing | None:
+    return None if folders is None else [(it.name, it.ispkg) for it in pkgutil.iter_modules(folders)]
 
 
 def _read(file: str) -> bytes | None:
@@ -181,12 +223,42 @@ class _Loader(importlib.abc.SourceLoader):
             return file.read()
 
 
+class _Folder:
+    """The finder for a folder of an own package. `pkgutil` lists the submitter's modules, whatever the worker has there."""
+
+    def __init__(self, folder: str, package: str) -> None:
+        self.path, self._package = folder, package
+        self._local = FileFinder(
+            folder,
+            (ExtensionFileLoader, EXTENSION_SUFFIXES),
+            (SourceFileLoader, SOURCE_SUFFIXES),
+            (SourcelessFileLoader, BYTECODE_SUFFIXES),
+        )
+        self.invalidate_caches = self._local.invalidate_caches
+
+    def find_spec(self, fullname: str, target: Any = None) -> ModuleSpec | None:
+        """Those who list a package may ask for its modules here, by their short names too."""
+        found = self._local.find_spec(fullname, target)
+        source = importer.sources.get(f"{self._package}.{fullname.rpartition('.')[2]}")
+        return found or (_spec_for(fullname, *source) if source and source[0] else None)
+
+    def iter_modules(self, prefix: str = "") -> Listing:
+        return [(prefix + name, is_package) for name, is_package in importer.listings.get(self._package, ())]
+
+
+def _spec_for(name: str, file: str | None, text: bytes, folders: list[str] | None) -> ModuleSpec:
+    spec = ModuleSpec(name, _Loader(file, text) if file else None, origin=file)
+    spec.submodule_search_locations, spec.has_location = folders and list(folders), file is not None
+    return spec
+
+
 class _Importer(importlib.abc.MetaPathFinder):
     """An interpreter's side. The worker's own file serves instead if it has the same source."""
 
     def __init__(self) -> None:
         self.is_installed, self.id, self.bundle = False, b"", b""
-        self._sources: dict[str, Source] = {}
+        self.sources: dict[str, Source] = {}
+        self.listings: dict[str, Listing] = {}
         self._imported: dict[str, Source] = {}
 
     def install(self) -> None:
@@ -198,17 +270,27 @@ class _Importer(importlib.abc.MetaPathFinder):
         if id == self.id:
             return
         self.id, self.bundle = id, b"".join(map(fetch, pickle.loads(fetch(id)))) if id else b""
-        self._sources = pickle.loads(zlib.decompress(self.bundle)) if id else {}
-        if any(self._sources.get(name) != source for name, source in self._imported.items()):
+        parts = io.BytesIO(pickled := zlib.decompress(self.bundle) if id else b"")
+        self.sources = pickle.load(parts) if pickled else {}
+        # Bundles outlive releases, and the older ones have no listings.
+        self.listings = pickle.load(parts) if parts.tell() < len(pickled) else {}
+        if any(self.sources.get(name) != source for name, source in self._imported.items()):
             for name in self._imported:
                 sys.modules.pop(name, None)
             self._imported.clear()
 
     def find_spec(self, fullname: str, path: Any = None, target: object = None) -> ModuleSpec | None:
-        if (source := self._sources.get(fullname)) is None:
+        if (source := self.sources.get(fullname)) is None:
             return None
-        file, text, folders = self._imported[fullname] = source
-        found = PathFinder.find_spec(fullname, path)
+        self._imported[fullname] = source
+        spec = self._choose(fullname, PathFinder.find_spec(fullname, path), source)
+        if fullname in self.listings and isinstance(spec.submodule_search_locations, list):
+            for folder in spec.submodule_search_locations:
+                sys.path_importer_cache[folder] = _Folder(folder, fullname)
+        return spec
+
+    def _choose(self, name: str, found: ModuleSpec | None, source: Source) -> ModuleSpec:
+        file, text, folders = source
         if found and (_read(found.origin) == text if found.origin else file is None):
             return found
         if (
@@ -219,9 +301,7 @@ class _Importer(importlib.abc.MetaPathFinder):
         ):
             # Data and compiled modules can only be the worker's.
             file, folders = found.origin, found.submodule_search_locations
-        spec = ModuleSpec(fullname, _Loader(file, text) if file else None, origin=file)
-        spec.submodule_search_locations, spec.has_location = folders and list(folders), file is not None
-        return spec
+        return _spec_for(name, file, text, folders)
 
 
 packer, importer = _Packer(), _Importer()

@@ -12,19 +12,23 @@ from __future__ import annotations
 import contextlib
 import copyreg
 import functools
+import inspect
 import io
 import pickle
 import sys
 import threading
-from collections.abc import Callable, Sequence
-from types import FunctionType, ModuleType
-from typing import Any
+from collections.abc import Callable
+from types import CodeType, FunctionType, ModuleType
+from typing import TYPE_CHECKING, Any, NamedTuple
 
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
 
 from . import randomness
 from .errors import Error
+
+if TYPE_CHECKING:
+    from .calls import Call
 
 PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
 # Pickled bytecode runs only on the version of Python that made it.
@@ -35,6 +39,15 @@ _FRAME_BYTES = 64 << 10
 _MOST_PIECES = 128
 # The function with which cloudpickle fills in a class that has travelled by value.
 _FILL_CLASS = "_class_setstate"
+_MAKE_FUNCTION = "_make_function"
+# What an exception's constructor may assign, and `args` then lacks.
+_FIELDS = {
+    OSError: ("errno", "strerror", "filename", "filename2"),
+    SyntaxError: ("msg", "filename", "lineno", "offset", "text", "end_lineno", "end_offset"),
+}
+
+# Gives the reduction that takes an object's place, or `None`.
+StandIn = Callable[[object], Any]
 
 # Held while a value's classes are being made, so that no other value takes half of one for whole.
 _making_classes = threading.RLock()
@@ -44,13 +57,24 @@ _values: dict[str, Any] = {}
 _labels: list[bytes] = []
 
 
-class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """Whatever `task_of` names a task for is left out, to be replaced by that task's value."""
+class Contents(NamedTuple):
+    """The objects in a function's pickle, and the globals that it has given each module."""
 
-    def __init__(self, task_of: Callable[[object], str | None] | None = None, file: Any = None) -> None:
+    memo: Any
+    spaces: dict[int, Any]
+
+
+class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    """With `after`, it goes on as the pickler of that function would."""
+
+    def __init__(
+        self, stand_in: StandIn | None = None, file: Any = None, after: Contents | None = None
+    ) -> None:
         self._file: io.BytesIO = file or io.BytesIO()
         super().__init__(self._file, _PROTOCOL)
-        self._task_of, self._generator_types = task_of, randomness.generator_types()
+        if after:
+            self.memo, self.globals_ref = after.memo, dict(after.spaces)
+        self._stand_in, self._generator_types = stand_in, randomness.generator_types()
         # The outermost generator of each random stream that has been met.
         self.generators: dict[object, object] = {}
 
@@ -59,8 +83,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         return self._file.getvalue()
 
     def reducer_override(self, item: object) -> Any:
-        if self._task_of and (id := self._task_of(item)) is not None:
-            return _value_of, (id,)
+        if self._stand_in and (reduced := self._stand_in(item)):
+            return reduced
         if issubclass(type(item), self._generator_types):
             if reference := randomness.reference_to(item):
                 return reference
@@ -93,21 +117,38 @@ def _branched(item: object, generators: list[object]) -> object:
     return item
 
 
-def dump_part(
-    item: object, task_of: Callable[[object], str | None] | None = None, *, is_function: bool = False
-) -> tuple[bytes, list[object]]:
+def _dump_part(
+    item: object, passed: object, stand_in: StandIn, after: Contents | None
+) -> tuple[bytes, list[object], _Pickler]:
     """Pickles a call's function or arguments. Also returns the generators that need labels: see `randomness`."""
-    pickled = (pickler := _Pickler(task_of)).dumps(item)
+    pickled = (pickler := _Pickler(stand_in, after=after)).dumps(item)
     if not pickler.generators:
-        return pickled, []
-    passed = item
-    if is_function:
-        passed = (item.args, item.keywords) if isinstance(item, functools.partial) else None
-    (pools := _PoolsPickler(task_of)).dump(passed)
+        return pickled, [], pickler
+    (pools := _PoolsPickler(stand_in)).dump(passed)
     carried = randomness.bundled(
         [generator for stream, generator in pickler.generators.items() if stream not in pools.generators]
     )
-    return _Pickler(task_of).dumps(_Carrier(item, carried)) if carried else pickled, carried
+    if carried:
+        pickled = (pickler := _Pickler(stand_in, after=after)).dumps(_Carrier(item, carried))
+    return pickled, carried, pickler
+
+
+def dump_function(
+    function: Callable[..., object], task_id: type
+) -> tuple[bytes, list[object], Contents | None]:
+    """A function that holds a `task_id` shares nothing with its arguments, where that would become a value."""
+    ids: list[object] = []
+    passed = (function.args, function.keywords) if isinstance(function, functools.partial) else None
+    pickled, generators, pickler = _dump_part(
+        function, passed, lambda item: ids.append(item) if type(item) is task_id else None, None
+    )
+    return _VERSION + pickled, generators, None if ids else Contents(pickler.memo, pickler.globals_ref)
+
+
+def dump_arguments(
+    arguments: object, stand_in: StandIn, after: Contents | None
+) -> tuple[bytes, list[object]]:
+    return _dump_part(arguments, arguments, stand_in, after)[:2]
 
 
 class _Pieces:
@@ -129,33 +170,23 @@ class _Pieces:
 
 
 def dump_in_pieces(
-    arguments: list[tuple[int, str | None, object]], task_of: Callable[[object], str | None]
+    arguments: list[tuple[int, str | None, object]], stand_in: StandIn, after: Contents | None
 ) -> list[bytes] | None:
     """Pickles arguments, with their positions and names, so that what calls have in common gives equal pieces.
 
     One pickler takes them in turn, so an object that is in two of them is still one. This returns `None` if they
     hold a random generator that needs a label.
     """
-    pickler = _Pickler(task_of, file := _Pieces())
+    pickler = _Pickler(stand_in, file := _Pieces(), after)
     for argument in arguments:
         if len(file.pieces) < _MOST_PIECES:
             file.pieces.append([])
         pickler.dump(argument)
     if pickler.generators:
-        (pools := _PoolsPickler(task_of)).dump(arguments)
+        (pools := _PoolsPickler(stand_in)).dump(arguments)
         if pickler.generators.keys() - pools.generators.keys():
             return None
     return [b"".join(piece) for piece in file.pieces]
-
-
-def _load_pieces(pickled: bytes) -> tuple[list[Any], dict[str, Any]]:
-    unpickler, found = pickle.Unpickler(file := io.BytesIO(pickled)), []
-    while file.tell() < len(pickled):
-        found.append(unpickler.load())
-    ordered = sorted(found, key=lambda argument: argument[0])
-    return [value for _, name, value in ordered if name is None], {
-        name: value for _, name, value in ordered if name is not None
-    }
 
 
 def _reduce_exception(error: Any) -> Any:
@@ -169,6 +200,16 @@ def _reduce_exception(error: Any) -> Any:
         return None
     _, args, *state = error.__reduce__()
     slots = {name: getattr(error, name) for name in copyreg._slotnames(kind) if hasattr(error, name)}  # type: ignore[attr-defined]
+    for owner, names in _FIELDS.items():
+        if issubclass(kind, owner):
+            fields = {
+                name: vars(owner)[name].__get__(error)
+                for name in names
+                if getattr(kind, name) is vars(owner)[name]
+            }
+            slots |= {name: value for name, value in fields.items() if value is not None}
+    if base.__name__.endswith("ExceptionGroup"):
+        args, slots["args"] = (error.message, error.exceptions), error.args
     return _exception, (kind, base, args), dict(*state, **slots)
 
 
@@ -190,11 +231,44 @@ def dump_value(value: object) -> bytes:
     return pickle.dumps(value, _PROTOCOL) if type(value) in PLAIN else _Pickler().dumps(value)
 
 
-class _ValueUnpickler(pickle.Unpickler):
+class _SharingUnpickler(pickle.Unpickler):
+    """Gives the functions of each module the globals in `spaces`. They come from several pickles, if tasks' values do.
+
+    A lambda or an inner function in a value keeps its own, and a value changes no global that is there.
+    """
+
+    def __init__(self, file: io.BytesIO, spaces: dict[object, Any], is_value: bool) -> None:
+        super().__init__(file)
+        self._spaces, self._is_value = spaces, is_value
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        if name == _MAKE_FUNCTION:
+            return functools.partial(self._make_function, found)
+        if name == "_function_setstate" and self._is_value:
+            return functools.partial(_fill_in_function, found)
+        return found
+
+    def _make_function(self, make: Any, code: CodeType, space: dict[str, Any], *rest: Any) -> Any:
+        key = space.get("__name__"), space.get("__file__")
+        if not self._is_value:
+            self._spaces.setdefault(key, space)
+        elif code.co_name != "<lambda>" and not code.co_flags & inspect.CO_NESTED:
+            space = self._spaces.setdefault(key, space)
+        return make(code, space, *rest)
+
+
+def _fill_in_function(fill: Any, function: FunctionType, state: Any) -> None:
+    present = dict(function.__globals__)
+    fill(function, state)
+    function.__globals__.update(present)
+
+
+class _ValueUnpickler(_SharingUnpickler):
     """A class that returns with a value is the one that was sent. cloudpickle would set it back to what it was then."""
 
-    def __init__(self, pickled: bytes) -> None:
-        super().__init__(io.BytesIO(pickled))
+    def __init__(self, pickled: bytes, spaces: dict[object, Any]) -> None:
+        super().__init__(io.BytesIO(pickled), spaces, is_value=True)
         self._known = {known() for known in _DYNAMIC_CLASS_TRACKER_BY_CLASS.keyrefs()}
 
     def find_class(self, module: str, name: str) -> Any:
@@ -204,13 +278,13 @@ class _ValueUnpickler(pickle.Unpickler):
         return found
 
 
-def load_value(pickled: bytes | None) -> Any:
+def load_value(pickled: bytes | None, spaces: dict[object, Any] | None = None) -> Any:
     if not pickled:
         return None
     if _FILL_CLASS.encode() not in pickled:
         return pickle.loads(pickled)
     with _making_classes:
-        return _ValueUnpickler(pickled).load()
+        return _ValueUnpickler(pickled, {} if spaces is None else spaces).load()
 
 
 def forget_classes() -> None:
@@ -220,28 +294,47 @@ def forget_classes() -> None:
         _DYNAMIC_CLASS_TRACKER_BY_ID.clear()
 
 
-def dump_function(function: Callable[..., object]) -> tuple[bytes, list[object]]:
-    pickled, generators = dump_part(function, is_function=True)
-    return _VERSION + pickled, generators
-
-
-def load_function(pickled: bytes, labels: Sequence[bytes]) -> Any:
-    if pickled[:2] != _VERSION:
-        versions = (*pickled[:2], *_VERSION, sys.executable)
+def load_call(call: Call, function: bytes, arguments: bytes, values: list[bytes]) -> tuple[Any, Any, Any]:
+    """Returns the function, and its arguments by position and by name. It empties `values`, which are those of `call.used`."""
+    if function[:2] != _VERSION:
+        versions = (*function[:2], *_VERSION, sys.executable)
         raise Error("it was sent by Python {}.{}, but the worker runs {}.{} ({})".format(*versions))
-    _labels[:] = labels
-    return pickle.loads(memoryview(pickled)[2:])
-
-
-def load_arguments(
-    pickled: bytes, values: dict[str, Any], labels: Sequence[bytes], is_in_pieces: bool
-) -> Any:
-    _labels[:] = labels
-    _values.update(values)
+    spaces: dict[object, Any] = {}
+    unpickler = (
+        _SharingUnpickler(file := _Parts(), spaces, False) if values else pickle.Unpickler(file := _Parts())
+    )
+    file.go_to(function, len(_VERSION))
+    _labels[:] = call.function_labels
+    loaded = unpickler.load()
     try:
-        return _load_pieces(pickled) if is_in_pieces else pickle.loads(pickled)
+        _values.update((id, load_value(value, spaces)) for id, value in zip(call.used, values))
+        values.clear()
+        _labels[:] = call.argument_labels
+        file.go_to(arguments, 0)
+        if not call.goes_on:
+            unpickler = pickle.Unpickler(file)
+        if not call.is_in_pieces:
+            return loaded, *unpickler.load()
+        found = []
+        while file.tell() < len(arguments):
+            found.append(unpickler.load())
     finally:
         _values.clear()
+    found.sort(key=lambda argument: argument[0])
+    named = {name: value for _, name, value in found if name is not None}
+    return loaded, [value for _, name, value in found if name is None], named
+
+
+class _Parts(io.BytesIO):
+    """One file for an unpickler, over one pickle after another. It copies none."""
+
+    def go_to(self, pickled: bytes, start: int) -> None:
+        super().__init__(pickled)
+        self.seek(start)
+
+
+def stand_in_for_task(id: str) -> Any:
+    return _value_of, (id,)
 
 
 def _value_of(id: str) -> Any:

@@ -59,14 +59,17 @@ def _shared(module: str, name: str) -> Any:
 class Residents:
     """The generators that an interpreter's modules make as they are imported. An earlier task may have seeded one.
 
-    So may the import itself, and every interpreter would then repeat the same numbers.
+    So may the import itself, and every interpreter would then repeat the same numbers. So functions draw fresh numbers,
+    while each import finds the generators as the earlier imports left them, and computes what it does anywhere else.
     """
 
     def __init__(self) -> None:
         self._found: dict[object, object] = {}
+        # The state in which imports have left each of those, and each shared generator.
+        self._left: dict[object, Any] = {}
         # The seed that each of the shared generators was last given, by its module's name.
         self._seeds: dict[str, Any] = {}
-        self._thread = threading.local()
+        self._thread, self._lending = threading.local(), threading.Lock()
         # Python calls this for each module that it has yet to import.
         bootstrap: Any = sys.modules["importlib._bootstrap"]
         self._load, bootstrap._find_and_load = bootstrap._find_and_load, self._import
@@ -104,18 +107,52 @@ class Residents:
             names.append(name)
             return self._load(name, *rest)
         names = self._thread.names = [name]
+        untouched = [shared for shared in _SHARED if self._is_untouched(*shared)]
+        # A second thread would take the imports' state for the function's own, and leave that to the function.
+        lends = self._lending.acquire(blocking=False)
+        lent = self._found | {it: _shared(*it) for it in untouched if it in self._left} if lends else {}
+        own = {key: _state_of(generator) for key, generator in lent.items()}
+        for key, generator in lent.items():
+            _put_back(generator, self._left[key])
         try:
-            untouched = [shared for shared in _SHARED if self._is_untouched(*shared)]
             module = self._load(name, *rest)
             for generator in _generators_of(names):
-                if (stream := stream_of(generator)) not in self._found:
-                    self._found[stream] = generator
+                if (stream := stream_of(generator)) not in self._left:
+                    self._left[stream], self._found[stream] = _state_of(generator), generator
                     branch(generator, os.urandom(_SEED_BYTES))
-            for shared, _ in untouched:
-                self._reseed_shared(shared)
             return module
         finally:
             self._thread.names = None
+            for key, generator in lent.items():
+                self._left[key] = _state_of(generator)
+                _put_back(generator, own[key])
+            if lends:
+                self._lending.release()
+            for shared in untouched:
+                if shared not in lent and (generator := getattr(sys.modules.get(shared[0]), shared[1], None)):
+                    self._left[shared] = _state_of(generator)
+                    self._reseed_shared(shared[0])
+
+
+def _state_of(generator: Any) -> Any:
+    if isinstance(generator, random.Random):
+        return generator.getstate()
+    if _is_sequence(generator):
+        return generator.__reduce__()[2]
+    # A `RandomState` may hold back the second of a pair of normal deviates.
+    held = generator.get_state(legacy=False) if hasattr(generator, "get_state") else None
+    return _bits(generator).__getstate__(), held
+
+
+def _put_back(generator: Any, state: Any) -> None:
+    if isinstance(generator, random.Random):
+        generator.setstate(state)
+    elif _is_sequence(generator):
+        generator.__setstate__(state)
+    else:
+        _bits(generator).__setstate__(state[0])
+        if state[1] is not None:
+            generator.set_state(state[1])
 
 
 def _generators_of(names: list[str]) -> Iterator[object]:

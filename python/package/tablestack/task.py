@@ -52,6 +52,11 @@ def prepare_for_children() -> None:
     _note = os.environ[_NOTE_VARIABLE] = os.path.abspath(".tablestack-refusal")
 
 
+def is_within_an_interpreter() -> bool:
+    """Whether this process is a worker's interpreter, or was started by one."""
+    return bool(_note) or _NOTE_VARIABLE in os.environ
+
+
 def _take_note() -> bool:
     if "multiprocessing.spawn" in sys.modules:
         with contextlib.suppress(OSError):
@@ -131,7 +136,7 @@ class Spawner:
         with self._task._line():
             id, caller = self._next_id(), self._task._caller
             caller.call(id, caller.function(fn), args, kwargs, self._options)
-        return TaskId(id)
+        return TaskId(id, _was_spawned=True)
 
     def run(
         self,
@@ -149,7 +154,7 @@ class Spawner:
             id = self._next_id()
             what = (argv, inputs, outputs, env, timeout, leftovers, deletes)
             self._task._caller.program(id, *what, self._options)
-        return TaskId(id)
+        return TaskId(id, _was_spawned=True)
 
     def _next_id(self) -> str:
         if self._options.id is not None:

@@ -7,10 +7,12 @@ remembers them, so that it is never given what it has itself replaced.
 from __future__ import annotations
 
 import errno
+import functools
 import os
 import posixpath
 import tempfile
 import time
+from collections.abc import Callable
 from typing import TYPE_CHECKING, NoReturn
 
 from .task import current_task
@@ -61,6 +63,8 @@ class Writer:
 
 class Connection:
     """Stands in for a `_native.Connection`."""
+
+    cluster = "that of the task"
 
     def stat(self, at: str) -> _Stat:
         changes = current_task()._changes
@@ -124,6 +128,11 @@ class Connection:
 
 
 class Steps:
+    """None becomes an effect of the task if one is refused."""
+
+    def __init__(self) -> None:
+        self._steps: dict[tuple[str, ...], Callable[[], None]] = {}
+
     def create(self, at: str, *_: object) -> NoReturn:
         raise OSError(errno.ENOTSUP, "a function cannot append, or begin a transaction inside its own", at)
 
@@ -131,12 +140,13 @@ class Steps:
 
     def rename(self, source: str, target: str) -> None:
         Connection().stat(source)
-        current_task().rename(source, target)
+        self._steps[source, target] = functools.partial(current_task().rename, source, target)
 
     def delete(self, at: str, recursive: bool) -> None:
         if Connection().stat(at)[0] is None and not recursive:
             raise _error(errno.EISDIR, at)
-        current_task().delete(at)
+        self._steps[at,] = functools.partial(current_task().delete, at)
 
     def commit(self) -> None:
-        """The end of the task does."""
+        for step in self._steps.values():
+            step()
