@@ -51,7 +51,7 @@ class Future(concurrent.futures.Future[T]):
     def __init__(self, id: str, job: _native.Job) -> None:
         super().__init__()
         self.id, self._job = id, job
-        self._was_submitted = False
+        self._was_submitted = self._was_spawned = False
 
     def result(self, timeout: float | None = None) -> T:
         value: Any = super().result(timeout)
@@ -145,8 +145,8 @@ class Resolver:
         self._job = job
         self._pending: dict[str, Future[Any] | Batch] = {}
         self._withdrawn: set[str] = set()
-        # For each task that has failed, whether a future or a map has its exception.
-        self._failures: dict[str, bool] = {}
+        # The tasks that did not succeed, and of which the program knows: by a future or a map, or since it has stopped them.
+        self.shown: set[str] = set()
         self._large: weakref.WeakSet[_Unfetched] = weakref.WeakSet()
         self._thread: threading.Thread | None = None
         self._is_following = False
@@ -204,12 +204,14 @@ class Resolver:
         if self._thread and self._thread is not threading.current_thread():
             self._thread.join()
 
-    def unseen_failures(self) -> list[str]:
-        """The tasks that have failed, and whose futures nobody has asked for."""
-        return [id for id, is_seen in self._failures.copy().items() if not is_seen]
-
-    def forget_failures(self) -> None:
-        self._failures.clear()
+    def unseen_failures(self) -> list[_Ending]:
+        """Asks the job for the tasks that did not succeed, and keeps those that nobody was shown."""
+        follower, unseen = self._job.follow(), {}
+        while (endings := follower.next()) is not None:
+            for id, state, error, _ in endings:
+                if state != "done" and id not in self.shown and id not in self._withdrawn:
+                    unseen[id] = id, state, error, None
+        return list(unseen.values())
 
     def fetch_large(self) -> None:
         """Fetches the values that somebody can still ask for, since the job is about to be removed."""
@@ -220,15 +222,13 @@ class Resolver:
         for ending in endings:
             if waiter := self._pending.pop(ending[0], None):
                 self._settle(waiter, ending)
-            elif ending[1] == "failed":
-                self._failures.setdefault(ending[0], False)
         with self._progress:
             self._progress.notify_all()
 
     def _settle(self, waiter: Future[Any] | Batch, ending: _Ending) -> None:
         id, state, _, stored = ending
-        if state == "failed":
-            self._failures[id] = True
+        if state != "done":
+            self.shown.add(id)
         value = None
         error: BaseException | None = None
         try:
@@ -255,19 +255,33 @@ class Resolver:
         _tell(waiter, id, value, error)
 
     def _follow(self) -> None:
-        failure: BaseException | None
-        try:
-            follower = self._job.follow()
-            while (endings := follower.next()) is not None:
-                self._resolve(endings)
-            failure = _CANCELLED if self._job.report()[0] == "cancelled" else None
-            if failure is None and self._pending:
-                # The job may have ended before it refused the last tasks.
-                self._job.flush()
-        except Exception as error:
-            failure = error
-        with self._lookup, self._lock:
-            left, self._pending, self._is_following = self._pending, {}, False
+        failure: BaseException | None = None
+        ended_at = None
+        with contextlib.ExitStack() as giving_up:
+            try:
+                while True:
+                    follower = self._job.follow()
+                    while (endings := follower.next()) is not None:
+                        self._resolve(endings)
+                    giving_up.enter_context(self._lookup)
+                    if self._job.report()[0] == "cancelled":
+                        failure = _CANCELLED
+                        break
+                    if not self._pending:
+                        break
+                    # The job may have ended before it refused the last tasks.
+                    self._job.flush()
+                    # A retry takes endings back. Only a job that had ended all along has shown them all.
+                    before, ended_at = ended_at, self._job.ended_at()
+                    if before is not None and before == ended_at:
+                        break
+                    giving_up.close()
+            except Exception as error:
+                failure = error
+            with self._lookup, self._lock:
+                left, self._pending, self._is_following = self._pending, {}, False
+        if failure is _CANCELLED:
+            self.shown.update(left)
         for id, waiter in left.items():
             _tell(waiter, id, None, failure or NotFound(f"job {self._job.name} ended without a task {id}"))
         with self._progress:

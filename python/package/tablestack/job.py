@@ -21,7 +21,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 
 from . import _native, exits
 from .calls import DEFAULTS, Caller, Leftovers, Options, TaskId, made_up_id
-from .errors import Error, NotFound, OutcomeUnknown, TaskFailed
+from .errors import Error, NotFound, OutcomeUnknown, TaskFailed, Unavailable
 from .futures import Batch, Future, Resolver
 
 T = TypeVar("T")
@@ -145,6 +145,7 @@ class Job(Submitter, concurrent.futures.Executor):
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
         self._may_lack_tasks = self._is_being_removed = self._knows_of_failure = False
+        self._has_cancelled = self._has_told = False
         if is_ours:
             in_use.add(self)
 
@@ -182,7 +183,9 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def future(self, id: str | TaskId) -> Future[Any]:
         """The future of any of the job's tasks, whoever added it or is yet to."""
-        return self._resolver.find(id if isinstance(id, str) else id.id)
+        future = self._resolver.find(id if isinstance(id, str) else id.id)
+        future._was_spawned |= isinstance(id, TaskId) and id._was_spawned
+        return future
 
     def completed(self) -> Iterator[Future[Any]]:
         """Each of the job's tasks once, as it ends, until the job has. It closes a job that is ours."""
@@ -204,14 +207,22 @@ class Job(Submitter, concurrent.futures.Executor):
 
         Returns false if the task had ended in another way.
         """
-        return self._once_arrived(task, self._native.cancel_task)
+        if is_cancelled := self._once_arrived(task, self._native.cancel_task):
+            self._resolver.shown.add(task if isinstance(task, str) else task.id)
+        return is_cancelled
 
     def _once_arrived(self, task: str | Future[Any] | TaskId, ask: Callable[[str], T]) -> T:
-        """A task that this program has just submitted may still be on its way to its partition."""
+        """A task that has just been submitted or spawned may still be on its way to its partition."""
         id = task if isinstance(task, str) else task.id
         with contextlib.suppress(NotFound):
             return ask(id)
-        while id in self._resolver.submitted():
+        was_spawned = not isinstance(task, str) and task._was_spawned
+        deadline = time.monotonic() + self._native.timeout
+        while id in self._resolver.submitted() or (was_spawned and self._native.ended_at() is None):
+            if was_spawned and time.monotonic() > deadline:
+                raise Unavailable(
+                    f"task {id} has not reached its partition; the task that spawned it may have failed"
+                )
             self.flush()
             with contextlib.suppress(NotFound):
                 return ask(id)
@@ -237,7 +248,7 @@ class Job(Submitter, concurrent.futures.Executor):
         """Waits for the job's end. It closes a job that is ours."""
         self._hand_over()
         report = self._await_end(timeout)
-        self._knows_of_failure = report.state == "failed"
+        self._knows_of_failure = report.state != "done"
         return report
 
     def _await_end(self, timeout: float | None = None) -> Report:
@@ -248,6 +259,7 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def cancel(self) -> None:
         """Starts nothing more, and stops what runs. The futures that are left are cancelled."""
+        self._has_cancelled = True
         self._native.cancel()
         self._is_closed = True
 
@@ -260,8 +272,8 @@ class Job(Submitter, concurrent.futures.Executor):
             # The thread may still hold old endings, which it would give to new futures.
             self._resolver.finish()
         self._native.retry()
-        self._resolver.forget_failures()
-        self._knows_of_failure = False
+        self._resolver.shown.clear()
+        self._knows_of_failure = self._has_told = False
 
     def remove(self) -> None:
         """Frees a job that has ended, with its results. Its files stay."""
@@ -284,7 +296,7 @@ class Job(Submitter, concurrent.futures.Executor):
         With `cancel_futures`, this program's tasks that have not begun are cancelled at once, and the job
         when the others have ended.
 
-        If a task has failed for which this program has no future, it raises `TaskFailed` and keeps the job.
+        If a task has not succeeded, and no future has shown that, it raises `TaskFailed` and keeps the job.
         """
         if self._is_removed:
             return
@@ -327,6 +339,7 @@ class Job(Submitter, concurrent.futures.Executor):
                 self._hand_over()
                 return
             if is_interrupted and not self._is_removed:
+                self._has_told = True
                 self.cancel()
             self.shutdown()
 
@@ -342,11 +355,11 @@ class Job(Submitter, concurrent.futures.Executor):
             self._resolver.await_ends(spared)
             self.cancel()
         self._hand_over()
-        has_failed = self._await_end().state == "failed"
-        if has_failed and self._is_ours and (unseen := self._resolver.unseen_failures()):
+        report = self._await_end()
+        if self._is_ours and not self._has_told and (unseen := self._unseen_trouble(report)):
             # Without a caller to tell, the job stays with its client, whose `close` comes here again.
             if has_caller:
-                self._keep_and_tell(unseen)
+                self._keep_and_tell(*unseen)
             return
         self._disown()
         if not self._is_named and not self._is_removed:
@@ -356,16 +369,33 @@ class Job(Submitter, concurrent.futures.Executor):
         with contextlib.suppress(Error):
             self._conclude(spared, has_caller=False)
 
-    def _keep_and_tell(self, failed: list[str]) -> None:
-        self._disown()
+    def _unseen_trouble(self, report: Report) -> tuple[str, str | None] | None:
+        """What the program has not been shown, and the first task that has failed."""
+        if report.state == "done":
+            return None
+        unseen = self._resolver.unseen_failures()
+        if failed := [id for id, state, *_ in unseen if state == "failed"]:
+            return f"{len(failed)} of its tasks failed with no future in this program", failed[0]
+        if report.state == "cancelled":
+            if self._has_cancelled or report.tasks - report.done <= len(self._resolver.shown):
+                return None
+            return "it was cancelled before tasks had ended that have no future in this program", None
+        if unseen:
+            id, state, error, _ = unseen[0]
+            return (
+                f"{len(unseen)} of its tasks did not run to their end; task {id} was {state}: {error}",
+                None,
+            )
+        return None
+
+    def _keep_and_tell(self, trouble: str, failed: str | None) -> None:
         self._is_named = True
-        ending = self._native.ending(failed[0])
-        cause = self._resolver.resolved(ending).exception() if ending else None
-        self._resolver.forget_failures()
-        message = (
-            f"job {self.name} is kept, since {len(failed)} of its tasks failed with no future in this "
-            f"program; task {failed[0]} raised {cause!r}"
-        )
+        message, cause = f"job {self.name} is kept, since {trouble}", None
+        if failed is not None and (ending := self._native.ending(failed)):
+            cause = self._resolver.resolved(ending).exception()
+            message += f"; task {failed} raised {cause!r}"
+        self._disown()
+        self._has_told = True
         if not self._knows_of_failure:
             raise TaskFailed(message) from cause
         logging.getLogger("tablestack").warning("%s", message)

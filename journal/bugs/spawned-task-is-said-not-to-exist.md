@@ -1,0 +1,13 @@
+# A task that had just been spawned was said not to exist
+
+**Who found it.** A model that tested the client and had not written it. Only the bug's name reached the fixer, who built the cases below from that.
+
+**How it showed.** `log` of a child, right after its parent's result, raised `NotFound` in 8 of 150 tries.
+
+**Cause.** The parent's result is visible while its children are still on their way to their partitions.
+
+**Fix.** A `TaskId` from `spawn` is marked as such, and `log` and `cancel_task` wait for that task while the job runs, for the client's timeout at most. By `TaskId`, none of 75 tries missed then.
+
+**Left.** By a plain string, 1 of 75 still missed, and the command line can too. Nothing yet lets a client wait for a partition's messages to arrive.
+
+**Test.** `python/tests/test_job_endings.py`: `a_task_that_was_just_spawned_can_be_asked_for`.
