@@ -6,6 +6,7 @@ with joblib.parallel_config(backend="tablestack", client=cluster):
 
 from __future__ import annotations
 
+import operator
 import threading
 from collections.abc import Callable
 from typing import Any
@@ -13,6 +14,7 @@ from typing import Any
 import joblib
 from joblib.parallel import AutoBatchingMixin, ParallelBackendBase
 
+from . import memory_maps
 from .client import Client
 from .futures import Future
 from .job import Job
@@ -49,13 +51,15 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
     def start_call(self) -> None:
         with self._lock:
             self._job = self._job or self._client.executor()
+            self._job._caller.by_reference = memory_maps.by_name
             self._calls += 1
 
     def submit(self, func: Callable[[], Any], callback: Any = None) -> Future[Any]:
         """joblib also calls this from a future's callback, where an exception would be lost."""
         assert self._job
         try:
-            future = self._job.options(**self._options).submit(func)
+            # The batch holds the calls' arguments, so it must travel as one.
+            future = self._job.options(**self._options).submit(operator.methodcaller("__call__"), func)
         except Exception as error:
             future = Future("", self._job._native)
             future.set_exception(error)
