@@ -1,16 +1,25 @@
 """What people who come from a process pool expect: their own modules, pandas, joblib and shared arguments."""
 
+import builtins
+import contextlib
 import errno
+import functools
 import importlib
+import operator
 import os
+import resource
+import shutil
+import signal
 import sys
 import threading
+from pathlib import Path
 
 import fsspec
 import joblib
 import numpy
 import pandas
 import pytest
+from helpers import notebook
 
 import tablestack
 import tablestack.joblib
@@ -136,3 +145,210 @@ def test_joblib_runs_its_calls_as_tasks(cluster):
             with pytest.raises(TypeError, match="pickle"):
                 parallel([*calls, joblib.delayed(square)(threading.Lock())])
             assert parallel(calls) == squares
+
+
+def test_joblib_gives_each_call_a_copy_of_a_generator_that_is_passed(cluster):
+    generator = numpy.random.default_rng(7)
+    with joblib.parallel_config(backend="tablestack", client=cluster):
+        drawn = joblib.Parallel(2, batch_size=1)(
+            joblib.delayed(lambda it: it.random())(generator) for _ in "abc"
+        )
+    assert drawn == [generator.random()] * 3
+
+
+def test_joblibs_calls_write_to_the_memmap_that_they_are_passed(cluster, tmp_path):
+    def fill(part, n):
+        part[...] = n
+
+    output = numpy.memmap(tmp_path / "output", int, "w+", offset=16, shape=(4, 3))
+    parts = [output[0], output.T[::-1, 1], numpy.asarray(output)[2:, :2], output[2:, 2]]
+    with joblib.parallel_config(backend="tablestack", client=cluster):
+        joblib.Parallel(2)(joblib.delayed(fill)(part, n) for n, part in enumerate(parts, 1))
+        assert output.tolist() == [[1, 1, 1], [2, 2, 2], [3, 3, 4], [3, 3, 4]]
+        (tmp_path / "output").unlink()
+        with pytest.raises(ValueError, match="cannot be shared"):
+            joblib.Parallel(2)([joblib.delayed(fill)(output, 0)])
+
+
+SAMPLES = """
+CUTOFF = 0
+class Sample:
+    def __init__(self, padding): self.padding = padding
+    def passing(self): return sum(quality >= CUTOFF for quality in range(40))
+def count(sample, cutoff):
+    global CUTOFF
+    CUTOFF = cutoff
+    return sample.passing()
+"""
+
+
+@pytest.mark.parametrize("padding", [0, 100_000])
+def test_a_function_and_its_arguments_share_their_globals(executor, padding):
+    scope = notebook(SAMPLES)
+    for sample in scope["Sample"](bytes(padding)), executor.submit(scope["Sample"], bytes(padding)):
+        assert list(executor.map(scope["count"], [sample] * 3, [10, 20, 30])) == [30, 20, 10]
+
+
+def test_a_function_and_its_arguments_share_their_objects(executor):
+    nodes = [object() for _ in range(3)]
+    sizes = dict(zip(nodes, "abc"))
+    assert list(executor.map(sizes.get, nodes)) == list("abc")
+    assert list(executor.map(functools.partial(operator.indexOf, nodes), nodes)) == [0, 1, 2]
+    ids = [tablestack.TaskId(executor.submit(abs, -7).id)]
+    assert executor.submit(lambda values: (ids, values), ids).result() == (ids, [7])
+
+
+def test_a_new_executor_runs_a_module_as_it_is_now(cluster, own):
+    for factor in 3, 40, 500:
+        Path(own.__file__).with_name("spaced").joinpath("late.py").write_text(f"FACTOR = {factor}")
+        with cluster.executor() as executor:
+            assert executor.submit(own.triple, own.Box(1)).result().n == factor
+
+
+def write_modules(folder, monkeypatch, sources):
+    for module, source in sources.items():
+        (file := folder / f"{module}.py").parent.mkdir(exist_ok=True)
+        file.write_text(source)
+    monkeypatch.syspath_prepend(folder)
+
+
+def test_a_package_lists_its_modules_on_a_worker_that_lacks_its_folder(executor, tmp_path, monkeypatch):
+    listing = (
+        "import importlib, pkgutil\n"
+        "ALL = [importlib.import_module(f'{__name__}.{it.name}').N for it in pkgutil.iter_modules(__path__)]"
+    )
+    write_modules(
+        tmp_path, monkeypatch, {"filters/__init__": listing, "filters/a": "N = 1", "filters/b": "N = 2"}
+    )
+
+    def load(_):
+        import filters
+
+        return filters.ALL
+
+    future = executor.submit(load, tablestack.TaskId("gone"))
+    shutil.rmtree(tmp_path / "filters")
+    executor.options(id="gone").submit(int)
+    assert future.result() == [1, 2]
+
+
+def test_what_modules_draw_as_they_are_imported_follows_from_their_seeds(cluster, tmp_path, monkeypatch):
+    seeds = "import numpy, random\nrandom.seed(1), numpy.random.seed(2)\n"
+    seeds += "ALL = random, numpy.random, random.Random(3), numpy.random.default_rng(4), numpy.random.RandomState(5)"
+    write_modules(
+        tmp_path,
+        monkeypatch,
+        {"seeds": seeds, "deal": "import seeds\nDEAL = [it.random() for it in seeds.ALL]"},
+    )
+
+    def load():
+        import seeds
+
+        importlib.import_module("wave")
+        import deal
+
+        return deal.DEAL, [it.random() for it in seeds.ALL]
+
+    found = []
+    for _ in range(2):
+        with cluster.executor() as executor:
+            found.append(executor.submit(load).result())
+    assert found[0][0] == found[1][0] == load()[0]
+    assert set(found[0][1]).isdisjoint(found[1][1])
+    del sys.modules["seeds"], sys.modules["deal"]
+
+
+def test_a_module_uses_its_tasks_cluster_as_it_is_imported(cluster, executor, name, tmp_path, monkeypatch):
+    source = f"""
+import fsspec
+files = fsspec.filesystem("tablestack")
+TABLE = files.cat("/{name}/table")
+def save(path, divisor): files.pipe(path, TABLE), 1 / divisor
+"""
+    cluster.files.pipe(f"/{name}/table", b"rows")
+    write_modules(tmp_path, monkeypatch, {"saving": source})
+    save = importlib.import_module("saving").save
+    executor.submit(save, f"/{name}/good", 1).result()
+    assert type(executor.submit(save, f"/{name}/bad", 0).exception()) is ZeroDivisionError
+    assert (
+        executor.submit(lambda it: it.cat(f"/{name}/good"), fsspec.filesystem("tablestack")).result()
+        == b"rows"
+    )
+    assert not cluster.files.exists(f"/{name}/bad")
+    assert "must name the access file" in str(executor.submit(tablestack.Client).exception())
+    del sys.modules["saving"]
+
+
+def test_a_function_moves_files_and_removes_all_of_a_list_or_none(cluster, executor, name):
+    def tidy():
+        files = fsspec.filesystem("tablestack")
+        files.mv(f"/{name}/b*", f"/{name}/moved/")
+        files.mv(f"/{name}/a", f"/{name}/moved/a")
+        with contextlib.suppress(FileNotFoundError):
+            files.rm([f"/{name}/kept", f"/{name}/missing"])
+
+    cluster.files.pipe({f"/{name}/{each}": b"" for each in ["a", "b", "kept"]})
+    executor.submit(tidy).result()
+    assert cluster.files.find(name) == [f"/{name}/{each}" for each in ["kept", "moved/a", "moved/b"]]
+
+
+def test_a_thread_that_raises_before_its_function_returns_fails_the_task(cluster, executor, name):
+    def save():
+        tablestack.current_task().write(f"/{name}", "first of two")
+        raise KeyError
+
+    def work(is_daemon):
+        (thread := threading.Thread(target=save, daemon=is_daemon)).start()
+        thread.join()
+
+    future = executor.submit(work, False)
+    assert "a thread of the function raised" in str(future.exception()) and not cluster.files.exists(name)
+    assert b"KeyError" in executor.log(future).stderr
+    executor.submit(work, True).result()
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN) and None,
+        lambda: signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1]),
+        lambda: os.nice(1),
+        lambda: os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]),
+        lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20)),
+    ],
+)
+def test_a_task_finds_no_setting_of_an_earlier_one(lone, change):
+    def look():
+        signals = signal.getsignal(signal.SIGCHLD), signal.pthread_sigmask(signal.SIG_BLOCK, [])
+        return signals, os.nice(0), os.sched_getaffinity(0), resource.getrlimit(resource.RLIMIT_FSIZE)
+
+    with lone.executor() as executor:
+        before, _, after = (executor.submit(each).result() for each in (look, change, look))
+    assert before == after
+
+
+def test_an_exception_keeps_what_its_constructor_has_assigned(executor):
+    class Unreadable(OSError):
+        def __init__(self, path):
+            super().__init__(path)
+            self.errno = errno.EIO
+
+    class BadLine(SyntaxError):
+        def __init__(self, number):
+            super().__init__("bad line")
+            self.lineno = number
+
+    assert executor.submit(Unreadable, "reads").result().errno == errno.EIO
+    assert executor.submit(BadLine, 7).result().lineno == 7
+    if group := getattr(builtins, "ExceptionGroup", None):
+
+        class Failures(group):
+            def __new__(cls, errors):
+                return super().__new__(cls, "samples failed", errors)
+
+        returned = executor.submit(Failures, [KeyError("s1")]).result()
+        assert (type(returned), returned.message, returned.exceptions[0].args) == (
+            Failures,
+            "samples failed",
+            ("s1",),
+        )
