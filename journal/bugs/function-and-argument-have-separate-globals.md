@@ -1,0 +1,15 @@
+# A function and its arguments had separate globals and objects
+
+**Who found it.** A model that tested the Python client and had not written it.
+
+**How it showed.** A method of an argument did not see a global that the function had set: [40, 40, 40], where a pool gives [30, 20, 10]. `map(tree.count_children, tree.nodes)` gave only zeros, since each node arrived apart from its tree.
+
+**Cause.** The function and the arguments were two pickles, each with its own copy of what both refer to.
+
+**Fix.** The arguments' pickler starts from a copy of the function's memo, and one unpickler loads both. So they are one pickle, whose first part is still stored once.
+Sending a method's object as an argument would have mended only methods. A function that holds a `TaskId` is still pickled apart, since the same id among the arguments stands for a value.
+The classes in other tasks' values join the call's globals by their module's name.
+
+**Test.** `python/tests/test_like_a_pool.py`: `a_function_and_its_arguments_share_their_globals`, `a_function_and_its_arguments_share_their_objects`. `compare_calls.py` generates such calls, and compares them with a process pool.
+
+**Cost.** In `map`, an object that the function holds is sent as it was at the start, also where it is an argument. The submitter's CPU time for `map(len, [[1]] * 20000)` was 45 to 48 µs a call, and is 48 to 54 (debug builds, three runs each, at a load of 150). Workers need this release of the package.
