@@ -33,6 +33,8 @@ def test_limits_and_timeouts(cluster, name):
         mailbox.receive(timeout=0.05)
     with pytest.raises(ValueError, match="at most 65536"):
         mailbox.send(bytes(65_537))
+    with pytest.raises(TypeError, match="list of messages"):
+        mailbox.send_all("hello")
     mailbox.send(b"")
     assert mailbox.receive(timeout=0).waiting == 1
     mailbox.remove()

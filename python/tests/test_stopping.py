@@ -79,7 +79,7 @@ def test_a_signal_takes_nothing_that_is_whole(cluster, name, source, saved):
 def test_an_exit_commits_no_transaction_and_no_step(cluster, name, stop):
     code, printed = run(f"with files.transaction:\n files.pipe(path, b'first')\n {stop}", f"/{name}")
     assert code == 120 and "not committed" in printed and not cluster.files.exists(name)
-    cluster.mailbox(name).send_all("abc")
+    cluster.mailbox(name).send_all(["a", "b", "c"])
     code, printed = run(f"tablestack.Client().mailbox(path).serve(lambda step: {stop})", name)
     assert code == 120 and "not committed" in printed and cluster.mailbox(name).peek().waiting == 3
 
@@ -167,7 +167,7 @@ def test_a_step_consumes_nothing_that_it_has_not_worked_on(cluster, name):
     async def handle(step):
         step.state = b"handled"
 
-    (mailbox := cluster.mailbox(name)).send_all("ab")
+    (mailbox := cluster.mailbox(name)).send_all(["a", "b"])
     with pytest.raises(TypeError, match="async"):
         mailbox.serve(handle)
     with pytest.raises(ValueError, match="given fewer"), mailbox.receive(1) as step:

@@ -104,6 +104,8 @@ class Mailbox:
 
     def send_all(self, bodies: Iterable[bytes | str], *, sender: str = "python") -> None:
         """Sends many in order. After an error, those that were saved are the first so many."""
+        if isinstance(bodies, (str, bytes)):
+            raise TypeError("`bodies` is a list of messages; for one, use `send`")
         self._mailbox.send(sender, [_bytes(body) for body in bodies])
 
     def receive(self, limit: int = 1000, *, timeout: float | None = None) -> Step:
