@@ -6,6 +6,6 @@
 
 **Cause.** A file gets its name only at `close`.
 
-**Fix.** `mv`, `rm` and `rmdir` raise `EBUSY` for a file that this process is writing, and for a directory above it.
+**Fix.** `mv`, `rm` and `rmdir` raise `EBUSY` for a file that the same thread is writing, and for a directory above it. At first any thread's file counted, which would have refused the rotation of a log that other threads append to.
 
 **Test.** `python/tests/test_files_together.py`: `a_file_is_moved_only_once_it_is_closed`.

@@ -689,3 +689,27 @@ def test_a_put_of_a_file_that_changes_leaves_the_old_one(files, name, tmp_path):
     assert (files.cat(name), caught.value.filename) == (b"old", missing)
     files.put(local, name)
     assert files.cat(name) == local.read_bytes()
+
+
+def test_a_transaction_takes_no_write_of_a_pool_for_its_own(files, name):
+    def write_from_within(library):
+        return eval(
+            "lambda: pool.submit(*call).result()", {"__name__": library, "pool": pool, "call": call}
+        )()
+
+    call = files.pipe, name, b"confirmed"
+    with concurrent.futures.ThreadPoolExecutor() as pool, pytest.raises(KeyError), files.transaction:
+        with pytest.raises(tablestack.Error, match="cannot cover"):
+            write_from_within("zarr")
+        assert not files.exists(name)
+        write_from_within("pyarrow")
+        raise KeyError
+    assert files.cat(name) == b"confirmed"
+
+
+def test_a_log_is_rotated_while_another_thread_appends_to_it(files, name):
+    files.pipe(f"/{name}/log", b"old")
+    with files.open(f"/{name}/log", "ab") as file, concurrent.futures.ThreadPoolExecutor() as pool:
+        file.write(b"new")
+        pool.submit(files.mv, f"/{name}/log", f"/{name}/rotated").result()
+    assert contents(files, f"/{name}") == {"/log": b"new", "/rotated": b"old"}

@@ -8,6 +8,7 @@ import errno
 import inspect
 import itertools
 import sys
+import threading
 import traceback
 from types import FrameType
 from typing import Any
@@ -15,8 +16,8 @@ from typing import Any
 from . import exits, signals
 
 # They close a file after a failed block only to be rid of it. An error would take the place of that block's.
-LIBRARIES = {"dask", "numpy", "pandas", "polars", "pyarrow", "xarray", "zarr"}
-_WRAPPERS = {*LIBRARIES, "fsspec", "tablestack", *sys.stdlib_module_names}
+_LIBRARIES = {"dask", "numpy", "pandas", "polars", "pyarrow", "xarray", "zarr"}
+_WRAPPERS = {*_LIBRARIES, "fsspec", "tablestack", *sys.stdlib_module_names}
 _STACKS = (contextlib.ExitStack.__exit__.__code__, contextlib.AsyncExitStack.__aexit__.__code__)
 
 
@@ -60,7 +61,7 @@ def _is_in_a_finalizer() -> bool:
 
 def _is_called_by_a_library() -> bool:
     frames = itertools.takewhile(is_a_wrappers, (frame for frame, _ in traceback.walk_stack(sys._getframe())))
-    return not LIBRARIES.isdisjoint(map(package_of, frames))
+    return not _LIBRARIES.isdisjoint(map(package_of, frames))
 
 
 class Opening:
@@ -69,7 +70,7 @@ class Opening:
     def __init__(self) -> None:
         signals.watch()
         self._handled, self._breaks = sys.exc_info()[1], signals.breaks
-        self._is_a_librarys = _is_called_by_a_library()
+        self._is_a_librarys, self.thread = _is_called_by_a_library(), threading.get_ident()
 
     def _is_given_up(self, file: Any, is_unwinding: bool) -> bool:
         """Whether a library has opened it, and then failed before it wrote anything, as it does for a bad option."""

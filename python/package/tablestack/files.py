@@ -12,6 +12,7 @@ import errno
 import functools
 import os
 import posixpath
+import threading
 import weakref
 from collections.abc import Callable, Iterator
 from datetime import datetime, timezone
@@ -281,7 +282,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
         if self._intrans:
             raise Error("a transaction cannot move or remove anything; do that before or after its block")
         for file in exits.open_files(self._connection.cluster):
-            if not lineage(file.path).isdisjoint(paths):
+            # To another thread's file, this is what another client's change would be.
+            if file._opening.thread == threading.get_ident() and not lineage(file.path).isdisjoint(paths):
                 raise OSError(
                     errno.EBUSY,
                     "it is still being written; close it before it is moved or removed",
@@ -289,7 +291,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
                 )
 
     def _change_names(self, changes: list[tuple[str, ...]], add: Callable[..., None]) -> None:
-        self._require_free([path for change in changes for path in change])
+        self._require_free([change[0] for change in changes])
         for start in range(0, len(changes), _NAMES_AT_ONCE):
             steps = self._connection.transaction(changes[start][-1])
             for change in changes[start : start + _NAMES_AT_ONCE]:

@@ -17,7 +17,6 @@ import sys
 import tempfile
 import threading
 import time
-import traceback
 from collections.abc import Iterator
 from pathlib import PurePosixPath
 from types import FrameType
@@ -29,6 +28,7 @@ from fsspec.spec import AbstractBufferedFile
 
 from . import _native, closing, exits
 from .errors import Error
+from .library_threads import acting_for
 
 if TYPE_CHECKING:
     from ._native import _Stat
@@ -339,24 +339,11 @@ class Transaction(fsspec.transaction.Transaction):  # type: ignore[misc]
 
 
 def open_transaction(cluster: str) -> Transaction | None:
-    """This thread's. Arrow and the like write through threads of their own, which act for the one that has called them."""
-    process, own = os.getpid(), threading.current_thread()
-    begun = {key[2]: it for key, it in _transactions.copy().items() if key[:2] == (process, cluster)}
-    if not begun or own in begun:
-        return begun.get(own)
-    stacks = {id: [it for it, _ in traceback.walk_stack(top)] for id, top in sys._current_frames().items()}
-    has_users_code = {id for id, stack in stacks.items() if not all(map(closing.is_a_wrappers, stack))}
-    if threading.get_ident() in has_users_code:
+    """This thread's, or that of the thread for which it acts."""
+    begun = {key[2]: it for key, it in _transactions.copy().items() if key[:2] == (os.getpid(), cluster)}
+    if not begun:
         return None
-    callers = {
-        id for id in has_users_code if closing.LIBRARIES.intersection(map(closing.package_of, stacks[id]))
-    }
-    found = [it for thread, it in begun.items() if thread.ident in callers]
-    if found and len(callers) > 1:
-        raise Error(
-            "a library's thread writes, and several threads have called libraries, one in a transaction"
-        )
-    return found[0] if found else None
+    return begun[thread] if (thread := acting_for(begun.keys())) else None
 
 
 def lineage(path: str) -> set[str]:
