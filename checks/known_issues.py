@@ -1,6 +1,7 @@
 """Runs the script of each known issue, and says whether its bug shows.
 
-No verdict is a failure. It fails only if an issue has no script in known/, or a script no issue.
+No verdict is a failure. It fails only if the README's list, the scripts in known/ and the journal's files differ.
+A script has a hyphen in its name, and what the scripts share has none.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from pathlib import Path
 
 SCRIPTS = Path(__file__).resolve().parent / "known"
 ROOT = SCRIPTS.parent.parent
+JOURNAL = ROOT / "journal/bugs"
 SHOWS, DID_NOT_SHOW, COULD_NOT_RUN = "shows", "did not show", "could not run"
 GIB = 1 << 30
 # A script is stopped when it takes more than this, or when the machine has less than RESERVE of either left.
@@ -29,19 +31,29 @@ MEMORY, DISK, RESERVE = 12 * GIB, 4 * GIB, 3 * GIB
 APART = "setpriv --pdeathsig KILL unshare --net --pid --mount-proc --fork --kill-child".split()
 # Added to a script's exit code, so that the 1 of a failure to start it does not pass for its own.
 EXITS = 100
+# Runs a script of Python. An exception that it does not catch, as of a missing module, would else exit with 1 too.
+PYTHON = """
+import os, runpy, sys, traceback
+del sys.argv[0]
+sys.path[0] = os.path.dirname(sys.argv[0])
+try:
+    runpy.run_path(sys.argv[0], run_name="__main__")
+except Exception:
+    traceback.print_exc()
+    sys.exit(2)
+"""
 interrupted = threading.Event()
 
 
 def listed():
-    """The names in the README's list, and then those in the tables of docs/known-issues.md."""
+    """The names in the README's list, and then those in its table."""
     section = re.search(r"(?ms)^## Known issues$(.*?)(^## |\Z)", (ROOT / "README.md").read_text())
     if not section:
         sys.exit("README.md has no section on known issues")
-    items = re.findall(r"(?m)^[-|] .*", section[1])
-    rows = re.findall(r"(?m)^\|(?! name \|| --- \|).*", (ROOT / "docs/known-issues.md").read_text())
+    items = re.findall(r"(?m)^- .*", section[1])
+    rows = re.findall(r"(?m)^\|(?! name \|| --- \|).*", section[1])
     worst = [name_in(item, r"- `([\w-]+)`: \S.*", "- `name`: what happens") for item in items]
-    row_form = "| `name` | what happens | what to do |"
-    return worst + [name_in(row, r"\| `([\w-]+)` \|( \S.* \|){2}", row_form) for row in rows]
+    return worst + [name_in(row, r"\| `([\w-]+)` \| \S.* \|", "| `name` | what happens |") for row in rows]
 
 
 def name_in(line, pattern, form):
@@ -50,17 +62,22 @@ def name_in(line, pattern, form):
     return found[1]
 
 
+def known_scripts():
+    return {path.stem: path for path in SCRIPTS.rglob("*-*") if path.suffix in ("", ".py") and path.is_file()}
+
+
 def paired():
-    """Each known issue's script, in the order of the lists."""
-    names, scripts = listed(), {path.stem: path for path in SCRIPTS.iterdir() if path.is_file()}
+    """Each known issue's script, in the order of the list."""
+    names, scripts = listed(), known_scripts()
+    told = {path.stem for path in JOURNAL.rglob("*.md") if "**Not fixed" in path.read_text()}
     flaws = [
         f"{name} is a known issue, and has no script in checks/known" for name in names if name not in scripts
     ]
+    flaws += [f"{name} has a script, and no line in README.md" for name in scripts if name not in names]
     flaws += [
-        f"{name} has a script, and no line in README.md or docs/known-issues.md"
-        for name in scripts
-        if name not in names
+        f"{name} has no file in journal/bugs that says **Not fixed**" for name in names if name not in told
     ]
+    flaws += [f"{path} is of no known issue" for path in JOURNAL.glob("open/*.md") if path.stem not in names]
     flaws += [f"{name} is listed {count} times" for name, count in Counter(names).items() if count > 1]
     flaws += [
         f"{path} is not executable"
@@ -97,7 +114,7 @@ def inside(script):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     for ignored_in_background in signal.SIGHUP, signal.SIGINT, signal.SIGQUIT:
         signal.signal(ignored_in_background, signal.SIG_DFL)
-    child = subprocess.Popen([sys.executable, script] if script.endswith(".py") else [script])
+    child = subprocess.Popen([sys.executable, "-c", PYTHON, script] if script.endswith(".py") else [script])
     while used_memory() < MEMORY and free_memory() > RESERVE:
         while (ended := os.waitpid(-1, os.WNOHANG))[0]:
             if ended[0] == child.pid:
@@ -182,6 +199,7 @@ def parse():
         default=ROOT / "target/known-issues",
         help="where each script's output goes",
     )
+    add("--check", action="store_true", help="only compare the list, the scripts and the journal")
     add("--inside", help=argparse.SUPPRESS)
     return parser.parse_args()
 
@@ -191,7 +209,10 @@ def main():
     if options.inside:
         os._exit(EXITS + inside(options.inside))
     os.environ["TABLESTACK"] = os.path.abspath(os.environ.get("TABLESTACK", "target/debug/tablestack"))
-    scripts = [it for it in paired() if any(word in it.stem for word in options.words or [""])]
+    issues = known_scripts().values() if options.words else paired()
+    scripts = [it for it in issues if any(word in it.stem for word in options.words or [""])]
+    if options.check:
+        return
     options.logs.mkdir(parents=True, exist_ok=True)
     end = time.monotonic() + 60 * options.minutes
     for number in signal.SIGINT, signal.SIGTERM:
@@ -208,6 +229,9 @@ def main():
             end="",
             flush=True,
         )
+        if verdict == COULD_NOT_RUN and (notes := os.environ.get("UNTESTED")):
+            with open(notes, "a") as file:
+                file.write(f"NOT TESTED: the known issue {script.stem} could not run: {line[:240]}\n")
         return verdict
 
     # One that crowds a core stalls whatever else is put on that core, so it runs alone.

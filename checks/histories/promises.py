@@ -2,10 +2,8 @@
 
 from pathlib import Path
 
-# known_issues.py sees to it that these scripts are exactly the issues that the documents list.
-KNOWN_ISSUES = [
-    path.stem for path in (Path(__file__).resolve().parents[1] / "known").iterdir() if path.is_file()
-]
+# known_issues.py sees to it that these scripts are exactly the issues that the README lists.
+KNOWN_ISSUES = [path.stem for path in (Path(__file__).resolve().parents[1] / "known").rglob("*-*")]
 
 CHECKS = {
     "mail-saved": ("B2 B13 N1 N3", "every acknowledged letter, and every letter of a step, arrives"),

@@ -1,0 +1,13 @@
+# shuffled-job-stalls-stores-short-of-memory
+
+A job of a million tasks in random order stalls stores that have `--memory-limit 400M`, and other jobs' programs can run again. Give the stores more memory, or put each task near those that it waits for.
+
+**Who found it.** A model that tested very large jobs.
+
+**How it showed.** [Its script](../../../checks/known/stress/shuffled-job-stalls-stores-short-of-memory) has the steps. The bug breaks N5, J55 of [the promises](../../../checks/PROMISES.md). One run ended with:
+
+    run exited with 3 after 68 s (124: still going); the other job's 32 programs had 78 reruns; 32 changes of leader
+
+**Likely cause.** In a profile, packing and unpacking pages took about 70% of the time. An entry's budget seems not to count that work.
+
+**Not fixed.** No fix was tried.

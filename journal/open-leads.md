@@ -1,0 +1,114 @@
+# Open leads
+
+Models that read the code, the manual and this journal listed these flaws. Some were seen once in a long run, and most are known only from reading.
+None has a script, and none is fixed. Each is to end as a fix, as a real try that shows that it does not happen, or as [a known issue](../README.md#known-issues).
+[The check for 0.2](runs/release-check.md) has a few smaller findings.
+
+## Data may be lost
+
+| lead | what may happen |
+| --- | --- |
+| `moved-replicas-serve-again` | Stores whose replicas were rebuilt elsewhere serve their old ones, if they start cut off from the cluster. |
+| `old-copy-ends-the-wait` | When most replicas have come back empty, starting one on an old copy loses the newer writes, and nobody is asked. |
+| `reset-stores-begin-empty` | First-start images of all stores begin an empty cluster under the same credentials. |
+| `removing-a-dead-holder-loses-files` | The runbook says that removing a dead holder loses the files that only it had. Nobody has tested the guard. |
+| `replaced-holder-still-takes-blocks` | A holder that a clone has replaced takes blocks until its next heartbeat. They are a copy short until the clone has fetched them. |
+| `copies-stay-short-unnoticed` | Rot is unknown to `status` until the scrub comes to it, and an open volume is mended only once it has closed. |
+| `short-voter-leaves-one-copy` | A returning store that is short of disk takes only the rows, so some files have one copy that is up. |
+| `repair-misses-format-11-moves` | The repair after an unsafe recovery can free directories that were moved under format 11. |
+| `unsafe-recovery-leaves-false-done` | After an unsafe recovery, a job that had just ended can be `done` and lack results. |
+| `backups-on-nfs-do-not-exclude-each-other` | A folder's lock is local on NFS, so two machines that back up into one folder delete each other's packs. |
+| `reuse-replaces-a-users-file` | With `--reuse`, an output replaces a file that a user has put at its path. |
+| `reuse-replaces-an-edited-output` | With `--reuse`, a new output folder replaces a file that a user has edited in the old one. |
+| `mount-refused-save-goes-unheard` | A program that is no task and ignores the error of `close` exits with 0, though the mount has refused its save. |
+| `mount-moved-file-loses-its-save` | If another machine moves a file that is open for writing, its bytes stay only in the mount's scratch folder. |
+| `unlock-caveat-after-lost-updates` | A program that ignores an unlock's error does not hear that its update was refused. |
+| `directory-flock-granted-at-once` | `flock` on a directory succeeds on two machines at once, and so guards nothing outside the mount. |
+| `killed-python-drops-unflushed-tasks` | A Python process that ends by `os._exit` or a kill drops the tasks that it had not flushed. |
+
+## An answer may be wrong
+
+| lead | what may happen |
+| --- | --- |
+| `clients-outlive-a-folder-restore` | Clients that run on while all stores' folders are put back remember the undone history. |
+| `mixed-restore-serves-without-partition-0` | After only some folders were put back, partitions serve what they have if partition 0 is down. |
+| `status-content-with-too-few-replicas` | After an unsafe recovery, `status` may exit with 0 though partitions lack replicas. |
+| `wrong-row-served-until-audited` | A row that bad memory has changed is served, and can spread, until the audit comes to it. |
+| `reuse-keeps-stale-results` | `--reuse` does not see that a tool, or a file outside a task's inputs, has changed. |
+| `exec-done-though-signalled-early` | A program that gets SIGTERM over 0.25 s before its keeper, and exits with 0, is done with half its output. |
+| `named-job-repeats-old-success` | Running an ended job's name again runs nothing and repeats the old exit code, even if the inputs have changed. |
+| `listing-is-no-snapshot` | A listing can miss a file that is renamed while it runs. |
+| `unanswered-send-arrives-late` | A send that got no answer can arrive after later ones. |
+| `put-saves-a-half-changed-file` | `fs put` saves a half-made change if the file's writer rests during both readings. |
+| `python-duplicate-id-shares-result` | A second task of one `id` gives the first one's result, even if the calls differ. |
+| `spawned-task-is-said-not-to-exist` | Asked by a plain string or from the command line, a task that was just spawned can be "not found" (1 of 75). |
+| `module-state-passes-between-tasks` | A module keeps its globals from one task of a job to the next, as in a process pool. |
+| `import-after-a-draw-differs` | If a function draws from `random` before it imports a module, what that module draws on import differs between tasks. |
+| `python-library-hooks-never-run` | Exit hooks that an installed package registers on import may never run. |
+| `fsspec-append-doubles-byte-order-mark` | Two text appends to a missing file at once both write a byte order mark. |
+| `seed-sequence-differs-from-a-pool` | A global `SeedSequence` spawns other numbers in a task than in a process pool. |
+| `mount-estale-though-saved` | Of 348 changes under range locks that failed with `ESTALE`, 38 had taken effect. |
+| `mount-old-version-after-writers-exit` | After a program has exited during an outage, another machine opens the old version until its save lands. |
+| `observers-lock-holds-nobody-back` | An observer's shared lock on a mount stops no writer. |
+| `mount-times-miss-some-changes` | A task's rename does not move `ctime`, and a short-lived name leaves its directory's time alone. |
+| `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. A subquery in `HAVING` that repeats an expression of a `ROLLUP` differs. |
+| `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error. |
+| `clock-lead-over-a-day-stays` | If a majority's clocks were once over a day ahead, the cluster's times stay in the future. |
+| `task-times-off-after-clock-step` | A worker's clock that is set back a little shortens a task's recorded length. |
+
+## Somebody may get in
+
+| lead | what may happen |
+| --- | --- |
+| `program-can-stop-its-worker-and-stores` | Without `--run-as`, a program can signal its worker, and any store of the same user. |
+| `copied-credential-not-hidden` | A credential that is copied beside the worker's can be read by programs that already run. |
+| `revoked-store-fools-clients` | Clients do not learn of revocations, so a revoked store's file can still pose as a store to them. |
+| `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
+| `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
+| `forged-pickle-runs-code` | A worker, or a job's owner, can forge a result that runs code in the program that reads it. |
+| `sql-url-shows-password` | `psql "$(tablestack sql --url)"` shows the password in the list of processes. |
+| `any-role-fetches-file-bytes` | Any role can fetch bytes of a blob log by guessing their checksum. |
+| `writer-spoils-anothers-upload` | Any writer can make another's upload fail. |
+| `unread-answers-exhaust-a-store` | A worker's or admin's credential can exhaust a store's memory with answers that it does not read. |
+| `trickler-starves-shared-credential` | One user of a shared credential can hold up the large frames of the others. |
+| `observer-shuts-out-other-queries` | One observer's cursors can use up the open files of other observers' queries. |
+| `old-jobs-have-weak-owners` | A job of format 11 counts as `last` for everybody with its credential. |
+
+## Work may stop, fail or run again
+
+| lead | what may happen |
+| --- | --- |
+| `one-end-changes-all-waiting-rows` | A store can take [twice its memory limit](bugs/one-end-changes-all-waiting-rows.md) when millions of tasks wait. `run` submits only a little ahead, and so avoids it. |
+| `month-in-little-memory-collapses` | With `--memory-limit 1G` and 25 nights of history, [a night became very slow](../docs/benchmarks.md#many-nights), and tasks ran again. |
+| `endless-spawn-stops-all-jobs` | Tasks that spawn without end fill the stores, which then start no task until the job is removed. |
+| `workers-keep-stores-from-forming` | A thousand nodes that start at once on one overloaded machine [may form no cluster](runs/release-check.md). |
+| `memory-that-nothing-bounds` | Calls are weighed against the leader's free memory, so a smaller store can be overrun. |
+| `huge-commit-stalls-partition` | A commit of a million files held its partition up for 5 s. |
+| `packed-pages-stall-calls` | On full stores, an entry that touches many packed pages made calls wait for 10 s. |
+| `bad-sector-costs-idle-store-all-logs` | One bad sector can make an idle store give up the logs of all its partitions. |
+| `last-entrys-damage-stops-partition` | Damage to the last entry's blob on all replicas needs an unsafe recovery. |
+| `damaged-message-blocks-mailbox` | A message that is damaged on every store holds up its mailbox. |
+| `failed-repair-keeps-cluster-closed` | If the check after an unsafe recovery fails, the cluster serves nothing. |
+| `woken-twin-store-exits` | A frozen store that wakes beside its replacement exits. |
+| `leaders-change-with-no-fault` | The night on 256 machines had 143 changes of leader with no fault. |
+| `starved-store-reruns-tasks` | With one store almost without CPU, programs ran again in one run of seven. That was never traced. |
+| `drain-reruns-tasks` | Draining stores over a weak link made 23,306 tasks of live workers run again. |
+| `reassignment-took-28-seconds` | On overloaded machines a dead worker's task waited for 10 to 28 s. That was never traced. |
+| `failover-request-takes-4-s` | In the simulator's seed 46006553, a request takes 4.05 s after a kill, where 3 s are allowed. |
+| `queries-fail-under-load` | With no fault, on an overloaded machine or a thin link, some queries go unanswered. |
+| `down-partition-holds-others-names` | While a partition is down, nobody can use the names that it had borrowed. |
+| `timed-out-command-takes-effect-later` | A command that has timed out can take effect for five more minutes, if it saves a large file. |
+| `reader-starved-by-writers` | A slow task runs again for as long as others keep replacing its input. |
+| `hung-mount-outlasts-time-limit` | A task that has written through a mount that hangs outlasts its `timeout_s`. |
+| `sqlite-errors-across-mounts` | Crowds of SQLite's users on several mounts met `SQLITE_IOERR_READ` once, and `SQLITE_PROTOCOL` twice. |
+| `program-outlives-its-lease` | Processes can run beside the next attempt if their keeper and worker are killed at once. |
+| `gpu-shared-across-containers` | A worker in another container can give out a GPU that a killed worker's program still has. |
+| `sound-task-blamed-for-broken-worker` | A sound task uses a retry if the only free worker is broken, and nothing shows that the job works. |
+| `sixth-death-fails-a-task` | A task fails once six workers have died under it, though it may be blameless. |
+| `wrong-task-waits-for-second-opinion` | A task that exits with 127 waits for as long as all other workers are busy. |
+| `run-holds-back-while-slots-idle` | `run` holds back behind tasks that fit few workers, though later lines would fit the idle ones. |
+| `large-function-output-reruns-or-fails` | A function that finds the holders full runs again, and fails the second time. |
+| `moves-make-paths-too-long` | A move can make a path longer than 4,096 bytes, and no task can then name the file. |
+| `computed-import-does-not-travel` | A module that a function imports by a computed name does not reach the workers. |
+| `growing-jobs-dead-submitter-unnoticed` | A Python job whose program has died stays open, and is never marked. |
+| `half-fixed-waits` | A second outage can keep a worker's spare buffer, and a mended input's reader can wait 15 s behind stranded ones. |
