@@ -46,6 +46,18 @@ an expired lease, and demands each confirmed line once. The older build passes t
 **Wrong guesses.** The first test of [two appenders](bugs/mount-outage-drops-an-appender.md) passed without the fix, since its saves failed before they were in doubt.
 Warming the mount's cache did not change that. It took a store that still runs, and programs that stand outside the mount.
 
+**Cost.** Seconds, in three alternating runs of debug builds, on 32 cores with a load of 110 to 150 from other work. So the figures are rough.
+
+| | before | after |
+| --- | --- | --- |
+| 200 times `echo >> log` | 2.4, 2.7, 2.5 | 2.8, 2.8, 2.6 |
+| six shells on three mounts append 50 lines each to one log | 4.0, 2.6, 2.5 | 3.8, 4.3, 3.5 |
+| 200 new files | 5.7, 5.0, 4.6 | 4.6, 6.4, 4.4 |
+
+**Under load.** The testers' scripts ran once more: two storms of 42 clients on three mounts with 13 faults, 1,201 changes of names, and 300 tasks. None found a wrong result.
+In the storm with `--timeout 2`, SQLite twice said "database disk image is malformed", and its check of integrity passed afterwards. SQLite gives that message for any `EIO` from a read,
+which is the likely cause; the calls were not traced.
+
 ## What is left
 
 - **A file that another machine moves out of its directory** cannot be found by its writer. A search of the directory [serves renames](bugs/mount-loses-the-save-of-a-renamed-file.md);
