@@ -18,12 +18,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `repair-misses-format-11-moves` | The repair after an unsafe recovery can free directories that were moved under format 11. |
 | `unsafe-recovery-leaves-false-done` | After an unsafe recovery, a job that had just ended can be `done` and lack results. |
 | `backups-on-nfs-do-not-exclude-each-other` | A folder's lock is local on NFS, so two machines that back up into one folder delete each other's packs. |
-| `reuse-replaces-a-users-file` | With `--reuse`, an output replaces a file that a user has put at its path. |
-| `reuse-replaces-an-edited-output` | With `--reuse`, a new output folder replaces a file that a user has edited in the old one. |
-| `mount-refused-save-goes-unheard` | A program that is no task and ignores the error of `close` exits with 0, though the mount has refused its save. |
-| `mount-moved-file-loses-its-save` | If another machine moves a file that is open for writing, its bytes stay only in the mount's scratch folder. |
-| `unlock-caveat-after-lost-updates` | A program that ignores an unlock's error does not hear that its update was refused. |
-| `directory-flock-granted-at-once` | `flock` on a directory succeeds on two machines at once, and so guards nothing outside the mount. |
+| `mount-drops-an-append-in-doubt` | An append whose outcome an outage has hidden is refused if the file is edited meanwhile. Its bytes stay in `--scratch`. |
 | `killed-python-drops-unflushed-tasks` | A Python process that ends by `os._exit` or a kill drops the tasks that it had not flushed. |
 
 ## An answer may be wrong
@@ -34,22 +29,21 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `mixed-restore-serves-without-partition-0` | After only some folders were put back, partitions serve what they have if partition 0 is down. |
 | `status-content-with-too-few-replicas` | After an unsafe recovery, `status` may exit with 0 though partitions lack replicas. |
 | `wrong-row-served-until-audited` | A row that bad memory has changed is served, and can spread, until the audit comes to it. |
-| `reuse-keeps-stale-results` | `--reuse` does not see that a tool, or a file outside a task's inputs, has changed. |
-| `exec-done-though-signalled-early` | A program that gets SIGTERM over 0.25 s before its keeper, and exits with 0, is done with half its output. |
-| `named-job-repeats-old-success` | Running an ended job's name again runs nothing and repeats the old exit code, even if the inputs have changed. |
+| `reuse-keeps-stale-results` | `--reuse` does not see that a library, or a file outside a task's inputs, has changed. |
+| `root-as-input-is-not-serial` | A listing of `/`, or `/` as an input folder, is checked only by the worker, and not in the commit. |
+| `reuse-shows-a-function-old-outputs` | Under `--reuse`, a function that counts names, or opens a known path, can see a dropped task's output. |
+| `exec-done-though-signalled-early` | A program that is signalled over 0.25 s before its worker, or over 0.5 s after it, and exits with 0, is done with half its output. |
+| `named-job-repeats-old-success` | Running a done job's name again runs nothing and exits with 0, if only something other than its declared inputs has changed. |
 | `listing-is-no-snapshot` | A listing can miss a file that is renamed while it runs. |
 | `unanswered-send-arrives-late` | A send that got no answer can arrive after later ones. |
 | `put-saves-a-half-changed-file` | `fs put` saves a half-made change if the file's writer rests during both readings. |
-| `python-duplicate-id-shares-result` | A second task of one `id` gives the first one's result, even if the calls differ. |
 | `spawned-task-is-said-not-to-exist` | Asked by a plain string or from the command line, a task that was just spawned can be "not found" (1 of 75). |
 | `module-state-passes-between-tasks` | A module keeps its globals from one task of a job to the next, as in a process pool. |
 | `import-after-a-draw-differs` | If a function draws from `random` before it imports a module, what that module draws on import differs between tasks. |
 | `python-library-hooks-never-run` | Exit hooks that an installed package registers on import may never run. |
 | `fsspec-append-doubles-byte-order-mark` | Two text appends to a missing file at once both write a byte order mark. |
 | `seed-sequence-differs-from-a-pool` | A global `SeedSequence` spawns other numbers in a task than in a process pool. |
-| `mount-estale-though-saved` | Of 348 changes under range locks that failed with `ESTALE`, 38 had taken effect. |
 | `mount-old-version-after-writers-exit` | After a program has exited during an outage, another machine opens the old version until its save lands. |
-| `observers-lock-holds-nobody-back` | An observer's shared lock on a mount stops no writer. |
 | `mount-times-miss-some-changes` | A task's rename does not move `ctime`, and a short-lived name leaves its directory's time alone. |
 | `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. A subquery in `HAVING` that repeats an expression of a `ROLLUP` differs. |
 | `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error. |
@@ -73,6 +67,8 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `trickler-starves-shared-credential` | One user of a shared credential can hold up the large frames of the others. |
 | `observer-shuts-out-other-queries` | One observer's cursors can use up the open files of other observers' queries. |
 | `old-jobs-have-weak-owners` | A job of format 11 counts as `last` for everybody with its credential. |
+| `slurm-variables-stay-on-stores` | The scripts and variables of failed Slurm jobs stay on the stores until their queue is removed. |
+| `slurm-user-name-is-believed` | A submitter can list his own Slurm jobs under any user name. |
 
 ## Work may stop, fail or run again
 

@@ -1,0 +1,13 @@
+# directory-lock-covers-only-the-mount
+
+Linux grants a `flock` on a mount's directory at once, so holders on two machines can both run until they use the mount. Lock a file.
+
+**Who found it.** A model that read the manual. The model that mended the mount wrote the script.
+
+**How it showed.** [Its script](../../../checks/known/directory-lock-covers-only-the-mount) has the steps. The bug breaks U6 of [the promises](../../../checks/PROMISES.md). One run ended with:
+
+    the second holder ran
+
+**Likely cause.** Linux does not ask the mount about such a lock.
+
+**Not fixed.** What the holder does inside the mount is covered. [For the rest, the mount has no request to delay](../../mount-one-state.md#what-is-left).

@@ -1,0 +1,13 @@
+# old-programs-fail-without-an-upgrade-step
+
+Some Python programs that ran on 0.2 now raise, such as one that passes `compression` to fsspec's `get_file`.
+
+**Who found it.** A model that tested the Python package's fixes, and had not written them.
+
+**How it showed.** [Its script](../../../checks/known/python/old-programs-fail-without-an-upgrade-step.py) has the steps. The bug breaks C42 of [the promises](../../../checks/PROMISES.md). One run ended with:
+
+    these fail: ['get_with_compression: AttributeError', 'removal_in_a_transaction: Error', 'quotient_as_a_float: TypeError', 'memmap_that_is_only_read: ValueError']
+
+**Likely cause.** `get_file` asks a decompressing reader for its size. The script's other cases are new refusals. They came with the package's fixes.
+
+**Not fixed.** No fix was tried.
