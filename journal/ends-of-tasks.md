@@ -17,6 +17,7 @@ This deleted `writers.rs` and `sleepers.rs`, 233 lines. A program that leaves no
 
 A leftover's exit code is ignored. `server & client; kill $!` ends its server by a signal, `>(grep word > out)` exits with 1 when nothing matches, and the keeper sees the code only if the shell happens to exit first.
 Two ends have no innocent reading, and [fail the attempt](bugs/exec-done-though-a-child-crashed.md): a crash, and a failure on a full disk.
+That let failed writers pass, so [any failure counts since](bugs/exec-done-though-a-child-failed.md).
 
 ## A program that obeys SIGTERM
 

@@ -36,7 +36,7 @@ Nothing here can beat `xargs`, so the last row shows that the load favoured us, 
 
 ## Wrong guesses
 
-- *A mount for each task is cheap enough.* Alone it took 2.9 ms, but on a busy machine the overlay lost 7 to 14 ms a task to the copies. So a keeper keeps its overlay while the inputs stay the same and untouched.
+- *A mount for each task is cheap enough.* Alone it took 2.9 ms, but on a busy machine the overlay lost 7 to 14 ms a task to the copies. So a keeper kept its overlay while the inputs stayed the same and untouched, until [that gave wrong results](bugs/task-gets-forerunners-files.md).
   That took the keeper's CPU time for a task from 3.4–3.8 ms to 1.9–2.0 ms. At a load of 500, wall times showed no difference.
 - *The same bytes read equally fast.* `cksum` took nearly twice as long on a file that `head` had written as on the cached one, probably for its smaller pages. The benchmark writes its local file in one call, which favours `xargs`.
 
@@ -52,4 +52,4 @@ The cache keeps one file under at most four names, and a task that gives the fil
 | programs run | a task gets | at the cost of |
 | --- | --- | --- |
 | [in a user namespace](../docs/programs.md#what-it-can-reach), the default, on Linux 5.11 or later | the cached file itself, through an overlay file system | a copy when it changes or moves the input |
-| otherwise, or with `--scratch` on NFS | a copy of the cached file | on ext4 or Btrfs and in containers, one copy for each busy slot, which passes to the next task if untouched. Elsewhere one for each task, which on XFS takes no time |
+| otherwise, or with `--scratch` on NFS | a copy of the cached file | on ext4 or Btrfs, one copy for each busy slot, which passes to the next task if untouched. Elsewhere one for each task, which on XFS takes no time |

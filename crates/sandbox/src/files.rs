@@ -6,7 +6,8 @@ use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
-use tablestack_protocol::{Time, codec};
+use tablestack_protocol::codec;
+use tablestack_worker::sandbox::InputPiece;
 use walkdir::WalkDir;
 
 /// An input may be the program itself.
@@ -37,13 +38,17 @@ impl Fingerprint {
     }
 }
 
-/// See [`Sandbox::append`](tablestack_worker::sandbox::Sandbox::append).
-pub fn append(folder: &Path, name: &str, bytes: &[u8], time: Option<Time>) -> io::Result<()> {
+pub fn append(folder: &Path, piece: &InputPiece) -> io::Result<()> {
+    let InputPiece { name, offset, bytes, time } = piece;
     make_parents(folder, name)?;
     if name.ends_with('/') {
         return Ok(());
     }
-    let mut file = File::options().create(true).append(true).mode(MODE).open(folder.join(name))?;
+    let mut file =
+        File::options().create_new(*offset == 0).append(true).mode(MODE).open(folder.join(name))?;
+    if *offset > 0 && file.metadata()?.len() != *offset {
+        return Err(io::Error::other("something else has changed it"));
+    }
     file.write_all(bytes)?;
     time.map_or(Ok(()), |time| file.set_modified(UNIX_EPOCH + Duration::from_micros(time.0)))
 }
@@ -67,4 +72,20 @@ pub fn copy(input: &Path, to: &Path) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_input_is_never_added_to_a_file_that_was_there() {
+        let folder = tempfile::tempdir().unwrap();
+        let write = |offset, text: &'static str| {
+            append(folder.path(), &InputPiece { name: "a/in".into(), offset, bytes: text.into(), time: None })
+        };
+        write(0, "one").and_then(|()| write(3, "two")).unwrap();
+        assert!(write(0, "again").is_err() && write(3, "again").is_err());
+        assert_eq!(fs::read(folder.path().join("a/in")).unwrap(), b"onetwo");
+    }
 }

@@ -65,7 +65,9 @@ pub enum Confinement {
     /// They run as this user. None runs if that user can read a secret.
     User(String),
     /// They run as the worker's own user, in namespaces in which the secrets are covered. Where the
-    /// system refuses that, they run without, and the worker warns.
+    /// system refuses that, `Fencing` is tried instead.
     Hiding,
+    /// They run as the worker's own user, and Landlock denies them the secrets. Where the system refuses that, none runs.
+    Fencing,
     None,
 }

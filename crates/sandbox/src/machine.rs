@@ -12,8 +12,10 @@ const LISTING_PATIENCE: Duration = Duration::from_secs(20);
 
 /// The bytes that this process's cgroups and its Slurm job allow it.
 pub fn allowed_memory() -> u64 {
-    let of_slurm = env::var("SLURM_MEM_PER_NODE").ok().and_then(|megabytes| megabytes.parse::<u32>().ok());
-    let of_slurm = of_slurm.filter(|&megabytes| megabytes > 0).map(|megabytes| u64::from(megabytes) << 20);
+    let number = |name| env::var(name).ok()?.parse::<u32>().ok().filter(|&it| it > 0).map(u64::from);
+    let by_cpus = || Some(number("SLURM_MEM_PER_CPU")? * number("SLURM_CPUS_ON_NODE")?);
+    let of_slurm =
+        number("SLURM_MEM_PER_NODE").or_else(by_cpus).map(|megabytes| megabytes.saturating_mul(1 << 20));
     cgroups::own_memory_limit().into_iter().chain(of_slurm).min().unwrap_or(u64::MAX)
 }
 

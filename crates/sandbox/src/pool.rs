@@ -6,7 +6,7 @@ use crate::keeper::cannot;
 use crate::printout::{Pipes, Told};
 use crate::reaper::Process;
 use crate::saves::Callers;
-use crate::secrets::Survey;
+use crate::secrets::{Above, Survey, Tethers};
 use crate::supply::Supply;
 use crate::talk::{self, Request};
 use crate::timer::{self, Timer};
@@ -27,12 +27,13 @@ use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
 use std::{env, io};
 use tablestack_client::task::Owned;
+use tablestack_protocol::codec;
+use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::Command;
-use tablestack_protocol::{Time, codec};
 use tablestack_worker::sandbox::{
-    Ended, Exit, LargeInput, Printout, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes, Saves,
-    Unfinished, Watchdog,
+    Ended, Exit, InputPiece, LargeInput, Printout, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes,
+    Saves, Unfinished, Watchdog,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -51,8 +52,10 @@ const OVERDUE: Duration = Duration::from_secs(5);
 const STARTS: u32 = 4;
 /// The longest answer that is accepted. A program may have taken its keeper over, so lengths are not trusted.
 const ANSWER_BYTES: usize = 2 * BLOCK_BYTES;
-const EXPOSED: &str = "programs can read this worker's credentials, since the system refuses the \
-                       namespaces that would hide them; run them as another user, with --run-as";
+const FENCED: &str = "the system refuses user namespaces, so this worker's credentials need Landlock, under which a \
+                      program cannot read the files that it makes in the folders above them";
+const UNGUARDED: &str = "this worker runs no programs, since neither user namespaces nor Landlock can hide its \
+                         credentials here; start it with --run-as USER, or with --trust-programs";
 
 #[derive(Debug, thiserror::Error)]
 pub enum SettingsError {
@@ -73,6 +76,7 @@ struct Pool {
     arguments: Vec<String>,
     environment: Vec<(OsString, OsString)>,
     settings: Settings,
+    tethers: Tethers,
     cache: Arc<Cache>,
     /// Longest idle first.
     idle: Mutex<VecDeque<(Keeper, Instant)>>,
@@ -112,6 +116,7 @@ impl Keepers {
             arguments: arguments.iter().map(|&argument| argument.into()).collect(),
             environment,
             cache: Arc::new(Cache::new(&settings.scratch, settings.cache_bytes, user_id)),
+            tethers: Tethers::of(&settings),
             settings,
             idle: Mutex::default(),
             told_to_stop_at: OnceLock::new(),
@@ -149,8 +154,12 @@ impl Sandboxes for Keepers {
     async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError> {
         let (line, theirs) = socket_pair().map_err(cannot("make a socket for its program"))?;
         let printout = Pipes::send(&line, self.0.user).map_err(cannot("make pipes for its program"))?;
-        let secrets = Box::new(Survey::of(&self.0.settings));
+        let settings = self.0.settings();
+        let mut secrets = Box::new(Survey::of(&settings));
         let mut hired = self.0.hire_new(Some(&theirs)).await?;
+        if self.0.can_hide.get() == Some(&false) {
+            secrets.above = Above::secrets(&settings);
+        }
         let (watchdog, saves) = (hired.watchdog(), hired.saves.clone());
         let ended = Owned::spawn(async move {
             let ended = hired.run_program(Request::RunResident(command)).await;
@@ -166,6 +175,10 @@ impl Sandboxes for Keepers {
 }
 
 impl Pool {
+    fn settings(&self) -> Settings {
+        self.tethers.follow(self.settings.clone())
+    }
+
     fn idle(&self) -> MutexGuard<'_, VecDeque<(Keeper, Instant)>> {
         self.idle.lock().unwrap_or_else(PoisonError::into_inner)
     }
@@ -202,7 +215,7 @@ impl Pool {
 
     async fn start(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Keeper, SandboxError> {
         self.sweeper.call_once(|| drop(tokio::spawn(sweep(Arc::downgrade(self)))));
-        let mut settings = self.settings.clone();
+        let mut settings = self.settings();
         loop {
             let failed = "start a keeper for its program";
             let mut keeper = self.spawn(output).map_err(cannot(failed))?;
@@ -216,15 +229,21 @@ impl Pool {
                 self.can_hide.get_or_init(|| true);
                 return Ok(keeper);
             };
+            if let Confinement::Fencing = settings.confinement {
+                return Err(SandboxError::Blamed(Blame::Worker, format!("{UNGUARDED} ({why})")));
+            }
             // Once hiding has worked, it is relied on: no program may get round it by using up a limit.
             if *self.can_hide.get_or_init(|| {
-                tracing::warn!(why, "{EXPOSED}");
+                tracing::warn!(why, "{FENCED}");
                 false
             }) {
                 return Err(cannot("hide the worker's credentials")(why));
             }
             // That keeper may be half inside its namespaces, where it can do nothing.
-            settings.confinement = Confinement::None;
+            settings.confinement = Confinement::Fencing;
+            // The fence must find the cache there. An attempt does without one that cannot be made.
+            let cache = self.cache.clone();
+            let _ = tokio::task::spawn_blocking(move || cache.is_off() || cache.join().is_ok()).await;
         }
     }
 
@@ -310,8 +329,9 @@ impl Hired {
         // A shell passes on the signal that ended its command as a code.
         let by_signal = matches!(ended.exit, Exit::Signal(_) | Exit::Code(129..));
         // The keeper, which has waited since the exit, survives a signal that is sent only to the worker and the program.
+        // Any program may have obeyed that: one that waits for signals shows no handler.
         let is_recent = |told_at: &Instant| told_at.elapsed() < 2 * SIGNAL_SPREAD;
-        let may_have_obeyed = ended.handled_sigterm && self.pool.told_to_stop_at.get().is_some_and(is_recent);
+        let may_have_obeyed = self.pool.told_to_stop_at.get().is_some_and(is_recent);
         if may_have_obeyed || by_signal && self.pool.was_told_to_stop().await {
             Err(SandboxError::Interrupted)
         } else {
@@ -359,10 +379,10 @@ impl Sandbox for Hired {
         self.timer.clone()
     }
 
-    async fn append(&mut self, name: &str, bytes: Bytes, time: Option<Time>) -> Result<(), SandboxError> {
+    async fn append(&mut self, piece: InputPiece) -> Result<(), SandboxError> {
         match self.supply.is_filling() {
-            true => self.supply.append(name.into(), bytes, time).await,
-            false => self.ask(Request::Append { name: name.into(), bytes, time }).await,
+            true => self.supply.append(piece).await,
+            false => self.ask(Request::Append(piece)).await,
         }
     }
 

@@ -2,12 +2,10 @@
 
 use crate::cache::{Cache, Cached, Holder, Lookup};
 use crate::keeper::cannot;
-use bytes::Bytes;
 use std::io;
 use std::sync::{Arc, Once};
 use std::time::Duration;
-use tablestack_protocol::Time;
-use tablestack_worker::sandbox::{LargeInput, SandboxError};
+use tablestack_worker::sandbox::{InputPiece, LargeInput, SandboxError};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
@@ -52,14 +50,9 @@ impl Supply {
         self.holder.as_ref().map_or(&[], |holder| &holder.found)
     }
 
-    pub async fn append(
-        &mut self,
-        name: String,
-        bytes: Bytes,
-        time: Option<Time>,
-    ) -> Result<(), SandboxError> {
-        let what = format!("write the input {name:?} in {}", self.cache.folder.display());
-        self.with_holder(move |holder| holder.append(&name, &bytes, time)).await.map_err(cannot(what))
+    pub async fn append(&mut self, piece: InputPiece) -> Result<(), SandboxError> {
+        let what = format!("write the input {:?} in {}", piece.name, self.cache.folder.display());
+        self.with_holder(move |holder| holder.append(&piece)).await.map_err(cannot(what))
     }
 
     pub async fn seal(&mut self) -> Result<(), SandboxError> {

@@ -6,12 +6,12 @@
 
 use crate::Settings;
 use crate::cache::Cached;
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::path::PathBuf;
 use tablestack_protocol::capture::Excerpt;
+use tablestack_protocol::codec;
 use tablestack_protocol::programs::Command;
-use tablestack_protocol::{Time, codec};
+use tablestack_worker::sandbox::InputPiece;
 
 /// This bit is set in the length of a frame of [`News`].
 pub const IS_NEWS: u32 = 1 << 31;
@@ -26,7 +26,7 @@ pub enum Request {
     /// Makes a fresh folder. Answer: `false` if the secrets or the mounts have changed, so that another keeper must.
     Open,
     /// Answer: `()`.
-    Append { name: String, bytes: Bytes, time: Option<Time> },
+    Append(InputPiece),
     /// Adds inputs from the cache to the folder. It comes at most once for a program. Answer: `()`.
     Give(Vec<Cached>),
     /// Answer: [`Ended`](tablestack_worker::sandbox::Ended).

@@ -110,9 +110,8 @@ pub trait Sandbox: Send {
     /// What its program will print. It lags by a moment, and [`Ended`] has the rest.
     fn printout(&mut self) -> Arc<dyn Printout>;
     fn watchdog(&self) -> Arc<dyn Watchdog>;
-    /// Adds at most a block to a file, which is made with its parents if it is not there, and then sets its time.
-    /// A name that ends in `/` makes only a folder.
-    async fn append(&mut self, name: &str, bytes: Bytes, time: Option<Time>) -> Result<(), SandboxError>;
+    /// Writes a piece of an input.
+    async fn append(&mut self, piece: InputPiece) -> Result<(), SandboxError>;
     /// Whether this machine has the input already. It waits for another attempt that is fetching it. After `false`,
     /// the caller must append all of this input and nothing else, and then [`share`](Sandbox::share) it.
     async fn find(&mut self, input: LargeInput) -> bool;
@@ -128,6 +127,17 @@ pub trait Sandbox: Send {
     async fn size(&mut self, name: &str) -> Result<u64, SandboxError>;
     /// Exactly `len` bytes of such a file, and at most a block.
     async fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError>;
+}
+
+/// At most a block of a file. A name that ends in `/` makes only a folder.
+#[derive(Serialize, Deserialize)]
+pub struct InputPiece {
+    pub name: String,
+    /// The piece at 0 makes the file, with its parents, and fails if the name is taken. Each other follows the one before.
+    pub offset: u64,
+    pub bytes: Bytes,
+    /// The file's time from now on.
+    pub time: Option<Time>,
 }
 
 /// An input that is worth keeping for other attempts.
@@ -159,8 +169,6 @@ pub struct Ended {
     pub stderr: Captured,
     /// Whether it failed, and its folder had gone or its disk was full then.
     pub lacked_room: bool,
-    /// Whether one of its processes was seen to handle SIGTERM, and so could have turned that signal into an exit code.
-    pub handled_sigterm: bool,
     pub usage: Usage,
 }
 
@@ -168,7 +176,7 @@ pub struct Ended {
 pub enum Unfinished {
     /// Names the processes that outlasted the wait, and were killed.
     Running(String),
-    /// A process crashed, or failed with its disk full.
+    /// A process that nobody waited for has failed.
     Failed(Exit),
     /// A mount could not save what one of the processes wrote.
     Unsaved,

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant, SystemTime};
 use std::{io, thread};
-use tablestack_protocol::{Time, codec};
-use tablestack_worker::sandbox::LargeInput;
+use tablestack_protocol::codec;
+use tablestack_worker::sandbox::{InputPiece, LargeInput};
 use walkdir::WalkDir;
 
 /// One input is kept under at most this many names. Under any other, a program gets a copy.
@@ -179,11 +179,11 @@ impl Holder {
         filling.map(|filling| self.cache.folder.join(&filling.entry)).ok_or_else(meddled)
     }
 
-    pub fn append(&mut self, name: &str, bytes: &[u8], time: Option<Time>) -> io::Result<()> {
+    pub fn append(&mut self, piece: &InputPiece) -> io::Result<()> {
         let path = self.folder_in_filling()?;
         touch(&path)?;
-        self.filling.iter_mut().for_each(|filling| filling.bytes += bytes.len() as u64);
-        files::append(&working(&path), name, bytes, time)
+        self.filling.iter_mut().for_each(|filling| filling.bytes += piece.bytes.len() as u64);
+        files::append(&working(&path), piece)
     }
 
     /// Lets others use the entry that has been filled.
@@ -239,6 +239,10 @@ mod tests {
         LargeInput { name: "in".into(), version: [version; 32], bytes: 1000 }
     }
 
+    fn piece(bytes: &[u8]) -> InputPiece {
+        InputPiece { name: "in".into(), offset: 0, bytes: bytes.to_vec().into(), time: None }
+    }
+
     /// Each has a `Cache` of its own, as if it were another process.
     fn holder(scratch: &Path) -> Holder {
         Holder::new(Arc::new(Cache::new(scratch, Some(3500), None))).unwrap()
@@ -247,7 +251,7 @@ mod tests {
     fn get(holder: &mut Holder, version: u8) -> Lookup {
         let lookup = holder.look_up(&input(version)).unwrap();
         if lookup == Lookup::Claimed {
-            holder.append("in", &[version; 1000], None).and_then(|()| holder.seal()).unwrap();
+            holder.append(&piece(&[version; 1000])).and_then(|()| holder.seal()).unwrap();
         }
         let path = holder.found.last().unwrap().path(&holder.cache.folder);
         assert_eq!(fs::read(path).unwrap(), [version; 1000]);
@@ -259,7 +263,7 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let [mut first, mut second] = [(); 2].map(|()| holder(scratch.path()));
         assert_eq!(first.look_up(&input(1)).unwrap(), Lookup::Claimed);
-        first.append("in", b"half", None).unwrap();
+        first.append(&piece(b"half")).unwrap();
         assert_eq!(second.look_up(&input(1)).unwrap(), Lookup::Busy);
         second.wait.as_mut().unwrap().last_progress -= STALL;
         let folder = File::open(first.folder_in_filling().unwrap()).unwrap();

@@ -68,7 +68,7 @@ impl Cache {
     }
 
     /// Makes the cache if it is not there. Returns the key from which its entries' names are derived.
-    fn join(&self) -> io::Result<[u8; 32]> {
+    pub fn join(&self) -> io::Result<[u8; 32]> {
         let mut membership = self.membership.lock().unwrap_or_else(PoisonError::into_inner);
         if let Some((_, key)) = membership.as_ref().filter(|(locks, _)| locks.are_of(&self.folder)) {
             return Ok(*key);

@@ -7,6 +7,7 @@ use nix::errno::Errno;
 use nix::mount::{MsFlags, mount};
 use nix::sched::{CloneFlags, unshare};
 use nix::unistd::{self, User};
+use std::collections::BTreeSet;
 use std::ffi::CString;
 use std::fs::{self, File};
 use std::os::unix::fs::MetadataExt;
@@ -40,15 +41,36 @@ fn identity(path: &Path) -> Option<(u64, u64)> {
     fs::metadata(path).ok().map(|found| (found.dev(), found.ino()))
 }
 
-pub fn change_user(name: &str, settings: &Settings) -> Result<(), SandboxError> {
-    become_user(name).map_err(cannot(format_args!("run programs as {name}")))?;
-    match secrets(settings).iter().find(|secret| File::open(secret).is_ok()) {
-        None => Ok(()),
-        Some(secret) => Err(SandboxError::Failed(format!(
-            "programs run as {name}, who can read {}; make that file private to the worker",
-            secret.display()
-        ))),
+/// The secrets that only their modes keep from the user who runs the programs.
+pub struct Forbidden {
+    user: String,
+    /// Listed with the worker's rights, since that user may be able to open a file in a folder that it cannot list.
+    secrets: BTreeSet<PathBuf>,
+    /// When the folder of each path to the access file had last changed, before it was listed.
+    searched: Vec<(PathBuf, Option<SystemTime>)>,
+}
+
+impl Forbidden {
+    /// Fails if the user can read a secret. Returns false if a new keeper must list them again.
+    pub fn check(&self) -> Result<bool, SandboxError> {
+        if let Some(secret) = self.secrets.iter().find(|secret| File::open(secret).is_ok()) {
+            return Err(SandboxError::Failed(format!(
+                "programs run as {}, who can read {}; make that file private to the worker",
+                self.user,
+                secret.display()
+            )));
+        }
+        // A folder that the user cannot reach gives nothing away.
+        Ok(self.searched.iter().all(|(path, then)| changed_beside(path).is_none_or(|now| Some(now) == *then)))
     }
+}
+
+pub fn change_user(name: &str, settings: &Settings) -> Result<Forbidden, SandboxError> {
+    let searched = settings.access_paths.iter().map(|path| (path.clone(), changed_beside(path))).collect();
+    let forbidden = Forbidden { user: name.into(), searched, secrets: secrets(settings) };
+    become_user(name).map_err(cannot(format_args!("run programs as {name}")))?;
+    forbidden.check()?;
+    Ok(forbidden)
 }
 
 fn become_user(name: &str) -> io::Result<()> {

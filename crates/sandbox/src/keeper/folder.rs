@@ -67,7 +67,7 @@ pub fn shortcut_for(home: &Path) -> Option<PathBuf> {
 
 /// What would set an empty folder apart from a new one.
 #[derive(PartialEq)]
-pub struct Look {
+struct Look {
     identity: (u64, u64),
     mode: u32,
     owners: (u32, u32),
@@ -77,7 +77,7 @@ pub struct Look {
 }
 
 impl Look {
-    pub fn of(path: &Path) -> io::Result<Look> {
+    fn of(path: &Path) -> io::Result<Look> {
         let found = path.symlink_metadata()?;
         Ok(Look {
             identity: (found.dev(), found.ino()),
@@ -130,20 +130,14 @@ impl Folders {
         }
     }
 
-    /// Shows these entries of the cache in the working folder, and no others.
+    /// Shows these entries of the cache in the working folder, until the program's folders are closed.
     pub fn lay_over(&mut self, cache: &Path, layers: &[Cached]) -> io::Result<()> {
-        self.overlay.take_if(|overlay| overlay.layers != layers);
-        if self.overlay.is_none() && !layers.is_empty() {
+        self.overlay = None;
+        if !layers.is_empty() {
             let named = |prefix| numbered(&self.home.path, prefix, self.number);
-            self.overlay =
-                Some(Overlay::mount(named(OVERLAY_PREFIX), PREFIXES.map(named), cache, layers.into())?);
+            self.overlay = Some(Overlay::mount(named(OVERLAY_PREFIX), PREFIXES.map(named), cache, layers)?);
         }
         Ok(())
-    }
-
-    /// Comes before an input is written. The folder may still show those of the last program.
-    pub fn make_way_for(&mut self, name: &str) {
-        self.overlay.take_if(|overlay| overlay.is_in_the_way_of(name));
     }
 
     fn short_home(&self) -> PathBuf {
@@ -157,10 +151,6 @@ impl Folders {
     pub fn open(&mut self) -> io::Result<()> {
         if is_full(&self.home.path) {
             return Err(Errno::NOSPC.into());
-        }
-        self.overlay.take_if(|overlay| !overlay.has_its_folders());
-        if self.overlay.is_some() {
-            return Ok(());
         }
         for (prefix, made) in PREFIXES.into_iter().zip(&mut self.made) {
             let path = numbered(&self.home.path, prefix, self.number);
@@ -178,10 +168,6 @@ impl Folders {
             return;
         }
         self.number += 1;
-        let named = |prefix| numbered(&self.home.path, prefix, self.number);
-        if self.overlay.as_mut().is_some_and(|it| it.pass_on(named(OVERLAY_PREFIX), PREFIXES.map(named))) {
-            return;
-        }
         self.overlay = None;
         for (prefix, made) in PREFIXES.into_iter().zip(&mut self.made) {
             let [used, next] = [self.number - 1, self.number].map(|it| numbered(&self.home.path, prefix, it));

@@ -10,6 +10,7 @@ use crate::files::{self, Fingerprint};
 use crate::litter::remove_folder;
 use nix::sys::statfs::{self, statfs};
 use nix::time::ClockId;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io, thread};
@@ -84,9 +85,7 @@ impl Inputs {
     }
 
     /// Comes before any program, whether or not it has inputs.
-    pub fn before_program(&mut self, folders: &mut Folders) {
-        // This mounts nothing, so it cannot fail.
-        let _ = folders.lay_over(&self.cache, &self.layers);
+    pub fn before_program(&mut self) {
         self.discard_spares(&[]);
         if self.can_mount {
             // There may be no cache.
@@ -116,11 +115,13 @@ impl Inputs {
     }
 }
 
-/// On other file systems, such as tmpfs, a write through a memory map may leave a file's times as they were.
+/// On other file systems, such as tmpfs or an overlay on it, a write through a memory map may leave a file's times as they were.
 fn dates_every_write(folder: &Path) -> bool {
-    use statfs::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC};
-    let known = [EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC];
+    use statfs::{BTRFS_SUPER_MAGIC, EXT4_SUPER_MAGIC};
+    let known = [EXT4_SUPER_MAGIC, BTRFS_SUPER_MAGIC];
+    // An ext4 with small inodes has times of whole seconds.
     statfs(folder).is_ok_and(|disk| known.contains(&disk.filesystem_type()))
+        && folder.metadata().is_ok_and(|found| found.ctime_nsec() != 0)
 }
 
 /// Files get their times from a coarse clock. A change in the tick in which a fingerprint was taken might not show.

@@ -4,6 +4,7 @@ mod alarms;
 mod cage;
 mod confine;
 mod environment;
+mod fence;
 mod folder;
 mod gauge;
 mod gpus;
@@ -17,10 +18,11 @@ mod tree;
 
 pub(crate) use folder::shortcut_for;
 
+use crate::secrets::Above;
 use crate::talk::{self, Request};
 use crate::{Confinement, Settings, files};
 use bytes::Bytes;
-use confine::Covers;
+use confine::{Covers, Forbidden};
 use folder::Folders;
 use inputs::Inputs;
 use listing::Listing;
@@ -41,10 +43,10 @@ use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::sync::Arc;
 use tablestack_client::settling::KEEPER_NAME;
+use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::programs::Command;
-use tablestack_protocol::{Time, codec};
-use tablestack_worker::sandbox::SandboxError;
+use tablestack_worker::sandbox::{InputPiece, SandboxError};
 
 /// A keeper's main function. It must be called while the process has only one thread.
 pub fn keep() -> io::Result<()> {
@@ -58,18 +60,26 @@ pub fn keep() -> io::Result<()> {
     let timer = take_timer()?;
     let mut line = Line(io::stdin().as_fd().try_clone_to_owned()?.into());
     let Request::Begin { settings, folder, cache } = line.hear()? else { return Ok(()) };
-    let covers = match &settings.confinement {
-        Confinement::None => Ok(None),
-        Confinement::User(name) => confine::change_user(name, &settings).map(|()| None),
+    let guard = match &settings.confinement {
+        Confinement::None | Confinement::Fencing => Ok(Guard::None),
+        Confinement::User(name) => confine::change_user(name, &settings).map(Guard::User),
         Confinement::Hiding => match confine::hide(&settings) {
-            Ok(covers) => Ok(Some(covers)),
+            Ok(covers) => Ok(Guard::Covers(covers)),
             Err(refusal) => return line.answer(Ok(Some(refusal.to_string()))),
         },
     };
-    match covers.and_then(|covers| Keeper::new(&settings, folder, cache, covers, timer)) {
-        Ok(mut keeper) => line.answer(Ok(None::<String>)).and_then(|()| keeper.serve(&mut line)),
-        Err(sandbox_error) => line.answer::<()>(Err(sandbox_error)),
+    let mut keeper = match guard.and_then(|guard| Keeper::new(&settings, folder, cache, guard, timer)) {
+        Ok(keeper) => keeper,
+        Err(sandbox_error) => return line.answer::<()>(Err(sandbox_error)),
+    };
+    // A fence allows only what exists, so it comes after the keeper's folders.
+    if let Confinement::Fencing = settings.confinement {
+        match fence::fence_off(&settings) {
+            Ok(above) => keeper.guard = Guard::Fence(above),
+            Err(refusal) => return line.answer(Ok(Some(refusal.to_string()))),
+        }
     }
+    line.answer(Ok(None::<String>)).and_then(|()| keeper.serve(&mut line))
 }
 
 /// Whoever started the worker may have left it files open, and even its access file.
@@ -129,10 +139,20 @@ impl Line {
     }
 }
 
+/// What keeps the secrets from the programs.
+enum Guard {
+    None,
+    Covers(Covers),
+    Fence(Above),
+    User(Forbidden),
+}
+
 struct Keeper {
     folders: Folders,
     inputs: Inputs,
-    covers: Option<Covers>,
+    guard: Guard,
+    /// Whether it has yet to serve an attempt.
+    is_new: bool,
     watch: Watch,
     measures: Measures,
     listing: Option<Listing>,
@@ -143,20 +163,28 @@ impl Keeper {
         settings: &Settings,
         home: PathBuf,
         cache: PathBuf,
-        covers: Option<Covers>,
+        guard: Guard,
         timer: OwnedFd,
     ) -> Result<Keeper, SandboxError> {
         let watch = Watch::new(timer, settings.cgroup.clone()).map_err(cannot("watch for signals"))?;
         let folders = Folders::within(home).map_err(no_folder(&settings.scratch))?;
-        let inputs = Inputs::new(cache, covers.is_some());
-        Ok(Keeper { folders, inputs, covers, watch, measures: Measures::default(), listing: None })
+        let inputs = Inputs::new(cache, matches!(guard, Guard::Covers(_)));
+        Ok(Keeper {
+            folders,
+            inputs,
+            guard,
+            is_new: true,
+            watch,
+            measures: Measures::default(),
+            listing: None,
+        })
     }
 
     fn serve(&mut self, line: &mut Line) -> io::Result<()> {
         loop {
             match line.hear()? {
                 Request::Open => line.answer(self.open())?,
-                Request::Append { name, bytes, time } => line.answer(self.append(&name, &bytes, time))?,
+                Request::Append(piece) => line.answer(self.append(&piece))?,
                 Request::Give(inputs) => line.answer(self.inputs.give(inputs, &mut self.folders))?,
                 Request::Run(command) => self.run(command, Stdio::null(), line)?,
                 Request::RunResident(command) => self.run(command, take_output()?, line)?,
@@ -174,21 +202,28 @@ impl Keeper {
     }
 
     fn run(&mut self, command: Command, input: Stdio, line: &mut Line) -> io::Result<()> {
-        self.inputs.before_program(&mut self.folders);
+        self.inputs.before_program();
         let ended = self.watch.run(command, input, &self.folders, line);
         line.answer(self.inputs.after_program().and(ended))
     }
 
     fn open(&mut self) -> Result<bool, SandboxError> {
-        if !self.covers.as_mut().is_none_or(Covers::are_intact) || !self.folders.is_usable() {
+        let is_new = std::mem::take(&mut self.is_new);
+        let is_current = match &mut self.guard {
+            Guard::None => true,
+            Guard::Covers(covers) => covers.are_intact(),
+            Guard::Fence(above) => is_new || !above.have_changed(),
+            Guard::User(forbidden) => forbidden.check()? || is_new,
+        };
+        if !is_current || !self.folders.is_usable() {
             return Ok(false);
         }
         self.folders.open().map(|()| true).map_err(no_folder(self.folders.scratch()))
     }
 
-    fn append(&mut self, name: &str, bytes: &[u8], time: Option<Time>) -> Result<(), SandboxError> {
-        self.folders.make_way_for(name);
-        files::append(&self.folders.working(), name, bytes, time)
+    fn append(&mut self, piece: &InputPiece) -> Result<(), SandboxError> {
+        let name = &piece.name;
+        files::append(&self.folders.working(), piece)
             .map_err(cannot(format_args!("write the input {name:?} in {}", self.folders.home.path.display())))
     }
 
@@ -218,7 +253,12 @@ impl Keeper {
             self.output(folder)?;
             self.listing = Some(Listing::of(self.folders.working().join(folder)));
         }
-        self.listing.as_mut().map_or(Ok(Vec::new()), |listing| listing.next_page(folder))
+        let page = self.listing.as_mut().map_or(Ok(Vec::new()), |listing| listing.next_page(folder))?;
+        // An overlay that has lost a layer lists its folders as empty.
+        if page.is_empty() {
+            self.inputs.after_program()?;
+        }
+        Ok(page)
     }
 
     fn size(&mut self, name: &str) -> Result<u64, SandboxError> {

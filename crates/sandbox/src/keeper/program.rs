@@ -91,7 +91,7 @@ impl Watch {
         let child = start(&command, input, folders);
         let is_caged = cage.as_ref().zip(limit).is_some_and(|(cage, limit)| cage.lock(limit).is_ok());
         let mut running = Running::new(child?, Gauge::start(limit.filter(|_| !is_caged)));
-        let end = self.await_end(&command, &mut running, folders, line);
+        let end = self.await_end(&command, &mut running, line);
         tree::kill(running.program);
         // The warden may have killed a part of the tree, and what is left tells nothing.
         let end = if self.has_expired() { Err(SandboxError::Interrupted) } else { end };
@@ -113,15 +113,7 @@ impl Watch {
         let folder = folders.working();
         let has_failed = exit != Exit::Code(0) || leftovers.is_some();
         let lacked_room = has_failed && (is_full(&folder) || !folder.exists());
-        Ok(Ended {
-            exit,
-            leftovers,
-            stdout,
-            stderr,
-            lacked_room,
-            usage,
-            handled_sigterm: running.handles_sigterm,
-        })
+        Ok(Ended { exit, leftovers, stdout, stderr, lacked_room, usage })
     }
 
     /// Marks the command's GPUs, and waits until no program of a dead worker has them.
@@ -150,7 +142,6 @@ impl Watch {
         &mut self,
         command: &Command,
         running: &mut Running,
-        folders: &Folders,
         line: &Line,
     ) -> Result<(Exit, Option<Unfinished>), SandboxError> {
         let limit = command.timeout.and_then(|it| running.began.checked_add(it));
@@ -162,13 +153,13 @@ impl Watch {
             return Ok((exit, None));
         }
         let limit = if command.timeout.is_some() { limit } else { Some(Instant::now() + LEFTOVER_WAIT) };
-        if !orphans.have_ended()
-            && self.follow(running, limit, line, |_| orphans.have_ended().then_some(()))?.is_none()
-        {
-            return Ok((exit, Some(Unfinished::Running(tree::names()))));
+        if !orphans.have_ended() {
+            orphans.note_the_killed();
+            if self.follow(running, limit, line, |_| orphans.have_ended().then_some(()))?.is_none() {
+                return Ok((exit, Some(Unfinished::Running(tree::names()))));
+            }
         }
-        let failure = orphans.crash.or(orphans.failure.filter(|_| is_full(&folders.working())));
-        Ok((exit, failure.map(Unfinished::Failed)))
+        Ok((exit, orphans.failure.map(Unfinished::Failed)))
     }
 
     /// Reads what the processes print, and calls `on_death` whenever a child has ended, until that returns something.

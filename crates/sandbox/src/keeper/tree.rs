@@ -19,17 +19,15 @@ use wait4::{ResUse, Wait4};
 const NAMED: usize = 4;
 /// A larger tree is assumed to handle SIGTERM.
 const MOST_INSPECTED: usize = 64;
-/// Nobody sends these to end a helper, as one does SIGTERM or SIGKILL.
-const CRASHES: [Signal; 7] = {
-    use Signal::*;
-    [SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGXFSZ, SIGXCPU]
-};
+/// A program ends its helpers with these, or by closing their pipes.
+const DISMISSALS: [Signal; 4] = [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP, Signal::SIGPIPE];
 
 /// How the processes ended that no parent waited for, so that only the keeper knows.
 #[derive(Default)]
 pub struct Orphans {
-    pub crash: Option<Exit>,
     pub failure: Option<Exit>,
+    /// Those that the program has killed, once it has ended. Any later SIGKILL is a stranger's, such as the kernel's.
+    killed: Option<BTreeSet<u32>>,
 }
 
 impl Orphans {
@@ -47,7 +45,7 @@ impl Orphans {
             if child == id {
                 return Some((exit_of(status.as_raw())?, 0));
             }
-            self.note(status);
+            self.note(child, status);
         }
         None
     }
@@ -56,19 +54,30 @@ impl Orphans {
     pub fn have_ended(&mut self) -> bool {
         loop {
             match wait(WaitOptions::NOHANG) {
-                Ok(Some((_, status))) => self.note(status),
+                Ok(Some((child, status))) => self.note(child, status),
                 left => return left.is_err(),
             }
         }
     }
 
-    fn note(&mut self, status: WaitStatus) {
-        match exit_of(status.as_raw()) {
-            exit @ Some(Exit::Signal(signal)) if CRASHES.iter().any(|&it| it as u8 == signal) => {
-                self.crash = exit
-            }
-            exit @ Some(Exit::Code(1..)) => self.failure = exit,
-            _ => {}
+    /// Comes when the program has ended.
+    pub fn note_the_killed(&mut self) {
+        let is_killed = |&id: &u32| has_signal(id, &["ShdPnd:"], Signal::SIGKILL);
+        self.killed = Some(processes().into_iter().filter(is_killed).collect());
+    }
+
+    fn note(&mut self, child: rustix::process::Pid, status: WaitStatus) {
+        let exit = exit_of(status.as_raw());
+        let is_dismissal = |signal: u8| match signal == Signal::SIGKILL as u8 {
+            true => self.killed.as_ref().is_none_or(|all| all.contains(&(child.as_raw_pid() as u32))),
+            false => DISMISSALS.iter().any(|&it| it as u8 == signal),
+        };
+        match exit {
+            Some(Exit::Code(0)) | None => {}
+            Some(Exit::Signal(signal)) if is_dismissal(signal) => {}
+            // A shell passes on the signal that ended its command as a code.
+            Some(Exit::Code(code @ 129..)) if is_dismissal(code - 128) => {}
+            Some(_) => self.failure = self.failure.or(exit),
         }
     }
 }
@@ -140,25 +149,28 @@ fn children_of(thread: &Path) -> Vec<u32> {
     list.split_whitespace().flat_map(str::parse).collect()
 }
 
-/// Whether any process has a handler for SIGTERM.
+/// Whether any process has a handler for SIGTERM, or takes it as it chooses.
 pub fn handles_sigterm() -> bool {
-    let children = |id: &str| {
-        let list = fs::read_to_string(format!("/proc/{id}/task/{id}/children")).unwrap_or_default();
-        list.split_whitespace().map(String::from).collect::<Vec<_>>()
-    };
-    let has_sigterm = |line: &str| {
-        let mask = line.strip_prefix("SigCgt:");
-        let mask = mask.and_then(|mask| u128::from_str_radix(mask.trim(), 16).ok());
-        mask.is_some_and(|mask| mask >> (Signal::SIGTERM as u32 - 1) & 1 == 1)
-    };
-    let mut unseen = children(&Pid::this().to_string());
+    let children = |id: u32| children_of(Path::new(&format!("/proc/{id}/task/{id}")));
+    // While a thread waits for a signal, its mask does not show it.
+    let awaits_signal =
+        |id| fs::read_to_string(format!("/proc/{id}/wchan")).is_ok_and(|it| it.contains("sigtimedwait"));
+    let mut unseen = children(std::process::id());
     for _ in 0..MOST_INSPECTED {
         let Some(id) = unseen.pop() else { return false };
-        let status = fs::read(format!("/proc/{id}/status")).unwrap_or_default();
-        if String::from_utf8_lossy(&status).lines().any(has_sigterm) {
+        if has_signal(id, &["SigCgt:", "SigBlk:"], Signal::SIGTERM) || awaits_signal(id) {
             break;
         }
-        unseen.extend(children(&id));
+        unseen.extend(children(id));
     }
     true
+}
+
+/// Whether the signal is in one of these sets of a process's status.
+fn has_signal(id: u32, sets: &[&str], signal: Signal) -> bool {
+    let status = fs::read(format!("/proc/{id}/status")).unwrap_or_default();
+    String::from_utf8_lossy(&status).lines().any(|line| {
+        let mask = sets.iter().find_map(|set| u128::from_str_radix(line.strip_prefix(set)?.trim(), 16).ok());
+        mask.is_some_and(|mask| mask >> (signal as u32 - 1) & 1 == 1)
+    })
 }

@@ -1,7 +1,7 @@
 //! Putting a program's inputs into its folder. Large ones are fetched only if their machine lacks them.
 
 use crate::attempt::{Attempt, AttemptError};
-use crate::sandbox::{LARGE_INPUTS, LargeInput, Sandbox};
+use crate::sandbox::{InputPiece, LARGE_INPUTS, LargeInput, Sandbox};
 use futures::TryStreamExt;
 use std::cmp::Reverse;
 use std::mem;
@@ -101,13 +101,16 @@ async fn fetch(
         for Item { suffix, file, time } in items {
             let name = format!("{name}{suffix}");
             if file.is_none() {
-                sandbox.append(&name, Default::default(), None).await?;
+                sandbox.append(InputPiece { name, offset: 0, bytes: Default::default(), time: None }).await?;
                 continue;
             }
             let name_it = |error| AttemptError::of_reading(error, format_args!("{name:?}"));
             let mut pieces = reader.stream_next().await.map_err(name_it)?;
+            let mut written = 0;
             while let Some(bytes) = pieces.try_next().await.map_err(name_it)? {
-                sandbox.append(&name, bytes, *time).await?;
+                let offset = written;
+                written += bytes.len() as u64;
+                sandbox.append(InputPiece { name: name.clone(), offset, bytes, time: *time }).await?;
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Programs that try to get at their worker's credentials.
 //!
 //! These need what the defences need: root for another user, and user namespaces for hiding. Without
-//! that, a test checks only that the worker says so, and reports itself as untested.
+//! that, a test reports itself as untested.
 
 use super::{error, log, script};
 use crate::driving::Background;
@@ -46,9 +46,7 @@ fn assert_nothing_is_stolen(cluster: &Cluster, job: &str) {
 fn credentials_are_hidden_from_programs_of_the_workers_own_user() {
     let cluster = Cluster::start(&["--workers=1"]);
     if !has_namespaces() {
-        report_untested("user namespaces");
-        cluster.with_job("run", "plain", [script("t", "true", json!({}))]).ok();
-        return assert!(cluster.log("worker-1").contains("programs can read this worker's credentials"));
+        return report_untested("user namespaces");
     }
     assert_nothing_is_stolen(&cluster, "first");
     fs::copy(cluster.path("access.toml"), cluster.path("renewed")).unwrap();
@@ -187,19 +185,81 @@ fn a_credential_that_comes_and_goes_beside_the_workers_fails_no_program() {
 }
 
 #[test]
-fn where_namespaces_are_refused_half_way_programs_run_and_the_worker_warns() {
+fn credentials_stay_hidden_when_a_program_renames_their_folder() {
     if !has_namespaces() {
         return report_untested("user namespaces");
     }
     let cluster = Cluster::start(&["--workers=0"]);
-    // The limit is that of the worker's own new namespace.
+    let [folder, moved] = ["etc", "moved"].map(|name| cluster.path(name));
+    fs::create_dir(&folder).unwrap();
+    for name in ["access.toml", "worker.toml"] {
+        fs::copy(cluster.path(name), format!("{folder}/{name}")).unwrap();
+    }
+    let _worker = cluster.start_worker(&["--cluster", &format!("{folder}/worker.toml")]);
+    let run = |job, text: String| cluster.with_job("run", job, [script("t", &text, json!({}))]).ok();
+    run("rename", format!("mv {folder} {moved}; mkdir {folder}; touch {folder}/worker.toml"));
+    run("read", format!("cat {moved}/access.toml {moved}/worker.toml | wc -c"));
+    assert_eq!(log(&cluster, "read", "t")["stdout"], "0\n");
+}
+
+/// Starts a worker with one user namespace left, which is too few, after `first` has run in its process.
+fn start_confined_worker(cluster: &Cluster, first: &str, flags: &[&str]) -> Background {
+    let limit = "open('/proc/sys/user/max_user_namespaces', 'w').write('1')";
+    let launch = format!("import ctypes, os, sys\n{limit}\n{first}\nos.execv(sys.argv[1], sys.argv[1:])");
     let mut worker = Command::new("unshare");
-    worker.args(["-Ur", "sh", "-c", "echo 1 > /proc/sys/user/max_user_namespaces && exec \"$0\" worker"]);
-    worker.arg(env!("CARGO_BIN_EXE_tablestack")).env("TABLESTACK_CLUSTER", cluster.path("access.toml"));
-    let worker = Background::start(worker.stderr(File::create(cluster.path("logs/own.log")).unwrap()));
-    cluster.with_job("run", "plain", [script("t", "touch out", json!({"outputs": {"out": "/out"}}))]).ok();
+    worker.args(["-Ur", "python3", "-c", &launch, env!("CARGO_BIN_EXE_tablestack"), "worker"]).args(flags);
+    worker.env("TABLESTACK_CLUSTER", cluster.path("access.toml"));
+    Background::start(worker.stderr(File::create(cluster.path("logs/own.log")).unwrap()))
+}
+
+/// Whether [`start_confined_worker`] works here, and leaves its worker Landlock.
+fn can_confine() -> bool {
+    let ask = "import ctypes, sys; sys.exit(ctypes.CDLL(None).syscall(444, None, 0, 1) < 2)";
+    has_namespaces() && Outcome::of(Command::new("python3").args(["-c", ask]), b"").code == Some(0)
+}
+
+#[test]
+fn where_namespaces_are_refused_programs_run_and_landlock_hides_the_credentials() {
+    if !can_confine() {
+        return report_untested("user namespaces and Landlock");
+    }
+    let cluster = Cluster::start(&["--workers=0"]);
+    let worker = start_confined_worker(&cluster, "", &[]);
+    cluster.put("/large", &vec![b'x'; 2 << 20]);
+    let files = json!({"inputs": {"in": "/large"}, "outputs": {"out": "/out"}});
+    cluster.with_job("run", "plain", [script("t", "wc -c < in > $TMPDIR/n; ln $TMPDIR/n out", files)]).ok();
+    assert_eq!(cluster.get("/out"), b"2097152\n");
+    assert_nothing_is_stolen(&cluster, "theft");
+
+    let folder = cluster.path("");
+    let disguise = format!(
+        "cd {folder}; ln worker.toml linked; mv observer.toml renamed; mkdir new; ! ln worker.toml new"
+    );
+    cluster.with_job("run", "disguise", [script("t", &disguise, json!({}))]).ok();
+    assert_nothing_is_stolen(&cluster, "disguised");
+    fs::write(cluster.path("late"), "readable").unwrap();
+    cluster.with_job("run", "late", [script("t", &format!("cat {folder}/late"), json!({}))]).ok();
     assert!(worker.terminate());
-    assert_eq!(cluster.log("own").matches("programs can read this worker's credentials").count(), 1);
+}
+
+#[test]
+fn a_worker_that_cannot_hide_its_credentials_runs_no_programs_unless_it_trusts_them() {
+    if !can_confine() {
+        return report_untested("user namespaces and Landlock");
+    }
+    let cluster = Cluster::start(&["--workers=0"]);
+    // A process may have 16 sets of Landlock's rules. These only forbid making block devices.
+    let use_up = "call = ctypes.CDLL(None).syscall
+rules = call(444, ctypes.byref(ctypes.c_uint64(1 << 11)), ctypes.c_size_t(8), 0)
+while call(446, rules, 0) == 0: pass";
+    let worker = start_confined_worker(&cluster, use_up, &[]);
+    let ran = cluster.path("ran");
+    cluster.with_job("submit", "job", [script("t", &format!("touch {ran}"), json!({}))]).ok();
+    let errors = || cluster.session().query("select coalesce(max(error), '') from attempts");
+    eventually("the worker says why", || errors().contains("--trust-programs"));
+    assert!(worker.terminate() && !Path::new(&ran).exists());
+    let _worker = start_confined_worker(&cluster, use_up, &["--trust-programs"]);
+    cluster.with_job("run", "trusted", [script("t", "true", json!({}))]).ok();
 }
 
 #[test]
@@ -223,4 +283,25 @@ fn programs_can_run_as_another_user() {
     let _worker = cluster.start_worker(&["--run-as=nobody"]);
     cluster.with_job("run", "careless", [script("t", "true", json!({}))]).fails(1, "failed");
     assert!(error(&cluster, "careless", "t").contains("make that file private"));
+}
+
+#[test]
+fn each_attempt_of_another_user_checks_the_credentials_even_in_a_folder_that_it_cannot_list() {
+    if !rustix::process::geteuid().is_root() {
+        return report_untested("root");
+    }
+    let cluster = Cluster::start(&["--workers=0"]);
+    let chmod = |name, mode| fs::set_permissions(cluster.path(name), Permissions::from_mode(mode)).unwrap();
+    let run = |job| cluster.with_job("run", job, [script("t", "true", json!({}))]);
+    fs::copy(cluster.path("access.toml"), cluster.path("another.toml")).unwrap();
+    chmod("", 0o711);
+    let _worker = cluster.start_worker(&["--run-as=nobody", "--slots=1"]);
+    run("private").ok();
+    chmod("another.toml", 0o644);
+    for job in ["old-keeper", "new-keeper"] {
+        run(job).fails(1, "failed");
+        assert!(error(&cluster, job, "t").contains("another.toml; make that file private"));
+    }
+    chmod("another.toml", 0o600);
+    run("mended").ok();
 }

@@ -54,7 +54,7 @@ fn a_process_that_outlasts_the_time_limit_fails_its_task_and_is_named() {
 }
 
 #[test]
-fn a_process_that_crashes_after_the_program_fails_the_attempt_and_one_that_is_dismissed_does_not() {
+fn a_process_that_fails_after_the_program_fails_the_attempt_and_one_that_is_dismissed_does_not() {
     let cluster = Cluster::start(&["--workers=1", "--slots=4"]);
     let leave = |id: &str, end: &str| {
         let late = format!("ulimit -c 0; {AFTER_EXIT}; echo $TABLESTACK_ATTEMPT > out; {end}");
@@ -67,11 +67,15 @@ fn a_process_that_crashes_after_the_program_fails_the_attempt_and_one_that_is_di
         leave("always", "kill -ABRT $$"),
         leave("once", "[ $TABLESTACK_ATTEMPT = 2 ] || kill -SEGV $$"),
         leave("dismissed", "kill $$"),
-        leave("unmatched", "grep word /dev/null"),
+        leave("failed", "exit 1"),
+        leave("killed", "kill -KILL $$"),
+        script("server", "sleep 1000 & echo 1 > out; kill -KILL $!", json!({"outputs": {"out": "/server"}})),
     ];
     cluster.with_job("run", "left", tasks).fails(1, "failed");
     assert_eq!(error(&cluster, "left", "always"), "sh left a process that was killed by signal 6");
-    assert_eq!(["/once", "/dismissed", "/unmatched"].map(|path| cluster.get(path)), [b"2\n", b"1\n", b"1\n"]);
+    assert_eq!(error(&cluster, "left", "failed"), "sh left a process that exited with code 1");
+    assert_eq!(error(&cluster, "left", "killed"), "sh left a process that was killed by signal 9");
+    assert_eq!(["/once", "/dismissed", "/server"].map(|path| cluster.get(path)), [b"2\n", b"1\n", b"1\n"]);
 }
 
 #[test]

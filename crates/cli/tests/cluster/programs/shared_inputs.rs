@@ -202,3 +202,35 @@ fn the_cache_returns_to_its_bound_after_a_task_that_needs_more_under_many_names(
         fs::read_dir(machine.cache()).unwrap().count() == 3
     });
 }
+
+#[test]
+fn a_task_finds_only_its_own_inputs_though_the_cache_drops_the_large_one_after_each() {
+    let machine = Machine::new(1, &["--slots=1", "--disk-cache=1"]);
+    machine.cluster.put("/small", b"small");
+    // The litter makes the folder slow to clear, so the entry goes meanwhile.
+    let text = r#"ls; cat small; touch left; cd "$TMPDIR"; touch $(seq 200)"#;
+    let task = |n: u32| script(&n.to_string(), text, json!({"inputs": {"in": "/ref", "small": "/small"}}));
+    machine.cluster.with_job("run", "job", (0..40).map(task)).ok();
+    for n in 0..40 {
+        assert_eq!(log(&machine.cluster, "job", &n.to_string())["stdout"], "in\nsmall\nsmall", "{n}");
+    }
+}
+
+#[test]
+fn a_mapped_write_on_an_overlay_over_tmpfs_does_not_reach_the_next_task() {
+    if !has_namespaces() {
+        return;
+    }
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
+    let launch = r#"cd "$(dirname "$TABLESTACK_CLUSTER")"; mkdir ram; mount -t tmpfs ram ram; cd ram; mkdir l u w root
+        mount -t overlay root -o userxattr,lowerdir=l,upperdir=u,workdir=w root
+        exec "$0" worker --slots=1 --trust-programs --scratch=root"#;
+    let mut worker = Command::new("unshare");
+    worker.args(["-Urm", "sh", "-ec", launch, env!("CARGO_BIN_EXE_tablestack")]);
+    worker.env("TABLESTACK_CLUSTER", cluster.path("access.toml")).env("TABLESTACK_LOG", "error");
+    let _worker = Background::start(&mut worker);
+    cluster.put("/ref", &vec![0; BYTES]);
+    let text = r#"python3 -c 'import mmap, os; m = mmap.mmap(os.open("in", os.O_RDWR), 0); print(m[0]); m[0] += 1' > out"#;
+    cluster.with_job("run", "job", (0..4).map(|n| reader(&n.to_string(), text))).ok();
+    assert_eq!(Vec::from_iter((0..4).flat_map(|n| cluster.get(&format!("/out/{n}")))), b"0\n0\n0\n0\n");
+}

@@ -95,3 +95,21 @@ fn a_program_that_obeys_an_interrupt_runs_again_though_its_worker_was_started_de
     scene.worker.signal(Signal::INT);
     scene.finish(1);
 }
+
+#[test]
+fn a_program_that_waits_for_the_signal_and_has_no_handler_runs_again() {
+    let waits = r#"exec python3 -c '
+import os, signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+note, out = os.environ["NOTE"], open("out", "w")
+print("first", file=out)
+os.system(f"cat /proc/$KEEPER/stat /proc/{os.getpid()}/stat > {note}.draft; mv {note}.draft {note}")
+if os.path.exists(note + ".go") or not signal.sigtimedwait([signal.SIGTERM], 600):
+    print("second", file=out)
+out.close()'"#;
+    let scene = Scene::new(waits, "0");
+    scene.worker.signal(Signal::TERM);
+    thread::sleep(Duration::from_millis(100));
+    scene.program.signal(Signal::TERM);
+    scene.finish(1);
+}

@@ -1,0 +1,53 @@
+//! How a keeper keeps the secrets from its programs where the system refuses it namespaces.
+//!
+//! Landlock can only allow, and allows a folder with all that it holds. So reading is allowed for each entry of the folders
+//! above the secrets, except those that lead to one. A file that is made in such a folder later cannot be read.
+
+use crate::Settings;
+use crate::secrets::{Above, holds_key, secrets};
+use landlock::{AccessFs, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus};
+use nix::libc::{O_NOFOLLOW, O_PATH};
+use std::collections::BTreeSet;
+use std::fs::{self, File, Metadata};
+use std::io;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+
+/// No credential is larger.
+const CREDENTIAL_BYTES: u64 = 64 << 10;
+
+/// Landlock also keeps a process from looking into those that are outside its fence, such as the worker.
+pub fn fence_off(settings: &Settings) -> io::Result<Above> {
+    let above = Above::secrets(settings);
+    let hidden = Vec::from_iter(secrets(settings).iter().flat_map(fs::canonicalize));
+    let identity = |found: Metadata| (found.dev(), found.ino());
+    let barred =
+        BTreeSet::from_iter(hidden.iter().chain(above.0.keys()).flat_map(fs::metadata).map(identity));
+    let beside =
+        BTreeSet::from_iter(settings.access_paths.iter().filter_map(|it| it.parent()?.canonicalize().ok()));
+
+    // Without the second right, nothing can be moved or linked to another folder.
+    let rights = AccessFs::ReadFile | AccessFs::Refer;
+    let mut rules =
+        Ruleset::default().handle_access(rights).and_then(Ruleset::create).map_err(io::Error::other)?;
+    for folder in above.0.keys().filter(|folder| !hidden.iter().any(|secret| folder.starts_with(secret))) {
+        for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
+            let Ok(entry) = File::options().read(true).custom_flags(O_PATH | O_NOFOLLOW).open(&path) else {
+                continue;
+            };
+            let found = entry.metadata()?;
+            // A program can rename a credential within its folder.
+            let is_renamed_credential = beside.contains(folder)
+                && found.is_file()
+                && found.len() <= CREDENTIAL_BYTES
+                && holds_key(&path);
+            let rights = if found.is_dir() { rights } else { AccessFs::ReadFile.into() };
+            if !found.is_symlink() && !is_renamed_credential && !barred.contains(&identity(found)) {
+                rules = rules.add_rule(PathBeneath::new(entry, rights)).map_err(io::Error::other)?;
+            }
+        }
+    }
+    match rules.restrict_self().map_err(io::Error::other)?.ruleset {
+        RulesetStatus::NotEnforced => Err(io::Error::other("this system has no Landlock")),
+        _ => Ok(above),
+    }
+}
