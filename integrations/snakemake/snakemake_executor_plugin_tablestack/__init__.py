@@ -109,10 +109,16 @@ class Executor(RemoteExecutor):
         widest = self.widest_worker() if any(job.threads > 1 for job in jobs) else None
         tasks = [self.task(job, batch, widest) for job in jobs]
         self.unfinished[batch] = {task["id"] for task in tasks}
+        infos = [
+            SubmittedJobInfo(job, f"{batch} {task['id']}", {"batch": batch, "id": task["id"]})
+            for job, task in zip(jobs, tasks)
+        ]
+        # This marks the outputs as incomplete. A rule may begin to write them before its submission has returned.
+        for info in infos:
+            info.job.register(external_jobid=info.external_jobid)
         self.submit(batch, tasks)
-        for job, task in zip(jobs, tasks):
-            where = {"batch": batch, "id": task["id"]}
-            self.report_job_submission(SubmittedJobInfo(job, f"{batch} {task['id']}", where))
+        for info in infos:
+            self.report_job_submission(info, register_job=False)
         self.submitted_at = time.monotonic()
         self.has_submitted.set()
         self.logger.info(f"Submitted as Tablestack job {batch}.")
@@ -138,7 +144,8 @@ class Executor(RemoteExecutor):
             self.updates[job] = updates
         orders, slots = direct.orders(job, self.workflow), self.slots(job, widest)
         command = "" if orders else self.snakemake_for(job, slots)
-        program = launch.program(command, self.envvars(), updates.folder, updates.paths, orders)
+        protected = [os.path.abspath(output) for output in outputs_flagged(job, "protected")]
+        program = launch.program(command, self.envvars(), updates.folder, updates.paths, protected, orders)
         # Snakemake ends a service by killing its shell, and not what that has started.
         if self.executor_settings.leftovers == "kill" or outputs_flagged(job, "service"):
             program["leftovers"] = "kill"

@@ -9,6 +9,7 @@ import json
 import os
 import shutil
 import signal
+import stat
 import subprocess
 import sys
 import time
@@ -34,22 +35,30 @@ def program(
     more_variables: dict[str, str],
     copies: Path,
     updated: list[tuple[str, str]],
+    protected: list[str],
     direct: dict[str, Any] | None = None,
 ) -> dict[str, Any]:
-    """The `exec` of a task that runs this shell command, or else follows the `direct` orders. `restore` explains the other arguments."""
+    """The `exec` of a task that runs this shell command, or else follows the `direct` orders. `restore` and `unprotect` explain the other arguments."""
     # Latin-1 carries any bytes through JSON, whatever the locales of the two machines.
     variables = {
         os.fsencode(name).decode("latin-1"): os.fsencode(value).decode("latin-1")
         for name, value in {**os.environ, **more_variables}.items()
     }
     orders = {"variables": variables, "user": os.getuid(), "copies": str(copies), "updated": updated}
-    orders["direct"] = direct
+    # The command has the values of --config.
+    orders |= {"direct": direct, "command": os.fsencode(command).decode("latin-1")}
+    orders |= {"protected": protected, "umask": umask()}
     packed = base64.b64encode(zlib.compress(json.dumps(orders).encode())).decode()
     env = {f"{ORDERS}{number:04}": piece for number, piece in enumerate(pieces(packed))}
     # Python itself may need this one to start.
     if "LD_LIBRARY_PATH" in os.environ:
         env["LD_LIBRARY_PATH"] = os.environ["LD_LIBRARY_PATH"]
-    return {"argv": [sys.executable, "-I", "-S", __file__, *pieces(command)], "env": env}
+    return {"argv": [sys.executable, "-I", "-S", __file__], "env": env}
+
+
+def umask() -> int:
+    """`os.umask` reads it only by setting it, while other threads make files."""
+    return int(Path("/proc/self/status").read_bytes().split(b"Umask:")[1].split()[0], 8)
 
 
 def pieces(text: str) -> list[str]:
@@ -75,6 +84,14 @@ def restore(copies: Path, updated: list[tuple[str, str]]) -> None:
         if backup:
             copy(copies / "absent", Path(backup))
         copy(copies / str(number), Path(path))
+
+
+def unprotect(outputs: list[str]) -> None:
+    """Snakemake would refuse to replace the `protected` outputs that an earlier attempt has made."""
+    for output in map(Path, outputs):
+        for path in [output, *output.rglob("*")]:
+            if path.exists() and not path.is_symlink():
+                path.chmod(path.stat().st_mode | stat.S_IWUSR)
 
 
 def environment(orders: dict[str, Any]) -> dict[str, str]:
@@ -115,9 +132,12 @@ def run_directly(direct: dict[str, Any], variables: dict[str, str]) -> None:
 def main() -> None:
     packed = "".join(value for name, value in sorted(os.environ.items()) if name.startswith(ORDERS))
     orders = json.loads(zlib.decompress(base64.b64decode(packed)))
+    os.umask(orders["umask"])
+    if os.environ["TABLESTACK_ATTEMPT"] != "1":
+        unprotect(orders["protected"])
     if orders.get("direct"):
         run_directly(orders["direct"], environment(orders))
-    Path("job").write_bytes(os.fsencode("".join(sys.argv[1:])))
+    Path("job").write_bytes(orders["command"].encode("latin-1"))
     # dash would drop exported functions, such as `module`. Snakemake does not quote braces, hence +B.
     shell = ["bash", "+B", "./job"]
     if not orders["updated"]:

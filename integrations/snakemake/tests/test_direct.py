@@ -45,3 +45,33 @@ def test_a_rerun_finds_nothing_of_the_attempt_whose_worker_was_lost(lab):
     lab.run("tablestack", "up", "--dir", lab.home)
     assert snakemake.wait(DEADLINE) == 0
     assert (lab.work / "out").read_text() == "once\n"
+
+
+def test_a_rule_has_the_submitters_umask(lab):
+    snakefile = """
+        import os
+        os.umask(0o077)
+        rule call:
+            output: "patients/calls"
+            shell: "echo genotype > {output}"
+    """
+    assert lab.start(snakefile).wait(DEADLINE) == 0
+    assert [(lab.work / it).stat().st_mode & 0o777 for it in ("patients", "patients/calls")] == [0o700, 0o600]
+
+
+def test_an_output_that_is_begun_before_its_submission_returns_is_known_to_be_incomplete(lab):
+    snakefile = """
+        rule halves:
+            output: "out"
+            shell: "echo first > {output}; until [ -e go ]; do sleep 0.1; done; echo second >> {output}"
+    """
+    program = lab.work / "program"
+    die = "until [ -s out ]; do sleep 0.1; done; kill -KILL $PPID"
+    program.write_text(f'#!/bin/sh\ntablestack "$@" || exit\ncase "$*" in *submit*) {die}; esac\n')
+    program.chmod(0o755)
+    assert lab.start(snakefile, "--nolock", f"--tablestack-program={program}").wait(DEADLINE) == -9
+    lab.run("tablestack", "job", "cancel", lab.only_job())
+    eventually(lambda: lab.query("select state from tasks") == [("cancelled",)])
+    (lab.work / "go").touch()
+    assert lab.start(snakefile, "--rerun-incomplete").wait(DEADLINE) == 0
+    assert (lab.work / "out").read_text() == "first\nsecond\n"

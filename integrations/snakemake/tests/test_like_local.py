@@ -168,3 +168,15 @@ def test_a_rules_daemon_is_killed_on_request(lab):
     """
     assert lab.start(snakefile, "--tablestack-leftovers=kill").wait(DEADLINE) == 0
     lab.run("flock", "lock", "true")
+
+
+def test_no_observer_reads_the_values_of_config(lab):
+    snakefile = """
+        rule use:
+            output: "seen"
+            run: open(output[0], "w").write(config["token"])
+    """
+    assert lab.start(snakefile, "--config", "token=hunter2").wait(DEADLINE) == 0
+    assert (lab.work / "seen").read_text() == "hunter2"
+    [(command,)] = lab.query("select command from tasks")
+    assert command.endswith("launch.py")
