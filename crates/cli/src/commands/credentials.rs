@@ -1,5 +1,6 @@
 //! `tablestack credentials`
 
+use super::node::holders;
 use crate::bootstrap::{STORE_FILE, StoreFile};
 use crate::global::ACCESS_FILE;
 use crate::issuer::{self, Issuer};
@@ -11,12 +12,14 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use tablestack_client::Client;
 use tablestack_net::{Access, Connector, Credential, Role};
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::Revoke;
-use tablestack_protocol::cluster::{ClusterMap, GetMap};
+use tablestack_protocol::cluster::{ClusterMap, GetMap, Health, StoreState};
+use tablestack_protocol::limits::{SILENT_TICKS, TICK};
+use tablestack_protocol::{Name, PartitionId};
 
 /// How long a store is given to hear of a revocation, before the operator is told that it has not.
 const SPREADS_WITHIN: Duration = Duration::from_secs(5);
+const HOLDERS_FOLLOW_WITHIN: Duration = Duration::from_secs(2);
 const POLL: Duration = Duration::from_millis(20);
 
 /// Issue, list and revoke credentials
@@ -150,7 +153,8 @@ async fn revoke(folder: &Path, credential: Credential, global: &Global) -> anyho
     let heard = join_all(map.members().map(|(_, store)| hears(&client, &store.address, credential))).await;
     let unaware =
         map.members().zip(heard).filter(|(_, heard)| !heard).map(|((_, store), _)| store.name.as_str());
-    let unaware: Vec<_> = unaware.collect();
+    let silent = silent_holders(&client).await?;
+    let unaware: Vec<_> = unaware.chain(silent.iter().map(Name::as_str)).collect();
     if !unaware.is_empty() {
         tracing::warn!("{} will refuse it only once back in touch with the others", unaware.join(", "));
     }
@@ -174,6 +178,19 @@ async fn require_unused(
         }
     }
     Ok(())
+}
+
+/// The separate holders that have not been heard since now. Any other has been told that the map has changed.
+async fn silent_holders(client: &Client) -> anyhow::Result<Vec<Name>> {
+    let separate = async || {
+        let all = holders::list(client, PartitionId::MAP).await?.into_iter();
+        let separate = all.filter(|(id, holder)| id.store().is_none() && holder.state != StoreState::Removed);
+        anyhow::Ok(Vec::from_iter(separate.map(|(_, holder)| holder)))
+    };
+    if separate().await?.iter().any(|holder| holder.health == Health::Up) {
+        tokio::time::sleep(TICK * SILENT_TICKS as u32 + HOLDERS_FOLLOW_WITHIN).await;
+    }
+    Ok(separate().await?.into_iter().filter(|it| it.health != Health::Up).map(|it| it.name).collect())
 }
 
 async fn hears(client: &Client, address: &str, credential: Credential) -> bool {

@@ -212,3 +212,14 @@ fn a_store_whose_credential_is_revoked_stops_and_does_not_start_again() {
     });
     Outcome::of(&mut cluster.store_on(1, "store-1"), &[]).fails(2, "credential has been revoked");
 }
+
+#[test]
+fn revoking_names_a_holder_that_has_not_heard() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0", "--holders=2"]);
+    eventually("both have joined", || cluster.session().query("select count(*) from holders") == "3");
+    let holder = cluster.node("holder-2").process();
+    holder.signal(rustix::process::Signal::STOP);
+    let report = cluster.run(&["credentials", "revoke", "observer", "--json"]);
+    holder.signal(rustix::process::Signal::CONT);
+    assert_eq!(report.ok().json()["unaware"], serde_json::json!(["holder-2"]));
+}
