@@ -93,6 +93,7 @@ impl Needs {
             reads,
             work: Encoded::new(&work),
             needs: self.of_worker.clone(),
+            terms: Default::default(),
         };
         task.check().map_err(|refusal| refusal.raise())?;
         Ok(task)

@@ -17,7 +17,7 @@ use std::path::PathBuf;
 use std::process;
 use tablestack_protocol::growing::{ConstantId, ValueName};
 use tablestack_protocol::interpreter::{
-    INTERPRETER_VERSION, Look, Looked, Seen, Sequel, ToInterpreter, ToWorker, frame,
+    INTERPRETER_VERSION, Look, Looked, Seen, Sequel, ToInterpreter, ToWorker, frame, unframe,
 };
 use tablestack_protocol::limits::{self, MAX_ID_BYTES};
 use tablestack_protocol::{Refusal, codec};
@@ -53,7 +53,7 @@ impl Worker {
         self.reader.read_exact(&mut len)?;
         let mut frame = vec![0; u32::from_le_bytes(len) as usize];
         self.reader.read_exact(&mut frame)?;
-        codec::decode(&frame).map_err(io::Error::other)
+        unframe(&frame).ok_or_else(|| io::ErrorKind::InvalidData.into())
     }
 
     fn ask_about(

@@ -15,14 +15,14 @@ use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tablestack_client::task::Owned;
+use tablestack_protocol::JobId;
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::growing::JobKey;
 use tablestack_protocol::interpreter::{
-    INTERPRETER_VERSION, MAX_MESSAGE_FRAME, Sequel, ToInterpreter, ToWorker, frame,
+    INTERPRETER_VERSION, MAX_MESSAGE_FRAME, Sequel, ToInterpreter, ToWorker, frame, unframe,
 };
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::resources::Usage;
-use tablestack_protocol::{JobId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::time::timeout;
 
@@ -206,7 +206,7 @@ impl Interpreter {
             Ok(_) => return Err(garbled()),
             Err(_) => return Err(self.cause_of_death().await),
         };
-        codec::decode(&self.take(len as usize).await?).map_err(|_| garbled())
+        unframe(&self.take(len as usize).await?).ok_or_else(garbled)
     }
 
     /// Reads `len` of the raw bytes that follow a message.

@@ -7,7 +7,8 @@ use tablestack_engine::{Query, Run, System, Txn};
 use tablestack_protocol::ids::require_name;
 use tablestack_protocol::limits::{MAILBOX_MESSAGES, MAX_STATE_BYTES};
 use tablestack_protocol::mail::{
-    Body, Inbox, MailMisuse, MailRefusal, Message, Receive, RemoveMailbox, SendMail, Step,
+    Body, Inbox, MailMisuse, MailRefusal, Message, Receive, RemoveMailbox, SLURM_NUMBERS, SLURM_NUMBERS_LEAP,
+    SendMail, Step, next_slurm_number,
 };
 use tablestack_protocol::{Name, Refusal, ensure};
 
@@ -49,6 +50,7 @@ impl Run<Mail> for Step {
         ensure(mailbox.version == version, MailRefusal::MailboxChanged(name.clone()))?;
         ensure(u64::from(consume) <= mailbox.waiting(), MailMisuse::ConsumesTooMany)?;
         ensure(state.len() <= MAX_STATE_BYTES, MailMisuse::StateTooLarge)?;
+        ensure(!is_counter(txn, &name) || rises(&mailbox.state, &state), MailMisuse::CounterSetBack)?;
         let to_itself = sends.iter().filter(|(to, _)| *to == name).count();
         require_room(mailbox.waiting() < MAILBOX_MESSAGES || to_itself <= consume as usize, &name)?;
         for (to, _) in &sends {
@@ -73,6 +75,7 @@ impl Run<Mail> for Step {
 impl Run<Mail> for RemoveMailbox {
     fn run(self, mail: &mut Mail, txn: &mut Txn) -> Result<(), Refusal> {
         mail.mailbox(txn, &self.mailbox)?;
+        ensure(!is_counter(txn, &self.mailbox), MailMisuse::CounterSetBack)?;
         if let Some(mut mailbox) = mail.mailboxes.remove(&self.mailbox) {
             let all = mailbox.waiting();
             mail.consume(txn, &self.mailbox, &mut mailbox, all);
@@ -80,6 +83,15 @@ impl Run<Mail> for RemoveMailbox {
         }
         Ok(())
     }
+}
+
+fn is_counter(txn: &Txn, mailbox: &str) -> bool {
+    mailbox == SLURM_NUMBERS && txn.format().has::<13>()
+}
+
+fn rises(from: &[u8], to: &[u8]) -> bool {
+    let rise = next_slurm_number(to).and_then(|to| to.checked_sub(next_slurm_number(from).unwrap_or(0)));
+    rise.is_some_and(|rise| rise <= SLURM_NUMBERS_LEAP)
 }
 
 fn require_room(has_room: bool, mailbox: &str) -> Result<(), Refusal> {

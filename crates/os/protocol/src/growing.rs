@@ -14,7 +14,7 @@ use crate::limits::MAX_NAMED_TASK_BYTES;
 use crate::mail::Body;
 use crate::path::Paths;
 use crate::resources::Needs;
-use crate::tasks::{TaskMisuse, TaskState, Work, shown_work};
+use crate::tasks::{TaskMisuse, TaskState, Terms, Work, shown_work};
 use crate::{JobId, Name, PartitionId, Path, Refusal, Since, ensure};
 use serde::{Deserialize, Serialize};
 use tablestack_schema::masked;
@@ -98,6 +98,8 @@ pub struct NamedTask {
     pub work: Encoded<Work>,
     #[serde(with = "Since::<12>")]
     pub needs: Needs,
+    #[serde(with = "Since::<13>")]
+    pub terms: Terms,
 }
 
 impl NamedTask {

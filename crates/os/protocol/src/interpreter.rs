@@ -11,22 +11,28 @@ use crate::files::FileError;
 use crate::growing::{ConstantId, NamedTask, ValueName};
 use crate::limits::MAX_NAMED_TASK_BYTES;
 use crate::resources::Usage;
-use crate::{Inode, Name, Path, Time, codec};
+use crate::{Format, Inode, Name, Path, Time, codec};
 use bytes::Bytes;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 /// Raise this whenever these messages change.
-pub const INTERPRETER_VERSION: u32 = 6;
+pub const INTERPRETER_VERSION: u32 = 7;
 /// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
 pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
 
 pub fn frame(message: &impl Serialize) -> Vec<u8> {
     let mut frame = Vec::with_capacity(256);
     frame.extend([0; 4]);
-    codec::encode_into(message, &mut frame);
+    Format::CURRENT.during(|| codec::encode_into(message, &mut frame));
     let len = frame.len() as u32 - 4;
     frame[..4].copy_from_slice(&len.to_le_bytes());
     frame
+}
+
+/// Reads a frame, less its length. An interpreter does not know its cluster's format, so both ends use the current one.
+pub fn unframe<T: DeserializeOwned>(message: &[u8]) -> Option<T> {
+    Format::CURRENT.during(|| codec::decode(message).ok())
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

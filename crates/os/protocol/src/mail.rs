@@ -9,6 +9,16 @@ use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
 use tablestack_wire::refusals;
 
+/// The state of this mailbox is the number of the next Slurm job. All submitters share it, so none may set it back.
+pub const SLURM_NUMBERS: &str = "slurm.numbers";
+/// The most by which one step may raise that number.
+pub const SLURM_NUMBERS_LEAP: u64 = 1 << 33;
+
+/// The number in a state of [`SLURM_NUMBERS`].
+pub fn next_slurm_number(state: &[u8]) -> Option<u64> {
+    str::from_utf8(state).ok()?.parse().ok().filter(|&number| number < u64::MAX / 2)
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body<C = Content> {
     /// At most [`INLINE_BODY_BYTES`](crate::limits::INLINE_BODY_BYTES).
@@ -150,5 +160,7 @@ refusals! {
         StateTooLarge,
         #[error("a step consumes more messages than there are")]
         ConsumesTooMany,
+        #[error("the state of {SLURM_NUMBERS} is a number that only rises, and cannot be removed")]
+        CounterSetBack,
     }
 }

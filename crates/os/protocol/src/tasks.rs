@@ -80,6 +80,25 @@ pub struct Spec {
     /// What it needs of its worker, beside slots.
     #[serde(with = "Since::<12>")]
     pub needs: Needs,
+    #[serde(with = "Since::<13>")]
+    #[column(flatten)]
+    pub terms: Terms,
+}
+
+/// The exceptions to the usual rules of when a task runs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Row)]
+pub struct Terms {
+    /// Whether it fails, rather than run again, once its program may have begun. A program that exits with 126 has not.
+    pub runs_once: bool,
+    /// Whether it waits only for the ends of the tasks that it comes after, whatever their outcomes.
+    pub follows_any_end: bool,
+}
+
+impl Terms {
+    /// The exit code of a program that could not begin its work on this worker.
+    pub const NOT_BEGUN: u8 = 126;
+    /// The error of a task that runs once, and whose attempt had no outcome.
+    pub const CUT_SHORT: &str = "its attempt was cut short, and it may not run twice";
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

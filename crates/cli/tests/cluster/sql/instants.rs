@@ -13,7 +13,17 @@ use tablestack_sql::client::Client;
 
 fn task(id: &Name, after: &[Name]) -> NamedTask {
     let (id, after, reads, work) = (id.clone(), after.to_vec(), Default::default(), Default::default());
-    NamedTask { id, slots: 1, priority: 0, retries: 0, after, reads, work, needs: Default::default() }
+    NamedTask {
+        id,
+        slots: 1,
+        priority: 0,
+        retries: 0,
+        after,
+        reads,
+        work,
+        needs: Default::default(),
+        terms: Default::default(),
+    }
 }
 
 /// While `store-2` is down, a job grows and a transaction takes its snapshot. All that is sent to that store's partitions

@@ -155,6 +155,7 @@ fn grow_secrets(cluster: &Cluster) {
         reads: Default::default(),
         work: Encoded::new(&Work::Python { call: SECRET.into(), temporary: Vec::new() }),
         needs: Default::default(),
+        terms: Default::default(),
     };
     let constants = vec![(ConstantId::of(SECRET.as_bytes()), Body::Inline(SECRET.into()))];
     cluster.with_client(async |client| {

@@ -121,6 +121,7 @@ fn task(id: &str, after: Option<&str>) -> NamedTask {
         reads: Default::default(),
         work,
         needs: Default::default(),
+        terms: Default::default(),
     }
 }
 

@@ -98,6 +98,7 @@ fn lease_in_growing_job(scenario: &mut Scenario, key: JobKey) -> (Assignment, us
         reads,
         work,
         needs: Default::default(),
+        terms: Default::default(),
     }];
     let at = home(&scenario.job().partitions, "task").0.into();
     scenario.call(at, Grow { job: JOB, additions: Additions { constants: Vec::new(), tasks } }).unwrap();

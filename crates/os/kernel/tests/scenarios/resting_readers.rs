@@ -96,6 +96,7 @@ impl Readers {
             reads: [path].into_iter().collect(),
             work: Default::default(),
             needs: Default::default(),
+            terms: Default::default(),
         };
         let additions = Additions { constants: Vec::new(), tasks: ids.iter().map(task).collect() };
         self.scenario.call(HERE, Grow { job, additions }).unwrap();

@@ -14,7 +14,17 @@ const ALL: &[usize] = &[MAP, 1, 2];
 
 fn task(id: &Name, after: &[Name]) -> NamedTask {
     let (id, after, reads, work) = (id.clone(), after.to_vec(), Default::default(), Default::default());
-    NamedTask { id, slots: 1, priority: 0, retries: 0, after, reads, work, needs: Default::default() }
+    NamedTask {
+        id,
+        slots: 1,
+        priority: 0,
+        retries: 0,
+        after,
+        reads,
+        work,
+        needs: Default::default(),
+        terms: Default::default(),
+    }
 }
 
 /// A new worker comes, ends the task that it is given, if any, and leaves.

@@ -37,6 +37,7 @@ pub fn named(at: usize, prefix: &str, sizes: &[usize]) -> Additions {
             reads: Default::default(),
             work,
             needs: Default::default(),
+            terms: Default::default(),
         }
     };
     Additions { constants: Vec::new(), tasks: ids.zip(sizes).map(task).collect() }

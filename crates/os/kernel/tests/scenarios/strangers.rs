@@ -33,6 +33,7 @@ fn with_mail_for_the_stranger() -> (Scenario, usize) {
         reads,
         work,
         needs: Default::default(),
+        terms: Default::default(),
     };
     let at = usize::from(home(&scenario.job().partitions, &task.id).0);
     let additions = Additions { constants: Vec::new(), tasks: vec![task] };

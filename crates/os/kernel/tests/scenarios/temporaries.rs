@@ -153,6 +153,7 @@ fn named(id: String, reads: Option<&str>) -> Additions {
         reads: reads.into_iter().collect(),
         work: Default::default(),
         needs: Default::default(),
+        terms: Default::default(),
     };
     Additions { constants: Vec::new(), tasks: vec![task] }
 }

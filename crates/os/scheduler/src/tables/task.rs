@@ -14,7 +14,7 @@ use tablestack_protocol::exchange::{Probation, Worked};
 use tablestack_protocol::growing::NamedTask;
 use tablestack_protocol::limits::{MAX_LOSSES, POISON_LOSSES};
 use tablestack_protocol::resources::Needs;
-use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState};
+use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState, Terms};
 use tablestack_protocol::{Name, Since, TaskNumber, TaskRef, Time, WorkerId};
 use tablestack_tables::{Cell, Column, Kind, Row};
 use triomphe::Arc;
@@ -150,10 +150,10 @@ impl Default for Task {
 impl Task {
     /// The row by which SQL shows a task that is still on its way to its partition.
     pub fn arriving(task: NamedTask, state: TaskState) -> Task {
-        let NamedTask { id, slots, priority, retries, after, work, needs, .. } = task;
+        let NamedTask { id, slots, priority, retries, after, work, needs, terms, .. } = task;
         let after = after.iter().collect::<BTreeSet<_>>().len() as u32;
         let pending = Pending {
-            spec: Spec { priority, retries, after, work, needs, ..Spec::default() },
+            spec: Spec { priority, retries, after, work, needs, terms, ..Spec::default() },
             ..Pending::default()
         };
         Task { id, slots, state, fate: Fate::Pending(Arc::new(pending)), ..Task::default() }
@@ -202,8 +202,14 @@ impl Task {
     }
 
     /// A task under which a worker may have died takes slots at once, so that the next such death counts against it.
+    /// So does one that runs once, since nobody knows whether a dead worker had begun what was in its reserve.
     pub(crate) fn may_be_reserved(&self) -> bool {
-        self.history().is_none_or(|history| !history.stranded && history.losses == 0)
+        !self.terms().runs_once
+            && self.history().is_none_or(|history| !history.stranded && history.losses == 0)
+    }
+
+    pub(crate) fn terms(&self) -> Terms {
+        self.pending().map_or_else(Terms::default, |pending| pending.spec.terms)
     }
 
     pub(crate) fn has_ended(&self) -> bool {

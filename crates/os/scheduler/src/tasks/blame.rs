@@ -11,7 +11,9 @@ use tablestack_engine::{OrBroken, Txn};
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::limits::abridge;
 use tablestack_protocol::mail::Body;
+use tablestack_protocol::programs::Log;
 use tablestack_protocol::resources::Demand;
+use tablestack_protocol::tasks::Terms;
 use tablestack_protocol::{Name, TaskNumber};
 
 /// How much of each failure's error is kept, to say why its worker is set aside.
@@ -25,8 +27,10 @@ impl PartMut<'_> {
             self.log_event(txn, "attempt_repeated", number, abridge(error).into());
             return self.run_again(txn, number);
         }
-        let blame = if blame == Blame::Memory { Blame::Task } else { blame };
         let Some((task, _)) = self.unfinished(number) else { return };
+        let has_begun = |log: &Log| log.attempt == task.attempts && log.exit_code != Terms::NOT_BEGUN;
+        let is_spent = task.terms().runs_once && self.logs.get(&number).is_some_and(has_begun);
+        let blame = if blame == Blame::Memory || is_spent { Blame::Task } else { blame };
         let worker = task.worker;
         let started_at = task.started_at().unwrap_or(task.leased_at);
         let on_roster = self.workers.get(&worker).or_broken("a task's worker is on its part's roster");
@@ -44,7 +48,7 @@ impl PartMut<'_> {
         }
         history.error = Some(abridge(error).into());
         self.log_event(txn, "attempt_repeated", number, format_smolstr!("{node} may be to blame: {quoted}"));
-        self.run_again(txn, number);
+        self.offer_again(txn, number);
     }
 
     /// Doubles the memory of a task that has passed it, as far as the task allows. All of its last worker's memory is tried

@@ -58,6 +58,10 @@ impl PartMut<'_> {
 
     /// The task can never start in this round, because task `cause` has failed.
     pub(crate) fn doom(&mut self, txn: &mut Txn, number: TaskNumber, cause: Name) {
+        if self.tasks.get(number).is_some_and(|task| task.terms().follows_any_end) {
+            let now = txn.now();
+            return self.satisfy(txn, number, now);
+        }
         let round = self.round;
         // A task may be done without the message that `cause` was to send it.
         let Some(history) = self.tasks.edit(number).history_mut() else { return };

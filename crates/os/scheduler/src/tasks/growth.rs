@@ -76,7 +76,7 @@ impl PartMut<'_> {
     }
 
     fn define_named(&mut self, txn: &mut Txn, task: NamedTask) -> Result<(), OutOfNumbers> {
-        let NamedTask { id, slots, priority, retries, mut after, reads, work, needs } = task;
+        let NamedTask { id, slots, priority, retries, mut after, reads, work, needs, terms } = task;
         let number = self.growth.number(&id).ok_or(OutOfNumbers)?;
         if let Some(first) = self.tasks.get(number).filter(|first| first.is_defined()) {
             // Whoever added the task again is waiting to hear of its end, so the end is listed again.
@@ -88,8 +88,16 @@ impl PartMut<'_> {
 
         after.sort_unstable();
         after.dedup();
-        let spec =
-            Spec { priority, retries, after: after.len() as u32, reads, work, needs, ..Spec::default() };
+        let spec = Spec {
+            priority,
+            retries,
+            after: after.len() as u32,
+            reads,
+            work,
+            needs,
+            terms,
+            ..Spec::default()
+        };
         let later = TaskRef { partition: txn.here(), number };
         for earlier in after {
             let to = home(&self.growth.homes, &earlier);

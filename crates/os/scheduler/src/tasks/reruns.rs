@@ -17,7 +17,7 @@ use smol_str::format_smolstr;
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::limits::{MAX_LOSSES, OUTAGES_IN_A_LOSS, POISON_LOSSES, abridge};
-use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::tasks::{TaskState, Terms};
 use tablestack_protocol::{Name, TaskNumber, Time};
 
 /// Poison tasks wait up to this many ticks before they run again, so that two seldom run together.
@@ -94,7 +94,7 @@ impl PartMut<'_> {
     pub(crate) fn strand(&mut self, txn: &mut Txn, number: TaskNumber) {
         if let Some(history) = self.history_mut(number) {
             history.stranded = true;
-            self.run_again(txn, number);
+            self.offer_again(txn, number);
         }
     }
 
@@ -122,10 +122,29 @@ impl PartMut<'_> {
         let longest = POSTPONED_TICKS << history.postponed.min(MAX_DOUBLINGS);
         history.postponed = history.postponed.saturating_add(1);
         self.note_interruption(txn, number, "the stores had no room for its effects");
-        self.defer(txn, number, longest);
+        if !self.end_if_run_once(txn, number) {
+            self.defer(txn, number, longest);
+        }
     }
 
+    /// The task's last attempt may have begun.
     pub(crate) fn run_again(&mut self, txn: &mut Txn, number: TaskNumber) {
+        if !self.end_if_run_once(txn, number) {
+            self.offer_again(txn, number);
+        }
+    }
+
+    /// Fails a task that [may not run twice](Terms::runs_once). Returns whether it was one.
+    fn end_if_run_once(&mut self, txn: &mut Txn, number: TaskNumber) -> bool {
+        let is_spent = self.is_open() && self.tasks.get(number).is_some_and(|task| task.terms().runs_once);
+        if is_spent {
+            self.give_up(txn, number, TaskState::Failed, Name::new_static(Terms::CUT_SHORT));
+        }
+        is_spent
+    }
+
+    /// Like [`run_again`](Self::run_again), if the task may run twice or has not begun.
+    pub(crate) fn offer_again(&mut self, txn: &mut Txn, number: TaskNumber) {
         let is_open = self.is_open();
         let task = self.tasks.edit(number);
         if !is_open {

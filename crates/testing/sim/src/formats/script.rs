@@ -103,6 +103,7 @@ fn additions() -> Additions {
         reads: Default::default(),
         work: Encoded::new(&program),
         needs: Default::default(),
+        terms: Default::default(),
     };
     let tasks = vec![task("first", &[]), task("second", &["first"]), task("last", &["second"])];
     Additions {

@@ -131,5 +131,6 @@ fn writer(root: &str, number: usize, files: usize) -> NamedTask {
         reads,
         work,
         needs: Default::default(),
+        terms: Default::default(),
     }
 }

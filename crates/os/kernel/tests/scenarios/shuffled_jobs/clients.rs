@@ -36,6 +36,7 @@ impl Shuffle {
             reads,
             work: Default::default(),
             needs: Default::default(),
+            terms: Default::default(),
         }
     }
 
