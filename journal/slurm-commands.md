@@ -14,12 +14,12 @@ Listings use SQL, since its snapshot also has the tasks that are on their way to
 
 **Numbers** come from a mailbox's state, by compare and swap. A repeated number would pass for a repeated task and never run, so a missing counter is rebuilt from the tasks.
 
-**The price.** A failed task skips its dependants, so there is no `afterany`, `afternotok` or `%` limit on arrays. Those need a task that waits for another's end, whatever its outcome.
+**The price.** A failed task skips its dependants, so there is no `afterany`, `afternotok` or `%` limit on arrays. Those need a task that waits for another's end, whatever its outcome. [The `%` limit has one since](bugs/slurm-array-throttle-ignored.md).
 `scancel` has no grace period, since a cancelled task is killed.
 
 **Wrong guesses.**
 
-- `--no-requeue`, which Nextflow always passes, first failed any second attempt. But a worker without a scratch folder used nine attempts of one job and started none. A job now counts as started only if its output file exists.
+- `--no-requeue`, which Nextflow always passes, first failed any second attempt. But a worker without a scratch folder used nine attempts of one job and started none. A job then counted as started only if its output file existed, [which was wrong too](bugs/slurm-no-requeue-runs-again.md).
 - Nextflow's `-resume` kept 1 step of 8. Its local executor did the same: the test's pipeline named a folder, whose time Nextflow hashes.
 - A Snakemake rule's own `retries` left no failed job, apparently because the Snakemake inside the job retries too. The test passes `--retries`.
 

@@ -24,7 +24,8 @@ pub struct Launch {
     pub streams: [String; 3],
     pub appends: bool,
     pub umask: u32,
-    pub may_requeue: bool,
+    /// If not, any attempt but the first fails. That is for stores of format 12, which cannot keep a task from running twice.
+    pub may_be_repeated: bool,
     pub warning: Option<Warning>,
 }
 

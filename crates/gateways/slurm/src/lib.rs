@@ -8,11 +8,12 @@
 //!
 //! - `units` reads and writes Slurm's durations, sizes and times, and `cluster` is the way to the stores.
 //! - `record` is what anybody may know of a job, `launch` is the rest, and `status` is how the job stands.
-//! - `runner` and `srun` run on a worker.
+//! - `runner` and `srun` run on a worker. `environment` has a script's variables, and `steps` lets the one find the other.
 //! - `listing` reads jobs, and `queue` numbers and adds them.
 //! - `sbatch`, `scancel` and the `reports` are the other commands.
 
 mod cluster;
+mod environment;
 mod launch;
 mod listing;
 mod queue;
@@ -23,6 +24,7 @@ mod sbatch;
 mod scancel;
 mod srun;
 mod status;
+mod steps;
 mod units;
 
 pub use cluster::{Cluster, PATIENCE};

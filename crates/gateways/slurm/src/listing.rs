@@ -1,19 +1,24 @@
 //! Reading jobs, from one snapshot of the views `jobs` and `tasks`.
 
-use crate::cluster::{Cluster, PATIENCE};
+use crate::cluster::{Cluster, PATIENCE, user};
 use crate::record::{JobId, MAX_ARRAY_SIZE, Record};
 use crate::status::{State, Status};
 use crate::units::{self, Moment};
-use anyhow::Result;
-use std::collections::HashMap;
+use anyhow::{Result, bail};
+use std::collections::{HashMap, HashSet};
 use std::str::FromStr;
 use std::time::{Duration, Instant};
-use tablestack_sql_client::Client;
+use tablestack_sql_client::{Client, Error};
+use tokio::time::{sleep, timeout};
 
 /// Begins the name of each user's queue.
 pub const QUEUE_PREFIX: &str = "slurm.";
 /// For so many seconds after its end, `squeue` and `scontrol` can still show a job.
 pub const MIN_JOB_AGE: Moment = 300;
+/// A store that is paused never answers. So each try has a limit, which doubles from the first of these to the second.
+const TRY_LIMITS: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(160));
+/// The SQL state of a store that has no session free.
+const CROWDED: &str = "53300";
 
 #[derive(Clone, Debug)]
 pub struct Job {
@@ -59,7 +64,8 @@ impl Filter {
         record.number >= self.lowest_number
             && allows(&self.users, &record.user)
             && allows(&self.names, &record.name)
-            && allows(&self.partitions, &record.partition)
+            && (self.partitions.is_empty()
+                || self.partitions.iter().any(|it| record.partition.split(',').any(|own| own == it)))
             && allows(&self.accounts, &record.account)
             && self.states.as_ref().is_none_or(|states| states.contains(&job.status.state))
             && self.since.zip(job.ended).is_none_or(|(since, ended)| ended >= since)
@@ -95,57 +101,105 @@ impl Filter {
 
 type Row = Vec<Option<String>>;
 
-/// Runs `work` in a session of SQL, and again in a new session after a failover.
+/// Runs `work` in a session of SQL, and again in a new session if that store fails it.
 pub async fn in_session<T>(
     cluster: &impl Cluster,
-    work: impl AsyncFn(&mut Client) -> Result<T, tablestack_sql_client::Error>,
+    work: impl AsyncFn(&mut Client) -> Result<T, Error>,
 ) -> Result<T> {
-    let (access, began) = (cluster.access()?, Instant::now());
+    let (access, began, mut limit) = (cluster.access()?, Instant::now(), TRY_LIMITS.0);
+    let is_crowded = |error: &Error| matches!(error, Error::Statement { state, .. } if state == CROWDED);
     loop {
-        match work(&mut Client::connect(&access, PATIENCE).await?).await {
-            Err(error) if error.is_unavailable() && began.elapsed() < PATIENCE => {}
-            outcome => return Ok(outcome?),
+        let outcome = match Client::connect(&access, PATIENCE).await {
+            Ok(mut session) => timeout(limit, work(&mut session)).await,
+            Err(error) if is_crowded(&error) => Ok(Err(error)),
+            Err(error) => return Err(error.into()),
+        };
+        match outcome {
+            Ok(Err(error))
+                if (error.is_unavailable() || is_crowded(&error)) && began.elapsed() < PATIENCE => {}
+            Ok(outcome) => return Ok(outcome?),
+            Err(_) if limit < TRY_LIMITS.1 => limit *= 2,
+            Err(_) => bail!("no store has answered the query in {} s", limit.as_secs()),
         }
-        tokio::time::sleep(Duration::from_millis(200)).await;
+        sleep(Duration::from_millis(200)).await;
     }
 }
 
 /// The jobs that pass the filter, by their ids. The list is whole, or else an error: an engine takes a missing job for dead.
 pub async fn list(cluster: &impl Cluster, filter: &Filter) -> Result<Vec<Job>> {
+    let (credential, me) = (cluster.access()?.credential()?.to_string(), user());
     let mut jobs = in_session(cluster, async |session| {
-        let (mut jobs, end) = (Vec::new(), seconds("finished_at"));
-        let queues = format!("begin; select job, {end} from jobs where starts_with(job, '{QUEUE_PREFIX}')");
-        // Only an equality on `job` keeps a query away from the tasks of all other jobs.
-        for queue in session.rows(&queues).await? {
-            let name = text(&queue, 0);
-            if !filter.users.is_empty() && !filter.users.iter().any(|it| name.starts_with(&queue_prefix(it)))
-            {
-                continue;
-            }
-            let of_queue = format!("job = '{}'", name.replace('\'', "''"));
-            let columns =
-                format!("command, state, error, worker, attempts, {}, {end}", seconds("started_at"));
-            let tasks = format!("select {columns} from tasks where {of_queue} and {}", filter.condition());
-            let rows = session.rows(&tasks).await?;
-            let found = rows.iter().filter_map(|row| read(&name, number(&queue, 1), row));
-            let mut found = Vec::from_iter(found.filter(|job| filter.admits(job)));
-            if filter.with_usage && !found.is_empty() {
-                let usage = "task, sum(cpu_ms)::bigint, max(peak_memory_bytes)";
-                let rows = session
-                    .rows(&format!("select {usage} from attempts where {of_queue} group by 1"))
-                    .await?;
-                let rows: HashMap<_, _> = rows.iter().map(|row| (text(row, 0), row)).collect();
-                for job in &mut found {
-                    let Some(row) = rows.get(&job.record.id.to_string()) else { continue };
-                    (job.cpu_ms, job.peak_bytes) = (number(row, 1), number(row, 2));
-                }
-            }
-            jobs.extend(found);
+        let columns = format!("job, owner, {}", seconds("finished_at"));
+        let rows = session
+            .rows(&format!("begin; select {columns} from jobs where starts_with(job, '{QUEUE_PREFIX}')"))
+            .await?;
+        let (own, others): (Vec<_>, Vec<_>) =
+            rows.iter().filter_map(Queue::of_row).partition(|queue| queue.owner == credential);
+        let mut jobs = read_queues(session, &others, filter).await?;
+        // Another submitter can write any record into a queue of his own, but it must not pass for one of the caller's.
+        let could_pass = jobs.iter().filter(|job| !filter.ids.is_empty() || job.record.user == me);
+        if let Some(lowest_number) = could_pass.map(|job| job.record.id.0.min(job.record.number)).min() {
+            let known = read_queues(session, &own, &Filter { lowest_number, ..Filter::default() }).await?;
+            let numbers = |job: &Job| [job.record.id.0, job.record.number];
+            let taken: HashSet<_> = known.iter().flat_map(numbers).collect();
+            jobs.retain(|job| !numbers(job).iter().any(|number| taken.contains(number)));
         }
+        jobs.extend(read_queues(session, &own, filter).await?);
         Ok(jobs)
     })
     .await?;
     jobs.sort_by_key(|job| job.record.id);
+    Ok(jobs)
+}
+
+struct Queue {
+    name: String,
+    owner: String,
+    ended: Option<Moment>,
+}
+
+impl Queue {
+    /// A job is a queue only if its name has its owner's credential.
+    fn of_row(row: &Row) -> Option<Queue> {
+        let queue = Queue { name: text(row, 0), owner: text(row, 1), ended: number(row, 2) };
+        let mut parts = queue.name.rsplit('.');
+        (parts.nth(1)? == queue.owner).then_some(queue)
+    }
+
+    fn is_of(&self, user: &str) -> bool {
+        self.name.starts_with(&queue_prefix(user))
+    }
+}
+
+async fn read_queues(session: &mut Client, queues: &[Queue], filter: &Filter) -> Result<Vec<Job>, Error> {
+    let mut jobs = Vec::new();
+    for queue in
+        queues.iter().filter(|it| filter.users.is_empty() || filter.users.iter().any(|user| it.is_of(user)))
+    {
+        // Only an equality on `job` keeps a query away from the tasks of all other jobs.
+        let of_queue = format!("job = '{}'", queue.name.replace('\'', "''"));
+        let columns = format!(
+            "command, state, error, worker, attempts, {}, {}",
+            seconds("started_at"),
+            seconds("finished_at")
+        );
+        let rows = session
+            .rows(&format!("select {columns} from tasks where {of_queue} and {}", filter.condition()))
+            .await?;
+        let found = rows.iter().filter_map(|row| read(queue, row));
+        let mut found = Vec::from_iter(found.filter(|job| filter.admits(job)));
+        if filter.with_usage && !found.is_empty() {
+            let usage = "task, sum(cpu_ms)::bigint, max(peak_memory_bytes)";
+            let rows =
+                session.rows(&format!("select {usage} from attempts where {of_queue} group by 1")).await?;
+            let rows: HashMap<_, _> = rows.iter().map(|row| (text(row, 0), row)).collect();
+            for job in &mut found {
+                let Some(row) = rows.get(&job.record.id.to_string()) else { continue };
+                (job.cpu_ms, job.peak_bytes) = (number(row, 1), number(row, 2));
+            }
+        }
+        jobs.extend(found);
+    }
     Ok(jobs)
 }
 
@@ -166,12 +220,15 @@ pub fn number<T: FromStr>(row: &Row, column: usize) -> Option<T> {
     row.get(column)?.as_ref()?.parse().ok()
 }
 
-fn read(queue: &str, queue_ended: Option<Moment>, row: &Row) -> Option<Job> {
+fn read(queue: &Queue, row: &Row) -> Option<Job> {
     let (record, state, error) = (Record::of_command(&text(row, 0))?, text(row, 1), text(row, 2));
     let status = Status::of_task(&state, &error);
     let reason = match (&*state, status.state) {
         ("waiting", _) if !record.dependency.is_empty() => "Dependency",
-        ("skipped", _) => "DependencyNeverSatisfied",
+        ("waiting", _) if record.at_a_time > 0 => "JobArrayTaskLimit",
+        // An array's elements wait for the end of their `sbatch`.
+        ("waiting", _) if record.id.1.is_some() => "NotFullySubmitted",
+        ("skipped", _) if error.starts_with("it needs task") => "DependencyNeverSatisfied",
         (_, State::Pending) => "Resources",
         (_, State::Timeout) => "TimeLimit",
         (_, State::OutOfMemory) => "OutOfMemory",
@@ -182,13 +239,13 @@ fn read(queue: &str, queue_ended: Option<Moment>, row: &Row) -> Option<Job> {
     let started = number(row, 5).filter(|_| status.state != State::Pending);
     let node = started.map_or(String::new(), |_| text(row, 3).split('/').next().unwrap_or_default().into());
     Some(Job {
-        queue: queue.into(),
+        queue: queue.name.clone(),
         reason: reason.into(),
         node,
         attempts: number(row, 4)?,
         started,
         // The waiting tasks of a queue that was cancelled as a whole have no time of their own.
-        ended: number(row, 6).or(queue_ended).filter(|_| status.state.has_ended()),
+        ended: number(row, 6).or(queue.ended).filter(|_| status.state.has_ended()),
         cpu_ms: None,
         peak_bytes: None,
         record,

@@ -7,13 +7,10 @@ use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_client::jobs::NotFound;
 use tablestack_protocol::growing::home;
-use tablestack_protocol::jobs::{Job, JobRefusal, JobState};
-use tablestack_protocol::mail::MailRefusal;
+use tablestack_protocol::jobs::{Job, JobRefusal, JobState, Owner};
+use tablestack_protocol::mail::{MailRefusal, SLURM_NUMBERS, next_slurm_number};
 use tablestack_protocol::tasks::{ExplainTask, TaskReport};
 use tokio::time::sleep;
-
-/// The state of this mailbox is the next job's number.
-const COUNTER: &str = "slurm.numbers";
 
 pub struct Queue {
     pub job: Job,
@@ -24,17 +21,23 @@ pub struct Queue {
 impl Queue {
     /// Finds the caller's queue, or begins one. Only a job's owner can add to it, so its name has the credential too.
     pub async fn open(cluster: &impl Cluster, client: &Client) -> Result<Queue> {
-        let stem = format!("{}{}", queue_prefix(&user()), cluster.access()?.credential()?);
+        let credential = cluster.access()?.credential()?;
+        let stem = format!("{}{credential}.", queue_prefix(&user()));
+        // Anybody may take such a name, and an admin could add to that stranger's job.
+        let is_open_queue =
+            |job: &Job| job.state == JobState::Running && job.grows && job.owner == Owner(Some(credential));
         let mut generation = 1;
         loop {
-            let name = format!("{stem}.{generation}");
+            let name = format!("{stem}{generation}");
             match client.jobs().get(&name).await {
-                Ok(job) if job.state == JobState::Running && job.grows && client.jobs().may_steer(&job) => {
-                    return Ok(Queue { job, is_new: false });
-                }
+                Ok(job) if is_open_queue(&job) => return Ok(Queue { job, is_new: false }),
                 // A queue that was cancelled keeps its jobs' records.
                 Ok(_) => generation += 1,
                 Err(error) if matches!(error.named(), Some(NotFound::Job(_))) => {
+                    let mut later = client.jobs().list().await?.into_iter();
+                    if let Some(job) = later.find(|job| job.name.starts_with(&stem) && is_open_queue(job)) {
+                        return Ok(Queue { job, is_new: false });
+                    }
                     match client.jobs().begin(&name, false).await {
                         Err(error) if matches!(error.named(), Some(JobRefusal::Exists(_))) => {}
                         begun => return Ok(Queue { job: begun?, is_new: true }),
@@ -47,19 +50,21 @@ impl Queue {
 
     /// Takes `count` numbers that no job has, and returns the first.
     pub async fn take_numbers(&self, cluster: &impl Cluster, client: &Client, count: u64) -> Result<u64> {
-        let (counter, mut floor, mut clashes) = (client.mailbox(COUNTER), None, 0);
+        let (counter, mut floor, mut clashes) = (client.mailbox(SLURM_NUMBERS), None, 0);
         loop {
             let delivery = counter.peek(0).await?;
-            let next = str::from_utf8(&delivery.state).ok().and_then(|it| it.parse::<u64>().ok());
-            // A second task of one id would pass for a repeat, and never run. So the jobs are consulted if the counter has
-            // been removed, and for a new queue, since an unsafe recovery cancels all queues and may set the counter back.
+            let next = next_slurm_number(&delivery.state);
+            // A second task of one id would pass for a repeat, and never run. So the jobs are consulted if the counter is
+            // missing, and for a new queue, since an unsafe recovery cancels all queues and may set the counter back.
             if floor.is_none() && (next.is_none() || self.is_new) {
                 let later =
                     list(cluster, &Filter { lowest_number: next.unwrap_or(0), ..Filter::default() }).await?;
-                floor = Some(later.iter().map(|job| job.record.number + 1).max().unwrap_or(1));
+                // Slurm's numbers have 32 bits. A larger one is forged, and would use up the counter.
+                let numbers = later.iter().flat_map(|job| u32::try_from(job.record.number));
+                floor = Some(numbers.max().map_or(1, |last| u64::from(last) + 1));
             }
             let first = next.max(floor).unwrap_or(1);
-            match counter.commit(delivery.step().state(first.saturating_add(count).to_string())).await {
+            match counter.commit(delivery.step().state((first + count).to_string())).await {
                 Err(error) if matches!(error.named(), Some(MailRefusal::MailboxChanged(_))) => clashes += 1,
                 taken => return Ok(taken.map(|_| first)?),
             }

@@ -41,7 +41,7 @@ impl FromStr for JobId {
 #[serde(default)]
 pub struct Record {
     pub id: JobId,
-    /// Each element of an array has a number of its own. The first has the array's.
+    /// Each element of an array has a number of its own. None has the array's, except in arrays of earlier releases.
     pub number: u64,
     pub name: String,
     pub user: String,
@@ -54,6 +54,7 @@ pub struct Record {
     pub minutes: u32,
     pub gpus: u32,
     // The rest is only shown.
+    pub at_a_time: u32,
     pub dependency: String,
     pub comment: String,
     pub folder: String,

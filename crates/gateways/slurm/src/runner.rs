@@ -1,67 +1,70 @@
 //! The program of each job's task. It starts the script as Slurm would, keeps its time limit, and says how it ended.
 
-use crate::cluster::CLUSTER_NAME;
-use crate::launch::{Launch, PIECE, Warning};
+use crate::environment::variables;
+use crate::launch::{Launch, Warning};
 use crate::record::Record;
 use crate::status::{State, Status};
-use crate::units;
+use crate::{steps, units};
 use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::sys::stat::{Mode, umask};
-use nix::unistd::{Pid, getpgid};
-use std::collections::BTreeMap;
-use std::ffi::OsString;
+use nix::unistd::{Pid, getpgid, truncate};
+use std::collections::BTreeSet;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::Write;
 use std::os::unix::fs::{OpenOptionsExt, symlink};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{self, Child, Command};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{env, thread};
+use tablestack_protocol::tasks::Terms;
 
 /// The time between SIGTERM and SIGKILL, at the time limit.
 pub const KILL_WAIT: Duration = Duration::from_secs(30);
-/// Marks the processes that `srun` has started.
-pub const STEP_VARIABLE: &str = "SLURM_STEP_ID";
-/// The worker's values of these describe what it has lent to the job, so the submitter's do not replace them.
-const LENT: [&str; 7] = [
-    "CUDA_VISIBLE_DEVICES",
-    "TABLESTACK_GPUS",
-    "TABLESTACK_MEMORY_MB",
-    "TABLESTACK_SLOTS",
-    "TABLESTACK_TASK",
-    "TABLESTACK_ATTEMPT",
-    "TMPDIR",
-];
 
 /// Takes the job's record, and returns the task's exit code.
 pub fn run(record: &str) -> u8 {
-    let (status, why) = match run_script(record) {
+    let status = match run_script(record) {
         Ok(status) if status.state == State::Completed => return 0,
-        Ok(status) => (status, String::new()),
-        Err(error) => (Status::new(State::Failed, 1, 0), format!("; {error:#}").replace('\n', " ")),
+        Ok(status) => status,
+        // Another worker may be able to start it.
+        Err(error) => {
+            eprintln!("{}; {}", Status::new(State::Failed, 1, 0), format!("{error:#}").replace('\n', " "));
+            return Terms::NOT_BEGUN;
+        }
     };
-    eprintln!("{status}{why}");
-    // A worker would blame itself for a shell's 126 or 127, and have the script run again elsewhere.
-    if matches!(status.code, 126 | 127) { 1 } else { status.exit_code() }
+    eprintln!("{status}");
+    match status {
+        // A worker would blame itself for a shell's 126 or 127, and have the script run again elsewhere.
+        Status { code: 126 | 127, .. } => 1,
+        // A worker that is being stopped must see that a signal has ended the script.
+        Status { state: State::Failed, signal: 1.., .. } => 128 + status.signal,
+        _ => status.exit_code(),
+    }
 }
 
+/// An error means that the script has not started.
 fn run_script(record: &str) -> Result<Status> {
     let (record, launch): (Record, _) = (serde_json::from_str(record)?, Launch::unpack()?);
     let attempt = env::var("TABLESTACK_ATTEMPT").ok().and_then(|it| it.parse().ok()).unwrap_or(1);
-    if attempt > 1 && !launch.may_requeue && may_have_started(&record, &launch) {
+    if attempt > 1 && !launch.may_be_repeated {
         return Ok(Status::new(State::NodeFail, 0, 0));
     }
     let node = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let node = node.split('.').next().unwrap_or_default();
 
     // The task's own folder gets the script, and an `srun` that is sure to be this cluster's.
-    let (script, commands) = (env::current_dir()?.join("slurm_script"), env::current_dir()?.join("bin"));
+    let own_folder = env::current_dir()?;
+    let [script, commands, register] = ["slurm_script", "bin", "steps"].map(|name| own_folder.join(name));
     File::options().write(true).create_new(true).mode(0o700).open(&script)?.write_all(&launch.script)?;
-    fs::create_dir(&commands)?;
-    symlink(env::current_exe()?, commands.join("srun"))?;
+    [&commands, &register].into_iter().try_for_each(fs::create_dir)?;
+    // The binary may have been installed anew.
+    let binary = env::current_exe().ok().filter(|path| path.exists());
+    symlink(binary.unwrap_or_else(|| format!("/proc/{}/exe", process::id()).into()), commands.join("srun"))?;
 
     let folder = Path::new(&launch.folder);
     env::set_current_dir(folder).with_context(|| {
@@ -76,13 +79,20 @@ fn run_script(record: &str) -> Result<Status> {
     let mut variables = variables(&record, &launch, node, attempt);
     let path = variables.entry("PATH".into()).or_insert_with(|| "/usr/bin:/bin".into());
     *path = [commands.as_os_str(), path].join(":".as_ref());
+    variables.extend((record.minutes > 0).then(|| (steps::REGISTER.into(), register.clone().into())));
+    if let Some(stack) =
+        variables.get(OsStr::new("SLURM_RLIMIT_STACK")).and_then(|it| it.to_str()?.parse().ok())
+    {
+        let (_, most) = getrlimit(Resource::RLIMIT_STACK)?;
+        setrlimit(Resource::RLIMIT_STACK, most.min(stack), most)?;
+    }
     let mut command = Command::new(script);
     command.args(&launch.arguments).env_clear().envs(variables).process_group(0);
     let child = command.stdin(stdin).stdout(stdout).stderr(stderr.try_clone()?).spawn();
     let child = child.context("cannot start the interpreter in the script's first line")?;
 
     let limit = Duration::from_secs(60 * u64::from(record.minutes));
-    let status = supervise(child, Some(limit).filter(|it| !it.is_zero()), launch.warning)?;
+    let status = supervise(child, Some(limit).filter(|it| !it.is_zero()), launch.warning, &register);
     if status.state == State::Timeout {
         let (id, at) = (record.id, units::date(units::now()));
         let _ = writeln!(stderr, "*** JOB {id} ON {node} CANCELLED AT {at} DUE TO TIME LIMIT ***");
@@ -90,62 +100,25 @@ fn run_script(record: &str) -> Result<Status> {
     Ok(status)
 }
 
-/// A broken or draining worker uses up an attempt without starting the script. Each start makes the output file first,
-/// so the absence of that file proves that none has happened, if the file is in the folder that all workers share.
-fn may_have_started(record: &Record, launch: &Launch) -> bool {
-    let [output, elsewhere] =
-        ["a", "b"].map(|node| Path::new(&launch.folder).join(record.fill(&launch.streams[1], node)));
-    let is_shared = output == elsewhere && output.starts_with(&launch.folder);
-    !is_shared || fs::exists(output).unwrap_or(true)
-}
-
 fn create(path: &Path, appends: bool) -> Result<File> {
-    let open = || File::options().create(true).write(true).append(appends).truncate(!appends).open(path);
+    // On the mount, a file that is opened with truncation replaces the one that other jobs still write.
+    if !appends && path.metadata().is_ok_and(|found| found.is_file() && found.len() > 0) {
+        truncate(path, 0).with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    // Other jobs, and `>>/dev/stderr` in this one, write to the same file with offsets of their own.
+    let open = || File::options().create(true).append(true).open(path);
     let file =
         open().or_else(|error| path.parent().map_or(Err(error), fs::create_dir_all).and_then(|()| open()));
     file.with_context(|| format!("cannot write {}", path.display()))
 }
 
-/// The worker's variables, then the submitter's, and then those that describe this job.
-fn variables(record: &Record, launch: &Launch, node: &str, attempt: u32) -> BTreeMap<OsString, OsString> {
-    // The worker itself may run in an allocation of a real Slurm.
-    let is_stale = |name: &OsString| ["SLURM", PIECE].iter().any(|it| name.to_string_lossy().starts_with(it));
-    let mut all = BTreeMap::from_iter(env::vars_os().filter(|(name, _)| !is_stale(name)));
-    all.extend(launch.variables.iter().filter(|(name, _)| !LENT.iter().any(|it| name == it)).cloned());
-    all.insert("PWD".into(), launch.folder.clone());
-
-    let mut set = |names: &str, value: &dyn ToString| {
-        all.extend(names.split(' ').map(|name| (name.into(), value.to_string().into())));
-    };
-    set("SLURM_JOB_ID SLURM_JOBID", &record.number);
-    set("SLURM_JOB_NAME", &record.name);
-    set("SLURM_JOB_USER", &record.user);
-    set("SLURM_JOB_PARTITION", &record.partition);
-    set("SLURM_CLUSTER_NAME", &CLUSTER_NAME);
-    set("SLURM_CPUS_ON_NODE SLURM_JOB_CPUS_PER_NODE", &record.cpus);
-    set("SLURM_JOB_NUM_NODES SLURM_NNODES", &1);
-    set("SLURM_JOB_NODELIST SLURM_NODELIST SLURMD_NODENAME", &node);
-    set("SLURM_NODEID SLURM_PROCID SLURM_LOCALID", &0);
-    set("SLURM_JOB_START_TIME", &units::now());
-    if record.minutes > 0 {
-        set("SLURM_JOB_END_TIME", &(units::now() + 60 * i64::from(record.minutes)));
-    }
-    if let Some(index) = record.id.1 {
-        set("SLURM_ARRAY_JOB_ID", &record.id.0);
-        set("SLURM_ARRAY_TASK_ID", &index);
-    }
-    if record.gpus > 0 {
-        set("SLURM_GPUS_ON_NODE", &record.gpus);
-        set("SLURM_JOB_GPUS", &env::var("TABLESTACK_GPUS").unwrap_or_default());
-    }
-    if attempt > 1 {
-        set("SLURM_RESTART_COUNT", &(attempt - 1));
-    }
-    all
-}
-
 /// Waits for the script, which leads a process group, and sends the signals that are due meanwhile.
-fn supervise(mut script: Child, limit: Option<Duration>, warning: Option<Warning>) -> Result<Status> {
+fn supervise(
+    mut script: Child,
+    limit: Option<Duration>,
+    warning: Option<Warning>,
+    register: &Path,
+) -> Status {
     let (group, started) = (Pid::from_raw(script.id() as i32), Instant::now());
     let (tell, ended) = mpsc::channel();
     let waiter = thread::spawn(move || (script.wait(), tell.send(())).0);
@@ -159,38 +132,35 @@ fn supervise(mut script: Child, limit: Option<Duration>, warning: Option<Warning
             // A signal at the very start would come before the script's `trap`.
             let time = limit.checked_sub(Duration::from_secs(warning.lead_seconds.into()));
             if runs_at(time.filter(|it| !it.is_zero()).unwrap_or(limit / 2)) {
-                warn(group, warning);
+                for process in if warning.is_for_script { vec![group] } else { steps::running(register) } {
+                    // The process may have just ended.
+                    let _ = kill(process, Signal::try_from(warning.signal).ok());
+                }
             }
         }
         is_late = runs_at(limit);
-        if is_late && killpg(group, Signal::SIGTERM).is_ok() && runs_at(limit + KILL_WAIT) {
-            let _ = killpg(group, Signal::SIGKILL);
+        if is_late {
+            // `timeout` and the like give a step another group.
+            let of_steps = steps::running(register).into_iter().flat_map(|step| getpgid(Some(step)));
+            terminate(of_steps.chain([group]).collect(), started + limit + KILL_WAIT);
         }
     }
-    let exit = waiter.join().expect("waiting does not panic")?;
+    let exit = waiter.join().expect("waiting does not panic").expect("the script is a child");
     let state = match exit.success() {
         _ if is_late => State::Timeout,
         true => State::Completed,
         false => State::Failed,
     };
-    Ok(Status::new(state, exit.code().unwrap_or(0) as u8, exit.signal().unwrap_or(0) as u8))
+    Status::new(state, exit.code().unwrap_or(0) as u8, exit.signal().unwrap_or(0) as u8)
 }
 
-fn warn(script: Pid, warning: Warning) {
-    let is_step = |&process: &Pid| {
-        let mark = format!("{STEP_VARIABLE}=");
-        let is_marked = |all: Vec<u8>| all.split(|&byte| byte == 0).any(|it| it.starts_with(mark.as_bytes()));
-        getpgid(Some(process)) == Ok(script)
-            && fs::read(format!("/proc/{process}/environ")).is_ok_and(is_marked)
-    };
-    let steps = || {
-        let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
-        let processes = entries.filter_map(|it| it.file_name().to_str()?.parse().ok().map(Pid::from_raw));
-        processes.filter(is_step).collect()
-    };
-    for process in if warning.is_for_script { vec![script] } else { steps() } {
-        // The process may have just ended.
-        let _ = kill(process, Signal::try_from(warning.signal).ok());
+/// Gives all the processes of these groups until the deadline to end.
+fn terminate(mut groups: BTreeSet<Pid>, deadline: Instant) {
+    groups.retain(|&group| killpg(group, Signal::SIGTERM).is_ok());
+    while !groups.is_empty() {
+        thread::sleep(Duration::from_millis(20));
+        let is_due = Instant::now() >= deadline;
+        groups.retain(|&group| killpg(group, is_due.then_some(Signal::SIGKILL)).is_ok() && !is_due);
     }
 }
 
@@ -198,21 +168,23 @@ fn warn(script: Pid, warning: Warning) {
 mod tests {
     use super::*;
 
-    fn outcome(script: &str, limit_ms: u64, warning: Option<Warning>) -> Status {
-        let child = Command::new("sh").args(["-c", script]).process_group(0).spawn().unwrap();
-        supervise(child, Some(Duration::from_millis(limit_ms)), warning).unwrap()
+    fn outcome(script: &str, folder: &Path, limit_ms: u64) -> Status {
+        let child = Command::new("sh").args(["-c", script]).current_dir(folder).process_group(0).spawn();
+        supervise(child.unwrap(), Some(Duration::from_millis(limit_ms)), None, folder)
     }
 
     #[test]
     fn a_script_is_stopped_at_its_limit() {
-        assert_eq!(outcome("sleep 100", 50, None), Status::new(State::Timeout, 0, 15));
-        assert_eq!(outcome("exit 127", 100_000, None), Status::new(State::Failed, 127, 0));
+        let folder = tempfile::tempdir().unwrap();
+        assert_eq!(outcome("sleep 100", folder.path(), 50), Status::new(State::Timeout, 0, 15));
+        assert_eq!(outcome("exit 127", folder.path(), 100_000), Status::new(State::Failed, 127, 0));
     }
 
     #[test]
-    fn a_warning_for_steps_spares_the_script() {
-        let warning = Warning { signal: Signal::SIGUSR1 as i32, lead_seconds: 99, is_for_script: false };
-        let status = outcome("SLURM_STEP_ID=0 sleep 100; exit $?", 100_000, Some(warning));
-        assert_eq!(status, Status::new(State::Failed, 128 + 10, 0));
+    fn a_scripts_program_has_time_to_save_though_the_script_dies_at_once() {
+        let folder = tempfile::tempdir().unwrap();
+        let script = "sh -c 'trap \"sleep 0.5; touch saved\" TERM; sleep 100'; :";
+        assert_eq!(outcome(script, folder.path(), 2000), Status::new(State::Timeout, 0, 15));
+        assert!(folder.path().join("saved").exists());
     }
 }

@@ -10,7 +10,9 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream};
 use nix::sys::signal::Signal;
 use std::collections::{BTreeMap, BTreeSet};
+use std::env;
 use std::ffi::OsString;
+use std::fmt::Display;
 use tablestack_protocol::growing::home;
 use tablestack_protocol::tasks::CancelTask;
 
@@ -63,6 +65,7 @@ pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<u8>
     let whose = args.user.unwrap_or_else(user);
     let mut states = vec![State::Pending, State::Running];
     states.retain(|state| args.state.as_ref().is_none_or(|wanted| wanted.0.contains(state)));
+    let spares_running = !states.contains(&State::Running);
     let filter = Filter {
         users: Vec::from_iter(args.jobs.is_empty().then(|| whose.clone())),
         ids: args.jobs,
@@ -86,26 +89,45 @@ pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<u8>
     for name in BTreeSet::from_iter(jobs.iter().map(|job| &job.queue)) {
         queues.insert(name, client.jobs().get(name).await?);
     }
-    let cancel = async |job: &Job| {
-        // People may share a credential, and then only this check keeps a mistyped number from a colleague's job.
-        let owner = &job.record.user;
-        ensure!(*owner == whose, "Access/permission denied: to cancel another's job, add --user={owner}");
+    let mut complain = |id: JobId, why: &dyn Display| {
+        eprintln!("scancel: error: Kill job error on job id {id}: {why:#}");
+        code = 1;
+    };
+    // People may share a credential, and then only this check keeps a mistyped number from a colleague's job.
+    let (jobs, foreign): (Vec<_>, Vec<_>) = jobs.iter().partition(|job| job.record.user == whose);
+    for Job { record, .. } in foreign {
+        complain(
+            record.id,
+            &format_args!("Access/permission denied: to cancel another's job, add --user={}", record.user),
+        );
+    }
+    if spares_running {
+        // A job may have started since the listing. Withdrawing passes that one over.
+        for (&name, queue) in &queues {
+            let ids =
+                jobs.iter().filter(|job| job.queue == *name).map(|job| job.record.id.to_string().into());
+            client.jobs().withdraw(queue, ids).await?;
+        }
+        return Ok(code);
+    }
+    let cancel = async |job: &Job| -> Result<()> {
         let (queue, id) = (&queues[&job.queue], job.record.id.to_string());
         let task =
             await_task(&client, queue, &id).await?.context("it has yet to reach its partition; try again")?;
         client.call(home(&queue.partitions, &id), CancelTask { job: queue.id, task: task.number }).await?;
         Ok(())
     };
-    // The waiting jobs go first, lest they start in the slots of the running ones.
-    for state in [State::Pending, State::Running] {
-        let chosen = stream::iter(jobs.iter().filter(|job| job.status.state == state));
+    // The waiting jobs go first, lest they start in the slots of the running ones. The job that has called this goes last.
+    let own = env::var("SLURM_JOB_ID").ok().and_then(|number| number.parse().ok());
+    let turn_of = |job: &Job| {
+        if Some(job.record.number) == own { 2 } else { u8::from(job.status.state == State::Running) }
+    };
+    for turn in 0..=2 {
+        let chosen = stream::iter(jobs.iter().filter(|job| turn_of(job) == turn));
         let mut outcomes =
             chosen.map(async |job| (job.record.id, cancel(job).await)).buffer_unordered(AT_ONCE);
         while let Some((id, outcome)) = outcomes.next().await {
-            if let Err(error) = outcome {
-                eprintln!("scancel: error: Kill job error on job id {id}: {error:#}");
-                code = 1;
-            }
+            outcome.unwrap_or_else(|error| complain(id, &error));
         }
     }
     Ok(code)

@@ -4,6 +4,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use tablestack_protocol::tasks::Terms;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -101,6 +102,7 @@ impl Status {
     /// The runner has had no last word.
     fn of_worker(error: &str) -> Status {
         match error {
+            Terms::CUT_SHORT => Status::new(State::NodeFail, 0, 0),
             _ if error.contains("was killed for passing its") => Status::new(State::OutOfMemory, 0, 125),
             _ if error.contains("timed out") => Status::new(State::Timeout, 0, 9),
             _ => Status::new(State::Failed, 1, 0),

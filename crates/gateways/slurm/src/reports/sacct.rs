@@ -5,9 +5,11 @@ use super::table::{Column, Table, named};
 use crate::cluster::{Cluster, parse, user};
 use crate::listing::{Filter, Job, list};
 use crate::record::JobId;
-use crate::status::States;
+use crate::status::{State, States};
 use crate::units::{self, Moment};
 use anyhow::{Context, Result};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 
 const USUAL: &str = "JobID,JobName,Partition,Account,AllocCPUS,State,ExitCode";
@@ -28,6 +30,7 @@ struct Args {
     partition: Vec<String>,
     #[arg(short = 'A', long, value_delimiter = ',')]
     accounts: Vec<String>,
+    /// Jobs that waited or ran at some time from -S to -E, by default now, or that ended thus between those times
     #[arg(short, long)]
     state: Option<States>,
     /// [default: midnight, unless jobs are named]
@@ -71,13 +74,58 @@ pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<()>
         names: args.name,
         partitions: args.partition,
         accounts: args.accounts,
-        states: args.state.map(|states| states.0),
         since: args.starttime.or(units::moment("midnight").ok().filter(|_| !names_jobs)),
         submitted_by: args.endtime,
         with_usage: table.columns.iter().any(|column| fields::USAGE.contains(&&*column.heading)),
         ..Filter::default()
     };
-    table.print(&list(cluster, &filter).await?, !args.noheader)
+    let mut jobs = list(cluster, &filter).await?;
+    let has_column = |name| table.columns.iter().any(|column| column.heading == name);
+    if has_column("JobIDRaw") && !has_column("JobID") {
+        jobs.extend(whole_arrays(cluster, &jobs, &filter).await?);
+        jobs.sort_by_key(|job| job.record.id);
+    }
+    if let Some(States(states)) = args.state {
+        jobs.retain(|job| states.iter().any(|&state| was(job, state, args.starttime, args.endtime)));
+    }
+    table.print(&jobs, !args.noheader)
+}
+
+/// Whether the job was in this state within the window. It is known not to have ended before that.
+fn was(job: &Job, state: State, from: Option<Moment>, to: Option<Moment>) -> bool {
+    let is_so = job.status.state == state;
+    let Some(to) = to.or(from.filter(|_| !state.has_ended())) else { return is_so };
+    let overlaps =
+        |start: Moment, end: Option<Moment>| start <= to && end.is_none_or(|end| end >= from.unwrap_or(to));
+    match state {
+        State::Pending => overlaps(job.record.submitted, job.started.or(job.ended)),
+        State::Running => job.started.is_some_and(|started| overlaps(started, job.ended)),
+        _ => is_so && job.ended.is_some_and(|ended| ended <= to),
+    }
+}
+
+/// A line for the number of each array that has an element here. Whoever reads only raw numbers knows an array by that
+/// one, and takes its state for that of every element. So it is the line of the element that is furthest from complete.
+async fn whole_arrays(cluster: &impl Cluster, jobs: &[Job], filter: &Filter) -> Result<Vec<Job>> {
+    let mut arrays: BTreeSet<_> =
+        jobs.iter().filter_map(|job| job.record.id.1.and(Some(job.record.id.0))).collect();
+    jobs.iter().for_each(|job| _ = arrays.remove(&job.record.number));
+    let is_wanted = |id: &JobId| filter.ids.is_empty() || filter.ids.contains(id);
+    let ids = Vec::from_iter(arrays.into_iter().map(|array| JobId(array, None)).filter(is_wanted));
+    if ids.is_empty() {
+        return Ok(Vec::new());
+    }
+    let mut elements =
+        list(cluster, &Filter { ids, with_usage: filter.with_usage, ..Filter::default() }).await?;
+    elements.sort_by_key(|Job { record, status, ended, .. }| {
+        let state = status.state;
+        (record.id.0, state != State::Running, state.has_ended(), state == State::Completed, Reverse(*ended))
+    });
+    elements.dedup_by_key(|job| job.record.id.0);
+    for Job { record, .. } in &mut elements {
+        (record.id.1, record.number) = (None, record.id.0);
+    }
+    Ok(elements)
 }
 
 impl Args {

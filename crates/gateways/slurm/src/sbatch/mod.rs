@@ -6,27 +6,33 @@ mod script;
 mod values;
 
 use crate::cluster::{Cluster, parse};
+use crate::listing::{Filter, list};
 use crate::queue::{Queue, await_task, find};
 use crate::record::JobId;
 use crate::status::Status;
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use options::{Options, warn};
 use plan::Plan;
 use std::ffi::OsString;
 use std::fs::File;
+use std::future::ready;
 use std::io::{self, Read, Write};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 use tablestack_client::Client;
 use tablestack_client::growing::Feeder;
 use tablestack_protocol::growing::NamedTask;
 use tablestack_protocol::jobs::Job;
 use tokio::time::{sleep, timeout};
+use values::Dependency;
 
 /// Reading stops here. What is this long is refused later.
 const MOST_READ: u64 = 2 << 20;
 /// The check that some worker fits the job only yields a warning, so it does not outwait a partition that is down.
 const FIT_PATIENCE: Duration = Duration::from_millis(200);
+/// How many prerequisites are looked up together.
+const AT_ONCE: usize = 256;
 
 pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<u8> {
     let script = read_script(&parse("sbatch", arguments.clone())?)?;
@@ -34,15 +40,14 @@ pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<u8>
     let strays = parse::<Options>("sbatch", directives.clone())?.script;
     ensure!(strays.is_empty(), "Invalid directive found in batch script: {}", strays[0].display());
     let options: Options = parse("sbatch", [directives, options::of_variables(), arguments].concat())?;
-    let plan = Plan::new(&options, script)?;
+    let mut plan = Plan::new(&options, script)?;
 
     let client = cluster.client().await?;
     let queue = Queue::open(cluster, &client).await?;
-    let count = plan.ids(0).len() as u64;
-    let (number, (), ()) = futures::try_join!(
-        queue.take_numbers(cluster, &client, count),
-        require_prerequisites(&client, &queue.job, &plan),
-        warn_unless_it_fits(&client, &plan),
+    plan.dependency = find_prerequisites(cluster, &client, &queue.job, &plan).await?;
+    let (number, ()) = futures::try_join!(
+        queue.take_numbers(cluster, &client, plan.numbers()),
+        warn_unless_it_fits(&client, &plan)
     )?;
     save(&client, &queue.job, number, plan.tasks(number)?).await?;
     if options.parsable {
@@ -73,13 +78,38 @@ fn read_script(options: &Options) -> Result<Vec<u8>> {
     Ok(script)
 }
 
-/// A task would wait for ever for one that does not exist.
-async fn require_prerequisites(client: &Client, queue: &Job, plan: &Plan) -> Result<()> {
-    let require = async |id: JobId| {
-        let found = await_task(client, queue, &id.to_string()).await?;
-        found.map(drop).with_context(|| format!("Job dependency problem: your queue has no job {id}"))
+/// The dependency in terms of tasks that exist. A task would wait for ever for any other.
+async fn find_prerequisites(
+    cluster: &impl Cluster,
+    client: &Client,
+    queue: &Job,
+    plan: &Plan,
+) -> Result<Dependency> {
+    let exists = async |id: JobId| anyhow::Ok(await_task(client, queue, &id.to_string()).await?.is_some());
+    let listed = async |id: JobId| {
+        let jobs = list(cluster, &Filter { ids: vec![id], ..Filter::default() }).await?;
+        let job =
+            jobs.into_iter().find(|job| job.queue == queue.name && id == JobId(job.record.number, None));
+        anyhow::Ok(job.map(|job| job.record.id))
     };
-    stream::iter(plan.prerequisites()).map(require).buffer_unordered(256).try_collect().await
+    let unknown = |id| format!("Job dependency problem: your queue has no job {id}");
+    let mut dependency = Dependency { text: plan.dependency.text.clone(), ..Dependency::default() };
+    let mut after_ok = plan.dependency.after_ok.clone();
+    for &array in &plan.dependency.after_corresponding {
+        let elements = stream::iter(plan.ids(array)).map(async |id| Ok((id, exists(id).await?)));
+        let missing = elements.buffered(AT_ONCE).try_skip_while(|&(_, exists)| ready(anyhow::Ok(exists)));
+        match pin!(missing).try_next().await? {
+            None => dependency.after_corresponding.push(array),
+            // For a plain job, `aftercorr` means `afterok`.
+            Some(_) if listed(JobId(array, None)).await?.is_some() => after_ok.push(JobId(array, None)),
+            Some((id, _)) => bail!(unknown(id)),
+        }
+    }
+    // An element's own number is not the id of its task.
+    let task_of =
+        async |id| if exists(id).await? { Ok(id) } else { listed(id).await?.with_context(|| unknown(id)) };
+    dependency.after_ok = stream::iter(after_ok).map(task_of).buffered(AT_ONCE).try_collect().await?;
+    Ok(dependency)
 }
 
 /// Slurm would refuse such a job. Here the worker that fits may yet come.

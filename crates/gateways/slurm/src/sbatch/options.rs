@@ -3,14 +3,15 @@
 use super::values::{self, Array, Dependency};
 use crate::cluster::PARTITION;
 use crate::launch::Warning;
+use crate::srun::tasks_on_one_node;
 use crate::units;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use std::env;
 use std::ffi::OsString;
 use std::num::NonZeroU32;
 use std::path::PathBuf;
 use tablestack_protocol::Name;
-use tablestack_protocol::resources::{Demand, GPU, check_label};
+use tablestack_protocol::resources::{Amounts, Demand, GPU, check_label};
 
 /// Submit a script as a job
 #[derive(clap::Args)]
@@ -60,12 +61,15 @@ pub struct Options {
     #[arg(short, long, value_name = "COUNT", overrides_with = "cpus_per_gpu")]
     pub cpus_per_task: Option<NonZeroU32>,
     #[arg(long, value_name = "COUNT")]
-    cpus_per_gpu: Option<NonZeroU32>,
+    pub cpus_per_gpu: Option<NonZeroU32>,
     /// The job gets the CPUs of so many tasks, on one worker
-    #[arg(short, long, value_name = "COUNT", visible_aliases = ["ntasks-per-node", "tasks-per-node"])]
+    #[arg(short, long, value_name = "COUNT")]
     ntasks: Option<NonZeroU32>,
+    /// The same, or with --ntasks a limit on those
+    #[arg(long, value_name = "COUNT", visible_alias = "tasks-per-node")]
+    pub ntasks_per_node: Option<NonZeroU32>,
     #[arg(long, value_name = "COUNT")]
-    ntasks_per_gpu: Option<NonZeroU32>,
+    pub ntasks_per_gpu: Option<NonZeroU32>,
     /// A job has one machine
     #[arg(short = 'N', long, value_parser = one_node)]
     nodes: Option<()>,
@@ -74,11 +78,13 @@ pub struct Options {
     #[arg(long, value_name = "SIZE", value_parser = units::megabytes, overrides_with = "mem_per_gpu")]
     pub mem_per_cpu: Option<u32>,
     #[arg(long, value_name = "SIZE", value_parser = units::megabytes)]
-    mem_per_gpu: Option<u32>,
-    #[arg(short = 'G', long, value_name = "COUNT", visible_alias = "gpus-per-node")]
+    pub mem_per_gpu: Option<u32>,
+    #[arg(short = 'G', long, value_name = "COUNT")]
     pub gpus: Option<String>,
     #[arg(long, value_name = "COUNT")]
-    gpus_per_task: Option<String>,
+    pub gpus_per_node: Option<String>,
+    #[arg(long, value_name = "COUNT")]
+    pub gpus_per_task: Option<String>,
     /// Resources of the worker, such as gpu:2
     #[arg(long, value_name = "LIST")]
     gres: Option<String>,
@@ -199,12 +205,17 @@ impl Options {
         }
 
         let mut demand = Demand::default();
-        let as_gpus = |count: &Option<String>| count.as_ref().map(|count| format!("{GPU}:{count}"));
-        let tasks = self.ntasks.map_or(1, NonZeroU32::get);
-        let lists = [self.gres.clone().filter(|it| it != "none"), self.licenses.clone(), as_gpus(&self.gpus)];
+        let as_gpus = |count: &Option<String>| {
+            Some(format!("{GPU}:{}", count.as_ref()?.replace(',', &format!(",{GPU}:"))))
+        };
+        let asked = tasks_on_one_node(self.ntasks, self.ntasks_per_node)?.map(NonZeroU32::get);
+        let tasks = asked.unwrap_or(1);
+        let gres = self.gres.clone().filter(|it| it != "none");
+        let lists = [gres, self.licenses.clone(), as_gpus(&self.gpus), as_gpus(&self.gpus_per_node)];
         for (list, times) in
             lists.into_iter().map(|it| (it, 1)).chain([(as_gpus(&self.gpus_per_task), tasks)])
         {
+            let mut listed = Amounts::default();
             for item in list.iter().flat_map(|list| list.split(',')) {
                 let (name, has_type, count) =
                     values::counted(item).map_err(anyhow::Error::msg).context(item.to_owned())?;
@@ -213,8 +224,10 @@ impl Options {
                         "the type in {item} has no effect; --constraint chooses workers by their labels"
                     ));
                 }
-                demand.amounts.resources.insert(name, count.saturating_mul(times));
+                let resources = [(name, count.saturating_mul(times))].into();
+                listed = listed.plus(&Amounts { memory_mb: 0, resources });
             }
+            demand.amounts = demand.amounts.at_least(&listed);
         }
         for label in self.constraint.iter().flat_map(|it| it.split('&')).filter(|it| !it.is_empty()) {
             if check_label(label).is_err() {
@@ -226,6 +239,10 @@ impl Options {
         let gpus = demand.amounts.count(GPU);
         let per_gpu = |count: Option<NonZeroU32>| count.map(|it| it.get().saturating_mul(gpus.max(1)));
         let tasks = per_gpu(self.ntasks_per_gpu).unwrap_or(tasks);
+        ensure!(
+            asked.is_none_or(|asked| asked == tasks),
+            "--ntasks-per-gpu makes {tasks} tasks, against --ntasks"
+        );
         let cpus = tasks.saturating_mul(self.cpus_per_task.map_or(1, NonZeroU32::get));
         let cpus = cpus.max(per_gpu(self.cpus_per_gpu).unwrap_or(1));
         let by_cpus = self.mem_per_cpu.map(|size| size.saturating_mul(cpus));

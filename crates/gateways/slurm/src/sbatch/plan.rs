@@ -1,6 +1,6 @@
 //! From a script and its options to tasks.
 
-use super::options::{Options, Request, warn};
+use super::options::{Options, Request};
 use super::values;
 use crate::cluster::user;
 use crate::launch::Launch;
@@ -8,17 +8,18 @@ use crate::record::{JobId, Record};
 use crate::runner::KILL_WAIT;
 use crate::units;
 use anyhow::{Context, Result, ensure};
+use nix::sys::resource::{Resource, getrlimit};
 use nix::sys::stat::{Mode, umask};
 use std::env;
 use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
-use tablestack_protocol::Name;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::growing::NamedTask;
 use tablestack_protocol::programs::{Command, Leftovers, Program};
 use tablestack_protocol::resources::{GPU, Needs};
-use tablestack_protocol::tasks::Work;
+use tablestack_protocol::tasks::{Terms, Work};
+use tablestack_protocol::{Format, Name};
 
 /// Each element of an array has the script and the variables, in the stores' memory, until it has completed.
 const MAX_ARRAY_BYTES: usize = 256 << 20;
@@ -26,10 +27,11 @@ const MAX_ARRAY_BYTES: usize = 256 << 20;
 /// A job that lacks only its number.
 pub struct Plan {
     record: Record,
-    variables: Vec<(String, String)>,
+    launch: Launch,
+    runs_once: bool,
     /// The index of each element, or one `None` for a plain job.
     indices: Vec<Option<u32>>,
-    dependency: values::Dependency,
+    pub dependency: values::Dependency,
     priority: i8,
     pub slots: u32,
     pub needs: Needs,
@@ -56,6 +58,7 @@ impl Plan {
             memory_mb: request.demand.amounts.memory_mb,
             minutes: options.time,
             gpus: request.demand.amounts.count(GPU),
+            at_a_time: options.array.as_ref().and_then(|array| array.at_a_time).unwrap_or(0),
             dependency: options.dependency.text.clone(),
             comment: options.comment.clone().unwrap_or_default(),
             folder: folder.to_string_lossy().into(),
@@ -72,18 +75,14 @@ impl Plan {
             appends: options.open_mode == "append",
             // Only setting the mask reads it. This command makes no file.
             umask: umask(Mode::empty()).bits(),
-            may_requeue: !options.no_requeue,
+            may_be_repeated: true,
             warning: options.signal,
         };
         let indices = match &options.array {
             Some(array) => array.indices.iter().copied().map(Some).collect(),
             None => vec![None],
         };
-        if options.array.as_ref().is_some_and(|array| array.at_a_time.is_some()) {
-            warn("the % of --array has no effect: as many elements run as fit");
-        }
-        let variables = launch.pack()?;
-        let bytes = indices.len() * variables.iter().map(|(_, value)| value.len()).sum::<usize>();
+        let bytes = indices.len() * launch.pack()?.iter().map(|(_, value)| value.len()).sum::<usize>();
         let advice = "split the array, or pass fewer variables with --export";
         ensure!(
             bytes <= MAX_ARRAY_BYTES,
@@ -93,7 +92,8 @@ impl Plan {
         ensure!(is_array || options.dependency.after_corresponding.is_empty(), "aftercorr is for arrays");
         Ok(Plan {
             record,
-            variables,
+            launch,
+            runs_once: options.no_requeue,
             indices,
             dependency: options.dependency.clone(),
             priority: -(options.nice.clamp(-100, 100) as i8),
@@ -106,10 +106,9 @@ impl Plan {
         self.indices.iter().map(move |&index| JobId(number, index))
     }
 
-    /// The earlier jobs that it names.
-    pub fn prerequisites(&self) -> impl Iterator<Item = JobId> {
-        let corresponding = self.indices.iter().flat_map(|&index| self.corresponding(index));
-        self.dependency.after_ok.iter().copied().chain(corresponding)
+    /// How many numbers it takes. An array has one, and so has each element.
+    pub fn numbers(&self) -> u64 {
+        1 + self.indices.iter().flatten().count() as u64
     }
 
     fn corresponding(&self, index: Option<u32>) -> impl Iterator<Item = JobId> {
@@ -120,28 +119,49 @@ impl Plan {
     ///
     /// An array takes many calls. Its elements wait for a task that is saved last, so an `sbatch` that dies starts
     /// none of them. Another task, which has the array's plain number, follows all the elements, for dependants to name.
+    ///
+    /// With a limit of n at a time, the elements form n lanes. Each waits for its *turn*, which is a task that follows the
+    /// end of the element before it in its lane, and that element's turn, since that element may be cancelled as it waits.
     pub fn tasks(&self, number: u64) -> Result<Vec<NamedTask>> {
+        let (has_terms, lanes) = (Format::agreed().has::<13>(), self.record.at_a_time as usize);
+        let is_limited = (1..self.indices.len()).contains(&lanes);
+        ensure!(has_terms || !is_limited, "the % of --array needs `tablestack upgrade`");
+        let variables =
+            Launch { may_be_repeated: has_terms || !self.runs_once, ..self.launch.clone() }.pack()?;
         let name = |id: JobId| Name::from(id.to_string());
         let after_ok = Vec::from_iter(self.dependency.after_ok.iter().copied().map(name));
         if self.indices == [None] {
-            return Ok(vec![self.task(JobId(number, None), number, after_ok)?]);
+            return Ok(vec![self.task(JobId(number, None), number, after_ok, &variables)?]);
         }
-        let (gate, mut tasks) = (Name::from(format!("{number}.saved")), Vec::new());
-        for (id, own_number) in self.ids(number).zip(number..) {
-            let after = self.corresponding(id.1).map(name).chain([gate.clone()]).collect();
-            tasks.push(self.task(id, own_number, after)?);
+        let (gate, ids) = (Name::from(format!("{number}.saved")), Vec::from_iter(self.ids(number)));
+        let turn = |at: usize| (is_limited && at >= lanes).then(|| Name::from(format!("{}.turn", ids[at])));
+        let mut tasks = Vec::new();
+        for ((at, &id), own_number) in ids.iter().enumerate().zip(number + 1..) {
+            if let Some(own_turn) = turn(at) {
+                let after = turn(at - lanes).into_iter().chain([name(ids[at - lanes])]).collect();
+                let terms = Terms { follows_any_end: true, ..Terms::default() };
+                tasks.push(NamedTask { terms, ..junction(own_turn, after) });
+            }
+            let after = self.corresponding(id.1).map(name).chain([gate.clone()]).chain(turn(at)).collect();
+            tasks.push(self.task(id, own_number, after, &variables)?);
         }
         tasks.push(junction(name(JobId(number, None)), self.ids(number).map(name).collect()));
         tasks.push(junction(gate, after_ok));
         Ok(tasks)
     }
 
-    fn task(&self, id: JobId, number: u64, after: Vec<Name>) -> Result<NamedTask> {
+    fn task(
+        &self,
+        id: JobId,
+        number: u64,
+        after: Vec<Name>,
+        variables: &[(String, String)],
+    ) -> Result<NamedTask> {
         // The runner keeps the time limit. The worker's only backs it up.
         let limit = Duration::from_secs(60 * u64::from(self.record.minutes));
         let command = Command {
             argv: Record { id, number, ..self.record.clone() }.arguments()?,
-            env: self.variables.clone(),
+            env: variables.into(),
             timeout: (!limit.is_zero()).then(|| limit + 2 * KILL_WAIT),
             leftovers: Leftovers::Kill,
         };
@@ -150,6 +170,7 @@ impl Plan {
             priority: self.priority,
             work: Encoded::new(&Work::Exec(Box::new(Program { command, ..Program::default() }))),
             needs: self.needs.clone(),
+            terms: Terms { runs_once: self.runs_once, ..Terms::default() },
             ..junction(id.to_string().into(), after)
         })
     }
@@ -167,6 +188,7 @@ fn junction(id: Name, after: Vec<Name>) -> NamedTask {
         reads: Default::default(),
         work,
         needs: Needs::default(),
+        terms: Terms::default(),
     }
 }
 
@@ -179,6 +201,10 @@ fn describe(options: &Options, request: &Request, here: PathBuf) -> Vec<(OsStrin
         ("NPROCS", Some(request.tasks)),
         ("TASKS_PER_NODE", Some(request.tasks)),
         ("CPUS_PER_TASK", options.cpus_per_task.map(u32::from)),
+        ("NTASKS_PER_NODE", options.ntasks_per_node.map(u32::from)),
+        ("NTASKS_PER_GPU", options.ntasks_per_gpu.map(u32::from)),
+        ("CPUS_PER_GPU", options.cpus_per_gpu.map(u32::from)),
+        ("MEM_PER_GPU", options.mem_per_gpu),
         ("MEM_PER_NODE", options.mem),
         ("MEM_PER_CPU", options.mem_per_cpu),
         ("ARRAY_TASK_COUNT", indices.map(|it| it.len() as u32)),
@@ -189,6 +215,9 @@ fn describe(options: &Options, request: &Request, here: PathBuf) -> Vec<(OsStrin
     let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
     let texts = [
         ("GPUS", options.gpus.clone()),
+        ("GPUS_PER_NODE", options.gpus_per_node.clone()),
+        ("GPUS_PER_TASK", options.gpus_per_task.clone()),
+        ("RLIMIT_STACK", getrlimit(Resource::RLIMIT_STACK).ok().map(|(soft, _)| soft.to_string())),
         ("JOB_ACCOUNT", options.account.clone()),
         (
             "JOB_DEPENDENCY",

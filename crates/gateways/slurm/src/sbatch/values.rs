@@ -1,5 +1,6 @@
 //! The values of those options of `sbatch` that have a grammar of their own.
 
+use crate::environment::describes_the_job;
 use crate::launch::Warning;
 use crate::record::{JobId, MAX_ARRAY_SIZE};
 use crate::units;
@@ -77,12 +78,20 @@ pub fn warning(text: &str) -> Result<Warning, String> {
 /// Such as `gpu:2`, `gpu:a100` or `licence`. Returns the name, whether a type was given, and the count.
 pub fn counted(text: &str) -> Result<(Name, bool, u32), String> {
     let mut parts = Vec::from_iter(text.trim_start_matches("gres/").split(':'));
-    let count = parts[1..].last().and_then(|count| count.parse().ok());
+    let count = parts[1..].last().and_then(|count| amount(count)).map(u32::try_from).transpose();
+    let count = count.map_err(|_| "the count is too large")?;
     parts.truncate(parts.len() - usize::from(count.is_some()));
     match parts[..] {
         [name] | [name, _] => check_label(name).map(|()| (name.into(), parts.len() > 1, count.unwrap_or(1))),
         _ => Err("expected NAME[:TYPE][:COUNT]".into()),
     }
+}
+
+/// Such as `3` or `2K`.
+fn amount(text: &str) -> Option<u128> {
+    let (number, unit) = text.split_at(text.find(|it: char| !it.is_ascii_digit()).unwrap_or(text.len()));
+    let power = ["", "K", "M", "G", "T", "P"].iter().position(|it| it.eq_ignore_ascii_case(unit))?;
+    Some(u128::from(number.parse::<u64>().ok()?) << (10 * power))
 }
 
 /// The variables that `--export` passes on.
@@ -103,8 +112,8 @@ pub fn exported(list: &str) -> Vec<(OsString, OsString)> {
     if items.iter().any(|item| item.eq_ignore_ascii_case("ALL")) {
         // A job that is submitted by another must not take that job's description for its own.
         let is_nested = env::var_os("SLURM_JOB_ID").is_some();
-        let is_stale = |name: &OsString| is_nested && name.to_string_lossy().starts_with("SLURM");
-        variables.extend(env::vars_os().filter(|(name, _)| !is_stale(name)));
+        let is_stale = |(name, value): &(OsString, OsString)| is_nested && describes_the_job(name, value);
+        variables.extend(env::vars_os().filter(|variable| !is_stale(variable)));
     }
     for item in items {
         variables.extend(match item.split_once('=') {

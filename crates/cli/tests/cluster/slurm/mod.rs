@@ -1,6 +1,12 @@
 //! Slurm's commands, typed into a shell. Real engines are in `integrations/slurm`.
 
+mod arrays;
+mod failures;
+mod steps;
+mod strangers;
+
 use crate::harness::{Cluster, Outcome, eventually};
+use serde_json::json;
 use std::fs;
 use std::process::Command;
 
@@ -86,14 +92,14 @@ fn arrays_and_dependencies_keep_their_order() {
         "first=$(sbatch --parsable -a 1-5:2 --wrap 'until [ -e go ]; do sleep 0.05; done; echo $SLURM_ARRAY_TASK_ID')
          sbatch -d afterok:$first --wrap 'cat slurm-1_?.out'
          sbatch -a 1,3 -d aftercorr:$first --wrap 'grep 3 slurm-1_$SLURM_ARRAY_TASK_ID.out'
-         sbatch -d afterok:5 --wrap true",
+         sbatch -d afterok:6 --wrap true",
     );
-    assert_eq!(slurm.says("squeue -h -j 4 -o '%T %R'"), "PENDING (Dependency)");
+    assert_eq!(slurm.says("squeue -h -j 5 -o '%T %R'"), "PENDING (Dependency)");
     slurm.says("touch go");
     slurm.await_states(
-        "1_1|COMPLETED; 1_3|COMPLETED; 1_5|COMPLETED; 4|COMPLETED; 5_1|FAILED; 5_3|COMPLETED; 7|CANCELLED",
+        "1_1|COMPLETED; 1_3|COMPLETED; 1_5|COMPLETED; 5|COMPLETED; 6_1|FAILED; 6_3|COMPLETED; 9|CANCELLED",
     );
-    assert_eq!(slurm.says("cat slurm-4.out; sacct -nP -j 3,5_3 -o jobid,jobidraw"), "1; 3; 5; 1_5|3; 5_3|6");
+    assert_eq!(slurm.says("cat slurm-5.out; sacct -nP -j 4,6_3 -o jobid,jobidraw"), "1; 3; 5; 1_5|4; 6_3|8");
     slurm.shell("sbatch -d afterok:99 --wrap true").fails(1, "Job dependency problem");
 }
 
@@ -124,7 +130,7 @@ fn numbers_are_never_given_twice() {
     let racing =
         "for user in a b c; do for n in {1..8}; do USER=$user sbatch -Q --wrap true & done; done; wait";
     slurm.says(racing);
-    slurm.0.with_client(async |client| Ok(client.mailbox("slurm.numbers").remove().await?));
+    assert!(slurm.0.with_client(async |client| Ok(client.mailbox("slurm.numbers").remove().await.is_err())));
     slurm.0.kill(&[&slurm.0.leader(0)]);
     assert_eq!(slurm.says("USER=a sbatch --parsable --wrap true"), "25");
     let numbers = Vec::from_iter((1..=25).map(|number| number.to_string())).join("; ");
@@ -133,6 +139,12 @@ fn numbers_are_never_given_twice() {
     let queue = slurm.0.session().query("select job from jobs where job like 'slurm.a.%'");
     slurm.0.run(&["job", "cancel", &queue]).ok();
     assert_eq!(slurm.says("export USER=a; sbatch -Q --wrap true; squeue -h --me -o %i"), "26");
+
+    // A job with a number that the counter has not given, as after an unsafe recovery.
+    let ahead = r#"{"id":[40,null],"number":40,"user":"z"}"#;
+    let task = json!({"id": "40", "exec": {"argv": ["true", ahead]}});
+    slurm.0.with_job("submit", &queue.replace("slurm.a.", "slurm.z."), [task]).ok();
+    assert_eq!(slurm.says("USER=new sbatch --parsable --wrap true"), "41");
 }
 
 #[test]
@@ -189,4 +201,62 @@ fn no_option_is_dropped_in_silence_and_text_stays_text() {
     fs::write(slurm.0.path("work/squeue"), "a real one").unwrap();
     slurm.0.run(&["slurm-commands", &slurm.0.path("work")]).fails(2, "squeue exists");
     slurm.0.run(&["slurm-commands", &slurm.0.path("bin")]).ok();
+}
+
+#[test]
+fn a_jobs_output_keeps_the_lines_of_every_writer() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    let job = "echo old > log; sbatch -QW -o log --wrap 'echo one; echo two >>/dev/stderr; echo three'";
+    assert_eq!(slurm.says(&format!("{job}; cat log")), "one; two; three");
+}
+
+#[test]
+fn a_job_of_two_partitions_is_listed_under_each() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    slurm.says("sbatch -p short,long --wrap true");
+    for (partitions, expected) in [("short", "1"), ("long", "1"), ("short,long", "1"), ("other", "")] {
+        assert_eq!(slurm.says(&format!("squeue -h -p {partitions} -o %i")), expected, "{partitions}");
+    }
+}
+
+#[test]
+fn a_state_is_looked_for_within_the_window() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    slurm.says("sbatch -QW --wrap 'sleep 1.1; date +%FT%T > during; sleep 1.1'");
+    let listed = |options| slurm.says(&format!("t=$(cat during); sacct -nP -o jobid {options}"));
+    let windows =
+        ["-s R -S $t -E $t", "-s R -S $t", "-s CD -S $t -E $t", "-s PD -S $t -E $t", "-s R", "-s CD"];
+    assert_eq!(windows.map(listed), ["1", "1", "", "", "", "1"]);
+}
+
+#[test]
+fn a_job_has_its_submitters_threads_and_stack_and_not_those_of_the_job_that_submits_it() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=8", "--resource=gpu=2", "--resource=disk=3000"]);
+    let show =
+        "--wrap 'echo ${OPENBLAS_NUM_THREADS:-$OMP_NUM_THREADS} $(ulimit -s) ${HOSTNAME%login} $SLURM_MINE'";
+    let host = rustix::system::uname().nodename().to_string_lossy().into_owned();
+    let plain =
+        format!("ulimit -Ss 4000; OMP_NUM_THREADS=1 HOSTNAME=login sbatch -QW -c 4 -o out {show}; cat out");
+    assert_eq!(slurm.says(&plain), format!("1 4000 {host}"));
+
+    fs::write(slurm.0.path("work/head"), format!("#!/bin/sh\nsbatch -QW -c 6 -o out {show}")).unwrap();
+    let lend =
+        "cp ../access.toml .; export TABLESTACK_CLUSTER=$PWD/access.toml SLURM_MINE=kept; ulimit -Ss 5000";
+    assert_eq!(slurm.says(&format!("{lend}; sbatch -QW head; cat out")), format!("6 5000 {host} kept"));
+
+    let gpus =
+        "--gres=gpu:a:1,gpu:b:1 --cpus-per-gpu=2 --wrap 'echo $SLURM_GPUS_ON_NODE $SLURM_CPUS_PER_GPU'";
+    assert_eq!(slurm.says(&format!("sbatch -QW -o out {gpus}; cat out")), "2 2");
+    assert!(slurm.shell("sbatch --gres=disk:3K --wrap true").ok().stderr.contains("disk=3072"));
+}
+
+#[test]
+fn a_queue_that_runs_is_kept_when_an_earlier_one_is_removed() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    slurm.says("sbatch -QW --wrap true");
+    let first = slurm.0.session().query("select job from jobs");
+    slurm.0.run(&["job", "cancel", &first]).ok();
+    slurm.says("sbatch -QW --wrap true");
+    eventually("it is removed", || slurm.0.run(&["job", "rm", &first]).code == Some(0));
+    slurm.says("sbatch -QW -d afterok:2 --wrap true");
 }

@@ -1,0 +1,49 @@
+//! Jobs whose workers or stores fail.
+
+use super::Slurm;
+use crate::harness::eventually;
+use crate::process::Process;
+use rustix::process::Signal;
+use std::time::Duration;
+use std::{fs, thread};
+
+#[test]
+fn a_job_that_may_not_run_again_fails_with_its_worker_though_it_has_no_output_and_no_worker_is_left() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    slurm.says("sbatch --no-requeue --wrap 'rm slurm-1.out; echo >> runs; sleep 999'");
+    slurm.says("until [ -s runs ]; do sleep 0.05; done");
+    slurm.0.kill(&["worker-1"]);
+    slurm.await_states("1|NODE_FAIL");
+    slurm.0.heal();
+    let after = "sbatch -QW --wrap true; sacct -nP -j 1 -o state,nodelist,restarts; wc -l < runs";
+    assert_eq!(slurm.says(after), "NODE_FAIL|worker-1|0; 1");
+}
+
+#[test]
+fn a_job_that_one_worker_cannot_start_runs_on_another_even_without_requeueing() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    let own_path = slurm.0.path("tools");
+    fs::create_dir(&own_path).unwrap();
+    let _flawed = slurm.0.start_worker(&["--name=flawed", "--slots=4", "--hide", &own_path]);
+    let _sound = slurm.0.start_worker(&["--name=sound", "--slots=4"]);
+    eventually("both have joined", || slurm.says("sinfo -h -o %N") == "flawed,sound");
+    let job =
+        "cd ../tools; sbatch -QW -a 1-12 --no-requeue -o out --open-mode=append --wrap 'echo; sleep 0.3'";
+    assert_eq!(slurm.says(&format!("{job}; wc -l < out")), "12");
+}
+
+#[test]
+fn a_script_that_is_signalled_with_its_worker_runs_again() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    let worker = slurm.0.start_worker(&["--drain=600"]);
+    slurm.says(
+        "sbatch --wrap '[ -e shell ] && exit; cat /proc/$$/stat > draft; mv draft shell; exec sleep 999'",
+    );
+    let script = Process::described_by(&slurm.says("until [ -e shell ]; do sleep 0.05; done; cat shell"));
+    worker.signal(Signal::TERM);
+    // Any exit would be distrusted just after the worker's signal.
+    thread::sleep(Duration::from_secs(1));
+    script.signal(Signal::TERM);
+    let _another = slurm.0.start_worker(&[]);
+    slurm.await_states("1|COMPLETED");
+}

@@ -1,0 +1,55 @@
+//! `srun`, and the ranks that it starts.
+
+use super::Slurm;
+use std::fs;
+
+impl Slurm {
+    /// Runs a script as a job, and returns what it has printed.
+    #[track_caller]
+    fn prints(&self, options: &str, script: &str) -> String {
+        fs::write(self.0.path("work/job"), format!("#!/bin/bash\nset -e\n{script}")).unwrap();
+        self.says(&format!("sbatch -QW -o out {options} job || echo failed; cat out"))
+    }
+}
+
+#[test]
+fn tasks_per_node_is_a_limit() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=8"]);
+    let count = "srun echo | wc -l; srun -n 1 --ntasks-per-node=2 echo | wc -l";
+    assert_eq!(slurm.prints("-n 2 --ntasks-per-node=4", count), "2; 1");
+    assert_eq!(slurm.prints("--ntasks-per-node=3", count), "3; 1");
+    slurm.shell("sbatch -n 8 --ntasks-per-node=4 --wrap true").fails(1, "cannot span machines");
+}
+
+#[test]
+fn the_ranks_lines_stay_whole_and_a_failure_to_write_them_fails_the_step() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    let rows = r"srun sh -c 'seq -f %07g 100000 | sed s/^/rank$SLURM_PROCID:/' | sort -u | grep -cx 'rank.:[0-9]\{7\}'";
+    assert_eq!(slurm.prints("-n 4", rows), "400000");
+    let ends = "srun sh -c 'sleep 999 & printf x'; srun sh -c 'exit $SLURM_PROCID' || echo $?
+                srun echo >/dev/full 2>/dev/null || echo full";
+    assert_eq!(slurm.prints("-n 4", ends), "xxxx3; full");
+}
+
+#[test]
+fn every_rank_gets_all_of_the_input_even_if_it_waits_for_another() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    let late = "until [ $SLURM_PROCID = 0 -o -e read ]; do sleep 0.05; done; wc -l; touch read";
+    let script = format!("seq 200000 | srun sh -c '{late}'; yes | srun head -1");
+    assert_eq!(slurm.prints("-n 2", &script), "200000; 200000; y; y");
+}
+
+#[test]
+fn a_program_in_the_present_folder_is_found() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    assert_eq!(slurm.prints("", "cp /bin/echo solver; srun solver found"), "found");
+}
+
+#[test]
+fn a_warning_reaches_each_rank_and_none_of_its_children() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    let solver = "trap 'kill $!; wait $! || echo $?; exit 0' USR1; sleep 100 & wait";
+    fs::write(slurm.0.path("work/solver"), solver).unwrap();
+    let steps = "timeout 1h srun -n1 env -i sh solver 2>&- & srun -n2 sh solver 2>/dev/null; wait";
+    assert_eq!(slurm.prints("-n 3 -t 1 --signal=USR1@55", steps), "143; 143; 143");
+}

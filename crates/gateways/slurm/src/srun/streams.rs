@@ -1,0 +1,138 @@
+//! The standard streams of a step's copies. Each copy gets all of the input, and their output is merged by whole lines.
+
+use anyhow::{Context, Result};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use std::fs::File;
+use std::io::{self, PipeReader, PipeWriter, Read, Write};
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::FileExt;
+use std::process::{Child, ChildStdin};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+
+const BLOCK_BYTES: usize = 64 << 10;
+/// A longer line is passed on in pieces.
+const LINE_BYTES: usize = 16 << 20;
+
+pub struct Streams {
+    input: Arc<Input>,
+    printers: Vec<JoinHandle<io::Result<()>>>,
+    /// Closing it tells the printers that the copies have ended.
+    running: PipeWriter,
+}
+
+impl Streams {
+    pub fn connect(copies: &mut [Child]) -> Result<Streams> {
+        let kept = tempfile::tempfile().context("cannot keep the input in TMPDIR")?;
+        let source = io::stdin().as_fd().try_clone_to_owned()?.into();
+        let input = Arc::new(Input { source, kept, progress: Mutex::default(), news: Condvar::new() });
+        let ((end, running), mut printers) = (io::pipe()?, Vec::new());
+        let own = [io::stdout().as_fd().try_clone_to_owned()?, io::stderr().as_fd().try_clone_to_owned()?];
+        // The two may be one file, so they share a lock.
+        let (own, end) = (Arc::new(Mutex::new(own.map(File::from))), Arc::new(end));
+        for copy in copies {
+            let (input, pipe) = (input.clone(), copy.stdin.take());
+            thread::Builder::new().spawn(move || pipe.map(|pipe| input.feed(pipe)))?;
+            let pipes = [copy.stdout.take().map(OwnedFd::from), copy.stderr.take().map(OwnedFd::from)];
+            for (stream, pipe) in pipes.into_iter().enumerate().filter_map(|(at, pipe)| Some((at, pipe?))) {
+                let (own, end) = (own.clone(), end.clone());
+                let print =
+                    move || pass_lines(pipe.into(), &end, |lines| lock(&own)[stream].write_all(lines));
+                printers.push(thread::Builder::new().spawn(print)?);
+            }
+        }
+        Ok(Streams { input, printers, running })
+    }
+
+    /// Comes when the copies have ended.
+    pub fn finish(self) -> Result<()> {
+        drop(self.running);
+        let outcomes =
+            Vec::from_iter(self.printers.into_iter().map(|it| it.join().expect("copying does not panic")));
+        outcomes.into_iter().collect::<io::Result<()>>().context("cannot pass on the output")?;
+        let failure = lock(&self.input.progress).failure.take();
+        failure.map_or(Ok(()), Err).context("cannot pass on the input")
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// After the `end`, it passes on only what the pipe holds, since a daemon may keep that open.
+fn pass_lines(mut pipe: File, end: &PipeReader, print: impl Fn(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    let (mut held, mut block) = (Vec::new(), vec![0; BLOCK_BYTES]);
+    loop {
+        let mut sources = [end.as_fd(), pipe.as_fd()].map(|source| PollFd::new(source, PollFlags::POLLIN));
+        match poll(&mut sources, PollTimeout::NONE) {
+            Err(Errno::EINTR) => continue,
+            outcome => outcome?,
+        };
+        if sources[0].any() != Some(false) {
+            let left = rustix::io::ioctl_fionread(&pipe)?;
+            pipe.take(left).read_to_end(&mut held)?;
+            return print(&held);
+        }
+        let len = pipe.read(&mut block)?;
+        if len == 0 {
+            return print(&held);
+        }
+        let lines = block[..len].iter().rposition(|&byte| byte == b'\n').map(|last| held.len() + last + 1);
+        held.extend(&block[..len]);
+        if let Some(whole) = lines.or((held.len() >= LINE_BYTES).then_some(held.len())) {
+            print(&held[..whole])?;
+            held.drain(..whole);
+        }
+    }
+}
+
+/// Standard input is read as far as the fastest copy wants it, and kept on disk for the others, which may wait for that one.
+struct Input {
+    source: File,
+    kept: File,
+    progress: Mutex<Progress>,
+    news: Condvar,
+}
+
+#[derive(Default)]
+struct Progress {
+    bytes: u64,
+    is_being_read: bool,
+    has_ended: bool,
+    failure: Option<io::Error>,
+}
+
+impl Input {
+    fn feed(&self, mut pipe: ChildStdin) {
+        let (mut block, mut offset) = (vec![0; BLOCK_BYTES], 0);
+        loop {
+            match self.read_at(&mut block, offset) {
+                // A copy need not read all of it.
+                Ok(len @ 1..) if pipe.write_all(&block[..len]).is_ok() => offset += len as u64,
+                Ok(_) => return,
+                Err(error) => return lock(&self.progress).failure = Some(error),
+            }
+        }
+    }
+
+    fn read_at(&self, block: &mut [u8], offset: u64) -> io::Result<usize> {
+        let progress =
+            self.news.wait_while(lock(&self.progress), |it| it.bytes == offset && it.is_being_read);
+        let mut progress = progress.unwrap_or_else(PoisonError::into_inner);
+        if offset < progress.bytes || progress.has_ended {
+            let len = block.len().min((progress.bytes - offset) as usize);
+            drop(progress);
+            return self.kept.read_exact_at(&mut block[..len], offset).map(|()| len);
+        }
+        progress.is_being_read = true;
+        drop(progress);
+        let read = (&self.source)
+            .read(block)
+            .and_then(|len| self.kept.write_all_at(&block[..len], offset).map(|()| len));
+        let (mut progress, len) = (lock(&self.progress), *read.as_ref().unwrap_or(&0));
+        (progress.bytes, progress.is_being_read, progress.has_ended) = (offset + len as u64, false, len == 0);
+        self.news.notify_all();
+        read
+    }
+}
