@@ -8,6 +8,7 @@
 #SBATCH --exclusive
 # The signal may come up to a minute earlier than asked, and never later.
 #SBATCH --signal=TERM@90
+#SBATCH --no-kill
 set -euo pipefail
 
 export TABLESTACK_CLUSTER=${1:?give worker.toml, at a path that every node can read}

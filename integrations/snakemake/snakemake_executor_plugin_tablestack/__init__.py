@@ -23,7 +23,7 @@ from snakemake_interface_executor_plugins.settings import CommonSettings, Execut
 from . import direct, launch
 from .cluster import Cluster, Unavailable
 from .needs import needs
-from .updates import Updates, members, outputs_flagged
+from .updates import Updates, members, outputs_flagged, require_safe_updates
 
 # The pause between queries is this share of the time since a job was last submitted, within these bounds in seconds.
 PAUSE_SHARE, SHORTEST_PAUSE, LONGEST_PAUSE = 0.1, 0.02, 1
@@ -103,6 +103,7 @@ class Executor(RemoteExecutor):
         if self.batches_made == 0 and self.workflow.remote_execution_settings.immediate_submit:
             self.require_no_order()
         for job in jobs:
+            require_safe_updates(job)
             self.run_job_pre(job)
         self.batches_made += 1
         batch = f"{self.run_name}-{self.batches_made}"

@@ -9,6 +9,8 @@ import shutil
 from pathlib import Path
 from typing import Any
 
+from snakemake_interface_common.exceptions import WorkflowError
+
 from . import launch
 
 
@@ -18,6 +20,16 @@ def members(job: Any) -> list[Any]:
 
 def outputs_flagged(job: Any, flag: str) -> list[Any]:
     return [output for member in members(job) for output in member.output if output.flags.get(flag)]
+
+
+def require_safe_updates(job: Any) -> None:
+    """After a failure, Snakemake deletes from its storage each output that has a local copy, even one that it has restored."""
+    for output in outputs_flagged(job, "update"):
+        if output.is_storage and output.storage_object.keep_local:
+            raise WorkflowError(
+                f"If rule {job.name} failed, Snakemake would delete {output.storage_object.query} from its storage. "
+                "Leave out --keep-storage-local-copies and keep_local."
+            )
 
 
 def backup_of(output: str, backups: Path) -> str:

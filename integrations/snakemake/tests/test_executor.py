@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 from pathlib import Path
 
 from conftest import DEADLINE, eventually
@@ -167,3 +168,32 @@ def test_jobs_are_submitted_all_at_once_only_if_none_must_wait_for_another(lab):
     assert lab.start(snakefile, *at_once, "--groups", "first=both", "second=both").wait(DEADLINE) == 0
     lab.run("tablestack", "job", "wait", lab.only_job())
     assert (lab.work / "second").read_text() == "one\n"
+
+
+def test_a_later_attempt_may_replace_the_protected_output_of_an_earlier_one(lab):
+    snakefile = """
+        rule index:
+            input: "aligned"
+            output: "index"
+            group: "sample"
+            shell: "if mkdir once; then sleep 3600; fi; cp {input} {output}"
+        rule align:
+            output: protected("aligned")
+            group: "sample"
+            shell: "echo reads > {output}"
+    """
+    # Root may write any file.
+    as_user = ["unshare", "--user", "--map-user=1000", "--map-group=1000"] * (os.getuid() == 0)
+    for name in "worker-1", "worker-2":
+        lab.kill(name)
+
+    def start_worker():
+        lab.started.append(subprocess.Popen([*as_user, "tablestack", "worker"], env=lab.environment))
+        return lab.started[-1]
+
+    first, snakemake = start_worker(), lab.start(snakefile)
+    eventually((lab.work / "once").exists)
+    first.kill()
+    start_worker()
+    assert snakemake.wait(DEADLINE) == 0
+    assert (lab.work / "index").read_text() == "reads\n"

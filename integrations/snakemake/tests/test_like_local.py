@@ -180,3 +180,18 @@ def test_no_observer_reads_the_values_of_config(lab):
     assert (lab.work / "seen").read_text() == "hunter2"
     [(command,)] = lab.query("select command from tasks")
     assert command.endswith("launch.py")
+
+
+def test_an_update_whose_failure_would_delete_the_stored_output_is_refused(lab):
+    snakefile = """
+        rule add:
+            input: "batch", before_update(storage.fs("remote/table"))
+            output: update(storage.fs("remote/table"))
+            shell: "exit 1"
+    """
+    (lab.work / "remote").mkdir()
+    (table := lab.work / "remote/table").write_text("old\n")
+    os.utime(table, (1000, 1000))
+    (lab.work / "batch").touch()
+    assert lab.start(snakefile, "--keep-storage-local-copies").wait(DEADLINE) == 1
+    assert table.read_text() == "old\n" and "Leave out --keep-storage-local-copies" in lab.log()

@@ -2,6 +2,8 @@
 
 use anyhow::Result;
 use clap::{Args, Command, FromArgMatches};
+use nix::unistd::{Uid, User};
+use std::convert::Infallible;
 use std::ffi::OsString;
 use std::time::Duration;
 use tablestack_client::Client;
@@ -21,6 +23,12 @@ pub trait Cluster {
 
 pub fn user() -> String {
     tablestack_client::login_name().map_or_else(|| "nobody".into(), String::from)
+}
+
+/// Reads a user's name or number.
+pub fn user_named(text: &str) -> Result<String, Infallible> {
+    let known = text.parse().ok().and_then(|number| User::from_uid(Uid::from_raw(number)).ok()?);
+    Ok(known.map_or_else(|| text.into(), |user| user.name))
 }
 
 /// Reads options as `getopt_long` does: a long one may be cut short, and the last of two wins.

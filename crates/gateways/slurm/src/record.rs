@@ -57,6 +57,7 @@ pub struct Record {
     pub at_a_time: u32,
     pub dependency: String,
     pub comment: String,
+    pub command: String,
     pub folder: String,
     pub output: String,
     pub error: String,
@@ -69,8 +70,9 @@ impl Record {
         let mut text = json(self);
         if !fits(&text) {
             let mut short = self.clone();
-            let Record { dependency, comment, folder, output, error, .. } = &mut short;
-            for field in [dependency, comment, folder, output, error].into_iter().filter(|it| it.len() > 100)
+            let Record { dependency, comment, command, folder, output, error, .. } = &mut short;
+            for field in
+                [dependency, comment, command, folder, output, error].into_iter().filter(|it| it.len() > 100)
             {
                 *field = format!("{}…", &field[..field.floor_char_boundary(100)]);
             }

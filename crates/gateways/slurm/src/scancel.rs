@@ -1,6 +1,6 @@
 //! `scancel`
 
-use crate::cluster::{Cluster, parse, user};
+use crate::cluster::{Cluster, parse, user, user_named};
 use crate::listing::{Filter, Job, list};
 use crate::queue::await_task;
 use crate::record::JobId;
@@ -24,7 +24,7 @@ struct Args {
     #[arg(value_delimiter = ',')]
     jobs: Vec<JobId>,
     /// Whose jobs to cancel [default: your own]
-    #[arg(short, long, overrides_with = "me")]
+    #[arg(short, long, overrides_with = "me", value_parser = user_named)]
     user: Option<String>,
     #[arg(long)]
     me: bool,

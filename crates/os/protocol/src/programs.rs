@@ -38,6 +38,9 @@ pub struct Command {
     pub leftovers: Leftovers,
 }
 
+/// If a command with this variable passes its memory, its largest process is killed first, so that a wrapper can note that.
+pub const WRAPPER_VARIABLE: &str = "TABLESTACK_SLURM_WRAPPER";
+
 /// What becomes of the processes that still run when a program has exited with 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

@@ -17,12 +17,12 @@ impl Cage {
         cage.set("cgroup.procs", process::id().into()).map(|()| cage)
     }
 
-    /// Moves the keeper out, and only then sets the limit, since the kernel kills all of the cgroup's processes together.
-    pub fn lock(&self, limit: u64) -> io::Result<()> {
+    /// Moves the keeper out, and only then sets the limit, since the kernel may kill all of the cgroup's processes together.
+    pub fn lock(&self, limit: u64, kills_all: bool) -> io::Result<()> {
         self.set("../keepers/cgroup.procs", process::id().into())?;
         // A kernel that does not count swap has no such file.
         let _ = self.set("memory.swap.max", 0);
-        self.set("memory.oom.group", 1)?;
+        self.set("memory.oom.group", kills_all.into())?;
         self.set("memory.max", limit)
     }
 

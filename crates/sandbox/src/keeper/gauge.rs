@@ -5,7 +5,10 @@
 
 use super::tree;
 use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::signal::{Signal, kill};
 use nix::sys::time::TimeValLike;
+use nix::unistd::Pid;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{fs, process, thread};
@@ -104,8 +107,21 @@ fn usage_of_the_dead() -> Usage {
     Usage { cpu_micros, peak_memory_bytes: (usage.max_rss() as u64) << 10 }
 }
 
-fn read<const N: usize>(process: u32, (file, fields): (&str, [&str; N])) -> Option<u64> {
-    let text = fs::read(format!("/proc/{process}/{file}")).ok()?;
+fn read<const N: usize>(process: u32, source: (&str, [&str; N])) -> Option<u64> {
+    // A main thread that has exited shows no memory, though other threads may go on.
+    let of_threads = || tree::threads(process).find_map(|thread| read_in(&thread, source));
+    read_in(Path::new(&format!("/proc/{process}")), source).or_else(of_threads)
+}
+
+pub fn kill_the_largest() {
+    if let Some(largest) = tree::processes().into_iter().max_by_key(|&id| read(id, ROUGH)) {
+        // It may have just ended.
+        let _ = kill(Pid::from_raw(largest as i32), Signal::SIGKILL);
+    }
+}
+
+fn read_in<const N: usize>(folder: &Path, (file, fields): (&str, [&str; N])) -> Option<u64> {
+    let text = fs::read(folder.join(file)).ok()?;
     let text = String::from_utf8_lossy(&text);
     let bytes = |field: &str| {
         let value = text.lines().find_map(|line| line.strip_prefix(field))?;

@@ -3,7 +3,7 @@
 use super::alarms::{Alarms, SNOOZE};
 use super::cage::{self, Cage};
 use super::folder::{Folders, is_full};
-use super::gauge::Gauge;
+use super::gauge::{self, Gauge};
 use super::gpus::Marks;
 use super::teller::Teller;
 use super::{Line, cannot, environment, tree};
@@ -21,7 +21,7 @@ use std::process::{self, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 use tablestack_protocol::capture::Capture;
-use tablestack_protocol::programs::{Command, Leftovers};
+use tablestack_protocol::programs::{Command, Leftovers, WRAPPER_VARIABLE};
 use tablestack_worker::sandbox::{Ended, Exit, LEFTOVER_WAIT, SandboxError, Unfinished, signal_wait};
 
 /// What a pipe holds, unless the program enlarges it.
@@ -32,6 +32,8 @@ const LAST_READS: usize = 16;
 const FIRST_INSPECTION: Duration = Duration::from_millis(20);
 /// The milliseconds between two looks at whether the programs of a dead worker have left their GPUs.
 const GPU_PAUSE_MS: u8 = 5;
+/// How long [a wrapper](WRAPPER_VARIABLE) may outlive the process that was killed for its memory.
+const LAST_WORDS: Duration = Duration::from_secs(5);
 
 pub struct Watch {
     /// Becomes readable when a child has ended.
@@ -50,6 +52,7 @@ struct Running {
     gauge: Gauge,
     /// The bytes that it had when it was seen to have passed its memory.
     excess: Option<u64>,
+    outlives_excess: bool,
     /// The most bytes that one of its processes had.
     largest: u64,
     streams: [Stream; 2],
@@ -87,10 +90,12 @@ impl Watch {
         }
         self.alarms.snooze();
         let limit = environment::memory_limit(&command);
+        let outlives_excess = command.env.iter().any(|(name, _)| name == WRAPPER_VARIABLE);
         let cage = limit.and(self.cgroup.as_deref()).and_then(|parent| Cage::enter(parent).ok());
         let child = start(&command, input, folders);
-        let is_caged = cage.as_ref().zip(limit).is_some_and(|(cage, limit)| cage.lock(limit).is_ok());
-        let mut running = Running::new(child?, Gauge::start(limit.filter(|_| !is_caged)));
+        let is_caged =
+            cage.as_ref().zip(limit).is_some_and(|(cage, limit)| cage.lock(limit, !outlives_excess).is_ok());
+        let mut running = Running::new(child?, Gauge::start(limit.filter(|_| !is_caged)), outlives_excess);
         let end = self.await_end(&command, &mut running, line);
         tree::kill(running.program);
         // The warden may have killed a part of the tree, and what is left tells nothing.
@@ -167,7 +172,7 @@ impl Watch {
     fn follow<T>(
         &mut self,
         running: &mut Running,
-        deadline: Option<Instant>,
+        mut deadline: Option<Instant>,
         line: &Line,
         mut on_death: impl FnMut(&mut process::Child) -> Option<T>,
     ) -> Result<Option<T>, SandboxError> {
@@ -190,8 +195,15 @@ impl Watch {
             if hung_up || expired {
                 return Err(SandboxError::Interrupted);
             }
-            running.excess = running.gauge.sample_if_due();
-            if running.excess.is_some() || deadline.is_some_and(|deadline| Instant::now() >= deadline) {
+            if let Some(used) = running.gauge.sample_if_due() {
+                running.excess.get_or_insert(used);
+                if !running.outlives_excess {
+                    return Ok(None);
+                }
+                gauge::kill_the_largest();
+                deadline = deadline.into_iter().chain([Instant::now() + LAST_WORDS]).min();
+            }
+            if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 return Ok(None);
             }
             running.inspect_if_due();
@@ -219,7 +231,7 @@ impl Watch {
 }
 
 impl Running {
-    fn new(mut child: process::Child, gauge: Gauge) -> Running {
+    fn new(mut child: process::Child, gauge: Gauge, outlives_excess: bool) -> Running {
         let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
         let began = Instant::now();
         Running {
@@ -232,6 +244,7 @@ impl Running {
             child,
             gauge,
             excess: None,
+            outlives_excess,
             largest: 0,
         }
     }

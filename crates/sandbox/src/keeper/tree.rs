@@ -139,7 +139,7 @@ pub fn borrowers(id: u32) -> impl Iterator<Item = u32> {
     threads(id).filter(is_lending).filter_map(|thread| children_of(&thread).pop())
 }
 
-fn threads(id: u32) -> impl Iterator<Item = PathBuf> {
+pub fn threads(id: u32) -> impl Iterator<Item = PathBuf> {
     fs::read_dir(format!("/proc/{id}/task")).into_iter().flatten().flatten().map(|thread| thread.path())
 }
 

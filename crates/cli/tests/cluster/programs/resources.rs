@@ -199,3 +199,15 @@ fn attempts_that_are_lost_or_cancelled_are_listed_and_simulated_successes_are_no
         json!([{"task": "slow", "outcome": "lost"}, {"task": "slow", "outcome": "cancelled"}])
     );
 }
+
+#[test]
+fn a_process_whose_main_thread_has_exited_is_kept_to_its_memory() {
+    let cluster = Cluster::start(&["--workers=1", "--memory=2G"]);
+    let program = "import ctypes, threading, time
+def work():
+    time.sleep(1); data = b'x' * (200 << 20); time.sleep(600)
+threading.Thread(target=work).start()
+ctypes.CDLL(None).pthread_exit(0)";
+    cluster.run(&["exec", "--memory=100M", "--time-limit=60", "python3", "-c", program]).fails(1, "failed");
+    assert!(error(&cluster, "last", "1").contains("was killed for passing its 100 MB"));
+}

@@ -260,3 +260,19 @@ fn a_queue_that_runs_is_kept_when_an_earlier_one_is_removed() {
     eventually("it is removed", || slurm.0.run(&["job", "rm", &first]).code == Some(0));
     slurm.says("sbatch -QW -d afterok:2 --wrap true");
 }
+
+#[test]
+fn a_script_outlives_its_program_that_passes_the_memory() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    let wrapper = r#"python3 -c "import time; data = b\"x\" * (200 << 20); time.sleep(100)"; echo $? > code"#;
+    slurm.shell(&format!("sbatch -W --mem 80 --wrap '{wrapper}'")).fails(1, "");
+    assert_eq!(slurm.says("cat code; sacct -nP -o state"), "137; OUT_OF_MEMORY");
+}
+
+#[test]
+fn a_job_is_found_by_its_users_number_and_shows_its_script() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    slurm.says("echo '#!/bin/sh' > job; USER=root sbatch job");
+    assert_eq!(slurm.says("squeue -h -u 0 -o %o"), slurm.0.path("work/job"));
+    assert!(slurm.says("scontrol show job 1").contains(&format!("Command={};", slurm.0.path("work/job"))));
+}

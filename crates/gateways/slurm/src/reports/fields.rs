@@ -21,7 +21,7 @@ const fn named(names: &'static str, value: fn(&Job) -> String) -> Field<Job> {
 }
 
 /// These are the same in all reports.
-const COMMON: [Field<Job>; 19] = [
+const COMMON: [Field<Job>; 20] = [
     both("JobName Name", 'j', "NAME", |job| job.record.name.clone()),
     both("User UserName", 'u', "USER", |job| job.record.user.clone()),
     both("Partition", 'P', "PARTITION", |job| job.record.partition.clone()),
@@ -33,6 +33,7 @@ const COMMON: [Field<Job>; 19] = [
     both("NNodes AllocNodes NumNodes", 'D', "NODES", |_| "1".into()),
     both("ReqMem MinMemory", 'm', "MIN_MEMORY", |job| format!("{}M", job.record.memory_mb)),
     both("Submit SubmitTime", 'V', "SUBMIT_TIME", |job| date(job.record.submitted)),
+    both("Command", 'o', "COMMAND", |job| or(&job.record.command, "(null)")),
     both("WorkDir", 'Z', "WORK_DIR", |job| job.record.folder.clone()),
     both("Dependency", 'E', "DEPENDENCY", |job| or(&job.record.dependency, "(null)")),
     both("QOS", 'q', "QOS", |_| "normal".into()),

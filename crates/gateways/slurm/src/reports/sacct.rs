@@ -2,7 +2,7 @@
 
 use super::fields;
 use super::table::{Column, Table, named};
-use crate::cluster::{Cluster, parse, user};
+use crate::cluster::{Cluster, parse, user, user_named};
 use crate::listing::{Filter, Job, list};
 use crate::record::JobId;
 use crate::status::{State, States};
@@ -20,7 +20,7 @@ struct Args {
     #[arg(short, long, value_delimiter = ',', value_parser = job_of_step)]
     jobs: Vec<JobId>,
     /// [default: you, unless jobs are named]
-    #[arg(short, long, value_delimiter = ',')]
+    #[arg(short, long, value_delimiter = ',', value_parser = user_named)]
     user: Vec<String>,
     #[arg(short, long)]
     allusers: bool,

@@ -17,13 +17,14 @@ use std::io::{self, BufWriter, Write};
 pub const SLURM_VERSION: &str = "23.02.0";
 
 /// The lines of `show job`. A key that is no field of `sacct` has that field behind a `=`.
-const JOB_LINES: [&str; 10] = [
+const JOB_LINES: [&str; 11] = [
     "UserId=User Account Partition",
     "JobState=State Reason Dependency",
     "Restarts ExitCode",
     "RunTime=Elapsed TimeLimit",
     "SubmitTime StartTime=Start EndTime=End",
     "NodeList NumNodes NumCPUs MinMemoryNode=ReqMem",
+    "Command",
     "WorkDir",
     "Comment",
     "StdErr",

@@ -2,7 +2,7 @@
 
 use super::fields;
 use super::table::Table;
-use crate::cluster::{Cluster, parse, user};
+use crate::cluster::{Cluster, parse, user, user_named};
 use crate::listing::{Filter, MIN_JOB_AGE, list};
 use crate::record::JobId;
 use crate::status::{State, States};
@@ -18,7 +18,7 @@ const LONG: &str = "%.18i %.9P %.8j %.8u %.8T %.10M %.9l %.6D %R";
 struct Args {
     #[arg(short, long, value_delimiter = ',')]
     jobs: Vec<JobId>,
-    #[arg(short, long, value_delimiter = ',', alias = "users")]
+    #[arg(short, long, value_delimiter = ',', alias = "users", value_parser = user_named)]
     user: Vec<String>,
     #[arg(long)]
     me: bool,

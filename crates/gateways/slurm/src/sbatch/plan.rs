@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::growing::NamedTask;
-use tablestack_protocol::programs::{Command, Leftovers, Program};
+use tablestack_protocol::programs::{Command, Leftovers, Program, WRAPPER_VARIABLE};
 use tablestack_protocol::resources::{GPU, Needs};
 use tablestack_protocol::tasks::{Terms, Work};
 use tablestack_protocol::{Format, Name};
@@ -61,6 +61,10 @@ impl Plan {
             at_a_time: options.array.as_ref().and_then(|array| array.at_a_time).unwrap_or(0),
             dependency: options.dependency.text.clone(),
             comment: options.comment.clone().unwrap_or_default(),
+            command: options
+                .script
+                .first()
+                .map_or(String::new(), |path| here.join(path).to_string_lossy().into()),
             folder: folder.to_string_lossy().into(),
             output: output.clone(),
             error: error.clone(),
@@ -161,7 +165,7 @@ impl Plan {
         let limit = Duration::from_secs(60 * u64::from(self.record.minutes));
         let command = Command {
             argv: Record { id, number, ..self.record.clone() }.arguments()?,
-            env: variables.into(),
+            env: [variables, &[(WRAPPER_VARIABLE.into(), String::new())]].concat(),
             timeout: (!limit.is_zero()).then(|| limit + 2 * KILL_WAIT),
             leftovers: Leftovers::Kill,
         };

@@ -13,6 +13,12 @@ pub fn directives(script: &[u8]) -> Result<Vec<OsString>> {
     let has_dos_lines = text.split('\n').next().is_some_and(|first| first.ends_with('\r'));
     ensure!(!has_dos_lines, "Batch script contains DOS line breaks (\\r\\n); convert it with dos2unix");
     let head = text.lines().take_while(|line| line.trim().is_empty() || line.trim_start().starts_with('#'));
+    // Slurm would obey these. A script that has `#SBATCH` lines too is taken to say the same in both.
+    let has = |mark| head.clone().any(|line| line.starts_with(mark));
+    ensure!(
+        has("#SBATCH") || !has("#PBS") && !has("#BSUB"),
+        "#PBS and #BSUB lines are not read; use #SBATCH"
+    );
     let mut all = Vec::new();
     for line in head.filter_map(|line| line.strip_prefix("#SBATCH")) {
         all.extend(words(line)?.into_iter().map(OsString::from));
@@ -47,7 +53,7 @@ mod tests {
     fn directives_end_at_the_first_command() {
         let script = "#!/bin/sh\n\n#SBATCH -J 'a #b' # note\n##SBATCH -c 9\n#SBATCH -o a\\ b -A \"\"\nls\n#SBATCH -c 2";
         assert_eq!(directives(script.as_bytes()).unwrap(), ["-J", "a #b", "-o", "a b", "-A", ""]);
-        for bad in ["", "ls", "#!/bin/sh\r\nls\r\n", "#!/bin/sh\n#SBATCH -J 'a"] {
+        for bad in ["", "#!/bin/sh\n#PBS -t 1-4", "ls", "#!/bin/sh\r\nls\r\n", "#!/bin/sh\n#SBATCH -J 'a"] {
             assert!(directives(bad.as_bytes()).is_err(), "{bad:?}");
         }
     }
