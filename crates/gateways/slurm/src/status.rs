@@ -87,6 +87,10 @@ impl Status {
             "done" => plain(State::Completed),
             "running" => plain(State::Running),
             "cancelled" | "skipped" => plain(State::Cancelled),
+            // The script may have outlived the process that was killed.
+            "failed" if error.contains("was killed for passing its") => {
+                Status::new(State::OutOfMemory, 0, 125)
+            }
             "failed" => Status::of_runner(error).unwrap_or_else(|| Status::of_worker(error)),
             _ => plain(State::Pending),
         }
@@ -103,7 +107,6 @@ impl Status {
     fn of_worker(error: &str) -> Status {
         match error {
             Terms::CUT_SHORT => Status::new(State::NodeFail, 0, 0),
-            _ if error.contains("was killed for passing its") => Status::new(State::OutOfMemory, 0, 125),
             _ if error.contains("timed out") => Status::new(State::Timeout, 0, 9),
             _ => Status::new(State::Failed, 1, 0),
         }

@@ -264,7 +264,8 @@ fn a_queue_that_runs_is_kept_when_an_earlier_one_is_removed() {
 #[test]
 fn a_script_outlives_its_program_that_passes_the_memory() {
     let slurm = Slurm::start(&["--workers=1"]);
-    let wrapper = r#"python3 -c "import time; data = b\"x\" * (200 << 20); time.sleep(100)"; echo $? > code"#;
+    let wrapper =
+        r#"python3 -c "import time; data = b\"x\" * (200 << 20); time.sleep(100)"; echo $? > code; exit 137"#;
     slurm.shell(&format!("sbatch -W --mem 80 --wrap '{wrapper}'")).fails(1, "");
     assert_eq!(slurm.says("cat code; sacct -nP -o state"), "137; OUT_OF_MEMORY");
 }
