@@ -52,10 +52,8 @@ fn a_forged_record_does_not_pass_for_the_callers_job() {
     let bobs = slurm.0.session().query("select job from jobs where job like 'slurm.bob.%'");
     let record = r#"{"id":[1,null],"number":1,"user":"ann"}"#;
     for name in ["slurm.x", &bobs.replace("slurm.bob.", "slurm.ann.")] {
-        slurm
-            .0
-            .run(&["exec", "--cluster", &slurm.0.path("bob.toml"), "--name", name, "--", "true", record])
-            .ok();
+        let as_bob = format!("--cluster={}", slurm.0.path("bob.toml"));
+        slurm.0.run(&["exec", &as_bob, "--timeout=120", "--name", name, "--", "true", record]).ok();
     }
     slurm.await_states("1|RUNNING; 2|COMPLETED");
     assert_eq!(slurm.says("sacct -nP -j 1 -o state; squeue -h --me -t CD"), "RUNNING");
