@@ -1,9 +1,11 @@
 //! Jobs whose workers or stores fail.
 
 use super::Slurm;
+use crate::driving::Background;
 use crate::harness::eventually;
 use crate::process::Process;
 use rustix::process::Signal;
+use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
 
@@ -46,4 +48,38 @@ fn a_script_that_is_signalled_with_its_worker_runs_again() {
     script.signal(Signal::TERM);
     let _another = slurm.0.start_worker(&[]);
     slurm.await_states("1|COMPLETED");
+}
+
+#[test]
+fn a_listing_waits_for_a_free_session() {
+    let slurm = Slurm::start(&["--stores=1", "--workers=0"]);
+    let crowd = Vec::from_iter((0..100).map(|_| slurm.0.session()));
+    thread::scope(|scope| {
+        let listing = scope.spawn(|| slurm.says("squeue -o %i"));
+        thread::sleep(Duration::from_secs(2));
+        assert!(!listing.is_finished());
+        drop(crowd);
+        assert_eq!(listing.join().unwrap(), "JOBID");
+    });
+}
+
+#[test]
+fn srun_is_there_after_the_workers_binary_has_been_replaced() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let binary = folder.path().join("tablestack");
+    fs::hard_link(env!("CARGO_BIN_EXE_tablestack"), &binary).unwrap();
+    let mut worker = Command::new(&binary);
+    worker.args(["worker", "--cluster", &slurm.0.path("access.toml")]).env("PATH", "/usr/bin:/bin");
+    let _worker = Background::start(worker.env("TABLESTACK_LOG", "error"));
+    drop(folder);
+    assert_eq!(slurm.says("sbatch -QW --export=NONE -o out --wrap 'srun echo step'; cat out"), "step");
+}
+
+#[test]
+fn a_worker_in_an_allocation_offers_only_its_memory() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    let _worker =
+        slurm.0.start_worker_with(&[], &[("SLURM_MEM_PER_CPU", "500"), ("SLURM_CPUS_ON_NODE", "2")]);
+    eventually("it has joined", || slurm.says("sinfo -Nh -o %m") == "1000");
 }
