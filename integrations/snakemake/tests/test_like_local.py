@@ -168,3 +168,30 @@ def test_a_rules_daemon_is_killed_on_request(lab):
     """
     assert lab.start(snakefile, "--tablestack-leftovers=kill").wait(DEADLINE) == 0
     lab.run("flock", "lock", "true")
+
+
+def test_no_observer_reads_the_values_of_config(lab):
+    snakefile = """
+        rule use:
+            output: "seen"
+            run: open(output[0], "w").write(config["token"])
+    """
+    assert lab.start(snakefile, "--config", "token=hunter2").wait(DEADLINE) == 0
+    assert (lab.work / "seen").read_text() == "hunter2"
+    [(command,)] = lab.query("select command from tasks")
+    assert command.endswith("launch.py")
+
+
+def test_an_update_whose_failure_would_delete_the_stored_output_is_refused(lab):
+    snakefile = """
+        rule add:
+            input: "batch", before_update(storage.fs("remote/table"))
+            output: update(storage.fs("remote/table"))
+            shell: "exit 1"
+    """
+    (lab.work / "remote").mkdir()
+    (table := lab.work / "remote/table").write_text("old\n")
+    os.utime(table, (1000, 1000))
+    (lab.work / "batch").touch()
+    assert lab.start(snakefile, "--keep-storage-local-copies").wait(DEADLINE) == 1
+    assert table.read_text() == "old\n" and "Leave out --keep-storage-local-copies" in lab.log()

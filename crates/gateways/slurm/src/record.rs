@@ -41,7 +41,7 @@ impl FromStr for JobId {
 #[serde(default)]
 pub struct Record {
     pub id: JobId,
-    /// Each element of an array has a number of its own. The first has the array's.
+    /// Each element of an array has a number of its own. None has the array's, except in arrays of earlier releases.
     pub number: u64,
     pub name: String,
     pub user: String,
@@ -54,8 +54,10 @@ pub struct Record {
     pub minutes: u32,
     pub gpus: u32,
     // The rest is only shown.
+    pub at_a_time: u32,
     pub dependency: String,
     pub comment: String,
+    pub command: String,
     pub folder: String,
     pub output: String,
     pub error: String,
@@ -68,8 +70,9 @@ impl Record {
         let mut text = json(self);
         if !fits(&text) {
             let mut short = self.clone();
-            let Record { dependency, comment, folder, output, error, .. } = &mut short;
-            for field in [dependency, comment, folder, output, error].into_iter().filter(|it| it.len() > 100)
+            let Record { dependency, comment, command, folder, output, error, .. } = &mut short;
+            for field in
+                [dependency, comment, command, folder, output, error].into_iter().filter(|it| it.len() > 100)
             {
                 *field = format!("{}…", &field[..field.floor_char_boundary(100)]);
             }

@@ -4,6 +4,7 @@
 
 use std::fmt;
 use std::str::FromStr;
+use tablestack_protocol::tasks::Terms;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
@@ -86,6 +87,10 @@ impl Status {
             "done" => plain(State::Completed),
             "running" => plain(State::Running),
             "cancelled" | "skipped" => plain(State::Cancelled),
+            // The script may have outlived the process that was killed.
+            "failed" if error.contains("was killed for passing its") => {
+                Status::new(State::OutOfMemory, 0, 125)
+            }
             "failed" => Status::of_runner(error).unwrap_or_else(|| Status::of_worker(error)),
             _ => plain(State::Pending),
         }
@@ -101,7 +106,7 @@ impl Status {
     /// The runner has had no last word.
     fn of_worker(error: &str) -> Status {
         match error {
-            _ if error.contains("was killed for passing its") => Status::new(State::OutOfMemory, 0, 125),
+            Terms::CUT_SHORT => Status::new(State::NodeFail, 0, 0),
             _ if error.contains("timed out") => Status::new(State::Timeout, 0, 9),
             _ => Status::new(State::Failed, 1, 0),
         }
