@@ -164,7 +164,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | decision | outcome | rests on |
 | --- | --- | --- |
 | [Fetching an input once for a machine](shared-inputs.md) | A cache on disk, given through an overlay, or else as copies that pass from task to task | rivals |
-| [Folders as inputs and outputs](folders-of-tasks.md) | The worker lists a folder until two listings agree | reasoning |
+| [Folders as inputs and outputs](folders-of-tasks.md) | The worker lists a folder under a watch, which the commit expects | reasoning |
 | [Starting programs](keepers.md) | A pool of small supervisors, which outlive a killed worker and end its programs | reasoning |
 | [When a task is done](ends-of-tasks.md) | When its last process has ended, with no guessing. Each attempt starts clean | reasoning |
 | [Live logs, and cancelling one task](live-logs.md) | Pages of 4 KiB in calls of their own, so short tasks make none | reasoning |

@@ -18,3 +18,8 @@ The last check comes just before the commit, and not in it. So a task has a snap
 
 A debug build at a load of 60 to 200 saved 50,000 small files in 13 s, and 200,000 empty ones in 17 s, with the time to make them. To give the 50,000 took 34 s, and 1.1 s from [the cache](shared-inputs.md).
 A folder of 100 tiny files cost each task 120 ms while it counted as too small for the cache. So each file counts as 32 KiB there.
+
+## Later
+
+The choice above lost data. Two listings can [both miss a moving file](bugs/input-folder-lacks-a-moving-file.md), a check in the worker [is not the commit](bugs/tasks-delete-each-others-input-folder.md), and [added files do matter](bugs/pack-and-delete-loses-a-late-file.md).
+A folder is now listed under a watch, and the commit expects that watch and each node. Tasks that write into a folder that they all read pay for it, since they are done one at a time.

@@ -9,6 +9,7 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use pyo3::types::PyBytes;
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use tablestack_client::growing::{self, Ended, Feeder, Value};
@@ -19,7 +20,7 @@ use tablestack_protocol::Path;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Striped;
 use tablestack_protocol::encrypted::Encrypted;
-use tablestack_protocol::growing::{ConstantId, NamedTask};
+use tablestack_protocol::growing::{ConstantId, DIGEST_MARK, NamedTask, taken_id};
 use tablestack_protocol::jobs::{self, JobRefusal};
 use tablestack_protocol::path::Paths;
 use tablestack_protocol::resources;
@@ -28,8 +29,11 @@ use tablestack_protocol::tasks::Work;
 use tablestack_protocol::workforce::Workforce;
 
 /// What a task asks of the scheduler.
+#[derive(Clone)]
 #[pyclass(frozen, module = "tablestack._native")]
 pub struct Needs {
+    /// See [`DIGEST_MARK`].
+    digest: Option<[u8; 8]>,
     slots: u32,
     priority: i8,
     retries: u32,
@@ -54,6 +58,7 @@ impl Needs {
         let of_worker = tablestack_jobfile::parse_needs(of_worker).map_err(PyValueError::new_err)?;
         let temporary = temporary.iter().map(|output| path(output)).collect::<PyResult<_>>()?;
         Ok(Needs {
+            digest: None,
             slots,
             priority,
             retries,
@@ -61,6 +66,11 @@ impl Needs {
             temporary,
             reads: reads.iter().map(|read| &**read).collect(),
         })
+    }
+
+    /// The same, for a call with this digest.
+    fn identified(&self, digest: [u8; 8]) -> Needs {
+        Needs { digest: Some(digest), ..self.clone() }
     }
 }
 
@@ -74,10 +84,11 @@ pub enum What<'py> {
 impl Needs {
     pub fn task(&self, id: &str, what: What<'_>, after: Vec<PyBackedStr>) -> PyResult<NamedTask> {
         let (mut work, reads) = match what {
-            What::Call(call) => (
-                Work::Python { call: Bytes::copy_from_slice(call.as_bytes()), temporary: Vec::new() },
-                self.reads.clone(),
-            ),
+            What::Call(call) => {
+                let mut call = call.as_bytes().to_vec();
+                self.digest.inspect(|digest| call.extend(digest.iter().chain([&DIGEST_MARK])));
+                (Work::Python { call: call.into(), temporary: Vec::new() }, self.reads.clone())
+            }
             What::Program(exec) => tablestack_jobfile::parse_exec(&exec).map_err(PyValueError::new_err)?,
         };
         tablestack_jobfile::declare_temporary(&mut work, self.temporary.clone())
@@ -114,6 +125,8 @@ pub struct Job {
     has_told_failure: AtomicBool,
     /// The workers as they were last seen, and whether a task that fits none has been warned of.
     workforce: Mutex<(Workforce, bool)>,
+    /// The [identity](NamedTask::identity) of each task that this program has added under a chosen id.
+    identities: Mutex<HashMap<Name, u64>>,
 }
 
 /// The job's state and flaw; its tasks, and those done, failed and skipped; its digest; and the tasks reused.
@@ -138,6 +151,7 @@ impl Job {
             feeder,
             has_told_failure: AtomicBool::new(false),
             workforce: Mutex::default(),
+            identities: Mutex::default(),
         }
     }
 
@@ -168,7 +182,15 @@ impl Job {
         Ok(())
     }
 
-    fn convert(&self, python: Python<'_>, Ended { id, state, error, value }: Ended) -> PyResult<Ending> {
+    fn convert(
+        &self,
+        python: Python<'_>,
+        Ended { id, state, error, value, identity }: Ended,
+    ) -> PyResult<Ending> {
+        let own = self.identities.lock().unwrap_or_else(PoisonError::into_inner).get(&id).copied();
+        if own.zip(identity).is_some_and(|(own, first)| own != first) {
+            return Ok((id.to_string(), TaskState::Failed.as_str(), Some(taken_id(&id)), python.None()));
+        }
         let value = match value {
             None => python.None(),
             Some(Value::Small(bytes)) => PyBytes::new(python, &bytes).into_py_any(python)?,
@@ -217,6 +239,12 @@ impl Job {
     ) -> PyResult<()> {
         let task = needs.task(id, what, after)?;
         self.check_fit(python, &task)?;
+        if let Some(identity) = task.identity() {
+            let mut identities = self.identities.lock().unwrap_or_else(PoisonError::into_inner);
+            if *identities.entry(task.id.clone()).or_insert(identity) != identity {
+                return Err(PyValueError::new_err(taken_id(id)));
+            }
+        }
         self.home.seldom_wait(python, self.feeder.add(task))
     }
 

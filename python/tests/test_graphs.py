@@ -63,13 +63,6 @@ def test_a_bad_task_is_refused_alone(cluster, executor):
     assert executor.options(slots=3).submit(lambda: current_task().slots).result() == 3
 
 
-def test_a_second_task_of_an_id_is_the_first(executor):
-    first = executor.options(id="once").submit(str, 1)
-    assert executor.options(id="once").submit(str, 2).result() == first.result() == "1"
-    assert executor.options(id="once").submit(str, 3).result() == "1"
-    assert executor.wait().tasks == 1
-
-
 def test_a_task_reads_and_changes_files(cluster, executor, name):
     data = bytes(range(256)) * 10_000
 

@@ -1,5 +1,6 @@
 import json
 
+import fsspec
 import pytest
 
 import tablestack
@@ -53,3 +54,22 @@ def test_a_job_file_reuses_under_a_new_name(cluster, name, tmp_path):
     with pytest.raises(tablestack.Error, match="choose another name"):
         cluster.submit_file(file, name, reuse=True)
     assert cluster.submit_file(file, f"{name}-again", reuse=True).wait().reused == 1
+
+
+def test_a_function_does_not_merge_the_part_of_a_dropped_task(cluster, name):
+    def merge():
+        files = fsspec.filesystem("tablestack")
+        return [files.cat_file(path) for path in files.ls(f"/{name}", detail=False)]
+
+    def run(words):
+        with cluster.executor(reuse=True) as job:
+            parts = [
+                job.run(["sh", "-c", f"printf {it} > out"], outputs={"out": f"/{name}/{it}"}) for it in words
+            ]
+            return job.options(after=parts).submit(merge).result()
+
+    assert run("ab") == run("ab") == [b"a", b"b"]
+    with pytest.raises(tablestack.TaskFailed, match=f"also /{name}/b, which an earlier job left"):
+        run("a")
+    cluster.files.rm(f"/{name}/b")
+    assert run("a") == [b"a"]

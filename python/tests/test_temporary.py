@@ -1,5 +1,6 @@
 """Temporary outputs of functions and programs."""
 
+import fsspec
 import pytest
 
 import tablestack
@@ -39,3 +40,36 @@ def test_a_function_cannot_declare_a_strangers_file(cluster):
     with cluster.executor() as job, pytest.raises(tablestack.Error, match="has not written it"):
         job.options(temporary=["/precious/data"]).submit(int).result()
     assert cluster.files.cat("/precious/data") == b"data"
+
+
+def test_a_temporary_file_waits_for_a_function_that_may_spawn_its_reader(cluster, name):
+    def write():
+        tablestack.current_task().write(f"/{name}/part", b"part")
+
+    def read():
+        task = tablestack.current_task()
+        task.write(f"/{name}/copy", task.read(f"/{name}/part"))
+
+    def plan():
+        task = tablestack.current_task()
+        assert fsspec.filesystem("tablestack").exists(f"/{name}/go")
+        task.options(reads=[f"/{name}/part"]).spawn(read)
+
+    job = cluster.executor()
+    job.options(after=[job.options(temporary=[f"/{name}/part"]).submit(write)]).submit(plan)
+    assert job.wait().state == "failed"
+    cluster.files.pipe(f"/{name}/go", b"")
+    job.retry()
+    assert job.wait().state == "done"
+    assert cluster.files.cat(f"/{name}/copy") == b"part"
+    assert not cluster.files.exists(f"/{name}/part")
+
+
+def test_a_function_cannot_pass_off_another_jobs_output_as_its_temporary(cluster, name):
+    with cluster.executor() as job:
+        job.run(["sh", "-c", "printf kept > out"], outputs={"out": f"/{name}/result"}).result()
+    with cluster.executor() as job, pytest.raises(tablestack.Error, match="has not written it"):
+        job.options(temporary=[f"/{name}/scratch"]).submit(
+            lambda: tablestack.current_task().rename(f"/{name}/result", f"/{name}/scratch")
+        ).result()
+    assert cluster.files.cat(f"/{name}/result") == b"kept"

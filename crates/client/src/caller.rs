@@ -15,9 +15,11 @@ pub(crate) struct Caller {
 }
 
 impl Caller {
-    /// The person who runs this process.
+    /// The person who runs this process. One without a login name goes by number, since a job that names nobody is taken
+    /// for [one of format 11](tablestack_jobfile::plan::Cutting).
     pub fn here(credential: Option<Credential>) -> Caller {
-        Caller { credential, user: credential.and_then(|_| login_name()) }
+        let user = || login_name().unwrap_or_else(|| Uid::current().to_string().into());
+        Caller { credential, user: credential.map(|_| user()) }
     }
 
     /// Whether `last` may mean this job. People often share one access file, so the login name must match too, where

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::time::Duration;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::jobs::{
-    AwaitRound, GetJob, Job, JobRefusal, JobState, ListJobs, RemoveJob, RetryJob, StopJob,
+    AwaitRound, GetJob, Job, JobMisuse, JobRefusal, JobState, ListJobs, RemoveJob, RetryJob, StopJob,
 };
 use tablestack_protocol::limits::TICK;
 use tablestack_protocol::roles::Right;
@@ -70,9 +70,16 @@ impl<'a> Jobs<'a> {
         let found = match self.0.read(PartitionId::MAP, GetJob { name: name.into(), settled: false }).await {
             Err(error) if error.is(JobRefusal::NoSuchJob) && name == LAST => Some(self.last().await?),
             Err(error) if error.is(JobRefusal::NoSuchJob) => None,
+            Ok(job) if name == LAST && !self.0.caller.may_mean(&job) => Some(self.last().await?),
             found => Some(found?),
         };
         found.ok_or_else(|| Error::refused(NotFound::Job(name.into())))
+    }
+
+    /// No new job may be named [`LAST`]. The caller's own job of that name, from an earlier release, can be resumed.
+    pub(crate) async fn require_usable_name(self, name: &str) -> Result<()> {
+        let is_usable = name != LAST || self.get(name).await.is_ok_and(|job| job.name == LAST);
+        if is_usable { Ok(()) } else { Err(Error::refused(JobMisuse::NamedLast)) }
     }
 
     /// Whether the cluster would let this client close or cancel the job.
@@ -252,17 +259,17 @@ impl<'a> Jobs<'a> {
 
     /// Cancels one task, and waits a while for it to stop. Returns its state: `Cancelled`; or another
     /// [final](TaskState::is_final) one if it had ended before; or else that of a task that has yet to stop.
+    /// After [`Halfway`](Error::Halfway), the task is cancelled all the same.
     pub async fn cancel_task(self, job: &Job, task: &str) -> Result<TaskState> {
         let (partition, explanation) = self.locate(job, task).await?;
         let deadline = Instant::now() + STOP_PATIENCE;
-        loop {
-            let state =
-                self.0.call(partition, CancelTask { job: job.id, task: explanation.task.number }).await?;
-            if state.is_final() || Instant::now() >= deadline {
-                return Ok(state);
-            }
+        let cancel = || self.0.call(partition, CancelTask { job: job.id, task: explanation.task.number });
+        let mut state = cancel().await?;
+        while !state.is_final() && Instant::now() < deadline {
             sleep(STOP_CHECK_EVERY).await;
+            state = cancel().await.map_err(|error| Error::Halfway(error.into()))?;
         }
+        Ok(state)
     }
 
     /// Asks every partition, since only the submitter knew where it placed the task. One that is down

@@ -16,12 +16,21 @@ use tablestack_protocol::tasks::Work;
 #[serde(deny_unknown_fields)]
 pub(crate) struct Exec {
     argv: Vec<String>,
+    #[serde(default, deserialize_with = "without_quoting")]
     env: Option<Named<String>>,
     timeout_s: Option<f64>,
     leftovers: Option<String>,
     inputs: Option<Named<String>>,
     outputs: Option<Named<String>>,
     deletes: Option<Vec<Path>>,
+}
+
+/// Serde's errors quote the value that they met. That of `env` may be a secret, and observers read a job's error.
+fn without_quoting<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Named<String>>, D::Error> {
+    Option::deserialize(from).map_err(|error| match error.to_string().starts_with("invalid ") {
+        true => de::Error::custom("`env` must be an object whose values are strings"),
+        false => error,
+    })
 }
 
 impl Exec {
@@ -37,6 +46,7 @@ impl Exec {
             return Err("`argv` and `env` cannot hold a NUL".into());
         }
         if let Some(name) = env.keys().find(|name| name.is_empty() || name.contains(['=', '\0'])) {
+            let name = name.split_inclusive('=').next().unwrap_or_default();
             return Err(format!("`env` has {:?}, which is not a variable's name", shorten(name)));
         }
         let (inputs, outputs) = (check_files("inputs", inputs)?, check_files("outputs", outputs)?);
@@ -59,7 +69,9 @@ impl Exec {
         let reads = files.iter().map(|(_, path)| path.as_str()).collect();
         let inputs = files.into_iter().map(|(name, _)| name).collect();
         let deletes = deletes.unwrap_or_default();
-        Ok((Program { command, inputs, outputs, input_folders, deletes, temporary: Vec::new() }, reads))
+        let program = Program { command, inputs, outputs, input_folders, deletes, temporary: Vec::new() };
+        program.require_outputs_kept()?;
+        Ok((program, reads))
     }
 }
 

@@ -17,10 +17,10 @@ use std::io::{self, Read};
 use std::mem;
 use tablestack_protocol::Name;
 use tablestack_protocol::codec::{self, Encoded};
-use tablestack_protocol::jobs::{Advice, BlockHash};
+use tablestack_protocol::jobs::{Advice, BlockHash, Job};
 use tablestack_protocol::limits::{CALL_BYTES, MAX_TASK_NUMBER};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, Work};
-use tablestack_protocol::{JobId, PartitionId, TaskRef};
+use tablestack_protocol::{Format, JobId, PartitionId, TaskRef};
 
 /// Raise this whenever a file's plan changes. It is part of each block's hash, so a submission cannot be
 /// resumed by a program that would place its tasks differently.
@@ -69,24 +69,64 @@ impl Parsed {
     }
 }
 
+/// What a job's row fixes of the way in which its file is cut.
+#[derive(Clone, Copy)]
+pub struct Cutting {
+    pub block_lines: u32,
+    /// The format of the tasks' work, whose size decides where chunks and sections end. It never follows the cluster's
+    /// format, or an upgrade would give a saved chunk's number to other tasks.
+    pub format: Format,
+}
+
+/// The format of the work of new jobs. Work with a newer field would need a format of its own, in [`Cutting::encode`].
+const WORK_FORMAT: Format = Format(12);
+
+impl From<u32> for Cutting {
+    fn from(block_lines: u32) -> Cutting {
+        Cutting { block_lines, format: WORK_FORMAT }
+    }
+}
+
+impl From<&Job> for Cutting {
+    /// A job from format 11 is known by the fields that its row lacks. A submitter of format 12 that had no login name
+    /// looks the same, so the partitions refuse a chunk that does not fit those that they have.
+    fn from(job: &Job) -> Cutting {
+        let format = if job.submitted_by.is_some() || job.reuses { WORK_FORMAT } else { Format(11) };
+        Cutting { block_lines: job.block_lines, format }
+    }
+}
+
+impl Cutting {
+    fn encode(self, work: &Work, buffer: &mut Vec<u8>) {
+        let fits = |format: Format| format.during(|| Encoded::new(work)).decode().as_ref() == Ok(work);
+        let format = if self.format < WORK_FORMAT && fits(self.format) { self.format } else { WORK_FORMAT };
+        format.during(|| codec::encode_versioned_into(work, buffer));
+    }
+}
+
 /// Parses on the calling thread alone.
-pub fn parse<'a>(input: impl Read + 'a, block_lines: u32) -> impl Iterator<Item = io::Result<Parsed>> {
-    source::texts(input, block_lines).map(|text| text.map(|text| prepare(&text)))
+pub fn parse<'a>(
+    input: impl Read + 'a,
+    cutting: impl Into<Cutting>,
+) -> impl Iterator<Item = io::Result<Parsed>> {
+    let cutting = cutting.into();
+    source::texts(input, cutting.block_lines).map(move |text| text.map(|text| prepare(&text, cutting)))
 }
 
 /// Makes the same blocks as [`parse`], on all cores.
 pub fn parse_in_parallel(
     input: impl Read + Send + 'static,
-    block_lines: u32,
+    cutting: impl Into<Cutting>,
 ) -> impl Iterator<Item = io::Result<Parsed>> {
-    source::in_parallel(input, block_lines, prepare)
+    let cutting = cutting.into();
+    source::in_parallel(input, cutting.block_lines, move |text| prepare(text, cutting))
 }
 
 /// Makes a block's tasks, complete but for their own places and their receivers'.
-fn prepare(text: &Text) -> Parsed {
+fn prepare(text: &Text, cutting: Cutting) -> Parsed {
     let (mut works, mut ends) = (Vec::with_capacity(text.len() / 2), Vec::with_capacity(text.line_count));
     let mut block = Block::parse(text, |task| {
-        codec::encode_versioned_into(&task.work, &mut works);
+        cutting.encode(&task.work, &mut works);
         ends.push(works.len());
         let (priority, retries, in_steps) =
             (task.priority, task.retries, matches!(task.work, Work::Collect { .. }));

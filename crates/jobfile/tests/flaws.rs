@@ -135,3 +135,12 @@ fn a_line_without_end_is_refused_before_it_fills_memory() {
     let error = check(BufReader::new(endless)).unwrap_err().to_string();
     assert!(error.contains("line 1, task \"big\": a line may have at most"), "{error}");
 }
+
+#[test]
+fn no_error_quotes_a_value_of_env() {
+    for env in [r#""TOKEN=123456""#, r#"{"TOKEN":123456}"#, r#"{"TOKEN=123456":""}"#, r#"["TOKEN=123456"]"#] {
+        let error =
+            tablestack_jobfile::parse_exec(&format!(r#"{{"argv":["true"],"env":{env}}}"#)).unwrap_err();
+        assert!(error.contains("`env`") && !error.contains("123456"), "{error}");
+    }
+}

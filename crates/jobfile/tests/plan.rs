@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Cursor};
 use tablestack_jobfile::generate::{Recipe, Shape};
-use tablestack_jobfile::plan::{Chunk, PLAN_VERSION, Parsed, Planner, parse, parse_in_parallel, whole};
+use tablestack_jobfile::plan::{
+    Chunk, Cutting, PLAN_VERSION, Parsed, Planner, parse, parse_in_parallel, whole,
+};
 use tablestack_protocol::files::Spread;
 use tablestack_protocol::jobs::Advice;
 use tablestack_protocol::limits::{CALL_BYTES, MAX_STRING_BYTES};
-use tablestack_protocol::{Inode, JobId, PartitionId, TaskRef, codec};
+use tablestack_protocol::{Format, Inode, JobId, PartitionId, TaskRef, codec};
 
 const JOB: JobId = JobId(3);
 
@@ -268,4 +270,31 @@ fn a_job_keeps_to_the_partitions_that_it_uses_and_is_even_on_them_after_each_cha
             }
         }
     }
+}
+
+/// A task takes a byte more in format 12 than in format 11.
+#[test]
+fn a_file_is_cut_as_when_its_job_was_opened_whatever_the_clusters_format() {
+    let line = |n| {
+        format!("{{\"id\":\"{n:06}\",\"sim\":{{\"writes\":[{{\"path\":\"/{n:0249}\",\"bytes\":0}}]}}}}\n")
+    };
+    let file: String = (0..8192).map(line).collect();
+    for (opened_in, fullest) in [(11, CALL_BYTES / 290), (12, CALL_BYTES / 291)] {
+        let cutting = Cutting { block_lines: 4096, format: Format(opened_in) };
+        for now in 12..=Format::CURRENT.0 {
+            let chunks = Format(now).during(|| plan(parse(file.as_bytes(), cutting), 1));
+            let sizes = chunks.iter().map(|chunk| chunk.call.tasks.len());
+            assert_eq!(sizes.max(), Some(fullest), "from {opened_in} to {now}");
+        }
+    }
+}
+
+#[test]
+fn the_older_cut_drops_no_field_of_a_task() {
+    let line = br#"{"id":"a","exec":{"argv":["true"],"deletes":["/old"]}}"#;
+    let work = |format| {
+        let cutting = Cutting { block_lines: 1, format: Format(format) };
+        plan(parse(&line[..], cutting), 1)[0].call.tasks[0].spec.work.decode().unwrap()
+    };
+    assert_eq!(work(11), work(12));
 }

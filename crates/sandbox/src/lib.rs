@@ -20,6 +20,7 @@
 
 mod cache;
 mod cgroups;
+mod executables;
 mod files;
 mod keeper;
 mod litter;

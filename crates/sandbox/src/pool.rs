@@ -160,6 +160,10 @@ impl Sandboxes for Keepers {
         Ok(Resident { line: Box::new(line), printout: Arc::new(printout), ended, watchdog, secrets, saves })
     }
 
+    async fn identify(&self, command: &Command) -> Option<[u8; 32]> {
+        crate::executables::identify(command, &self.0.environment).await
+    }
+
     fn uptime(&self) -> Duration {
         timer::uptime()
     }

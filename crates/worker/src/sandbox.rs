@@ -46,6 +46,10 @@ pub trait Sandboxes: Send + Sync {
     async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError>;
     /// Starts a program that serves one task after another, in a sandbox of its own.
     async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError>;
+    /// The hash of the file that the command would run, unless that is in the task's folder or cannot be found.
+    async fn identify(&self, _: &Command) -> Option<[u8; 32]> {
+        None
+    }
     /// The time since the machine started. Unlike the monotonic clock, it goes on while the machine is suspended.
     fn uptime(&self) -> Duration;
 }

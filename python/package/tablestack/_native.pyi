@@ -73,6 +73,7 @@ class Needs:
     def __new__(
         cls, slots: int, priority: int, retries: int, reads: list[str], temporary: list[str], of_worker: str
     ) -> Needs: ...
+    def identified(self, digest: bytes) -> Needs: ...
 
 @final
 class Job:

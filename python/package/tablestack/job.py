@@ -23,6 +23,7 @@ from . import _native, exits
 from .calls import DEFAULTS, Caller, Leftovers, Options, TaskId, made_up_id
 from .errors import Error, NotFound, OutcomeUnknown, TaskFailed
 from .futures import Batch, Future, Resolver
+from .identity import identified
 
 T = TypeVar("T")
 
@@ -68,7 +69,10 @@ class Submitter:
         It returns before the task is saved. See `Job.flush`.
         """
         caller = self._job._open_caller()
-        return self._add(fn, caller.call, caller.function(fn), args, kwargs)
+        submitter = self
+        if self._options.id is not None:
+            submitter = Submitter(self._job, identified(self._options, self._job._task_of, fn, args, kwargs))
+        return submitter._add(fn, caller.call, caller.function(fn), args, kwargs)
 
     def map(
         self,
@@ -173,7 +177,7 @@ class Job(Submitter, concurrent.futures.Executor):
     ) -> Submitter:
         """Use it as `job.options(retries=2).submit(...)`.
 
-        `id` names the task. A second task of the same id is taken for a repeat, and shares its result.
+        `id` names the task. The same call under that id is a repeat, and shares its result. Any other is an error.
         `after` adds tasks to wait for. `reads` lists the files that the task may open.
         The rest are as in a job file.
         """

@@ -21,6 +21,7 @@ from typing import IO, Any
 from . import _native
 from .calls import DEFAULTS, Caller, Leftovers, Options, TaskId, made_up_id
 from .errors import Error
+from .identity import identified
 
 _BLOCK_BYTES = 1 << 20
 _SPOOLED_BYTES = 64 << 20
@@ -130,7 +131,8 @@ class Spawner:
         """Like `Job.submit`. The new task exists only once this one is done, so it cannot be waited for."""
         with self._task._line():
             id, caller = self._next_id(), self._task._caller
-            caller.call(id, caller.function(fn), args, kwargs, self._options)
+            options = identified(self._options, caller._task_of, fn, args, kwargs)
+            caller.call(id, caller.function(fn), args, kwargs, options)
         return TaskId(id)
 
     def run(

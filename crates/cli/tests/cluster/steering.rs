@@ -88,3 +88,11 @@ fn a_small_job_and_a_wide_one_do_not_queue_behind_a_large_one() {
     cluster.verify("small");
     cluster.verify("wide");
 }
+
+#[test]
+fn no_job_can_be_named_last() {
+    let cluster = Cluster::start(&[]);
+    cluster.run(&["exec", "--name=mine", "--", "true"]).ok();
+    cluster.run(&["exec", "--name=last", "--", "false"]).fails(1, "no job can have that name");
+    cluster.run(&["job", "wait", "last"]).ok();
+}

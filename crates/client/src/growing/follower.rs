@@ -28,6 +28,8 @@ pub struct Ended {
     pub state: TaskState,
     pub error: Option<Name>,
     pub value: Option<Value>,
+    /// See [`NamedTask::identity`](tablestack_protocol::growing::NamedTask::identity).
+    pub identity: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -105,7 +107,8 @@ async fn read_partition(
 pub(super) async fn open(client: &Client, endings: Vec<Ending>) -> Result<Vec<Ended>> {
     let bodies = endings.iter().filter_map(|ending| ending.value.clone()).collect();
     let mut values = client.open_values(bodies).await?.into_iter();
-    let ended = |Ending { id, state, error, value }| Ended {
+    let ended = |Ending { id, state, error, value, identity }| Ended {
+        identity,
         id,
         state,
         error,

@@ -31,6 +31,7 @@ const WINDOW: usize = 8;
 impl Jobs<'_> {
     /// Makes a growing job. It is refused if the name is taken. See [`Job::reuses`].
     pub async fn begin(self, name: &str, reuses: bool) -> Result<Job> {
+        self.require_usable_name(name).await?;
         self.0
             .call(
                 PartitionId::MAP,

@@ -39,7 +39,7 @@ use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::pin::pin;
 use tablestack_jobfile::Flaw;
-use tablestack_jobfile::plan::{self, Parsed, Placed, Planner};
+use tablestack_jobfile::plan::{self, Cutting, Parsed, Placed, Planner};
 use tablestack_jobfile::threads;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::jobs::{
@@ -94,7 +94,7 @@ fn has_ended(error: &Error) -> bool {
 /// Submits a file that is in memory, parsing it on this thread. See [`Submission::send`].
 pub async fn submit(client: &Client, name: &str, file: &[u8], pace: Pace) -> Result<Job> {
     let submission = Submission::open(client, name, pace, false).await?;
-    let blocks = plan::parse(file, submission.job.block_lines);
+    let blocks = plan::parse(file, Cutting::from(&submission.job));
     submission.follow(stream::iter(to_the_end(blocks)), Some(file.len() as u64), |placing| placing).await
 }
 
@@ -113,6 +113,7 @@ fn on_its_own_thread(placing: Placing) -> Placing {
 impl<'a> Submission<'a> {
     /// Makes the job, or finds the one that has this name. See [`Job::reuses`].
     pub async fn open(client: &'a Client, name: &str, pace: Pace, reuses: bool) -> Result<Submission<'a>> {
+        client.jobs().require_usable_name(name).await?;
         let (block_lines, user) = (pace.block_lines(), client.caller.user.clone());
         let (open, mut room) = (OpenJob { name: name.into(), block_lines, user, reuses }, Room::new(pace));
         let job = loop {
@@ -139,9 +140,9 @@ impl<'a> Submission<'a> {
     /// The file may be a pipe. It is read and parsed on other threads. An error in reading it leaves the job open.
     pub async fn send(self, file: impl Read + AsFd + Send + 'static) -> Result<Job> {
         let file_bytes = estimate::text_bytes(file.as_fd());
-        let (block_lines, (parsed, mut blocks)) = (self.job.block_lines, mpsc::channel(BLOCKS_BETWEEN));
+        let (cutting, (parsed, mut blocks)) = (Cutting::from(&self.job), mpsc::channel(BLOCKS_BETWEEN));
         threads::detach(move || {
-            let _ = to_the_end(plan::parse_in_parallel(file, block_lines))
+            let _ = to_the_end(plan::parse_in_parallel(file, cutting))
                 .try_for_each(|next| parsed.blocking_send(next).ok());
         });
         self.follow(stream::poll_fn(|context| blocks.poll_recv(context)), file_bytes, on_its_own_thread).await

@@ -5,9 +5,10 @@
 
 use crate::sharing::likely_readers;
 use crate::tables::{Files, Purpose, ReadSet, Temporary, Trail, TxnTimestamp, Woken};
-use crate::transaction::{Changes, Plan, Stop};
+use crate::transaction::{Changes, Foreign, Plan, Stop};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_engine::Txn;
 use tablestack_protocol::content::Content;
@@ -44,6 +45,12 @@ pub enum Unapplied {
     Refused(FileError),
     /// The task's read at this position names another file than it did at the start.
     InputChanged(usize),
+    /// Something else that the attempt has [seen](FileOp::is_observation) is no longer so.
+    Outdated,
+    /// The program reads this output of its own earlier run's job, and its present job has neither made nor reused that.
+    Remnant(String),
+    /// The program reads this file, which a later job has put in the place of its own job's.
+    Overtaken(String),
 }
 
 /// What an attempt's changes have come to.
@@ -80,6 +87,8 @@ pub struct Attempt<'a, D> {
     pub trails: &'a [Trail],
     /// Whether its job reuses outputs, and so replaces the stale ones.
     pub reuses: bool,
+    /// Whether it comes after a program or a function.
+    pub has_lineage: bool,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
     pub dependants: Option<D>,
 }
@@ -135,25 +144,36 @@ impl Namespace<'_> {
         reads: impl Fn() -> R,
         ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
     ) -> Result<Committed, Unapplied> {
-        let Attempt { job, task, session, lease_id, parked, inputs, trails, reuses, dependants } = attempt;
+        let Attempt { job, task, session, lease_id, parked, inputs, trails, reuses, has_lineage, dependants } =
+            attempt;
         let inputs_stand = self.0.names.cache().holds(&inputs.read_set, txn.ticks())
             && !self.0.names.has_expired(inputs.read_set.oldest_walk);
         let writer = (job, TaskRef { partition: txn.here(), number: task });
-        let mut changed = None;
+        let validates_all = txn.format().has::<13>();
+        let is_observation = move |op: &&FileOp<Content>| validates_all && op.is_observation();
+        let is_program = reuses && ops.clone().any(|op| matches!(op, FileOp::Seal { .. }));
+        let mut invalid = None;
         let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
             if reuses {
-                let is_program = ops.clone().any(|op| matches!(op, FileOp::Seal { .. }));
                 plan.replace_stale(inputs.files.iter().map(|(inode, _)| *inode).collect(), is_program);
             }
             match inputs_stand {
                 true => plan.pass_over(inputs.files.len()),
-                false => changed = find_changed_input(plan, reads(), inputs),
+                false => invalid = find_changed_input(plan, reads(), inputs).map(Unapplied::InputChanged),
             }
-            ops.clone().take_while(|_| changed.is_none()).for_each(|op| plan.add(op));
+            if validates_all && invalid.is_none() {
+                ops.clone().filter(is_observation).for_each(|op| plan.add(op));
+                invalid = plan.is_refused().then_some(Unapplied::Outdated);
+            }
+            if validates_all && is_program && invalid.is_none() {
+                invalid = find_foreign_input(plan, job, has_lineage, reads(), ops.clone());
+            }
+            let changes = ops.clone().take_while(|_| invalid.is_none()).filter(|op| !is_observation(op));
+            changes.for_each(|op| plan.add(op));
         });
-        if let Some(position) = changed {
+        if let Some(invalid) = invalid {
             self.0.unpark(txn, parked);
-            return Err(Unapplied::InputChanged(position));
+            return Err(invalid);
         }
         let planned = planned.map_err(|stop| match stop {
             Stop::Missing(missing)
@@ -261,6 +281,32 @@ fn find_changed_input<'p>(
     reads.zip(&*inputs.files).position(|(path, (given, _))| {
         plan.read(path).is_none_or(|(inode, ..)| inode != *given) && !plan.is_blocked()
     })
+}
+
+/// Marks what a program has read of earlier jobs' outputs, and finds an input that a fresh run would not have had.
+fn find_foreign_input<'p>(
+    plan: &mut Plan<'_, 'p>,
+    job: JobId,
+    has_lineage: bool,
+    reads: impl Iterator<Item = &'p str>,
+    ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
+) -> Option<Unapplied> {
+    let sealed = ops.clone().filter(|op| matches!(op, FileOp::Seal { .. }));
+    let outputs = BTreeSet::from_iter(sealed.flat_map(FileOp::paths).map(Path::as_str));
+    let mut seen = ops.filter(|op| op.is_observation()).flat_map(FileOp::paths);
+    let earlier_run =
+        seen.find(|path| outputs.contains(path.as_str())).and_then(|path| plan.job_of_output(path));
+    let mut foreign = None;
+    for path in reads {
+        match plan.read_foreign_output(path, job) {
+            Some(Foreign::Overtaking) => foreign = Some(Unapplied::Overtaken(path.into())),
+            Some(Foreign::Earlier(earlier)) if has_lineage && Some(earlier) == earlier_run => {
+                foreign.get_or_insert_with(|| Unapplied::Remnant(path.into()));
+            }
+            _ => {}
+        }
+    }
+    foreign.filter(|_| !plan.is_blocked())
 }
 
 /// Who is likely to read a commit's new files. The list is empty if their names should only go home, and `None` means

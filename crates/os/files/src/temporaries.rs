@@ -25,25 +25,29 @@ impl Namespace<'_> {
         output: Temporary,
         parked: Option<TxnTimestamp>,
     ) -> Removal {
-        let steps = [
-            FileOp::InDirectory(output.directory),
-            FileOp::ExpectVersion { path: output.path.clone(), version: output.version },
-            FileOp::Delete { path: output.path.clone(), recursive: true },
-        ];
-        let steps = &steps[usize::from(!output.has_moved)..];
-        let removal =
-            match self.0.plan(txn, parked, None, None, |plan| steps.iter().for_each(|it| plan.add(it))) {
-                Ok(changes) => {
-                    self.0.apply(txn, changes);
-                    Removal::Ended
-                }
-                Err(Stop::Refused(_)) if output.has_moved => Removal::Ended,
-                Err(Stop::Refused(_)) => Removal::Moved(Temporary { has_moved: true, ..output }),
-                Err(Stop::Missing(missing)) => {
-                    self.0.park(txn, parked, Purpose::Removal { job, output }, missing.borrowing_all());
-                    return Removal::Parked;
-                }
-            };
+        let within = output.has_moved.then_some(FileOp::InDirectory(output.directory));
+        let expect = FileOp::ExpectVersion { path: output.path.clone(), version: output.version };
+        let delete = FileOp::Delete { path: output.path.clone(), recursive: true };
+        let checks_owner = txn.format().has::<13>();
+        let planned = self.0.plan(txn, parked, None, None, |plan| {
+            within.iter().chain([&expect]).for_each(|step| plan.add(step));
+            if checks_owner {
+                plan.require_owner(&output.path, job);
+            }
+            plan.add(&delete);
+        });
+        let removal = match planned {
+            Ok(changes) => {
+                self.0.apply(txn, changes);
+                Removal::Ended
+            }
+            Err(Stop::Refused(_)) if output.has_moved => Removal::Ended,
+            Err(Stop::Refused(_)) => Removal::Moved(Temporary { has_moved: true, ..output }),
+            Err(Stop::Missing(missing)) => {
+                self.0.park(txn, parked, Purpose::Removal { job, output }, missing.borrowing_all());
+                return Removal::Parked;
+            }
+        };
         self.0.unpark(txn, parked);
         removal
     }

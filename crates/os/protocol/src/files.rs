@@ -5,7 +5,9 @@ use crate::ids::stable_hash;
 use crate::path::any_length;
 use crate::seals::{Imprint, Sealed};
 use crate::unix::{Attributes, Special, Unix};
-use crate::{Inode, JobId, Name, PartitionId, Path, Refusal, Since, Stamp, TaskRef, Time, ensure, limits};
+use crate::{
+    Format, Inode, JobId, Name, PartitionId, Path, Refusal, Since, Stamp, TaskRef, Time, ensure, limits,
+};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use tablestack_schema::Row;
@@ -47,14 +49,22 @@ pub struct DirectoryMarks {
     moved_at: Option<Time>,
     watch: Option<u64>,
     unix: Option<Box<Unix>>,
+    /// The task that made it, unless it has been moved.
+    #[serde(with = "Since::<13>")]
+    writer: Option<(JobId, TaskRef)>,
+    /// See [`FileOp::WatchNames`].
+    #[serde(with = "Since::<13>")]
+    names_watch: Option<u64>,
 }
 
 impl From<DirectoryMarks> for Mark {
     fn from(marks: DirectoryMarks) -> Mark {
-        match (marks.moved_at, marks.watch, &marks.unix) {
-            (Some(at), None, None) => Mark::Moved(at),
-            (None, Some(number), None) => Mark::Watch(number),
-            (None, None, None) => Mark::None,
+        match (marks.moved_at, marks.watch, &marks.unix, marks.writer) {
+            _ if marks.names_watch.is_some() => Mark::Directory(Box::new(marks)),
+            (Some(at), None, None, None) => Mark::Moved(at),
+            (None, Some(number), None, None) => Mark::Watch(number),
+            (None, None, None, Some((job, task))) => Mark::Writer(job, task),
+            (None, None, None, None) => Mark::None,
             _ => Mark::Directory(Box::new(marks)),
         }
     }
@@ -155,7 +165,8 @@ impl Node {
             Mark::Writer(job, task) => Some((*job, *task)),
             Mark::Revision(revision) => revision.writer,
             Mark::Sealed(sealed) => sealed.writer,
-            Mark::None | Mark::Watch(_) | Mark::Moved(_) | Mark::Directory(_) => None,
+            Mark::Directory(marks) => marks.writer,
+            Mark::None | Mark::Watch(_) | Mark::Moved(_) => None,
         }
     }
 
@@ -175,6 +186,16 @@ impl Node {
     /// The latest job that has made or reused it.
     pub fn last_job(&self) -> Option<JobId> {
         self.sealed().map(|sealed| sealed.job).or(self.writer().map(|(job, _)| job))
+    }
+
+    /// Whether a client has made, moved or edited it. No task could make it again, so only a task that says so deletes it.
+    pub fn is_users(&self) -> bool {
+        match &self.mark {
+            Mark::Writer(..) | Mark::Sealed(_) => false,
+            Mark::Revision(revision) => revision.writer.is_none() || revision.changed_at.is_some(),
+            Mark::Directory(marks) => marks.writer.is_none(),
+            Mark::None | Mark::Watch(_) | Mark::Moved(_) => true,
+        }
     }
 
     /// Whether a `job` that reuses may replace it. Of two jobs that race, the later so has the last word.
@@ -239,6 +260,29 @@ impl Node {
         }
     }
 
+    /// The number of this directory's [watch on its own names](FileOp::WatchNames).
+    pub fn names_watch(&self) -> Option<u64> {
+        match &self.mark {
+            Mark::Directory(marks) => marks.names_watch,
+            Mark::Sealed(sealed) => sealed.names_watch,
+            _ => None,
+        }
+    }
+
+    /// Whether it has a watch of either kind. Every writer below it must then look at its row.
+    pub fn is_watched(&self) -> bool {
+        self.watch().or(self.names_watch()).is_some()
+    }
+
+    pub fn with_names_watch(mut self, names_watch: Option<u64>) -> Node {
+        if let Mark::Sealed(sealed) = &mut self.mark {
+            sealed.names_watch = names_watch;
+            return self;
+        }
+        let marks = DirectoryMarks { names_watch, writer: self.writer(), ..self.directory_marks() };
+        Node { mark: marks.into(), ..self }
+    }
+
     /// When this directory was last moved, if ever. The repair after an unsafe recovery relies on it.
     pub fn moved_at(&self) -> Option<Time> {
         match &self.mark {
@@ -257,18 +301,28 @@ impl Node {
         Node { mark: DirectoryMarks { watch, ..self.directory_marks() }.into(), ..self }
     }
 
+    /// The same directory under a new watch. From format 13 on, it keeps its writer.
+    pub fn watched(self, watch: u64, format: Format) -> Node {
+        if !format.has::<13>() || self.sealed().is_some() {
+            return self.with_watch(Some(watch));
+        }
+        let marks = DirectoryMarks { watch: Some(watch), writer: self.writer(), ..self.directory_marks() };
+        Node { mark: marks.into(), ..self }
+    }
+
     /// The same directory after a move, which ends its watch and its seal.
     pub fn moved(self, at: Time) -> Node {
-        Node {
-            mark: DirectoryMarks { moved_at: Some(at), watch: None, ..self.directory_marks() }.into(),
-            ..self
-        }
+        let unix = self.directory_marks().unix;
+        let marks = DirectoryMarks { moved_at: Some(at), unix, watch: None, writer: None, names_watch: None };
+        Node { mark: marks.into(), ..self }
     }
 
     fn directory_marks(&self) -> DirectoryMarks {
         DirectoryMarks {
             moved_at: self.moved_at(),
             watch: self.watch(),
+            names_watch: self.names_watch(),
+            writer: if let Mark::Directory(marks) = &self.mark { marks.writer } else { None },
             unix: self.unix().cloned().map(Box::new),
         }
     }
@@ -381,6 +435,13 @@ pub enum FileOp<C = NewContent> {
         path: Path,
         content: C,
     },
+    /// Fails if the path names anything. It needs format 13.
+    ExpectNothing { path: Path },
+    /// Like `Watch`, but this watch ends when a name in that very directory is added, removed or given to another node.
+    /// Changes further down leave it alone. It needs format 13.
+    WatchNames { path: Path },
+    /// Fails unless that watch on the directory's names still lasts. It needs format 13.
+    ExpectNames { path: Path, watch: u64 },
 }
 
 /// One version of a file. A cluster that has been restored from a backup gives out inodes again, so the bytes have a part in it.
@@ -416,9 +477,20 @@ impl<C> FileOp<C> {
         matches!(self, FileOp::Stat { .. } | FileOp::Peek { .. })
     }
 
+    /// Whether it states what a task has seen. A commit checks such steps first, and runs the task again if one fails.
+    pub fn is_observation(&self) -> bool {
+        matches!(
+            self,
+            FileOp::Expect { .. }
+                | FileOp::ExpectVersion { .. }
+                | FileOp::ExpectNothing { .. }
+                | FileOp::ExpectNames { .. }
+        )
+    }
+
     /// Whether it adds an item to its transaction's answer.
     pub fn answers(&self) -> bool {
-        self.only_looks() || matches!(self, FileOp::Watch { .. })
+        self.only_looks() || matches!(self, FileOp::Watch { .. } | FileOp::WatchNames { .. })
     }
 
     /// Whether it can leave more names than there were. A rename makes the missing parents of its target.
@@ -456,6 +528,9 @@ impl<C> FileOp<C> {
             | FileOp::SetAttributes { path, .. }
             | FileOp::Extend { path, .. }
             | FileOp::Watch { path }
+            | FileOp::ExpectNothing { path }
+            | FileOp::WatchNames { path }
+            | FileOp::ExpectNames { path, .. }
             | FileOp::DeleteWatched { path, .. } => (Some(path), None),
         };
         first.into_iter().chain(second)
@@ -487,6 +562,9 @@ impl<C> FileOp<C> {
             FileOp::SetAttributes { path, attributes } => FileOp::SetAttributes { path, attributes },
             FileOp::Extend { path, content } => FileOp::Extend { path, content: convert(content)? },
             FileOp::Watch { path } => FileOp::Watch { path },
+            FileOp::ExpectNothing { path } => FileOp::ExpectNothing { path },
+            FileOp::WatchNames { path } => FileOp::WatchNames { path },
+            FileOp::ExpectNames { path, watch } => FileOp::ExpectNames { path, watch },
             FileOp::DeleteWatched { path, watch } => FileOp::DeleteWatched { path, watch },
         })
     }

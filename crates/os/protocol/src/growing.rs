@@ -2,12 +2,13 @@
 //!
 //! A job file has one submitter, who numbers its tasks. A growing job has many, so its tasks go by id.
 //! The hash of the id chooses the task's [`home`], which numbers it, and takes a second task of that id
-//! for a repeat of the first. [`Additions`] are given to any one of the job's partitions, by a call or in
+//! for a repeat of the first, unless its [identity](NamedTask::identity) differs.
+//! [`Additions`] are given to any one of the job's partitions, by a call or in
 //! a task's commit, and travel on from there by the streams. So they take effect whole, and once.
 //!
 //! The job ends when it has been closed to programs, and no task is left that could add to it.
 
-use crate::codec::Encoded;
+use crate::codec::{self, Encoded};
 use crate::content::NewContent;
 use crate::ids::{require_name, stable_hash};
 use crate::limits::MAX_NAMED_TASK_BYTES;
@@ -15,7 +16,7 @@ use crate::mail::Body;
 use crate::path::Paths;
 use crate::resources::Needs;
 use crate::tasks::{TaskMisuse, TaskState, Work, shown_work};
-use crate::{JobId, Name, PartitionId, Path, Refusal, Since, ensure};
+use crate::{Format, JobId, Name, PartitionId, Path, Refusal, Since, ensure};
 use serde::{Deserialize, Serialize};
 use tablestack_schema::masked;
 
@@ -112,11 +113,41 @@ impl NamedTask {
         ensure(self.reads.iter().all(|path| Path::check(path).is_ok()), TaskMisuse::BadRead)
     }
 
+    /// A hash of what it does, if its submitter has chosen its id. Two tasks with the same id must agree in this.
+    /// What it comes after does not count, since those ids may be made up anew in each run.
+    pub fn identity(&self) -> Option<u64> {
+        if is_made_up(&self.id) {
+            return None;
+        }
+        let mut hasher = blake3::Hasher::new();
+        match self.work.decode().ok()? {
+            Work::Python { call, .. } => hasher.update(call.strip_suffix(&[DIGEST_MARK])?.last_chunk::<8>()?),
+            work => hasher.update(&Format::FIRST_ROLLING.during(|| codec::encode(&work))),
+        };
+        hasher.update(&codec::encode(&self.reads));
+        hasher.finalize().as_bytes().first_chunk().copied().map(u64::from_le_bytes)
+    }
+
     /// About the size of its encoding.
     pub fn bytes(&self) -> usize {
         let ids: usize = [&self.id].into_iter().chain(&self.after).map(|id| id.len() + 2).sum();
         16 + ids + self.needs.bytes() + self.reads.bytes() + self.work.bytes().len()
     }
+}
+
+/// Equal calls need not have equal pickles. So a call with a chosen id is followed by a digest of 8 bytes and this mark,
+/// in which no pickle ends. Unpickling stops before those.
+pub const DIGEST_MARK: u8 = b'=';
+
+/// Python gives such an id to a task that has none, and another one in each run.
+pub fn is_made_up(id: &str) -> bool {
+    id.rsplit_once("//")
+        .is_some_and(|(_, end)| !end.is_empty() && end.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
+/// The error of a task whose id belongs to a different one.
+pub fn taken_id(id: &str) -> String {
+    format!("the job has a different task with the id {id:?}; give each task an id of its own")
 }
 
 /// The effects that only a task of a growing job may have.
@@ -213,4 +244,7 @@ pub struct Ending {
     pub state: TaskState,
     pub error: Option<Name>,
     pub value: Option<Body>,
+    /// See [`NamedTask::identity`].
+    #[serde(with = "Since::<13>")]
+    pub identity: Option<u64>,
 }

@@ -316,6 +316,8 @@ refusals! {
         MayLackTasks,
         #[error("there is a job named {0} already, and reuse takes a new job; choose another name, or remove that job, which keeps its files")]
         NameInUse(Name),
+        #[error("an earlier release has sent this file in other pieces, so it cannot be resumed; cancel the job, and submit it under a new name with --reuse")]
+        CutDifferently,
     }
 }
 
@@ -337,5 +339,7 @@ refusals! {
         NoWorkPartition,
         #[error("job numbers have run out")]
         NumbersExhausted,
+        #[error("`last` stands for your newest job, so no job can have that name; choose another")]
+        NamedLast,
     }
 }

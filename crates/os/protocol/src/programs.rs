@@ -3,8 +3,10 @@
 use crate::Path;
 use crate::content::Content;
 use crate::encrypted::Encrypted;
+use crate::path::ancestors;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tablestack_schema::Row;
 use tablestack_wire::Since;
@@ -26,6 +28,20 @@ pub struct Program {
     /// The outputs that are deleted once the job's readers are done.
     #[serde(with = "Since::<12>")]
     pub temporary: Vec<Path>,
+}
+
+impl Program {
+    /// A commit that deleted its own output would be done with no result.
+    pub fn require_outputs_kept(&self) -> Result<(), String> {
+        let deletes = BTreeSet::from_iter(self.deletes.iter().map(Path::as_str));
+        let is_deleted = |output: &&Path| ancestors(output.as_str()).any(|it| deletes.contains(it));
+        match self.outputs.iter().map(|(_, path)| path).find(is_deleted) {
+            Some(output) => {
+                Err(format!("`deletes` would take the task's own output {output}; name only what is to go"))
+            }
+            None => Ok(()),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

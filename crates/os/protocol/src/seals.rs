@@ -3,7 +3,7 @@
 //! The record is part of each output's node. So it outlives its job, and goes with the version that it describes.
 
 use crate::unix::Unix;
-use crate::{Inode, JobId, TaskRef};
+use crate::{Inode, JobId, Since, TaskRef};
 use serde::{Deserialize, Serialize};
 use tablestack_schema::masked;
 
@@ -38,6 +38,23 @@ pub struct Imprint {
     /// The hash of a file's bytes. A folder has none.
     #[serde(serialize_with = "masked")]
     pub hash: Option<[u8; 32]>,
+    /// A hash of the task's id and the paths of its input folders, by which an edited task knows its own old outputs.
+    #[serde(with = "Since::<13>")]
+    pub maker: Option<u32>,
+    /// The latest job whose output the program has replaced.
+    #[serde(with = "Since::<13>")]
+    pub displaced: Option<JobId>,
+    /// A seal from before format 13 does not cover the executable. This is the hash of the one with which it was first reused.
+    #[serde(with = "Since::<13>")]
+    pub executable: Option<u64>,
+}
+
+impl Imprint {
+    /// Whether this output has taken the place of one that `job` may have made or reused. If that job read it, its results
+    /// would be a mixture of its own and a later job's.
+    pub fn has_overtaken(&self, job: JobId) -> bool {
+        self.displaced >= Some(job)
+    }
 }
 
 /// The [mark](crate::files::Mark) of a program's output.
@@ -54,6 +71,12 @@ pub struct Sealed {
     /// See [`Mark::Watch`](crate::files::Mark::Watch).
     pub watch: Option<u64>,
     pub unix: Option<Box<Unix>>,
+    /// The latest job that reuses, and has read it as an earlier job left it. That job may not replace it.
+    #[serde(with = "Since::<13>")]
+    pub read_by: Option<JobId>,
+    /// See [`FileOp::WatchNames`](crate::files::FileOp::WatchNames).
+    #[serde(with = "Since::<13>")]
+    pub names_watch: Option<u64>,
 }
 
 /// How a program's task has come to be done.

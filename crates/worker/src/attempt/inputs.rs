@@ -61,6 +61,11 @@ impl Attempt {
         self.node_from(FileOp::Watch { path }).await
     }
 
+    /// Likewise, for a [watch on its own names](FileOp::WatchNames). Returns the watch's number.
+    pub async fn watch_names(&self, path: Path) -> Result<Option<u64>> {
+        Ok(self.node_from(FileOp::WatchNames { path }).await?.and_then(|node| node.names_watch()))
+    }
+
     async fn node_from(&self, step: FileOp) -> Result<Option<Node>> {
         match self.workshop.client.hasty().call(self.partition, Transact { ops: vec![step] }).await {
             Err(error) if matches!(error.named(), Some(FileError::NotFound(_))) => Ok(None),

@@ -2,9 +2,10 @@
 //! out. The outputs become files when the task's result is recorded. That result is a hash of them.
 
 use super::derived::declare_temporary;
-use super::input_folders::InputFolders;
-use super::recipe::{Product, Recipe};
-use super::reuse::{OldOutputs, spare_added_files};
+use super::input_folders::InputFolder;
+use super::recipe::{Product, Recipe, maker};
+use super::remnants::Remnants;
+use super::reuse::OldOutputs;
 use super::{program_inputs, program_outputs, symptoms};
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
@@ -13,12 +14,14 @@ use std::time::Duration;
 use tablestack_protocol::Path;
 use tablestack_protocol::exchange::Outcome;
 use tablestack_protocol::programs::{Command, Program, is_local_name};
+use tablestack_protocol::seals::Imprint;
 
 const SIGKILL: u8 = 9;
 /// How much of the last line of standard error an error quotes.
 const QUOTED_BYTES: usize = 200;
 
 pub async fn run(attempt: &mut Attempt, mut program: Program) -> Result<Outcome, AttemptError> {
+    program.require_outputs_kept().map_err(AttemptError::Failed)?;
     let (temporary, deletes) = (mem::take(&mut program.temporary), mem::take(&mut program.deletes));
     let outcome = run_or_reuse(attempt, program).await?;
     declare_temporary(attempt, temporary).await?;
@@ -34,31 +37,57 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
         return Err(AttemptError::Failed("it was submitted without a good name for each file".into()));
     }
-    let job = attempt.assignment.job;
-    let mut folders = InputFolders::list(attempt.client(), input_folders).await?;
-    let old_outputs = OldOutputs::find(attempt, &outputs).await?;
-    if attempt.assignment.reuses {
-        old_outputs.hide_in(&mut folders, job)?;
-    }
-    let inputs: Vec<_> = program_inputs::files(attempt, inputs).into_iter().chain(folders.inputs()).collect();
-    let recipe = Recipe::new(&attempt.assignment, &command, &inputs);
-    if let Some(reused) = old_outputs.reuse(attempt, &recipe).await? {
-        return Ok(Outcome::Sealed(reused.into()));
-    }
-    let result = async {
-        old_outputs.require_stale(job, inputs.iter().flat_map(program_inputs::Input::contents))?;
-        old_outputs.expect(attempt).await?;
-        run_in_sandbox(attempt, command, inputs, outputs).await
+    let (job, maker) = (attempt.assignment.job, maker(&attempt.assignment, &input_folders));
+    let executable = match &attempt.host().settings.sandboxes {
+        Some(sandboxes) => sandboxes.identify(&command).await,
+        None => None,
     };
-    let result = result.await;
-    if !matches!(result, Err(AttemptError::Hindered(_) | AttemptError::CutOff(..))) {
-        folders.require_unchanged(attempt.client()).await?;
+    let mut folders = Vec::new();
+    for (name, path) in input_folders {
+        folders.push(InputFolder::list(attempt, name, path).await?);
+    }
+    let old_outputs = OldOutputs::find(attempt, &outputs).await?;
+    let remnants = Remnants::new(&attempt.assignment, &old_outputs, maker);
+    let mut inputs = program_inputs::files(attempt, inputs);
+    let files = inputs.len();
+    if attempt.assignment.reuses {
+        folders.iter().try_for_each(|folder| remnants.require_not_overtaken(folder))?;
+        // The seal tells whether the earlier run saw the folders in one of these ways.
+        for hides_later in [false, true].into_iter().take(1 + folders.len()) {
+            let as_before = folders.iter().map(|folder| remnants.as_before(folder, hides_later));
+            let Some(as_before) = as_before.collect::<Option<Vec<_>>>() else { continue };
+            inputs.extend(as_before);
+            let recipe = Recipe::new(&attempt.assignment, &command, &inputs);
+            inputs.truncate(files);
+            if let Some(reused) = old_outputs.reuse(attempt, &recipe, executable, &folders, maker).await? {
+                return Ok(Outcome::Sealed(reused.into()));
+            }
+        }
+    }
+    for folder in &folders {
+        inputs.push(remnants.as_if_fresh(folder)?);
+    }
+    let recipe = Recipe::new(&attempt.assignment, &command, &inputs).run_by(executable);
+    old_outputs.require_stale(job, inputs.iter().flat_map(program_inputs::Input::contents))?;
+    old_outputs.expect(attempt).await?;
+    let result = run_in_sandbox(attempt, command, inputs, &folders, outputs).await;
+    // The steps of an attempt that has failed are dropped, so its commit would not know what it has seen.
+    if matches!(result, Err(AttemptError::Failed(_) | AttemptError::Blamed(..))) {
+        for folder in &folders {
+            folder.require_unchanged(attempt.client()).await?;
+        }
     }
     let products = result?;
-    spare_added_files(attempt, &products).await?;
     let sealed = recipe.conclude(&attempt.assignment.id, &products);
+    let imprint = Imprint {
+        seal: sealed.seal,
+        hash: None,
+        maker: Some(maker),
+        displaced: old_outputs.last_job(),
+        executable: None,
+    };
     for product in &products {
-        product.seal(attempt, sealed.seal).await?;
+        product.seal(attempt, imprint).await?;
     }
     Ok(Outcome::Sealed(sealed.into()))
 }
@@ -67,6 +96,7 @@ async fn run_in_sandbox(
     attempt: &mut Attempt,
     command: Command,
     inputs: Vec<program_inputs::Input>,
+    folders: &[InputFolder],
     outputs: Vec<(String, Path)>,
 ) -> Result<Vec<Product>, AttemptError> {
     let host = attempt.host();
@@ -74,6 +104,9 @@ async fn run_in_sandbox(
     let mut sandbox = attempt.open_sandbox().await?;
     program_inputs::give(attempt, &mut *sandbox, inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;
+    for folder in folders {
+        folder.expect(attempt).await?;
+    }
     program_outputs::save(attempt, &mut *sandbox, outputs).await
 }
 

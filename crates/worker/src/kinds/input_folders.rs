@@ -1,19 +1,20 @@
 //! Finding what a program's input folders hold.
 //!
-//! A directory's names may lie on many partitions, so no transaction can read them all. The worker lists a folder
-//! until two listings agree, which shows a state that the folder really had. This is the *double collect* of Afek et al.,
-//! "Atomic snapshots of shared memory", 1993.
+//! A directory's names may lie on many partitions, so no transaction can list them all. The worker lists a folder under
+//! a [watch](FileOp::Watch), which any new name in the tree ends. The commit then expects that watch, and each node that
+//! was listed. Together they show that the folder holds just what the program was given.
 
 use super::program_inputs::{Input, Item};
-use crate::attempt::AttemptError;
+use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::FOLDER_ITEMS;
 use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Display;
 use std::mem;
 use tablestack_client::files::Entry;
 use tablestack_client::{Client, Error};
-use tablestack_protocol::files::{FileError, Node};
-use tablestack_protocol::{Inode, Path, Time, exchange};
+use tablestack_protocol::files::{FileError, FileOp, Node, VersionId};
+use tablestack_protocol::{Format, Inode, Path, exchange};
 
 /// How many directories are listed at a time.
 const WINDOW: usize = 16;
@@ -21,30 +22,33 @@ const WINDOW: usize = 16;
 /// All that a folder holds, by [suffix](Item::suffix).
 pub type Tree = BTreeMap<String, Node>;
 
-pub struct InputFolders(Vec<(String, Path, Tree)>);
+pub struct InputFolder {
+    name: String,
+    pub path: Path,
+    /// The folder itself has the empty suffix.
+    pub tree: Tree,
+}
 
-impl InputFolders {
-    pub async fn list(client: &Client, folders: Vec<(String, Path)>) -> Result<InputFolders, AttemptError> {
-        let mut listed = Vec::new();
-        for (name, path) in folders {
-            let (mut earlier, client) = (None, client.hasty());
-            let tree = loop {
-                let tree = list(&client, &name, &path).await?;
-                if earlier.is_some_and(|earlier| versions(&earlier).eq(versions(&tree))) {
-                    break tree;
-                }
-                earlier = Some(tree);
-            };
-            listed.push((name, path, tree));
+impl InputFolder {
+    pub async fn list(attempt: &Attempt, name: String, path: Path) -> Result<InputFolder, AttemptError> {
+        let client = attempt.client().hasty();
+        loop {
+            let mut top = find(&client, &name, &path).await?;
+            // The root has no row that could bear a watch.
+            if top.watch().is_none() && path != Path::root() {
+                let watched = attempt.watch(path.clone()).await.map_err(|error| blame(&name, error))?;
+                let Some(watched) = watched else { continue };
+                top = watched;
+            }
+            let tree = list(&client, &name, &path, top.clone()).await?;
+            if VersionId::of(&find(&client, &name, &path).await?) == VersionId::of(&top) {
+                return Ok(InputFolder { name, path, tree });
+            }
         }
-        Ok(InputFolders(listed))
     }
 
-    pub fn trees(&mut self) -> impl Iterator<Item = (&Path, &mut Tree)> {
-        self.0.iter_mut().map(|(_, path, tree)| (&*path, tree))
-    }
-
-    pub fn inputs(&self) -> impl Iterator<Item = Input> {
+    /// The folder as a program is given it, without the `hidden` suffixes.
+    pub fn input(&self, hidden: &BTreeSet<&str>) -> Input {
         let item = |(suffix, node): (&String, &Node)| {
             let (content, time) = node.content.clone().map(|content| (content, node.created_at)).unzip();
             Item {
@@ -53,48 +57,83 @@ impl InputFolders {
                 time,
             }
         };
-        self.0
-            .iter()
-            .map(move |(name, _, tree)| Input { name: name.clone(), items: tree.iter().map(item).collect() })
+        let shown = self.tree.iter().filter(|(suffix, _)| !hidden.contains(suffix.as_str()));
+        Input { name: self.name.clone(), items: shown.map(item).collect() }
     }
 
-    /// Has the task run again if anything that it was given has been replaced or removed. New names do not count, or
-    /// tasks that write into the folder that they read would keep undoing each other.
-    pub async fn require_unchanged(&self, client: &Client) -> Result<(), AttemptError> {
-        for (name, path, given) in &self.0 {
-            let tree = loop {
-                match list(client, name, path).await {
-                    // The work is done, and is worth waiting for.
-                    Err(AttemptError::CutOff(..)) => {}
-                    Err(AttemptError::Failed(_)) => break Tree::new(),
-                    tree => break tree?,
-                }
-            };
-            if given.iter().any(|(suffix, given)| tree.get(suffix).is_none_or(|it| it.inode != given.inode)) {
-                return Err(AttemptError::Hindered(format!("its input {path} has changed")));
-            }
+    /// Has the commit check that the folder is as it was listed. It comes before the attempt's changes.
+    pub async fn expect(&self, attempt: &mut Attempt) -> Result<(), AttemptError> {
+        // Before format 13, a commit that finds a change fails the attempt. And no watch guards the root.
+        if !Format::agreed().has::<13>() || self.path == Path::root() {
+            self.require_unchanged(attempt.client()).await?;
         }
-        Ok(())
+        expect_tree(attempt, &self.path, &self.tree).await
+    }
+
+    /// Has the task run again if the folder has changed. It is for an attempt whose commit cannot see to that.
+    pub async fn require_unchanged(&self, client: &Client) -> Result<(), AttemptError> {
+        let InputFolder { name, path, tree: given } = self;
+        let tree = loop {
+            match async { list(client, name, path, find(client, name, path).await?).await }.await {
+                // The work is done, and is worth waiting for.
+                Err(AttemptError::CutOff(..)) => {}
+                Err(AttemptError::Failed(_)) => break Tree::new(),
+                tree => break tree?,
+            }
+        };
+        match inodes(given).eq(inodes(&tree)) {
+            true => Ok(()),
+            false => Err(AttemptError::Hindered(format!("its input {path} has changed"))),
+        }
     }
 }
 
-fn versions(tree: &Tree) -> impl Iterator<Item = (&String, Inode, Time)> {
-    tree.iter().map(|(suffix, node)| (suffix, node.inode, node.created_at))
+/// Has the commit check each node of the `tree` at `top`, and the watch on its top.
+pub async fn expect_tree(attempt: &mut Attempt, top: &Path, tree: &Tree) -> Result<(), AttemptError> {
+    for (suffix, node) in tree {
+        let step = match suffix.as_str() {
+            "" if *top == Path::root() => continue,
+            "" => FileOp::ExpectVersion { path: top.clone(), version: VersionId::of(node) },
+            _ => FileOp::Expect { path: path_within(top, suffix)?, inode: node.inode },
+        };
+        attempt.add_step(step).await?;
+    }
+    Ok(())
 }
 
-async fn list(client: &Client, name: &str, path: &Path) -> Result<Tree, AttemptError> {
-    let flaw = |what: String| AttemptError::Failed(format!("`inputs` has {name:?}: {what}"));
-    let blame =
-        |error: Error| error.named::<FileError>().map_or_else(|| error.into(), |it| flaw(it.to_string()));
-    let top = client.files().stat(path).await.map_err(blame)?;
-    top.require_not_special(path.as_str()).map_err(|error| flaw(error.to_string()))?;
+pub fn path_within(top: &Path, suffix: &str) -> Result<Path, AttemptError> {
+    if suffix.is_empty() {
+        return Ok(top.clone());
+    }
+    let path = format!("{}/{}", top.as_str().trim_end_matches('/'), suffix.trim_end_matches('/'));
+    Path::of_any_length(&path).map_err(|error| AttemptError::Failed(format!("{path}: {error}")))
+}
+
+fn inodes(tree: &Tree) -> impl Iterator<Item = (&String, Inode)> {
+    tree.iter().map(|(suffix, node)| (suffix, node.inode))
+}
+
+fn flaw(name: &str, what: impl Display) -> AttemptError {
+    AttemptError::Failed(format!("`inputs` has {name:?}: {what}"))
+}
+
+fn blame(name: &str, error: Error) -> AttemptError {
+    error.named::<FileError>().map_or_else(|| error.into(), |it| flaw(name, it))
+}
+
+async fn find(client: &Client, name: &str, path: &Path) -> Result<Node, AttemptError> {
+    let top = client.files().stat(path).await.map_err(|error| blame(name, error))?;
+    top.require_not_special(path.as_str()).map_err(|error| flaw(name, error))?;
     if !top.is_directory() {
-        return Err(flaw(format!("{path} is a file, so the name must not end in /")));
+        return Err(flaw(name, format!("{path} is a file, so the name must not end in /")));
     }
+    Ok(top)
+}
+
+async fn list(client: &Client, name: &str, path: &Path, top: Node) -> Result<Tree, AttemptError> {
     let mut tree = list_within(client, path, top.inode).await?;
     for (suffix, node) in tree.iter().filter(|(_, node)| node.special().is_some()) {
-        let path = format!("{}/{suffix}", path.as_str().trim_end_matches('/'));
-        node.require_not_special(&path).map_err(|error| flaw(error.to_string()))?;
+        node.require_not_special(path_within(path, suffix)?.as_str()).map_err(|error| flaw(name, error))?;
     }
     tree.insert(String::new(), top);
     Ok(tree)

@@ -9,6 +9,7 @@ mod program_outputs;
 mod python;
 mod python_files;
 mod recipe;
+mod remnants;
 mod reuse;
 mod sim;
 mod symptoms;

@@ -39,7 +39,8 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
     attempt.follow(interpreter.printout.clone());
     attempt.begin_work();
     attempt.write_while_working();
-    let served = serve(attempt, &mut interpreter).await;
+    let mut opened = Opened::default();
+    let served = serve(attempt, &mut interpreter, &mut opened).await;
     interpreter.lifetime_usage.into_iter().for_each(|usage| attempt.note_usage(usage));
     let (outcome, sequel) = served?;
     if sequel != Sequel::Stays {
@@ -50,6 +51,7 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
         interpreters.give_back(interpreter);
         interpreters.turns.pass_on(turn);
     }
+    Box::pin(opened.expect(attempt)).await?;
     if let Outcome::Done { .. } = outcome {
         declare_temporary(attempt, temporary).await?;
     }
@@ -59,8 +61,9 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
 async fn serve(
     attempt: &mut Attempt,
     interpreter: &mut Interpreter,
+    opened: &mut Opened,
 ) -> Result<(Outcome, Sequel), AttemptError> {
-    let (began, mut opened) = (Instant::now(), Opened::default());
+    let began = Instant::now();
     loop {
         match interpreter.hear().await {
             Ok(ToWorker::End { error, size, sequel, handles_sigterm, usage }) => {
@@ -83,7 +86,7 @@ async fn serve(
                 keep_log(attempt, interpreter, has_raised || settled.is_err());
                 return settled.map(|()| (outcome, if must_go { Sequel::IsSpent } else { sequel }));
             }
-            Ok(request) => Box::pin(fulfil(attempt, interpreter, &mut opened, request)).await?,
+            Ok(request) => Box::pin(fulfil(attempt, interpreter, opened, request)).await?,
             Err(
                 death @ (AttemptError::Failed(_) | AttemptError::Blamed(Blame::Memory | Blame::Unclear, _)),
             ) => {

@@ -1,33 +1,51 @@
 //! The files that a function reads: those that its task has named, and those that it opens as it goes.
 //!
 //! Its submitter could have named any file, so opening one gives a function no new right.
+//!
+//! An attempt sees one version of each path, and its commit checks that the path still has that version.
 
+use super::remnants::ListedRemnants;
 use crate::attempt::{Attempt, AttemptError};
 use bytes::Bytes;
 use futures::TryStreamExt;
+use std::collections::{BTreeMap, BTreeSet};
 use tablestack_client::Error;
 use tablestack_protocol::exchange::Input;
-use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::files::{FileError, FileOp, Node};
 use tablestack_protocol::interpreter::{Look, Looked, Seen};
-use tablestack_protocol::{Name, Path, codec};
+use tablestack_protocol::{Format, Inode, Name, Path, codec};
 
 /// The most files that one attempt may open, and the most names in one of its listings.
 const MOST_NAMES: usize = 1 << 20;
 
-/// The files that have been opened. Their numbers follow those of the task's reads.
 #[derive(Default)]
-pub struct Opened(Vec<(Path, Input)>);
+pub struct Opened {
+    /// The files that have been opened. Their numbers follow those of the task's reads.
+    files: Vec<(Path, Input)>,
+    /// What each path named when the function first looked at it.
+    seen: BTreeMap<Path, Option<Inode>>,
+    listed: BTreeMap<Path, Listing>,
+    remnants: ListedRemnants,
+}
+
+/// How to tell that a directory still has the names that were listed.
+#[derive(Clone, PartialEq)]
+enum Listing {
+    Watched(u64),
+    /// The root has no row that could bear a watch, and neither has any directory before format 13.
+    Unwatched(BTreeSet<Name>),
+}
 
 impl Opened {
     pub fn get<'a>(&'a self, attempt: &'a Attempt, number: usize) -> Option<&'a Input> {
         let named = &attempt.assignment.inputs;
-        named.get(number).or_else(|| Some(&self.0.get(number - named.len())?.1))
+        named.get(number).or_else(|| Some(&self.files.get(number - named.len())?.1))
     }
 
     /// A file that was opened may have been replaced since. The task then runs again, as it would for one of its reads.
     pub async fn explain(&self, attempt: &Attempt, number: usize, error: Error) -> AttemptError {
         let position = number.checked_sub(attempt.assignment.inputs.len());
-        let Some((path, input)) = position.and_then(|position| self.0.get(position)) else {
+        let Some((path, input)) = position.and_then(|position| self.files.get(position)) else {
             return AttemptError::of_reading(error, format_args!("number {} of its reads", number + 1));
         };
         match attempt.client().hasty().files().stat(path).await {
@@ -35,44 +53,111 @@ impl Opened {
                 AttemptError::of_reading(error, path)
             }
             Err(outage) if outage.named::<FileError>().is_none() => outage.into(),
-            _ => AttemptError::Hindered(format!("{path} has changed while it was being read")),
+            _ => changed(path),
         }
+    }
+
+    /// Has the task run again if what the function has seen is no longer so at its commit.
+    pub async fn expect(self, attempt: &mut Attempt) -> Result<(), AttemptError> {
+        for (path, listing) in self.listed {
+            match listing {
+                Listing::Watched(watch) => attempt.add_step(FileOp::ExpectNames { path, watch }).await?,
+                Listing::Unwatched(names) => {
+                    let entries = attempt.client().files().list(&path).await?;
+                    if entries.map_ok(|entry| entry.name).try_collect::<BTreeSet<_>>().await? != names {
+                        return Err(changed(&path));
+                    }
+                }
+            }
+        }
+        // An earlier format would check these steps after the function's own changes.
+        for (path, inode) in self.seen.into_iter().take_while(|_| Format::agreed().has::<13>()) {
+            match inode {
+                Some(Inode::ROOT) => {}
+                Some(inode) => attempt.add_step(FileOp::Expect { path, inode }).await?,
+                None => attempt.add_step(FileOp::ExpectNothing { path }).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Ends the attempt if an earlier look has found something else.
+    fn remember(
+        &mut self,
+        path: Path,
+        listing: Option<Listing>,
+        answer: &Looked,
+    ) -> Result<(), AttemptError> {
+        let agrees = match (listing, answer) {
+            (Some(listing), _) => {
+                *self.listed.entry(path.clone()).or_insert_with(|| listing.clone()) == listing
+            }
+            (None, Ok(_) | Err(FileError::NotFound(_))) => {
+                let inode = answer.as_ref().ok().and_then(|(_, all)| Some(all.first()?.inode));
+                *self.seen.entry(path.clone()).or_insert(inode) == inode
+            }
+            (None, Err(_)) => true,
+        };
+        if agrees { Ok(()) } else { Err(changed(&path)) }
     }
 
     /// Returns the encoded answer. An outage ends the attempt, since a function might take an error for a missing file.
     pub async fn look(&mut self, attempt: &Attempt, path: Path, look: Look) -> Result<Bytes, AttemptError> {
-        let (client, number) = (attempt.client(), attempt.assignment.inputs.len() + self.0.len());
+        let (client, number) = (attempt.client(), attempt.assignment.inputs.len() + self.files.len());
         let seen = |name, node: &Node| Seen {
             name,
             size: node.content.as_ref().map(|content| content.size()),
             inode: node.inode,
             time: node.created_at,
         };
+        if let Look::Open = look {
+            self.remnants.require_not_among(&path)?;
+        }
+        let mut listing = None;
         let found = async {
             let mut all = Vec::new();
             if let Look::Within = look {
+                let watch = match Format::agreed().has::<13>() && path != Path::root() {
+                    true => {
+                        let missing = || Error::refused(FileError::NotFound(path.to_string()));
+                        Some(attempt.watch_names(path.clone()).await?.ok_or_else(missing)?)
+                    }
+                    false => None,
+                };
+                listing = watch.map(Listing::Watched);
+                let mut nodes = Vec::new();
                 let mut entries = std::pin::pin!(client.files().list(&path).await?);
                 while let Some(entry) = entries.try_next().await?.filter(|_| all.len() <= MOST_NAMES) {
+                    nodes.extend(attempt.assignment.reuses.then(|| (entry.name.clone(), entry.node.clone())));
                     all.push(seen(entry.name, &entry.node));
                 }
+                self.remnants.note(attempt.assignment.job, &path, &nodes);
+                listing.get_or_insert_with(|| {
+                    Listing::Unwatched(all.iter().map(|it| it.name.clone()).collect())
+                });
                 return Ok(all);
             }
             let node = client.files().stat(&path).await?;
             all.push(seen(Name::default(), &node));
             if let Look::Open = look {
                 let content = node.into_bytes(path.as_str()).map_err(Error::refused)?;
-                self.0.push((path.clone(), Input { content, bytes: None }));
+                self.files.push((path.clone(), Input { content, bytes: None }));
             }
             Ok::<_, Error>(all)
         };
         let answer: Looked = match found.await {
-            Ok(all) if all.len().max(number) > MOST_NAMES => {
+            Ok(all) if all.len().max(number).max(self.seen.len() + self.listed.len()) > MOST_NAMES => {
                 let why = format!("at {path}, it has opened or listed more than {MOST_NAMES} files");
                 return Err(AttemptError::Failed(why));
             }
             Ok(all) => Ok((number as u32, all)),
             Err(error) => Err(error.named().ok_or(error)?),
         };
+        self.remember(path, listing, &answer)?;
         Ok(codec::encode(&answer))
     }
+}
+
+fn changed(path: &Path) -> AttemptError {
+    AttemptError::Hindered(format!("{path} has changed while it was being read"))
 }

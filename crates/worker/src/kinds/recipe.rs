@@ -4,11 +4,13 @@ use super::derived::hasher_of;
 use super::program_inputs::Input;
 use crate::attempt::{Attempt, AttemptError};
 use blake3::Hasher;
+use std::collections::BTreeSet;
 use tablestack_protocol::exchange::Assignment;
 use tablestack_protocol::files::FileOp;
+use tablestack_protocol::growing::is_made_up;
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::seals::{Imprint, Seal, SealedResult};
-use tablestack_protocol::{Path, codec};
+use tablestack_protocol::{Name, Path, codec};
 
 /// An output, or something in an output folder.
 pub struct Product {
@@ -21,8 +23,9 @@ pub struct Product {
 }
 
 impl Product {
-    pub async fn seal(&self, attempt: &mut Attempt, seal: Seal) -> Result<(), AttemptError> {
-        let imprint = Box::new(Imprint { seal, hash: self.hash });
+    /// `imprint` is what all the products of its task have in common.
+    pub async fn seal(&self, attempt: &mut Attempt, imprint: Imprint) -> Result<(), AttemptError> {
+        let imprint = Box::new(Imprint { hash: self.hash, ..imprint });
         attempt.add_step(FileOp::Seal { path: self.path.clone(), imprint }).await
     }
 }
@@ -33,7 +36,7 @@ impl Recipe {
     /// Limits on time and memory are left out, since they decide only whether there are outputs.
     pub fn new(task: &Assignment, command: &Command, inputs: &[Input]) -> Recipe {
         let Command { argv, env, leftovers, timeout: _ } = command;
-        let id = (task.values.is_none() || !is_made_up(&task.id)).then_some(&task.id);
+        let id = lasting_id(task);
         // Messages carry no seal, so nothing is known of their senders.
         let senders = (task.messages > 0).then(|| Seal::only_in(task.job));
         let needs = (task.slots, &task.needs.amounts.resources, &task.needs.labels);
@@ -54,6 +57,13 @@ impl Recipe {
         Recipe(hasher)
     }
 
+    /// `executable` is the hash of the file that is run, unless that is an input.
+    pub fn run_by(&self, executable: Option<[u8; 32]>) -> Recipe {
+        let mut hasher = self.0.clone();
+        executable.inspect(|hash| _ = hasher.update(hash));
+        Recipe(hasher)
+    }
+
     /// The task's result, as `docs/programs.md` defines it, and its seal. The `products` are in bytewise order of names.
     pub fn conclude(&self, id: &str, products: &[Product]) -> SealedResult {
         let (mut result, mut seal) = (hasher_of(id), self.0.clone());
@@ -70,8 +80,12 @@ impl Recipe {
     }
 }
 
-/// Python gives such an id to a task that has none, and another one in each run.
-fn is_made_up(id: &str) -> bool {
-    id.rsplit_once("//")
-        .is_some_and(|(_, end)| !end.is_empty() && end.bytes().all(|byte| byte.is_ascii_digit()))
+/// See [`Imprint::maker`].
+pub fn maker(task: &Assignment, input_folders: &[(String, Path)]) -> u32 {
+    let paths = BTreeSet::from_iter(input_folders.iter().map(|(_, path)| path.as_str()));
+    codec::checksum(&codec::encode(&(lasting_id(task), paths)))
+}
+
+fn lasting_id(task: &Assignment) -> Option<&Name> {
+    (task.values.is_none() || !is_made_up(&task.id)).then_some(&task.id)
 }

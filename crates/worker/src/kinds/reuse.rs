@@ -3,7 +3,7 @@
 //! The attempt then commits like any other. The commit checks that the inputs and the outputs are still the versions
 //! that were compared, and marks the outputs as this job's, so that no earlier job replaces them.
 
-use super::input_folders::{self, InputFolders, Tree};
+use super::input_folders::{InputFolder, Tree, expect_tree, list_within, path_within};
 use super::recipe::{Product, Recipe};
 use crate::attempt::{Attempt, AttemptError};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,13 +11,12 @@ use std::collections::HashSet;
 use tablestack_client::Error;
 use tablestack_protocol::capture::Captured;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{FileError, FileOp, Node, VersionId};
-use tablestack_protocol::seals::SealedResult;
+use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::seals::{Imprint, SealedResult};
 use tablestack_protocol::{JobId, Path, codec};
 
 /// How many outputs are looked up at a time.
 const WINDOW: usize = 64;
-const HOLDS_FRESH_OUTPUT: &str = "it holds an output of this job or a later one";
 const LOG: &str = "tablestack: the program did not run, since its outputs were reused\n";
 
 /// What is at the paths of a program's outputs before it runs.
@@ -27,12 +26,11 @@ pub struct OldOutputs {
     are_all_there: bool,
 }
 
-struct OldOutput {
+pub struct OldOutput {
     name: String,
     path: Path,
-    node: Node,
-    /// All that a folder holds.
-    within: Tree,
+    /// The output, and all that it holds. A folder is listed under a watch.
+    pub tree: Tree,
 }
 
 impl OldOutputs {
@@ -46,29 +44,14 @@ impl OldOutputs {
         Ok(OldOutputs { found: found.into_iter().flatten().collect(), are_all_there })
     }
 
-    /// Keeps from the program what a first run would not have found in its input folders.
-    pub fn hide_in(&self, folders: &mut InputFolders, job: JobId) -> Result<(), AttemptError> {
-        for (folder, tree) in folders.trees() {
-            let before = tree.len();
-            for OldOutput { path, node, .. } in self.found.iter().filter(|old| old.node.sealed().is_some()) {
-                match path.as_str().strip_prefix(&directory_prefix(folder)) {
-                    Some(own) if node.is_directory() => {
-                        let own = format!("{own}/");
-                        tree.retain(|suffix, _| !suffix.starts_with(&own));
-                    }
-                    Some(own) => _ = tree.remove(own),
-                    None => {}
-                }
-            }
-            if let Some(suffix) = remnant(tree, job, tree.len() < before) {
-                return Err(AttemptError::Failed(format!(
-                    "its input folder holds outputs of this job, and also {}{suffix}, which an earlier job left \
-                     there; remove that, or have this task wait for one that makes it",
-                    directory_prefix(folder)
-                )));
-            }
-        }
-        Ok(())
+    /// Those that are as some program left them.
+    pub fn sealed(&self) -> impl Iterator<Item = &OldOutput> {
+        self.found.iter().filter(|old| old.top().sealed().is_some())
+    }
+
+    /// The latest job that has made or reused one of them.
+    pub fn last_job(&self) -> Option<JobId> {
+        self.found.iter().filter_map(|old| old.top().last_job()).max()
     }
 
     /// Makes the old outputs this attempt's, if they came from this recipe and are as they were left.
@@ -76,18 +59,31 @@ impl OldOutputs {
         &self,
         attempt: &mut Attempt,
         recipe: &Recipe,
+        executable: Option<[u8; 32]>,
+        folders: &[InputFolder],
+        maker: u32,
     ) -> Result<Option<SealedResult>, AttemptError> {
         let Some(products) = self.products() else { return Ok(None) };
-        let sealed = recipe.conclude(&attempt.assignment.id, &products);
-        if !self.found.iter().all(|old| old.node.sealed().is_some_and(|it| it.imprint.seal == sealed.seal)) {
-            return Ok(None);
+        let imprints = || self.found.iter().map(|old| old.top().sealed().map(|it| it.imprint));
+        // The outputs of an earlier release are trusted to have come from the executable with which they are first reused.
+        let trusted = executable.and_then(|hash| Some(u64::from_le_bytes(*hash.first_chunk()?)));
+        let fitting = |recipe: &Recipe, executable: Option<u64>| {
+            let sealed = recipe.conclude(&attempt.assignment.id, &products);
+            let fits = |it: Imprint| {
+                it.seal == sealed.seal && (it.executable.is_none() || it.executable == executable)
+            };
+            imprints().all(|it| it.is_some_and(fits)).then_some((sealed, executable))
+        };
+        let found = fitting(&recipe.run_by(executable), None).or_else(|| fitting(recipe, trusted));
+        let Some((sealed, executable)) = found else { return Ok(None) };
+        for folder in folders {
+            folder.expect(attempt).await?;
         }
-        for (old, product) in
-            self.found.iter().zip(products.iter().filter(|it| !it.is_in_folder)).collect::<Vec<_>>()
-        {
-            let (path, version) = (old.path.clone(), VersionId::of(&old.node));
-            attempt.add_step(FileOp::ExpectVersion { path, version }).await?;
-            product.seal(attempt, sealed.seal).await?;
+        self.expect(attempt).await?;
+        let displaced = imprints().find_map(|it| it?.displaced);
+        let imprint = Imprint { seal: sealed.seal, hash: None, maker: Some(maker), displaced, executable };
+        for product in &products {
+            product.seal(attempt, imprint).await?;
         }
         let captured = |text: &'static str| Captured { size: text.len() as u64, kept: text.into() };
         attempt.begin_work();
@@ -97,30 +93,21 @@ impl OldOutputs {
 
     fn products(&self) -> Option<Vec<Product>> {
         let mut products = Vec::new();
-        for OldOutput { name, path, node, within } in self.are_all_there.then_some(&self.found)? {
-            for (suffix, node) in [(&String::new(), node)].into_iter().chain(within) {
+        for OldOutput { name, path, tree } in self.are_all_there.then_some(&self.found)? {
+            for (suffix, node) in tree {
+                let (path, hash) = (path_within(path, suffix).ok()?, node.sealed()?.imprint.hash);
                 let is_in_folder = !suffix.is_empty();
-                let path = match is_in_folder {
-                    true => format!("{path}/{}", suffix.trim_end_matches('/')).parse().ok()?,
-                    false => path.clone(),
-                };
-                let hash = node.sealed()?.imprint.hash;
                 products.push(Product { name: format!("{name}{suffix}"), path, is_in_folder, hash });
             }
         }
         Some(products)
     }
 
-    /// Lets the commit replace these versions, and no others. A rival that makes an output meanwhile has this task look
-    /// again, and perhaps reuse that. A folder is watched, so that [`spare_added_files`] sees all that would be deleted.
-    pub async fn expect(self, attempt: &mut Attempt) -> Result<(), AttemptError> {
-        for OldOutput { path, mut node, .. } in self.found {
-            if node.is_directory() {
-                let watched = attempt.watch(path.clone()).await.map_err(blame)?;
-                let watched = watched.filter(|watched| watched.inode == node.inode);
-                node = watched.ok_or_else(|| AttemptError::Hindered(format!("{path} has changed")))?;
-            }
-            attempt.add_step(FileOp::ExpectVersion { path, version: VersionId::of(&node) }).await?;
+    /// Lets the commit reuse or replace these versions, and no others. A rival that makes an output meanwhile has this
+    /// task look again, and perhaps reuse that.
+    pub async fn expect(&self, attempt: &mut Attempt) -> Result<(), AttemptError> {
+        for OldOutput { path, tree, .. } in &self.found {
+            expect_tree(attempt, path, tree).await?;
         }
         Ok(())
     }
@@ -135,8 +122,8 @@ impl OldOutputs {
             return Ok(());
         }
         let inputs: HashSet<_> = inputs.filter(|content| content.size() > 0).map(codec::encode).collect();
-        for OldOutput { name, path, node, within } in &self.found {
-            let mut contents = within.values().chain([node]).filter_map(|node| node.content.as_ref());
+        for old @ OldOutput { name, path, tree } in &self.found {
+            let (node, mut contents) = (old.top(), tree.values().filter_map(|node| node.content.as_ref()));
             let why = match node.last_job() {
                 Some(other) if other == job => "another task of this job has made it",
                 Some(other) if other > job => "a later job has made it differently",
@@ -145,8 +132,16 @@ impl OldOutputs {
                 }
                 _ if !node.is_stale_for(job) => "it is a folder that was no program's output",
                 _ if contents.any(|content| inputs.contains(&codec::encode(content))) => "the task reads it",
-                _ if holds_fresh_output(within, job) => HOLDS_FRESH_OUTPUT,
-                _ => continue,
+                _ if tree.values().any(|node| node.last_job() >= Some(job)) => {
+                    "it holds an output of this job or a later one"
+                }
+                _ if tree.values().filter_map(Node::sealed).any(|it| it.read_by == Some(job)) => {
+                    "another task of this job has read the old one; have that task come `after` this one"
+                }
+                _ => {
+                    old.require_no_users_file()?;
+                    continue;
+                }
             };
             return Err(AttemptError::Failed(format!("{}, and {why}", FileError::Exists(path.to_string()))));
         }
@@ -161,60 +156,40 @@ fn blame(error: Error) -> AttemptError {
     }
 }
 
-/// Fails if an old output folder holds a file that no task wrote, unless one of the `products` takes that very path.
-/// Such a file cannot be made again. Only the products tell it from an output that was edited.
-pub async fn spare_added_files(attempt: &Attempt, products: &[Product]) -> Result<(), AttemptError> {
-    if !attempt.assignment.reuses {
-        return Ok(());
-    }
-    let paths: HashSet<_> = products.iter().map(|product| product.path.as_str()).collect();
-    let folders = products.iter().filter(|product| !product.is_in_folder && product.hash.is_none());
-    let folders: Vec<_> = folders.map(|folder| (folder.name.clone(), folder.path.clone())).collect();
-    for OldOutput { path, within, .. } in OldOutputs::find(attempt, &folders).await?.found {
-        if holds_fresh_output(&within, attempt.assignment.job) {
-            return Err(AttemptError::Hindered(format!("{path} has changed: {HOLDS_FRESH_OUTPUT}")));
-        }
-        let by_users = within.iter().filter(|(_, node)| !node.is_directory() && node.last_job().is_none());
-        let mut by_users = by_users.map(|(suffix, _)| format!("{path}/{suffix}"));
-        if let Some(added) = by_users.find(|file| !paths.contains(file.as_str())) {
-            return Err(AttemptError::Failed(format!(
-                "to replace {path} would delete {added}, which no task wrote; move or remove that"
-            )));
-        }
-    }
-    Ok(())
-}
-
 impl OldOutput {
     async fn find(attempt: &Attempt, name: String, path: Path) -> Result<Option<OldOutput>, AttemptError> {
         let node = attempt.look_up(path.clone()).await.map_err(blame)?;
-        let Some(node) = node else { return Ok(None) };
-        let within = match node.is_directory() && node.sealed().is_some() {
-            true => input_folders::list_within(&attempt.client().hasty(), &path, node.inode).await?,
-            false => Tree::new(),
+        let Some(mut node) = node else { return Ok(None) };
+        let mut tree = Tree::new();
+        if node.is_directory() && node.sealed().is_some() {
+            let Some(watched) = attempt.watch(path.clone()).await.map_err(blame)? else { return Ok(None) };
+            node = watched;
+            tree = list_within(&attempt.client().hasty(), &path, node.inode).await?;
+        }
+        tree.insert(String::new(), node);
+        Ok(Some(OldOutput { name, path, tree }))
+    }
+
+    pub fn top(&self) -> &Node {
+        &self.tree[""]
+    }
+
+    /// A file is a user's too if its directory has been moved. Empty directories are nobody's.
+    fn require_no_users_file(&self) -> Result<(), AttemptError> {
+        let holds_file = |directory: &String| {
+            let mut within =
+                self.tree.range(directory.clone()..).take_while(|(it, _)| it.starts_with(directory));
+            within.any(|(_, node)| !node.is_directory())
         };
-        Ok(Some(OldOutput { name, path, node, within }))
+        let is_users = |(suffix, node): &(&String, &Node)| match node.is_directory() {
+            true => node.moved_at().is_some() && holds_file(suffix),
+            false => node.is_users(),
+        };
+        let Some((suffix, _)) = self.tree.iter().rfind(is_users) else { return Ok(()) };
+        Err(AttemptError::Failed(format!(
+            "to replace {} would delete {}, which somebody has put there, moved or edited; move or remove that",
+            self.path,
+            path_within(&self.path, suffix)?
+        )))
     }
-}
-
-fn holds_fresh_output(tree: &Tree, job: JobId) -> bool {
-    tree.values().any(|node| node.last_job().is_some_and(|other| other >= job))
-}
-
-fn directory_prefix(directory: &Path) -> String {
-    format!("{}/", directory.as_str().trim_end_matches('/'))
-}
-
-/// An earlier job's output, in a folder that holds outputs of this job too. Its task may have been dropped from the job
-/// or be yet to run, or it may be meant as an input. Only the user can tell.
-fn remnant(tree: &Tree, job: JobId, mut has_own: bool) -> Option<&str> {
-    let (mut earlier, mut output_folder) = (None, None::<&str>);
-    for (suffix, node) in tree {
-        let is_in_output = output_folder.is_some_and(|folder| suffix.starts_with(folder));
-        let Some(sealed) = node.sealed().filter(|_| !is_in_output) else { continue };
-        output_folder = node.is_directory().then_some(suffix);
-        has_own |= sealed.job == job;
-        earlier = earlier.or((sealed.job < job).then_some(suffix.as_str()));
-    }
-    earlier.filter(|_| has_own)
 }

@@ -52,3 +52,18 @@ fn a_task_whose_worker_is_dead_is_cancelled_when_its_lease_ends() {
     cluster.run(&["task", "cancel", "job", "t"]).ok();
     assert_eq!(cluster.run(&["job", "wait", "job", "--json"]).json()["cancelled"], 1);
 }
+
+#[test]
+fn a_cancellation_that_was_saved_before_an_outage_is_not_reported_as_no_change() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=1"]);
+    cluster.with_job("submit", "job", [script("t", "sleep 3600", json!({}))]).ok();
+    cluster.await_state("job", "t", "running");
+    cluster.pause("worker-1");
+    std::thread::scope(|scope| {
+        let cancelling = scope.spawn(|| cluster.run(&["task", "cancel", "job", "t", "--timeout=5"]));
+        let is_saved = || query(&cluster, "select id from sys.tasks where cancelled") != json!([]);
+        eventually("the cancellation is saved", is_saved);
+        cluster.kill(&["store-1", "worker-1"]);
+        cancelling.join().unwrap().fails(3, "check before you repeat it");
+    });
+}

@@ -83,9 +83,9 @@ fn names_that_cannot_work_are_refused_with_their_line_and_field() {
 }
 
 #[test]
-fn a_task_runs_again_if_a_file_of_its_folder_is_replaced_and_not_if_one_is_added() {
+fn a_task_runs_again_if_a_file_of_its_folder_is_replaced_or_added() {
     let cluster = Cluster::start(&["--workers=1"]);
-    for (job, changed, expected) in [("added", "new", "old 1\n"), ("replaced", "file", "new 2\n")] {
+    for (job, changed, expected) in [("added", "new", "oldnew 2\n"), ("replaced", "file", "new 2\n")] {
         let note = cluster.path(job);
         cluster.put(&format!("/{job}/deep/file"), b"old");
         let text = format!(

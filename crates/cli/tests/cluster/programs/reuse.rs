@@ -1,5 +1,9 @@
 //! `--reuse`: what runs again, what does not, and what is never replaced.
 
+mod ownership;
+mod remnants;
+mod validation;
+
 use super::{error, log, script};
 use crate::harness::{Cluster, Outcome, eventually};
 use serde_json::{Value, json};
@@ -34,6 +38,36 @@ fn resume(cluster: &Cluster, tasks: &[Value]) -> String {
     reusing(cluster, "run", "resumed", tasks).ok();
     cluster.run(&["job", "rm", "resumed"]).ok();
     ran(cluster).join(" ")
+}
+
+/// Runs the tasks with `--reuse`, removes their job, and returns why `task` has failed.
+#[track_caller]
+fn refusal(cluster: &Cluster, tasks: &[Value], task: &str) -> String {
+    reusing(cluster, "run", "refused", tasks).fails(1, "failed");
+    let why = error(cluster, "refused", task);
+    cluster.run(&["job", "rm", "refused"]).ok();
+    why
+}
+
+/// A place in a shell script where the test holds the program up.
+struct Gate(String);
+
+impl Gate {
+    fn new(cluster: &Cluster, name: &str) -> Gate {
+        Gate(cluster.path(name))
+    }
+
+    fn command(&self) -> String {
+        format!("touch {0}; until [ -e {0}.go ]; do sleep 0.01; done", self.0)
+    }
+
+    fn await_program(&self) {
+        eventually("the program is at its gate", || fs::exists(&self.0).unwrap());
+    }
+
+    fn open(&self) {
+        fs::write(format!("{}.go", self.0), "").unwrap();
+    }
 }
 
 /// Gives a file other bytes, and keeps its time.
@@ -81,7 +115,10 @@ fn a_mended_job_runs_only_what_has_changed() {
     assert_eq!(resume(cluster, &mended), "");
     cluster.run(&["fs", "rm", "/c"]).ok();
     assert_eq!(resume(cluster, &mended), "c");
-    replace_stealthily(cluster, "/b", b"wrong!");
+    replace_stealthily(cluster, "/b", b"edited");
+    assert!(refusal(cluster, &mended, "b").contains("would delete /b"));
+    assert_eq!(cluster.get("/b"), b"edited");
+    cluster.run(&["fs", "rm", "/b"]).ok();
     assert_eq!((resume(cluster, &mended), cluster.get("/b")), ("b c".into(), b"ABCABC".into()));
     replace_stealthily(cluster, "/raw", b"xyz");
     assert_eq!((resume(cluster, &mended), cluster.get("/c")), ("a b c".into(), b"XYZXYZ".into()));
@@ -132,17 +169,22 @@ fn outputs_are_reused_only_whole_and_in_their_places() {
     let digest = cluster.with_job("run", "first", job.clone()).ok().json()["digest"].clone();
     let (list, _) = (cluster.get("/list"), ran(cluster));
     assert_eq!(reusing(cluster, "run", "second", &job).ok().json()["digest"], digest);
-    let harms = [
-        "mv /x /t; mv /y /x; mv /t /y",
-        "rm /d/sub/2",
-        "mkdir /d/sub/new",
-        "mv /d/1 /d/3",
-        "rm /d/1; put - /d/1",
+    // What a user has put, moved or edited must go before the task can run.
+    let harms: [(_, &[_]); _] = [
+        ("mv /x /t; mv /y /x; mv /t /y", &["/x", "/y"]),
+        ("rm /d/sub/2", &[]),
+        ("mkdir /d/sub/new", &[]),
+        ("mv /d/1 /d/3", &["/d/3"]),
+        ("rm /d/1; put - /d/1", &["/d/1"]),
     ];
-    for harm in harms {
+    for (harm, users) in harms {
         assert_eq!(resume(cluster, &job), "");
         for command in harm.split("; ") {
             cluster.run(&Vec::from_iter(["fs"].into_iter().chain(command.split(' ')))).ok();
+        }
+        for path in users {
+            assert!(refusal(cluster, &job, "make").contains(&format!("would delete {path},")), "{harm}");
+            cluster.run(&["fs", "rm", "--recursive", path]).ok();
         }
         assert_eq!(resume(cluster, &job), "make read", "{harm}");
         assert_eq!((cluster.get("/list"), cluster.get("/x")), (list.clone(), b"x\n".into()));

@@ -81,7 +81,14 @@ impl Pipeline {
         let output = format!("/resumed/{number}{}", if self.steps[number].has_folder { "/sum" } else { "" });
         match random.random_range(0..5) {
             0 => cluster.run(&["fs", "rm", &output]).ok().stdout.clear(),
-            1 => replace_stealthily(cluster, &output, &vec![b'?'; cluster.get(&output).len()]),
+            1 => {
+                let edited = vec![b'?'; cluster.get(&output).len()];
+                replace_stealthily(cluster, &output, &edited);
+                reusing(cluster, "run", "edited", &self.tasks(cluster, "/resumed", None)).fails(1, "failed");
+                assert_eq!(cluster.get(&output), edited);
+                cluster.run(&["job", "rm", "edited"]).ok();
+                cluster.run(&["fs", "rm", &output]).ok();
+            }
             2 => {
                 let source = number % SOURCES;
                 self.sources[source] = random.random();

@@ -105,7 +105,7 @@ impl Files {
         let need = if is_last { walk.needs.1 } else { walk.needs.0 };
         let can_pass = |node: &&Node| match is_last {
             true => need == Need::Read && !node.is_directory() && node.special().is_none(),
-            false => node.is_directory() && node.watch().is_none(),
+            false => node.is_directory() && !node.is_watched(),
         };
         if walk.trail.inodes.len() >= TRAIL_NAMES {
             return Turn::Ends { is_whole: false };

@@ -34,7 +34,8 @@ const WITHOUT_REFERENCES: &str = "\
     owner_shares queue_sizes queue_totals queued_jobs queues watched_jobs referred_tasks \
     repair roll_calls saved_chunks scheduler search_turns searches shared_uploads skipped_streams \
     spread_directories staged_totals staging_attempts storage streams submitters system \
-    task_attempts task_commands task_endings task_ids task_layout task_numbers task_seals task_sections \
+    task_attempts task_commands task_endings task_identities task_ids task_layout task_numbers task_seals \
+    task_sections \
     tasks_taken_over turn_queues turn_totals unlinked_uploads uploads walked_directories worker_chains \
     worker_health worker_names workers \
     moved_volumes probes waiting waits \

@@ -34,6 +34,8 @@ struct Shuffle {
     /// Whether directories are also watched, and tasks have followers elsewhere, to which they lend ahead.
     is_watchful: bool,
     watches_ended: u32,
+    /// Whether the watches are on directories' own names.
+    lists: bool,
 }
 
 fn write(path: &str) -> FileOp {
@@ -124,6 +126,22 @@ fn watched(databases: &[Database]) -> BTreeMap<Inode, (Option<u64>, BTreeSet<Str
     directories.filter(|directory| directory.watch().is_some()).map(describe).collect()
 }
 
+/// Each directory with one of the usual paths whose names are watched, with that watch and what its usual names stand for.
+fn listed(databases: &[Database]) -> BTreeMap<(Inode, u64), Vec<Option<Inode>>> {
+    let child = |directory: Inode, name: &str| node(databases, &Key { directory, name: name.into() });
+    let find =
+        |path: &str| path.split('/').skip(1).try_fold(Node::ROOT, |parent, name| child(parent.inode, name));
+    let describe = |directory: Node| {
+        let watch = directory.names_watch()?;
+        let names = (0..FILES).map(|file| file.to_string()).chain(["sub".into()]);
+        Some((
+            (directory.inode, watch),
+            names.map(|name| Some(child(directory.inode, &name)?.inode)).collect(),
+        ))
+    };
+    DIRECTORIES.into_iter().filter_map(find).filter_map(describe).collect()
+}
+
 impl Shuffle {
     fn new(seed: u64) -> Shuffle {
         let (scenario, forgetful, random) =
@@ -136,6 +154,7 @@ impl Shuffle {
             done_on_copies: 0,
             is_watchful: false,
             watches_ended: 0,
+            lists: false,
         };
         if seed.is_multiple_of(4) {
             // Others' new names make a directory spread.
@@ -171,7 +190,7 @@ impl Shuffle {
     fn change(&mut self) -> FileOp {
         let [one, other] = [(); 2].map(|()| self.directory().parse().unwrap());
         if self.is_watchful && self.random.random_ratio(1, 3) {
-            return FileOp::Watch { path: one };
+            return if self.lists { FileOp::WatchNames { path: one } } else { FileOp::Watch { path: one } };
         }
         match self.random.random_range(0..8) {
             0 | 1 => write(self.file().as_str()),
@@ -254,6 +273,13 @@ impl Shuffle {
     }
 
     fn check_watches(&mut self, before: &[Database]) {
+        let after = listed(&self.scenario.databases);
+        for (watch, earlier) in listed(before) {
+            match after.get(&watch) {
+                Some(names) => assert_eq!(*names, earlier, "a name has changed under a watch"),
+                None => self.watches_ended += 1,
+            }
+        }
         let after = watched(&self.scenario.databases);
         for (directory, (watch, earlier)) in watched(before) {
             match after.get(&directory).filter(|it| it.0 == watch) {
@@ -352,6 +378,19 @@ fn no_name_slips_past_a_watch_while_directories_are_lent_ahead() {
     for seed in 0..SEEDS {
         println!("seed {seed}");
         let mut shuffle = Shuffle { is_watchful: true, ..Shuffle::new(seed) };
+        (0..STEPS).for_each(|_| shuffle.step());
+        shuffle.end();
+        watches_ended += shuffle.watches_ended;
+    }
+    assert!(watches_ended > 50, "only {watches_ended} watches ended");
+}
+
+#[test]
+fn no_name_changes_in_a_directory_whose_listing_a_commit_could_still_expect() {
+    let mut watches_ended = 0;
+    for seed in 0..SEEDS {
+        println!("seed {seed}");
+        let mut shuffle = Shuffle { is_watchful: true, lists: true, ..Shuffle::new(seed) };
         (0..STEPS).for_each(|_| shuffle.step());
         shuffle.end();
         watches_ended += shuffle.watches_ended;

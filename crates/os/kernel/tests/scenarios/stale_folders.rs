@@ -33,7 +33,13 @@ impl Folder {
         let tasks = vec![NewTask { number: 0, id: "make".into(), slots: 1, spec: Spec::default() }];
         self.scenario.call(HERE, Submit { job, reuses: true, chunk: 0, tasks, edges: Vec::new() }).unwrap();
         let expect = |node| FileOp::ExpectVersion { path: path("/d"), version: VersionId::of(node) };
-        let imprint = Box::new(Imprint { seal: Seal::only_in(job), hash: None });
+        let imprint = Box::new(Imprint {
+            seal: Seal::only_in(job),
+            hash: None,
+            maker: None,
+            displaced: None,
+            executable: None,
+        });
         let steps = [
             FileOp::MakeDirectory { path: path("/d"), existing_ok: false },
             write(file, false),

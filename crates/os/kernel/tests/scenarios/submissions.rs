@@ -2,7 +2,8 @@
 
 use crate::scenario::{Call, JOB, MAP, Scenario};
 use tablestack_protocol::codec;
-use tablestack_protocol::jobs::{Advice, Job, JobState, OpenJob, PinBlocks, SealJob, StopJob};
+use tablestack_protocol::jobs::{Advice, Job, JobRefusal, JobState, OpenJob, PinBlocks, SealJob, StopJob};
+use tablestack_protocol::tasks::{NewTask, Spec, Submit};
 
 fn with_an_open_job() -> Scenario {
     let mut scenario = Scenario::new(1);
@@ -64,4 +65,24 @@ fn a_resumed_submission_is_told_who_was_spared_the_first_time() {
     assert_eq!(pin(1, vec![0]), Some(vec![vec![0]]));
     assert_eq!(pin(2, vec![]), Some(vec![vec![0], vec![]]));
     assert_eq!(pin(3, vec![0; 100]), None);
+}
+
+#[test]
+fn a_chunk_of_another_cut_is_refused() {
+    let mut scenario = with_an_open_job();
+    let mut is_refused = |chunk, numbers: &[u32]| {
+        let task = |&number: &u32| NewTask {
+            number,
+            id: number.to_string().into(),
+            slots: 1,
+            spec: Spec::default(),
+        };
+        let tasks = numbers.iter().map(task).collect();
+        let answer = scenario.call(1, Submit { job: JOB, reuses: false, chunk, tasks, edges: Vec::new() });
+        answer.inspect_err(|refusal| assert!(refusal.is(JobRefusal::CutDifferently))).is_err()
+    };
+    assert!(!is_refused(0, &[0, 1]) && !is_refused(0, &[0, 1]));
+    assert!(is_refused(0, &[0, 1, 2]), "task 2 would be lost");
+    assert!(is_refused(1, &[1, 2]), "the edges of task 1 would count twice");
+    assert!(!is_refused(1, &[2]));
 }

@@ -109,3 +109,38 @@ fn a_transaction_ends_its_own_watch() {
 fn a_watch_takes_no_room() {
     assert_eq!(size_of::<Node>(), 56);
 }
+
+/// Whether a watch on the names of `/d` outlasts these steps, wherever they run.
+fn listing_stands_after(steps: &[FileOp]) -> bool {
+    let outcomes = [(1, 1), (1, 2), (2, 2), (3, 1), (3, 3)].map(|(lister, other)| {
+        let mut scenario = Scenario::with_directory();
+        scenario.run(other, [write("/d/sub/old", false)]);
+        scenario.run(lister, [FileOp::WatchNames { path: path("/d") }]);
+        let watch = scenario.directory().unwrap().names_watch().unwrap();
+        scenario.run(other, [stat("/d/sub/old")]);
+        scenario.run(other, steps);
+        let delete = FileOp::Delete { path: path("/d"), recursive: true };
+        scenario.run(lister, [FileOp::ExpectNames { path: path("/d"), watch }, delete]);
+        scenario.directory().is_none()
+    });
+    assert_eq!(outcomes, [outcomes[0]; 5], "{steps:?}");
+    outcomes[0]
+}
+
+#[test]
+fn a_watch_on_names_ends_at_each_change_to_those_names_and_at_no_other() {
+    let delete = |name| FileOp::Delete { path: path(name), recursive: true };
+    for step in [
+        write("/d/new", false),
+        write("/d/old", true),
+        write("/d/deep/new", false),
+        rename("/other", "/d/new"),
+        rename("/d/old", "/out"),
+        delete("/d/sub"),
+    ] {
+        assert!(!listing_stands_after(&[step]));
+    }
+    assert!(!listing_stands_after(&[rename("/d", "/e"), write("/e/new", false), rename("/e", "/d")]));
+    let watch_below = FileOp::WatchNames { path: path("/d/sub") };
+    assert!(listing_stands_after(&[watch(), watch_below, write("/d/sub/new", false), delete("/d/sub/old")]));
+}

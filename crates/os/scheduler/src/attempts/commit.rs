@@ -1,8 +1,8 @@
 //! How an attempt takes effect. Its result, messages and files take effect together, or not at all.
 //!
 //! This is optimistic validation (Kung and Robinson, 1981). A running task holds no locks. Its commit checks that each
-//! of the task's reads still names the file that it was given. So the task behaves as if it had run at that instant,
-//! and one that lost a race runs again at no cost, [in turn](super::races) if need be.
+//! of the task's reads still names the file that it was given, and all else that the attempt has seen. So the task behaves
+//! as if it had run at that instant, and one that lost a race runs again at no cost, [in turn](super::races) if need be.
 
 use crate::context::Context;
 use crate::tables::{Finished, Lease, PartMut, Pending, Scheduler, Stopped};
@@ -84,15 +84,17 @@ impl Scheduler {
             inputs: &lease.inputs,
             trails: &pending.trails,
             reuses: part.reuses,
+            has_lineage: part.seal(lease.task).is_some(),
             dependants: is_done.then(|| pending.dependants().map(|task| task.partition)),
         };
         let staged = self.staged.of(session, lease_id, finished);
         let has_succeeded = finished.has_succeeded();
         let ops = staged.iter().flat_map(|part| &part.files).chain(&finished.effects.files);
-        let ops = ops.take_while(|_| has_succeeded);
-        if let Some(position) =
-            self.file_turns.out_of_turn(cx.txn, part, (lease.job, lease.task), ops.clone())
-        {
+        // A failure too may have come of what has changed since.
+        let validates_all = cx.txn.format().has::<13>();
+        let ops = ops.filter(|op| has_succeeded || validates_all && op.is_observation());
+        let changes = ops.clone().filter(|op| !(validates_all && op.is_observation()));
+        if let Some(position) = self.file_turns.out_of_turn(cx.txn, part, (lease.job, lease.task), changes) {
             cx.files.unpark(cx.txn, finished.parked);
             return Some(Err(Unapplied::InputChanged(position)));
         }
@@ -168,6 +170,17 @@ impl PartMut<'_> {
             (Ok(_), Some(Outcome::Failed { error, blame })) => self.on_failure(cx.txn, number, &error, blame),
             (Err(Unapplied::InputChanged(position)), _) => {
                 self.lose_race(cx.txn, number, position, &effects.files)
+            }
+            (Err(Unapplied::Outdated), _) => self.repeat_attempt(cx.txn, number, super::races::LOST),
+            (Err(Unapplied::Overtaken(path)), _) => {
+                self.fail_attempt(cx.txn, number, &format!("it reads {path}, which a later job has replaced"))
+            }
+            (Err(Unapplied::Remnant(path)), _) => {
+                let error = format!(
+                    "it reads {path}, which an earlier run left, and which no task before it has made or reused; \
+                     correct the path or `after`, or remove this task's old outputs if that file is meant"
+                );
+                self.fail_attempt(cx.txn, number, &error)
             }
             (Err(Unapplied::Refused(error)), _)
                 if self.has_lost_an_output(number, &error, &effects.files) =>

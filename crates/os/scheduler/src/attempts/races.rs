@@ -22,7 +22,7 @@ use tablestack_protocol::{JobId, Name, PartitionId, Path, TaskNumber};
 
 /// A task that has found no slot for this many ticks gives its turn up.
 const UNUSED_TURN_TICKS: u64 = 100;
-const LOST: &str = "a file that it read has changed";
+pub(super) const LOST: &str = "a file that it read has changed";
 /// A partition seems down when it has confirmed nothing for this long, which outlasts an election.
 const DOWN_AFTER: Duration = Duration::from_secs(5);
 const PROBE_EVERY_TICKS: u64 = 10;

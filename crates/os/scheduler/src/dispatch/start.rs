@@ -188,7 +188,12 @@ impl PartMut<'_> {
                 self.fail_attempt(cx.txn, number, &format!("{error}{hint}"));
                 Some(Found::Refused)
             }
-            Err(Unapplied::InputChanged(_)) => None.or_broken("only a commit finds an input changed"),
+            Err(
+                Unapplied::InputChanged(_)
+                | Unapplied::Outdated
+                | Unapplied::Remnant(_)
+                | Unapplied::Overtaken(_),
+            ) => None.or_broken("only a commit finds an input changed"),
         }
     }
 

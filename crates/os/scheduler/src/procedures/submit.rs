@@ -2,7 +2,7 @@
 
 use super::guards::{require_not_stopped, require_task_ref};
 use crate::context::Context;
-use crate::tables::{Part, Scheduler};
+use crate::tables::{Part, Scheduler, Task};
 use tablestack_engine::{OrBroken, Run, System};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::ids::require_name;
@@ -28,7 +28,15 @@ impl Run<Scheduler> for Submit {
         ensure(!part.growth.is_in_use(), JobMisuse::Grows)?;
         let ready = part.queued() as u32;
         let backlog = Backlog { ready, running: part.leases, ended: part.progress.ended(), jobs, unfinished };
-        if part.chunks.contains(&self.chunk) {
+        let is_saved = part.chunks.contains(&self.chunk);
+        if is_saved || cx.txn.format().has::<13>() {
+            // Another cut of the file would lose tasks, or count edges twice. A task in sections may span chunks.
+            let mut whole = self.tasks.iter().filter(|task| task.spec.section.is_none());
+            let fits =
+                whole.all(|task| part.tasks.get(task.number).is_some_and(Task::is_defined) == is_saved);
+            ensure(fits, JobRefusal::CutDifferently)?;
+        }
+        if is_saved {
             return Ok(backlog);
         }
         require_not_stopped(&part)?;

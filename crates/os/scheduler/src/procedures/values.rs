@@ -18,6 +18,7 @@ impl Part {
             state: self.state_of(task),
             error: task.history().and_then(|history| history.error.clone()),
             value: self.growth.values.get(&Kept::Task(number)).cloned(),
+            identity: self.growth.identities.get(&number).copied(),
         })
     }
 

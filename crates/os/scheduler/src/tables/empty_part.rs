@@ -41,7 +41,17 @@ impl From<EmptyPart> for Part {
 impl EmptyPart {
     pub(crate) fn of(&Part { stopped, round, owner, reuses, ref growth, .. }: &Part) -> EmptyPart {
         // The other fields matter only where the job has tasks.
-        let Growth { homes, key, tally, jammed: _, held_back: _, numbers: _, values: _, endings: _ } = growth;
+        let Growth {
+            homes,
+            key,
+            tally,
+            jammed: _,
+            held_back: _,
+            numbers: _,
+            values: _,
+            endings: _,
+            identities: _,
+        } = growth;
         let growth = growth.is_in_use().then(|| Box::new((homes.clone(), *key, tally.clone())));
         EmptyPart { stopped, round, growth, owner, reuses }
     }

@@ -74,7 +74,7 @@ pub use session::{Finished, Lease, Session};
 pub use staged::Staged;
 pub use task::{Fate, History, Pending, Task};
 pub use task_rows::TaskRows;
-pub(crate) use temporaries::Read;
+pub(crate) use temporaries::{ANYTHING, Read};
 pub use temporaries::{Temporaries, Ticket};
 pub use waits::{Lack, Missing};
 pub(crate) use waits::{Probe, Wait, Waits};

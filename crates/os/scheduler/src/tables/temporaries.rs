@@ -3,11 +3,14 @@
 use serde::{Deserialize, Serialize};
 use std::iter::successors;
 use tablestack_files::Temporary;
-use tablestack_protocol::{Name, PartitionId, TaskNumber, path};
+use tablestack_protocol::{Format, Name, PartitionId, Since, TaskNumber, path};
 use tablestack_tables::{Row, Tables, Tree};
 
 /// A path that a task declares, after whether the task needs all that lies in it. Moving or deleting counts as reading.
 pub(crate) type Read = (bool, Name);
+
+/// What a function counts as reading. It holds up only its own job's temporary outputs.
+pub(crate) const ANYTHING: Read = (true, Name::new_static(""));
 
 /// The counters of each part's temporary outputs.
 #[derive(Clone, Default, Tables)]
@@ -19,6 +22,9 @@ pub struct Temporaries {
     pub(crate) ring: Vec<PartitionId>,
     /// The reads of the tasks below this number have been counted.
     pub(crate) counted_below: TaskNumber,
+    /// Whether a function counts as a reader of everything. It is fixed when the counting begins.
+    #[since(13)]
+    pub(crate) counts_functions: bool,
     /// Whether the partition has sent itself the next step of the sweep.
     pub(crate) is_step_due: bool,
     /// How many tickets have been queued.
@@ -49,11 +55,26 @@ pub struct Ticket {
     pub received: u64,
     /// How many they had received in the lap before.
     pub received_before: u64,
+    /// Whether it has waited for a reader in this lap. What it saw of other jobs before that is out of date.
+    #[serde(with = "Since::<13>")]
+    pub was_held: bool,
+    /// Whether this lap has met a task of another job that has yet to read the output.
+    #[serde(with = "Since::<13>")]
+    pub is_wanted: bool,
 }
 
 impl Ticket {
     pub(crate) fn new(output: Temporary, origin: PartitionId) -> Ticket {
-        Ticket { output, origin, has_left: false, sent: 0, received: 0, received_before: 0 }
+        Ticket {
+            output,
+            origin,
+            has_left: false,
+            sent: 0,
+            received: 0,
+            received_before: 0,
+            was_held: false,
+            is_wanted: false,
+        }
     }
 }
 
@@ -76,22 +97,25 @@ impl Temporaries {
     }
 
     /// Takes the first ticket. If a task here has yet to read its output, the ticket is held and not returned.
-    pub(crate) fn take_unless_read(&mut self) -> Option<Ticket> {
+    pub(crate) fn take_unless_read(&mut self, format: Format) -> Option<Ticket> {
         let serial = self.queued.first()?.0;
         let ticket = self.queued.remove(&serial)?;
         let Some((is_folder, read)) = self.read_of(&ticket.output) else { return Some(ticket) };
-        self.held.insert((is_folder, read, serial), ticket);
+        self.held.insert((is_folder, read, serial), Ticket { was_held: format.has::<13>(), ..ticket });
         None
     }
 
-    /// A pending read of the output, of anything in it, or of a folder that holds it. Any read may be of an output that
-    /// has moved.
+    /// A pending read that may be of the output. Any read may be of an output that has moved.
     fn read_of(&self, output: &Temporary) -> Option<Read> {
         let (any, _) = self.reads.first()?;
         if output.has_moved {
             return Some(any.clone());
         }
-        let path = output.path.as_str();
+        self.declared_read_of(output.path.as_str()).or(Some(ANYTHING).filter(|it| self.reads.contains(it)))
+    }
+
+    /// A pending read of `path`, of anything in it, or of a folder that holds it.
+    pub(crate) fn declared_read_of(&self, path: &str) -> Option<Read> {
         let inside = Name::from(format!("{path}/"));
         let first_inside = |is_folder| {
             let ((kind, read), _) = self.reads.iter_from(&(is_folder, inside.clone())).next()?;

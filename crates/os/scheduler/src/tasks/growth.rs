@@ -5,19 +5,25 @@
 
 use crate::messages::{SchedulerMessage, Share};
 use crate::tables::{Kept, PartMut, Task};
+use smol_str::format_smolstr;
 use std::collections::BTreeMap;
 use tablestack_engine::Txn;
+use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::growing::{Additions, NamedTask, ValueName, home};
-use tablestack_protocol::limits::MAX_PARTITION_MESSAGE_BYTES;
+use tablestack_protocol::growing::{Additions, NamedTask, ValueName, home, taken_id};
+use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_PARTITION_MESSAGE_BYTES};
 use tablestack_protocol::mail::Body;
-use tablestack_protocol::tasks::{NewTask, Spec};
+use tablestack_protocol::tasks::{NewTask, Spec, TaskState, Work};
 use tablestack_protocol::{Name, PartitionId, TaskNumber, TaskRef};
 
 /// A share is cut at this size, so that it fits in one partition message, which its receiver takes in at little cost.
 const SHARE_BYTES: usize = MAX_PARTITION_MESSAGE_BYTES / 2;
 /// About what a constant adds to a share: its id, and the address or length of its bytes.
 const CONSTANT_BYTES: usize = 64;
+/// Leaves room in an id for two slashes and a number.
+const STEM_BYTES: usize = MAX_ID_BYTES - 22;
+/// Far more than it takes to find an id whose home is one given partition of a job.
+const ID_TRIES: u64 = 4096;
 
 /// The additions for each partition, in order, and each with its size.
 #[derive(Default)]
@@ -72,7 +78,38 @@ impl PartMut<'_> {
         for (id, body) in additions.constants {
             self.keep(txn, Kept::Constant(id), body);
         }
-        additions.tasks.into_iter().try_for_each(|task| self.define_named(txn, task))
+        additions.tasks.into_iter().try_for_each(|task| self.add_named(txn, task))
+    }
+
+    /// Adds a task, or else a failed one in its place if a different task has its id.
+    fn add_named(&mut self, txn: &mut Txn, task: NamedTask) -> Result<(), OutOfNumbers> {
+        let Some(identity) = txn.format().has::<13>().then(|| task.identity()).flatten() else {
+            return self.define_named(txn, task);
+        };
+        let (id, number) = (task.id.clone(), self.growth.number(&task.id).ok_or(OutOfNumbers)?);
+        if !self.tasks.get(number).is_some_and(Task::is_defined) {
+            self.growth.identities.insert(number, identity);
+        }
+        self.define_named(txn, task)?;
+        let is_taken = self.growth.identities.get(&number).is_some_and(|&first| first != identity);
+        if is_taken && self.is_open() { self.refuse_second(txn, &id, identity) } else { Ok(()) }
+    }
+
+    /// The call or the commit that added the task has long succeeded, so only a failed task can tell of it.
+    fn refuse_second(&mut self, txn: &mut Txn, taken: &str, identity: u64) -> Result<(), OutOfNumbers> {
+        let stem = &taken[..taken.floor_char_boundary(STEM_BYTES)];
+        let ids = (0..ID_TRIES).map(|serial| format_smolstr!("{stem}//{}", identity.wrapping_add(serial)));
+        let id = ids.into_iter().find(|id| home(&self.growth.homes, id) == txn.here()).ok_or(OutOfNumbers)?;
+        let number = self.growth.number(&id).ok_or(OutOfNumbers)?;
+        if self.tasks.get(number).is_some_and(Task::is_defined) {
+            return Ok(());
+        }
+        // It waits, so that it is in no queue when it fails. It has no program, so a retry fails too.
+        let spec = Spec { after: 1, work: Encoded::new(&Work::Exec(Box::default())), ..Spec::default() };
+        self.define(txn, NewTask { number, id, slots: 1, spec });
+        self.give_up(txn, number, TaskState::Failed, taken_id(taken).into());
+        self.satisfy(txn, number, txn.now());
+        Ok(())
     }
 
     fn define_named(&mut self, txn: &mut Txn, task: NamedTask) -> Result<(), OutOfNumbers> {

@@ -11,11 +11,16 @@
 //! A task that moves or deletes a path counts as its reader. An output whose directory has moved may be read under a
 //! path that nobody knows, so its ticket goes round once more, and waits for every reader of anything.
 //!
-//! A part counts its tasks' reads only when it first has a ticket, so other jobs pay nothing.
+//! A function may open or move any file, or spawn a reader of it. So it counts as a reader of everything.
+//!
+//! An output that another running job has yet to read stays for good, since a job's end must not wait for another job.
+//! Only a lap in which the ticket was never held can tell that nobody wants it.
+//!
+//! A part counts its tasks' reads only once its partition has a ticket, so without temporary outputs nobody pays.
 
 use crate::context::Context;
 use crate::messages::SweepMessage;
-use crate::tables::{Part, PartMut, Read, Scheduler, Ticket};
+use crate::tables::{ANYTHING, Part, PartMut, Read, Scheduler, Temporaries, Ticket};
 use std::mem;
 use tablestack_engine::{Handle, Sender, Txn};
 use tablestack_files::{Removal, Temporary, TxnTimestamp};
@@ -57,11 +62,23 @@ impl Scheduler {
             return;
         }
         part.temporaries.is_step_due = false;
-        match part.temporaries.counted_below {
-            TaskNumber::MAX => part.pass_tickets(cx, next),
-            _ => part.count_more_reads(cx.txn),
+        let others = self.others_with_readers(cx.txn, job);
+        let is_uncounted = |job: &JobId| self.parts[job].temporaries.counted_below < TaskNumber::MAX;
+        if let Some(uncounted) = [job].into_iter().chain(others.iter().copied()).find(is_uncounted) {
+            self.edit_part(uncounted).into_iter().for_each(|mut part| part.count_more_reads(cx.txn));
+        } else {
+            let others = Vec::from_iter(others.iter().map(|job| self.parts[job].temporaries.clone()));
+            self.edit_part(job).into_iter().for_each(|mut part| part.pass_tickets(cx, next, &others));
         }
-        part.wake_sweep(cx.txn);
+        self.edit_part(job).into_iter().for_each(|mut part| part.wake_sweep(cx.txn));
+    }
+
+    /// The other jobs that have tasks here which may still run.
+    fn others_with_readers(&self, txn: &Txn, job: JobId) -> Vec<JobId> {
+        let has_readers = |part: &Part| part.is_open() && part.progress.ended() < part.progress.tasks;
+        let parts = self.parts.iter().take_while(|_| txn.format().has::<13>());
+        let running = parts.filter(|(_, part)| part.open().is_some_and(has_readers));
+        running.map(|(&other, _)| other).filter(|&other| other != job).collect()
     }
 
     pub(crate) fn resume_sweeps(&mut self, txn: &mut Txn) {
@@ -147,6 +164,9 @@ impl PartMut<'_> {
     }
 
     fn count_more_reads(&mut self, txn: &mut Txn) {
+        if self.temporaries.counted_below == 0 {
+            self.temporaries.counts_functions = txn.format().has::<13>();
+        }
         let (mut reads, mut next) = (Vec::new(), TaskNumber::MAX);
         for (seen, (number, _)) in self.tasks.iter_from(self.temporaries.counted_below).enumerate() {
             if seen + reads.len() >= ROWS_A_STEP {
@@ -160,19 +180,24 @@ impl PartMut<'_> {
         reads.into_iter().for_each(|read| self.temporaries.count_read(read));
     }
 
-    fn pass_tickets(&mut self, cx: &mut Context, next: PartitionId) {
+    fn pass_tickets(&mut self, cx: &mut Context, next: PartitionId, others: &[Temporaries]) {
         let (here, job) = (cx.txn.here(), self.job);
         let (sent, received) = (self.growth.tally.sent.values().sum::<u64>(), self.growth.tally.received);
         let (mut tickets, mut bytes) = (Vec::new(), 0);
-        for _ in 0..ROWS_A_STEP {
+        for _ in 0..ROWS_A_STEP.div_ceil(1 + others.len()) {
             if !self.temporaries.has_queued() || bytes > MAX_PARTITION_MESSAGE_BYTES / 2 {
                 break;
             }
-            cx.txn.spend(1);
-            let Some(mut ticket) = self.temporaries.take_unless_read() else { continue };
+            cx.txn.spend(1 + others.len());
+            let Some(mut ticket) = self.temporaries.take_unless_read(cx.txn.format()) else { continue };
+            let path = ticket.output.path.as_str();
+            ticket.is_wanted |= others.iter().any(|other| other.declared_read_of(path).is_some());
             if ticket.has_left && ticket.origin == here {
-                if ticket.sent == ticket.received_before {
-                    let removal = cx.files.remove_temporary(cx.txn, job, ticket.output, None);
+                if ticket.sent == ticket.received_before && !ticket.was_held {
+                    let removal = match ticket.is_wanted {
+                        true => Removal::Ended,
+                        false => cx.files.remove_temporary(cx.txn, job, ticket.output, None),
+                    };
                     self.note_removal(cx.txn, removal);
                     continue;
                 }
@@ -217,6 +242,9 @@ impl Part {
                 Encoded::from_bytes(stretches.concat().into()).decode()
             }
         };
+        if self.temporaries.counts_functions && matches!(work, Ok(Work::Python { .. })) {
+            reads.push(ANYTHING);
+        }
         let trees: Vec<&Path> = match &work {
             Ok(Work::Sim { outputs, .. } | Work::Collect { outputs }) => {
                 outputs.renames.iter().map(|(from, _)| from).chain(&outputs.deletes).collect()

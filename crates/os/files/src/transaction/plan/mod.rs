@@ -1,5 +1,6 @@
 //! Planning a transaction: working out its changes, without making them.
 
+mod listings;
 mod mounts;
 mod paths;
 mod seals;
@@ -9,7 +10,7 @@ use super::changes::Changes;
 use super::parked::{MISSES_AT_ONCE, Missing};
 use crate::tables::{Files, Intent, Key, Need, PathCache, Step, Trail, TxnTimestamp};
 use hashbrown::HashTable;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tablestack_engine::System;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{Appends, FileError, FileOp, Mark, Node, Revision, VersionId};
@@ -30,6 +31,19 @@ pub(crate) enum Stop {
 struct Found {
     node: Node,
     fresh_until: u64,
+}
+
+/// Whose output a job has read, if not its own.
+pub(crate) enum Foreign {
+    Earlier(JobId),
+    /// See [`Imprint::has_overtaken`](tablestack_protocol::seals::Imprint::has_overtaken).
+    Overtaking,
+}
+
+/// A directory that a plan has gone through, and whose names are watched.
+struct Listed {
+    key: Key,
+    is_changed: bool,
 }
 
 /// What a file passes on to its next version.
@@ -92,6 +106,7 @@ pub(crate) struct Plan<'a, 'p> {
     is_program: bool,
     /// The files and watched directories whose versions a step has expected.
     expected: BTreeSet<Inode>,
+    listed: BTreeMap<Inode, Listed>,
 }
 
 impl<'a, 'p> Plan<'a, 'p> {
@@ -124,6 +139,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             replaces_stale_but: None,
             is_program: false,
             expected: BTreeSet::new(),
+            listed: BTreeMap::new(),
             missing: Missing::default(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
@@ -156,6 +172,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             self = Plan { trails: self.trails, may_walk: self.may_walk, ..anew };
         }
         give(&mut self);
+        self.end_names_watches();
         match self.refusal {
             Some(error) => Err(Stop::Refused(error)),
             None if self.missing.count() == 0 => Ok(self.changes),
@@ -229,9 +246,16 @@ impl<'a, 'p> Plan<'a, 'p> {
             FileOp::Extend { path, content } => plan.extend(path, content),
             FileOp::Watch { path } => plan.watch(path),
             FileOp::DeleteWatched { path, watch } => plan.delete_watched(path, *watch),
+            FileOp::ExpectNothing { path } => plan.expect_nothing(path),
+            FileOp::WatchNames { path } => plan.watch_names(path),
+            FileOp::ExpectNames { path, watch } => plan.expect_names(path, *watch),
             FileOp::Stat { path } => plan.stat(path),
             FileOp::Peek { directory, name } => plan.peek(Key { directory: *directory, name: name.clone() }),
         });
+    }
+
+    pub fn is_refused(&self) -> bool {
+        self.refusal.is_some()
     }
 
     /// Whether rows have been missed or steps left out, so that nothing seen so far is final.
@@ -279,6 +303,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             };
             node.mark = Mark::Revision(Box::new(revision));
         }
+        self.note_name(&key);
         self.changes.rows.insert(key, Some(node));
     }
 
@@ -322,6 +347,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             // A task's move is not dated, since that would enlarge the row of every file that a task publishes.
             node = node.changed(self.system.stamp());
         }
+        self.note_name(&source);
+        self.note_name(&target);
         self.change_paths(source, None);
         self.changes.rows.insert(target, Some(node));
         Ok(())
@@ -332,6 +359,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         if node.is_directory() && !recursive {
             return Err(FileError::IsADirectory(path.to_string()).into());
         }
+        self.note_name(&key);
         self.change_paths(key, None);
         self.changes.deleted.push(node);
         Ok(())
@@ -341,6 +369,14 @@ impl<'a, 'p> Plan<'a, 'p> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
         self.has_expected_version |= !node.is_directory();
         if node.inode == inode { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
+    }
+
+    fn expect_nothing(&mut self, path: &'p Path) -> Result<(), Halt> {
+        match self.existing(path.as_str(), Need::Read) {
+            Err(Halt::Refused(FileError::NotFound(_) | FileError::NotADirectory(_))) => Ok(()),
+            Err(halt) => Err(halt),
+            Ok(_) => Err(FileError::Exists(path.to_string()).into()),
+        }
     }
 
     fn expect_version(&mut self, path: &'p Path, version: VersionId) -> Result<(), Halt> {
@@ -403,7 +439,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             return Err(FileError::NotADirectory(path.to_string()).into());
         }
         if node.watch().is_none() {
-            node = node.with_watch(Some(self.new_inode().0));
+            node = node.watched(self.new_inode().0, self.system.format());
             self.change_paths(key, Some(node.clone()));
         }
         self.changes.answers.push(Some(node));
@@ -457,6 +493,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         let node = self.new_node(None);
         let inode = node.inode;
         self.changes.directories_made.push(inode);
+        self.note_name(&key);
         self.changes.rows.insert(key, Some(node));
         inode
     }

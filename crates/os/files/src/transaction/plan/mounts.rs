@@ -21,6 +21,7 @@ impl<'p> Plan<'_, 'p> {
         let (key, _) = self.vacate(path, false, false)?;
         let unix = Unix { special: Some(special.clone()), ..Unix::default() };
         let node = self.new_node(Some(Content::Empty)).with_unix(unix, self.system.stamp());
+        self.note_name(&key);
         self.changes.rows.insert(key, Some(node));
         Ok(())
     }

@@ -2,7 +2,7 @@
 //!
 //! A path is resolved a name at a time, from the nearest directory that is in the path cache.
 
-use super::{Found, Halt, Plan};
+use super::{Found, Halt, Listed, Plan};
 use crate::tables::{AtHand, Key, Need};
 use crate::transaction::parked::MAX_INTENTS;
 use tablestack_protocol::files::{FileError, Node};
@@ -64,7 +64,7 @@ impl<'p> Plan<'_, 'p> {
             let found = found.inspect_err(|_| self.miss_way(key.clone(), path, end - part.len(), needs))?;
             read_set.rely_on(&key, found.as_ref().map_or(0, |found| found.fresh_until));
             inode = match found {
-                Some(Found { node, .. }) if node.watch().is_some() => {
+                Some(Found { node, .. }) if node.is_watched() => {
                     // This path must not be cached, or a later writer would get past the watch without ending it.
                     read_set.rely_on(&key, 0);
                     self.pass_watch(key, node, parents)?
@@ -83,6 +83,12 @@ impl<'p> Plan<'_, 'p> {
     /// Goes through a watched directory. On the way to a new name, that ends the watch.
     fn pass_watch(&mut self, key: Key, node: Node, parents: Need) -> Result<Inode, Halt> {
         let inode = node.inode;
+        if node.names_watch().is_some() {
+            self.listed.entry(inode).or_insert_with(|| Listed { key: key.clone(), is_changed: false });
+        }
+        if node.watch().is_none() {
+            return Ok(inode);
+        }
         if parents == Need::Create {
             self.get(&key, Need::Write)?;
             self.changes.rows.insert(key, Some(node.with_watch(None)));

@@ -1,0 +1,43 @@
+//! A commit checks the task's input folders, with the names that they lacked.
+
+use super::{Gate, step};
+use crate::harness::Cluster;
+use serde_json::json;
+
+#[test]
+fn a_file_that_arrives_while_its_folder_is_packed_and_deleted_is_packed_too() {
+    let cluster = &Cluster::start(&[]);
+    let gate = Gate::new(cluster, "gate");
+    cluster.put("/inbox/deep/early", b"1");
+    let files = json!({"inputs": {"in/": "/inbox"}, "outputs": {"out": "/packed"}, "deletes": ["/inbox"]});
+    let pack = step(cluster, "pack", &[], &format!("cat in/*/* > out; {}", gate.command()), files);
+    cluster.with_job("submit", "job", [pack]).ok();
+    gate.await_program();
+    cluster.put("/inbox/deep/late", b"2");
+    gate.open();
+    cluster.run(&["job", "wait", "job"]).ok();
+    assert_eq!(cluster.get("/packed"), b"12");
+}
+
+#[test]
+fn of_two_tasks_that_delete_each_others_input_folder_only_one_is_done() {
+    const PAIRS: usize = 8;
+    let cluster = &Cluster::start(&["--workers=1", "--slots=16", "--partitions=4"]);
+    let (mut tasks, mut gates, all) = (Vec::new(), Vec::new(), Gate::new(cluster, "all"));
+    for pair in 0..PAIRS {
+        for (own, other) in [("a", "b"), ("b", "a")] {
+            let id = format!("{own}{pair}");
+            let gate = Gate::new(cluster, &id);
+            cluster.put(&format!("/{id}/data"), b"1");
+            let files = json!({"inputs": {"in/": format!("/{id}")}, "deletes": [format!("/{other}{pair}")]});
+            tasks.push(step(cluster, &id, &[], &format!("{}; {}", gate.command(), all.command()), files));
+            gate.open();
+            gates.push(gate);
+        }
+    }
+    cluster.with_job("submit", "job", tasks).ok();
+    gates.iter().for_each(Gate::await_program);
+    all.open();
+    let report = cluster.run(&["job", "wait", "job", "--json"]).json();
+    assert_eq!([&report["done"], &report["failed"]], [&json!(PAIRS); 2]);
+}

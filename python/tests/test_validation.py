@@ -1,0 +1,89 @@
+"""A commit checks all that its function has seen by URL."""
+
+import time
+
+import fsspec
+import pytest
+
+import tablestack
+
+
+@pytest.fixture
+def race(cluster, tmp_path):
+    """Runs `function(pause)`, and has `rival` run while its first attempt pauses."""
+
+    def wait_for(name):
+        while not (tmp_path / name).exists():
+            time.sleep(0.01)
+
+    def pause():
+        (tmp_path / "paused").touch()
+        wait_for("go")
+
+    def run(function, rival):
+        with cluster.executor() as job:
+            future = job.submit(lambda: function(fsspec.filesystem("tablestack"), pause))
+            future.add_done_callback(lambda _: (tmp_path / "paused").touch())
+            wait_for("paused")
+            rival()
+            (tmp_path / "go").touch()
+            return future.result()
+
+    return run
+
+
+@pytest.mark.parametrize("existed", [False, True])
+def test_an_update_is_not_lost(cluster, name, race, existed):
+    def add_row(files, pause):
+        rows = files.cat_file(f"/{name}") if files.exists(f"/{name}") else b""
+        pause()
+        files.pipe_file(f"/{name}", rows + b" mine")
+
+    if existed:
+        cluster.files.pipe_file(f"/{name}", b"old")
+    race(add_row, lambda: cluster.files.pipe_file(f"/{name}", b"rival's"))
+    assert cluster.files.cat_file(f"/{name}") == b"rival's mine"
+
+
+def test_an_attempt_sees_one_version_of_a_file(cluster, name, race):
+    def read_twice(files, pause):
+        first = files.cat_file(f"/{name}")
+        pause()
+        return first, files.cat_file(f"/{name}")
+
+    cluster.files.pipe_file(f"/{name}", b"old")
+    assert race(read_twice, lambda: cluster.files.pipe_file(f"/{name}", b"new")) == (b"new", b"new")
+
+
+def test_a_folder_is_deleted_only_as_it_was_listed(cluster, name, race):
+    def pack(files, pause):
+        packed = [files.cat_file(path) for path in files.ls(f"/{name}", detail=False)]
+        files.rm(f"/{name}", recursive=True)
+        pause()
+        return packed
+
+    cluster.files.pipe_file(f"/{name}/early", b"1")
+    assert race(pack, lambda: cluster.files.pipe_file(f"/{name}/late", b"2")) == [b"1", b"2"]
+
+
+def test_functions_see_each_others_names(cluster, name):
+    def take_next_number(mark):
+        files = fsspec.filesystem("tablestack")
+        number = len(files.ls(f"/{name}"))
+        files.pipe_file(f"/{name}/{mark}", b"")
+        return number
+
+    cluster.files.mkdir(f"/{name}")
+    with cluster.executor() as job:
+        assert sorted(job.map(take_next_number, range(24))) == list(range(24))
+
+
+@pytest.mark.parametrize(("path", "attempts"), [("new", 2), ("below/new", 1)])
+def test_a_listing_is_outdated_only_by_its_own_names(cluster, name, race, path, attempts):
+    def list_names(files, pause):
+        names = files.ls(f"/{name}", detail=False)
+        pause()
+        return len(names), tablestack.current_task().attempt
+
+    cluster.files.mkdir(f"/{name}/below")
+    assert race(list_names, lambda: cluster.files.pipe_file(f"/{name}/{path}", b"")) == (attempts, attempts)
