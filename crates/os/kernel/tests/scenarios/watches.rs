@@ -144,3 +144,15 @@ fn a_watch_on_names_ends_at_each_change_to_those_names_and_at_no_other() {
     let watch_below = FileOp::WatchNames { path: path("/d/sub") };
     assert!(listing_stands_after(&[watch(), watch_below, write("/d/sub/new", false), delete("/d/sub/old")]));
 }
+
+/// A mount saves in this way once it has lost a race.
+#[test]
+fn a_write_that_names_its_directory_ends_a_watch_too() {
+    for at in ALL {
+        let mut scenario = Scenario::with_directory();
+        scenario.run(1, [watch()]);
+        let directory = scenario.directory().unwrap().inode;
+        scenario.run(at, [FileOp::InDirectory(directory), write("/d/old", true)]);
+        assert_eq!(scenario.directory().unwrap().watch(), None);
+    }
+}

@@ -20,6 +20,14 @@ impl<'p> Plan<'_, 'p> {
     pub(super) fn locate(&mut self, path: &'p str, needs @ (parents, _): (Need, Need)) -> Result<Key, Halt> {
         let (parent, name) = path::split(path).ok_or(FileError::Root)?;
         if let Some(directory) = self.in_directory {
+            // If the path still leads there, the write ends the watches on the way like any other.
+            if parents == Need::Create && self.system.format().has::<13>() {
+                match self.resolve(parent, path, (Need::Read, Need::Read)) {
+                    Ok(found) if found == directory => _ = self.resolve(parent, path, needs)?,
+                    Ok(_) | Err(Halt::Refused(_)) => {}
+                    Err(Halt::Missing) => return Err(Halt::Missing),
+                }
+            }
             return Ok(Key { directory, name: Name::new(name) });
         }
         if self.last_directory.0 != parent || self.has_passed_watch && parents == Need::Create {
