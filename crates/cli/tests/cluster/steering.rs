@@ -96,3 +96,15 @@ fn no_job_can_be_named_last() {
     cluster.run(&["exec", "--name=last", "--", "false"]).fails(1, "no job can have that name");
     cluster.run(&["job", "wait", "last"]).ok();
 }
+
+#[test]
+fn tasks_that_fit_no_worker_hold_up_nobody_at_any_number_of_priorities() {
+    let cluster = Cluster::start(&["--workers=4", "--slots=4", "--partitions=4"]);
+    let wide = |n: u32| json!({"id": n.to_string(), "group": (n / 4).to_string(), "slots": 8, "priority": 1 + n % 4, "sim": {}});
+    cluster.with_job("submit", "wide", (0..32).map(wide)).ok();
+    cluster
+        .with_job("submit", "plain", (0..400).map(|n| json!({"id": n.to_string(), "sim": {"sleep_ms": 10}})))
+        .ok();
+    let state = || cluster.run(&["job", "show", "plain", "--json"]).json()["state"].clone();
+    crate::harness::eventually("the plain job is done", || state() == "done");
+}

@@ -123,7 +123,8 @@ impl Scheduler {
             let narrowest = |is_own: &dyn Fn(i8) -> bool| {
                 queues.iter().filter(|queue| is_own(queue.priority())).map(|queue| queue.width()).min()
             };
-            let own = narrowest(&|other| other == priority || level == last && other < priority);
+            let covers_lower = level == last && !system.format().has::<13>();
+            let own = narrowest(&|other| other == priority || covers_lower && other < priority);
             let width = own.or_else(|| narrowest(&|other| other > priority)).unwrap_or(1);
             let tasks = match level == last {
                 true => levels().map(|(_, count)| count).sum(),
@@ -137,6 +138,14 @@ impl Scheduler {
                 is_patient,
                 ..self.want(system, width, tasks * u64::from(width), priority)
             });
+            // Narrower tasks below the last priority must not pass for tasks of that priority, or they would outrank
+            // their equals on every other partition.
+            let lower = queues.iter().filter(|queue| level == last && queue.priority() < priority);
+            if let Some(queue) = lower.filter(|queue| queue.width() < width).min_by_key(|queue| queue.width())
+            {
+                let slots = tasks * u64::from(queue.width());
+                wants.push(Want { is_patient, ..self.want(system, queue.width(), slots, queue.priority()) });
+            }
         }
     }
 
