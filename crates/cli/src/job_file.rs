@@ -40,6 +40,7 @@ pub async fn send(submission: Submission<'_>, input: Input) -> anyhow::Result<Jo
         Err(error) if matches!(error.named(), Some(JobRefusal::DifferentFile(_))) => {
             Err(Exit::Usage.because(error))
         }
+        Err(error) if matches!(error.named(), Some(JobRefusal::InputChanged(_))) => Err(error.into()),
         sent => sent.with_context(|| {
             format!(
                 "job {name} is not fully saved; submit it again with --name {name}, or stop it with \

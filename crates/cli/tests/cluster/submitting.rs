@@ -65,7 +65,6 @@ fn a_command_that_ran_nothing_says_so() {
     let first = nightly("--json");
     assert!(first.json()["already_ended"] == false && !first.stderr.contains("nothing ran"), "{first:?}");
 
-    cluster.run_with_input(&["fs", "put", "--force", "-", "/in"], b"tuesday").ok();
     cluster.run(&["fs", "rm", "/out"]).ok();
     let remark = format!(
         "nothing ran: job nightly already ended at {}",
@@ -73,12 +72,28 @@ fn a_command_that_ran_nothing_says_so() {
     );
     assert_eq!(nightly("--json").fails(0, &remark).json()["already_ended"], true);
     nightly("--no-wait").fails(0, &remark).fails(0, "`tablestack job rm nightly`");
+    cluster.run_with_input(&["fs", "put", "--force", "-", "/in"], b"tuesday").ok();
+    cluster
+        .run(&[&["exec"], &copy[..]].concat())
+        .fails(1, "nothing ran")
+        .fails(1, "its input /in has changed");
     cluster.run(&["job", "rm", "nightly"]).ok();
     nightly("--json");
     assert_eq!(cluster.get("/out"), b"tuesday");
 
     cluster.run_with_input(&["exec", "--timeout=120", "--each=-", "true"], b"\n").fails(0, "nothing ran");
     cluster.run(&["submit", "--from=true"]).fails(0, "nothing ran");
+}
+
+#[test]
+fn an_ended_job_is_no_success_once_its_input_folder_has_a_new_file() {
+    let cluster = Cluster::start(&LONE);
+    let count = ["exec", "--name=nightly", "--input=i/=/in", "--output=o=/in/count", "sh", "-c", "ls i > o"];
+    cluster.put("/in/deep/monday", b"");
+    cluster.run(&count).ok();
+    cluster.run(&count).fails(0, "nothing ran");
+    cluster.put("/in/deep/tuesday", b"");
+    cluster.run(&count).fails(1, "its input /in/deep/tuesday has changed");
 }
 
 #[test]

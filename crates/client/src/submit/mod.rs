@@ -14,6 +14,7 @@
 //! different file under the name of an existing job can never harm that job.
 
 mod breadth;
+mod ended;
 mod estimate;
 mod lane;
 mod pacing;
@@ -207,8 +208,14 @@ impl<'a> Submission<'a> {
         outlook: &watch::Sender<Outlook>,
     ) -> Result<(), Halt> {
         if !self.takes_tasks() {
-            while placed.recv().await.is_some() {}
-            return Ok(());
+            // The whole file is compared first, since a different one has an error of its own.
+            let mut newer = None;
+            while let Some(block) = placed.recv().await {
+                if newer.is_none() {
+                    newer = ended::find_newer_input(self.client, &self.job, block).await?;
+                }
+            }
+            return newer.map_or(Ok(()), |path| Err(Error::refused(JobRefusal::InputChanged(path)).into()));
         }
         let encode = |Placed { tasks, mut chunks }| {
             chunks.iter_mut().for_each(|chunk| chunk.call.reuses = self.job.reuses);

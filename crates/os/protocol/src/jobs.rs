@@ -318,6 +318,8 @@ refusals! {
         NameInUse(Name),
         #[error("an earlier release has sent this file in other pieces, so it cannot be resumed; cancel the job, and submit it under a new name with --reuse")]
         CutDifferently,
+        #[error("nothing ran: the job of that name has already ended, but its input {0} has changed since; choose another name, or remove that job")]
+        InputChanged(String),
     }
 }
 
