@@ -2,7 +2,7 @@
 //!
 //! A path is resolved a name at a time, from the nearest directory that is in the path cache.
 
-use super::{Found, Halt, Plan};
+use super::{Found, Halt, Listed, Plan};
 use crate::tables::{AtHand, Key, Need};
 use crate::transaction::parked::MAX_INTENTS;
 use tablestack_protocol::files::{FileError, Node};
@@ -20,6 +20,14 @@ impl<'p> Plan<'_, 'p> {
     pub(super) fn locate(&mut self, path: &'p str, needs @ (parents, _): (Need, Need)) -> Result<Key, Halt> {
         let (parent, name) = path::split(path).ok_or(FileError::Root)?;
         if let Some(directory) = self.in_directory {
+            // If the path still leads there, the write ends the watches on the way like any other.
+            if parents == Need::Create && self.system.format().has::<13>() {
+                match self.resolve(parent, path, (Need::Read, Need::Read)) {
+                    Ok(found) if found == directory => _ = self.resolve(parent, path, needs)?,
+                    Ok(_) | Err(Halt::Refused(_)) => {}
+                    Err(Halt::Missing) => return Err(Halt::Missing),
+                }
+            }
             return Ok(Key { directory, name: Name::new(name) });
         }
         if self.last_directory.0 != parent || self.has_passed_watch && parents == Need::Create {
@@ -64,7 +72,7 @@ impl<'p> Plan<'_, 'p> {
             let found = found.inspect_err(|_| self.miss_way(key.clone(), path, end - part.len(), needs))?;
             read_set.rely_on(&key, found.as_ref().map_or(0, |found| found.fresh_until));
             inode = match found {
-                Some(Found { node, .. }) if node.watch().is_some() => {
+                Some(Found { node, .. }) if node.is_watched() => {
                     // This path must not be cached, or a later writer would get past the watch without ending it.
                     read_set.rely_on(&key, 0);
                     self.pass_watch(key, node, parents)?
@@ -83,6 +91,12 @@ impl<'p> Plan<'_, 'p> {
     /// Goes through a watched directory. On the way to a new name, that ends the watch.
     fn pass_watch(&mut self, key: Key, node: Node, parents: Need) -> Result<Inode, Halt> {
         let inode = node.inode;
+        if node.names_watch().is_some() {
+            self.listed.entry(inode).or_insert_with(|| Listed { key: key.clone(), is_changed: false });
+        }
+        if node.watch().is_none() {
+            return Ok(inode);
+        }
         if parents == Need::Create {
             self.get(&key, Need::Write)?;
             self.changes.rows.insert(key, Some(node.with_watch(None)));
