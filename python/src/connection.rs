@@ -143,6 +143,10 @@ impl Connection {
     }
 
     async fn query_in(&self, client: &mut sql::Client, statements: &str) -> Result<Vec<Column>, sql::Error> {
+        if self.client.map().is_foreign_to(client.history) {
+            let why = "another cluster has taken its place, as after a restore; connect again";
+            return Err(sql::Error::Unreachable(why.into()));
+        }
         client.send(statements).await?;
         let mut columns: Vec<Column> = Vec::new();
         let silent =

@@ -25,7 +25,11 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let taken =
         on_cluster(global, |cluster, bar| tablestack_backup::back_up(cluster, &args.dir, !args.quick, bar))?;
     let what = format!("Wrote {} to {}, which has", HumanBytes(taken.written_bytes), args.dir.display());
-    report(global, &what, &taken.contents, Some(taken.written_bytes))
+    report(global, &what, &taken.contents, Some(taken.written_bytes))?;
+    match taken.contents.lost_values {
+        0 => Ok(()),
+        _ => Err(Exit::Failed.because("the backup is not whole; all else in it can be restored")),
+    }
 }
 
 pub(super) fn on_cluster<T>(

@@ -3,8 +3,8 @@
 use crate::survey::{Health, Survey};
 use crate::{Exit, Global, block_on, output, revoked};
 
-/// Show the stores, partitions, leaders and lag. Exits with 0 only if every partition has a leader,
-/// all replicas vote and have caught up, and large files have all their copies; with 3 if some partition has no leader
+/// Show the stores, partitions, leaders and lag. Exits with 0 only if every partition has a leader
+/// and all its replicas, those vote and have caught up, and large files have all their copies; with 3 if some partition has no leader
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -12,6 +12,7 @@ pub fn run(_: Args, global: &Global) -> anyhow::Result<()> {
     let access = global.access()?;
     let survey = block_on(async {
         let mut survey = Survey::take(&access, global.timeout).await?;
+        survey.confirm(global).await;
         survey.name_lost_files(&access, global.timeout).await;
         Ok(survey)
     })?;

@@ -139,7 +139,9 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 fn start_again() -> io::Error {
     let mut arguments = env::args_os();
     let name = arguments.next().unwrap_or_default();
-    Command::new(env::current_exe().unwrap_or(name.clone().into())).arg0(name).args(arguments).exec()
+    // The link works even if the program's file has been replaced, but would give the process another name.
+    let program = env::current_exe().ok().filter(|path| path.exists()).unwrap_or("/proc/self/exe".into());
+    Command::new(program).arg0(name).args(arguments).exec()
 }
 
 fn bootstrap(config: &Path, settings: &Settings) -> anyhow::Result<()> {

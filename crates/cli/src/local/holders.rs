@@ -1,9 +1,9 @@
 //! A local cluster's separate holders.
 
 use super::{LocalCluster, Node, Role, Shape, lock, ports, text};
-use crate::commands::node::holders::list;
 use crate::global::{ACCESS_FILE, connect};
 use crate::issuer::{self, Issuer};
+use crate::survey::roll_call::list;
 use crate::{Exit, block_on};
 use anyhow::{Context, bail};
 use std::path::Path;

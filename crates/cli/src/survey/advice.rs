@@ -18,7 +18,12 @@ impl Survey {
         let all = self.partitions.len();
         match self.health {
             Health::Healthy => format!("All {all} partitions have a leader, and all their replicas vote."),
-            Health::Degraded if count(Health::Degraded) == 0 => self.volumes.troubles().join("\n"),
+            Health::Degraded if count(Health::Degraded) == 0 => match self.volumes.troubles().join("\n") {
+                troubles if troubles.is_empty() => {
+                    "the cluster has too few copies of its data; add stores".into()
+                }
+                troubles => troubles,
+            },
             Health::Degraded => {
                 let (degraded, advice) = (count(Health::Degraded), self.advice_on_degraded());
                 let laggards = self.laggards();

@@ -6,6 +6,7 @@
 mod advice;
 mod lost;
 mod repair;
+pub mod roll_call;
 mod volumes;
 
 pub use repair::{RepairState, RepairView};

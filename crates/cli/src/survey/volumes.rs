@@ -3,14 +3,16 @@
 use super::Health;
 use serde::Serialize;
 use std::collections::BTreeMap;
-use tablestack_protocol::cluster::{self, Alert, ClusterMap, ReplicaRole, StoreState, StoreStatus};
+use tablestack_protocol::cluster::{
+    self, Alert, ClusterMap, Protection, ReplicaRole, StoreState, StoreStatus,
+};
 
 #[derive(Default, Serialize)]
 pub struct VolumesView {
     pub count: u64,
     /// The size of their blocks, without the copies.
     pub bytes: u64,
-    /// Those that are short of a whole copy, or are moving. Those with a lost block are not counted.
+    /// Those that are short of a whole copy, or are moving. A lost block alone does not make one count.
     pub unsettled: u64,
     /// The holders that do not answer, and whose volumes are not yet copied elsewhere.
     pub silent_holders: Vec<String>,
@@ -18,6 +20,11 @@ pub struct VolumesView {
     pub checking_holders: Vec<String>,
     /// The cluster has fewer holders than it keeps copies, so waiting does not help.
     pub lacks_holders: bool,
+    /// Why the holders and owners could not be asked.
+    pub unconfirmed: Option<String>,
+    /// It changes as long as holders check or fetch bytes.
+    #[serde(skip)]
+    pub progress: u64,
 }
 
 impl VolumesView {
@@ -28,12 +35,7 @@ impl VolumesView {
         leaders.sort_by_key(|leader| leader.term);
         let owners = BTreeMap::from_iter(leaders.iter().map(|leader| (leader.partition, leader.protection)));
         let mut view = VolumesView::default();
-        for owner in owners.values() {
-            view.count += owner.volumes;
-            view.bytes += owner.live_bytes;
-            view.unsettled += owner.unsettled.saturating_sub(owner.with_lost_blocks);
-            view.lacks_holders |= owner.lacks_holders && owner.unsettled > 0;
-        }
+        view.count_anew(owners.values());
         let named = |kind| alerts.iter().filter(move |it| it.kind == kind).map(|it| it.subject.to_string());
         view.silent_holders.extend(named(Alert::HOLDER_SILENT));
         view.checking_holders.extend(named(Alert::HOLDER_CHECKING));
@@ -51,6 +53,16 @@ impl VolumesView {
         view
     }
 
+    pub(super) fn count_anew<'a>(&mut self, owners: impl IntoIterator<Item = &'a Protection>) {
+        (self.count, self.bytes, self.unsettled, self.lacks_holders) = Default::default();
+        for owner in owners {
+            self.count += owner.volumes;
+            self.bytes += owner.live_bytes;
+            self.unsettled += owner.at_risk();
+            self.lacks_holders |= owner.lacks_holders && owner.unsettled > 0;
+        }
+    }
+
     pub(super) fn health(&self) -> Health {
         if self.troubles().is_empty() { Health::Healthy } else { Health::Degraded }
     }
@@ -64,7 +76,11 @@ impl VolumesView {
         let silent =
             self.silent_holders.iter().map(|it| format!("{it} does not answer, and may hold volumes"));
         let checking = self.checking_holders.iter().map(|it| format!("{it} is verifying its volumes"));
-        silent.chain(checking).chain(filling).filter(|_| count > 0).collect()
+        let unconfirmed = self
+            .unconfirmed
+            .iter()
+            .map(|why| format!("cannot tell whether the volumes have their copies: {why}"));
+        silent.chain(checking).chain(filling).filter(|_| count > 0).chain(unconfirmed).collect()
     }
 
     pub(super) fn warning(&self) -> Option<String> {

@@ -245,7 +245,7 @@ fn bytes_that_the_cluster_has_lost_are_reported_and_keep_nothing_else_out_of_a_b
         old.put(path, &bytes);
         assert!(Spot::find(&old, "store-1", CONTENT, &bytes[..64]).damage());
     }
-    old.run(&["backup", &old.path("backup")]).fails(0, "lacks 2 pieces");
+    old.run(&["backup", &old.path("backup")]).fails(1, "lacks 2 pieces");
     new.run(&["restore", &old.path("backup")]).fails(0, "lacks 2 pieces");
     assert_has_files(&new);
     for path in ["/lost-small", "/lost-large"] {

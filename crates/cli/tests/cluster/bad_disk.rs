@@ -11,9 +11,13 @@ const UNREADABLE: &[u8] = b"a bad sector";
 
 /// Builds `bad_disk.c`, to be preloaded.
 pub fn library(cluster: &Cluster) -> String {
-    let (library, source) =
-        (cluster.path("bad.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/cluster/bad_disk.c"));
-    Outcome::of(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, source]), &[]).ok();
+    build(cluster, "bad_disk")
+}
+
+pub fn build(cluster: &Cluster, name: &str) -> String {
+    let library = cluster.path(&format!("{name}.so"));
+    let source = format!("{}/tests/cluster/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    Outcome::of(Command::new("cc").args(["-shared", "-fPIC", "-o", &library, &source, "-ldl"]), &[]).ok();
     library
 }
 

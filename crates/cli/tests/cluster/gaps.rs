@@ -2,7 +2,7 @@
 
 use crate::damage::{CONTENT, SCRUB_NEVER, Spot};
 use crate::harness::*;
-use crate::lost_bytes::{replicas, with_file};
+use crate::lost_bytes::{drain_in_vain, replicas, with_file};
 use crate::pieces::WORK;
 use crate::recovery::CHECKPOINT_OFTEN;
 use serde_json::json;
@@ -69,7 +69,7 @@ fn a_store_that_cannot_open_its_leftovers_for_a_while_does_not_deny_having_them(
     let (good, spot) = &copies[2];
     assert!(copies[..2].iter().all(|(_, spot)| spot.damage()));
     cluster.kill(&[good]);
-    cluster.run(&["node", "drain", good]).ok();
+    drain_in_vain(&cluster, good);
     // Its start would read the segment, to check these.
     for part in ["logs", "checkpoints"] {
         fs::remove_dir_all(cluster.node(good).data.join(part)).unwrap();
@@ -115,7 +115,7 @@ fn a_restart_makes_no_replica_forget_what_it_lacks_even_for_a_moment() {
     let good = &copies[2].0;
     assert!(copies[..2].iter().all(|(_, spot)| spot.damage()));
     cluster.kill(&[good]);
-    cluster.run(&["node", "drain", good]).ok();
+    drain_in_vain(&cluster, good);
     let voters = replicas(&cluster);
     assert!(voters.len() == 3 && !voters.contains(good));
     cluster.kill(&Vec::from_iter(voters.iter().map(String::as_str)));

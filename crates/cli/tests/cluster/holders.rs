@@ -11,7 +11,7 @@ use tablestack_net::Connector;
 const MIB: usize = 1 << 20;
 
 /// A cluster with `/file`, which is in one volume.
-fn with_file(flags: &[&str]) -> (Cluster, Vec<u8>) {
+pub fn with_file(flags: &[&str]) -> (Cluster, Vec<u8>) {
     let cluster = Cluster::start(&[&["--partitions=1", "--workers=0"], flags].concat());
     let bytes = noise(1, 900_000);
     cluster.put("/file", &bytes);
@@ -20,7 +20,7 @@ fn with_file(flags: &[&str]) -> (Cluster, Vec<u8>) {
 
 impl Cluster {
     /// The nodes whose disks have these bytes intact.
-    fn copies_of(&self, bytes: &[u8]) -> Vec<String> {
+    pub fn copies_of(&self, bytes: &[u8]) -> Vec<String> {
         let is_in = |file: Vec<u8>| (0..file.len()).step_by(4096).any(|at| file[at..].starts_with(bytes));
         let has =
             |node: &Node| files_under(&node.data.join("volumes")).into_iter().flat_map(fs::read).any(is_in);
@@ -32,11 +32,11 @@ impl Cluster {
         files.flat_map(fs::metadata).map(|file| file.blocks() as usize * 512).sum()
     }
 
-    fn rot(&self, node: &str, bytes: &[u8]) {
+    pub fn rot(&self, node: &str, bytes: &[u8]) {
         assert!(Spot::find(self, node, CONTENT, &bytes[..64]).damage());
     }
 
-    fn csv(&self, query: &str) -> Vec<String> {
+    pub fn csv(&self, query: &str) -> Vec<String> {
         self.run(&["sql", "--format=csv", query]).ok().text().lines().skip(1).map(String::from).collect()
     }
 }
@@ -154,7 +154,7 @@ fn a_holder_that_may_have_the_last_good_copy_is_removed_only_once_that_is_saved_
     }
 }
 
-fn by_hand(cluster: &Cluster, credential: &str, holder: &str, data: &str) -> Command {
+pub fn by_hand(cluster: &Cluster, credential: &str, holder: &str, data: &str) -> Command {
     let address = format!("--address=127.0.0.1:{}", cluster.node(holder).ports[0]);
     let (access, data) = (cluster.path(credential), cluster.path(data));
     tablestack(&[
@@ -170,7 +170,7 @@ fn by_hand(cluster: &Cluster, credential: &str, holder: &str, data: &str) -> Com
     ])
 }
 
-fn start_by_hand(cluster: &Cluster, holder: &str) -> Background {
+pub fn start_by_hand(cluster: &Cluster, holder: &str) -> Background {
     Background::start(by_hand(cluster, &format!("{holder}.toml"), holder, holder).stderr(Stdio::null()))
 }
 
@@ -238,4 +238,17 @@ fn sql_fetches_the_bytes_of_just_the_blocks_that_it_is_asked_for() {
     assert_eq!(cluster.csv("select count(*) from blocks where length(bytes) = 2 + 2 * size"), ["4"]);
     cluster.kill(&["holder-1", "holder-2", "holder-3"]);
     assert_eq!(cluster.csv("select bytes from blocks where size < 50 and bytes like '%ff'"), ["\\x006869ff"]);
+}
+
+#[test]
+fn neither_status_nor_settle_nor_a_drain_takes_silence_for_success() {
+    let (cluster, bytes) = with_file(&["--holders=3"]);
+    cluster.await_health();
+    cluster.kill(&["holder-1", "holder-2", "holder-3"]);
+    cluster.run(&["status"]).fails(1, "holder-1 does not answer");
+    cluster.run(&["node", "settle", "--timeout=5"]).fails(1, "not yet at rest");
+    cluster.run(&["node", "drain", "holder-1", "--timeout=12"]).fails(1, "last good copy");
+    cluster.up_with(&[]).ok();
+    cluster.run(&["node", "drain", "holder-1"]).ok();
+    assert!(cluster.get("/file") == bytes);
 }

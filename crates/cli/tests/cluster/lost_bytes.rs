@@ -112,6 +112,15 @@ pub fn with_file(flag: &str) -> (Cluster, Vec<u8>, Vec<(String, Spot)>) {
     (cluster, bytes, copies)
 }
 
+/// Moves the replicas off a store that is down with the last good copy of a file. Its drain must not succeed.
+pub fn drain_in_vain(cluster: &Cluster, store: &str) {
+    eventually("the replicas have moved, and lack the file", || {
+        let drained = cluster.run(&["node", "drain", store, "--timeout=1"]);
+        assert_ne!(drained.code, Some(0));
+        drained.stderr.contains("replicas lack bytes")
+    });
+}
+
 pub fn replicas(cluster: &Cluster) -> Vec<String> {
     let replicas = cluster.status()["partitions"][WORK]["replicas"].as_array().cloned().unwrap_or_default();
     replicas.iter().map(|replica| replica["node"].as_str().unwrap().into()).collect()
@@ -170,7 +179,7 @@ fn a_store_that_may_have_the_last_good_copy_is_removed_only_once_that_is_saved_o
         let good = &copies[2].0;
         assert!(copies[..2].iter().all(|(_, spot)| spot.damage()));
         cluster.kill(&[good]);
-        cluster.run(&["node", "drain", good]).ok();
+        drain_in_vain(&cluster, good);
         eventually("it is refused", || {
             let removed = cluster.run(&["node", "remove", good, "--timeout=1"]);
             assert_ne!(removed.code, Some(0));

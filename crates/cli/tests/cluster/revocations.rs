@@ -71,3 +71,20 @@ fn stores_without_the_admins_list_outlast_a_restore_too_and_tell_one_that_never_
     assert_eq!(cluster.run(&["credentials", "list"]).ok().text().matches("revoked").count(), 1);
     cluster.run(&["fs", "ls", "/", "--cluster", &cluster.path("bob.toml")]).ok();
 }
+
+#[test]
+fn a_store_keeps_its_list_readable_for_every_release_and_starts_with_no_guard_damaged() {
+    let cluster = Cluster::start(&LONE);
+    cluster.run(&["credentials", "revoke", "observer"]).ok();
+    eventually("the store has heard", || fs::exists(cluster.path("store-1.revocations")).unwrap());
+    cluster.down().ok();
+    let whole = fs::read(cluster.path("store-1.revocations")).unwrap();
+    // The format follows the checksum.
+    assert_eq!(whole[4], tablestack_protocol::Format::OLDEST.0);
+    for file in ["store-1.removed", "store-1.revocations"] {
+        fs::write(cluster.path(file), &whole[1..]).unwrap();
+        Outcome::of(&mut cluster.store_on(1, "store-1"), &[]).fails(1, "does not start without it");
+        fs::remove_file(cluster.path(file)).unwrap();
+    }
+    cluster.heal();
+}

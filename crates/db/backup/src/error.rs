@@ -27,6 +27,11 @@ pub enum Error {
     InUse(PathBuf),
     #[error("partition {0} has freed bytes of the backup, which it did not hear from; run the backup again")]
     PinLapsed(PartitionId),
+    #[error(
+        "the cluster has lost pieces of files or messages, {1} in all, so {0} keeps its earlier backup. `tablestack status` \
+         names the files: replace or delete them, or back up into an empty folder"
+    )]
+    Lacking(PathBuf, u64),
     #[error("{store} cannot take its replicas: {cause}")]
     NotStaged { store: Name, cause: String },
     #[error("{0}\nThe cluster serves nothing until a restore has finished; run this one again")]

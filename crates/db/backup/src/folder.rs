@@ -23,6 +23,7 @@ use tablestack_wire::{Format, PartitionId, Time, codec};
 
 const MANIFEST: &str = "manifest";
 const PARTITIONS: &str = "partitions";
+const LOCK: &str = "lock";
 const INDEX: &str = "index";
 
 #[derive(Serialize, Deserialize)]
@@ -127,11 +128,18 @@ impl Folder {
     }
 
     fn lock(path: &Path, take: fn(&File) -> Result<(), TryLockError>) -> Result<Folder> {
-        let lock = File::open(path).at(path)?;
-        match take(&lock) {
+        let mut lock = File::open(path).at(path)?;
+        let mut taken = take(&lock);
+        if let Err(TryLockError::Error(_)) = taken {
+            // Some network file systems lock only a file that is open for writing.
+            let file = path.join(LOCK);
+            lock = File::options().read(true).append(true).create(true).open(&file).at(&file)?;
+            taken = take(&lock);
+        }
+        match taken {
+            Ok(()) => Ok(Folder { path: path.into(), _lock: lock }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse(path.into())),
-            // Some network file systems cannot lock a folder.
-            Ok(()) | Err(TryLockError::Error(_)) => Ok(Folder { path: path.into(), _lock: lock }),
+            Err(TryLockError::Error(cause)) => Err(cause).at(&path.join(LOCK)),
         }
     }
 
@@ -141,7 +149,11 @@ impl Folder {
 
     pub fn manifest(&self) -> Result<Manifest> {
         let path = self.path.join(MANIFEST);
-        if path.exists() { Ok(read(&path)?.0) } else { Err(Error::Unfinished(self.path.clone())) }
+        if path.try_exists().at(&path)? {
+            Ok(read(&path)?.0)
+        } else {
+            Err(Error::Unfinished(self.path.clone()))
+        }
     }
 
     pub fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
@@ -182,10 +194,10 @@ impl Folder {
         left.try_for_each(|(_, path)| fs::remove_file(path).at(path))
     }
 
-    /// Deletes a partition's packs and indexes, but for those with these numbers.
-    pub fn keep_only(&self, partition: PartitionId, kept: &BTreeSet<u32>) -> Result<()> {
+    /// Deletes a partition's packs and indexes, but for those whose numbers are kept.
+    pub fn keep_only(&self, partition: PartitionId, is_kept: impl Fn(u32) -> bool) -> Result<()> {
         let files = packs::numbered(&self.of(partition))?;
-        let mut spare = files.iter().filter(|(number, _)| !kept.contains(number));
+        let mut spare = files.iter().filter(|(number, _)| !is_kept(*number));
         spare.try_for_each(|(_, path)| fs::remove_file(path).at(path))
     }
 }

@@ -30,7 +30,7 @@ pub struct Page {
     pub location: Location,
 }
 
-/// A blob or a block. Its extent never names other bytes, and has the checksum that its writer gave it.
+/// A blob or a block. Its extent has the checksum that its writer gave it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Value {
     pub extent: Extent,

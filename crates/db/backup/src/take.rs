@@ -7,7 +7,7 @@ use crate::packs::{PackWriter, Value};
 use crate::pins::Pins;
 use crate::rows::{Copier, Snapshot};
 use crate::values::Values;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -32,7 +32,7 @@ pub fn back_up(cluster: &Cluster, path: &Path, rereads: bool, progress: &dyn Pro
     // Whoever may not take a backup is refused here, before the folder is made.
     pins.take()?;
     let folder = Folder::for_writing(path)?;
-    let mut copiers = prepare(cluster, &folder, path, rereads)?;
+    let (mut copiers, earlier) = prepare(cluster, &folder, path, rereads)?;
     let (map, snapshots) = insist(cluster, || copy_rows(cluster, &pins, &mut copiers, progress))?;
     for (copier, (snapshot, _)) in copiers.iter().zip(&snapshots) {
         pins.narrow(copier.partition, snapshot.head.bounds);
@@ -53,13 +53,30 @@ pub fn back_up(cluster: &Cluster, path: &Path, rereads: bool, progress: &dyn Pro
     let (parts, files): (_, Vec<_>) = finished.into_iter().unzip();
 
     let manifest = Manifest { map, parts };
-    folder.write_manifest(&manifest)?;
-    files.iter().try_for_each(|(partition, kept)| folder.keep_only(*partition, kept))?;
+    // The earlier backup may have an earlier version of what is lost. What has been copied stays, for the next try.
+    let lost = manifest.contents().lost_values;
+    let keeps_earlier = lost > 0 && !earlier.is_empty();
+    if !keeps_earlier {
+        folder.write_manifest(&manifest)?;
+    }
+    for (partition, kept) in &files {
+        let last_earlier = earlier.get(partition).filter(|_| keeps_earlier).map_or(0, |part| part.index);
+        folder.keep_only(*partition, |number| number <= last_earlier || kept.contains(&number))?;
+    }
+    if keeps_earlier {
+        return Err(Error::Lacking(path.into(), lost));
+    }
     let written_bytes = copiers.iter().map(|copier| copier.packs.written_bytes).sum();
     Ok(Taken { contents: manifest.contents(), written_bytes })
 }
 
-fn prepare(cluster: &Cluster, folder: &Folder, path: &Path, rereads: bool) -> Result<Vec<Copier>> {
+/// Also returns the parts of the folder's finished backup, if it has one.
+fn prepare(
+    cluster: &Cluster,
+    folder: &Folder,
+    path: &Path,
+    rereads: bool,
+) -> Result<(Vec<Copier>, BTreeMap<PartitionId, Part>)> {
     let map = cluster.wait(cluster.driver.read(PartitionId::MAP, GetMap))?;
     let earlier = match folder.manifest() {
         Ok(earlier) if cluster_of(&earlier.map) != cluster_of(&map) => {
@@ -68,7 +85,7 @@ fn prepare(cluster: &Cluster, folder: &Folder, path: &Path, rereads: bool) -> Re
         Err(Error::Unfinished(_)) => Default::default(),
         earlier => earlier?.parts,
     };
-    in_parallel(map.partitions.keys(), PARTITIONS_AT_ONCE, |&partition| {
+    let copiers = in_parallel(map.partitions.keys(), PARTITIONS_AT_ONCE, |&partition| {
         let own = folder.of(partition);
         private::create_folder(&own).at(&own)?;
         // No new file may take the number of one that the manifest names, even if that one has gone missing.
@@ -78,7 +95,8 @@ fn prepare(cluster: &Cluster, folder: &Folder, path: &Path, rereads: bool) -> Re
         let Earlier { mut index, dense } = folder.reusable(partition, cluster_of(&map))?;
         index.pages.retain(|page| dense.contains(&page.location.pack));
         Ok(Copier::new(partition, &own, packs, &index.pages, rereads))
-    })
+    })?;
+    Ok((copiers, earlier))
 }
 
 /// An election loses a partition's snapshot, and all partitions must then begin again.

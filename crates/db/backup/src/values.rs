@@ -52,21 +52,21 @@ impl Values<'_> {
         Ok(index)
     }
 
-    fn copy_blobs(&mut self, named: Vec<Extent>, earlier: &Earlier, into: &mut Vec<Value>) -> Result<()> {
-        let (mut packs, mut extents) = (PackReader::new(&self.copier.folder), Vec::new());
-        for extent in named {
-            match self.reuse(extent, &earlier.index.blobs, &earlier.dense, &mut packs)? {
-                Some(value) => into.push(value),
-                None => extents.push(extent),
-            }
-        }
+    /// A cluster whose folders have gone back to copies gives out the same addresses again, and a CRC does not tell all
+    /// values apart. So every blob is fetched, and the folder's is reused only if it has those bytes, or the last ones.
+    fn copy_blobs(&mut self, extents: Vec<Extent>, earlier: &Earlier, into: &mut Vec<Value>) -> Result<()> {
         let mut bytes = 0;
         let batches = extents.split_inclusive(|extent| {
             bytes += extent.len as usize;
             bytes >= BLOCK_BYTES && std::mem::take(&mut bytes) > 0
         });
         let (driver, partition) = (&self.cluster.driver, self.copier.partition);
-        self.keep(batches.map(|batch| fetch(driver.clone(), partition, batch.into())), FETCHES_AT_ONCE, into)
+        self.keep(
+            batches.map(|batch| fetch(driver.clone(), partition, batch.into())),
+            FETCHES_AT_ONCE,
+            (&earlier.index.blobs, &earlier.dense),
+            into,
+        )
     }
 
     fn copy_blocks(&mut self, places: Vec<Place>, earlier: &Earlier, into: &mut Index) -> Result<()> {
@@ -84,10 +84,10 @@ impl Values<'_> {
                 }
             }
         }
-        self.keep(reads.into_iter(), BLOCKS_AT_ONCE, &mut into.blocks)
+        self.keep(reads.into_iter(), BLOCKS_AT_ONCE, (&[], &earlier.dense), &mut into.blocks)
     }
 
-    /// Finds a value that an earlier backup has copied, and moves it if its pack is not among the `dense` ones.
+    /// Finds a block that an earlier backup has copied, and moves it if its pack is not among the `dense` ones.
     ///
     /// The cluster is never asked for what the folder has intact, since the folder may have the last copy.
     fn reuse(
@@ -110,20 +110,30 @@ impl Values<'_> {
         Ok(Some(value))
     }
 
-    /// Runs so many `reads` at once, and writes what they bring. Each is a task, so none waits for this thread's disk.
+    /// Runs so many `reads` at once, and writes what they bring, unless it is `known`.
+    /// Each is a task, so none waits for this thread's disk.
     fn keep(
         &mut self,
         reads: impl Iterator<Item = impl Future<Output = Fetched> + Send + 'static>,
         at_once: usize,
+        (known, dense): (&[Value], &BTreeSet<u32>),
         into: &mut Vec<Value>,
     ) -> Result<()> {
+        let mut packs = PackReader::new(&self.copier.folder);
         self.cluster.wait(async {
             let mut reads = stream::iter(reads).map(Owned::spawn).buffered(at_once);
             while let Some(fetched) = reads.next().await {
                 let mut bytes_read = 0;
                 for (extent, bytes) in fetched? {
                     bytes_read += u64::from(extent.len);
-                    if let Some(bytes) = bytes {
+                    let found = known.binary_search_by_key(&extent, |value| value.extent).ok();
+                    let earlier = found.and_then(|at| Some((known[at], packs.value(&known[at]).ok()?)));
+                    let earlier = earlier.filter(|(_, old)| bytes.as_ref().is_none_or(|new| new == old));
+                    if let Some((value, _)) =
+                        earlier.as_ref().filter(|(it, _)| dense.contains(&it.location.pack))
+                    {
+                        into.push(*value);
+                    } else if let Some(bytes) = bytes.or(earlier.map(|(_, old)| old)) {
                         into.push(Value { extent, location: self.copier.packs.append(&bytes)? });
                     } else {
                         // If the pin has held, the bytes were not freed: the cluster has lost them.

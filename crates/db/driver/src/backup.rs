@@ -6,6 +6,7 @@ use crate::driver::Driver;
 use crate::error::{Error, Result};
 use crate::hedge::Unanswered;
 use bytes::Bytes;
+use std::collections::BTreeSet;
 use tablestack_wire::backup::LocatePlace;
 use tablestack_wire::frames::{Ask, BlockAt};
 use tablestack_wire::volumes::{Place, Secret, Site, VolumeId};
@@ -18,16 +19,17 @@ impl Driver {
     pub async fn read_place(&self, place: Place, mut sites: Vec<Site>) -> Result<Bytes> {
         let (partition, started, mut backoff) = (place.volume.owner, Instant::now(), Backoff::default());
         loop {
+            let asked = BTreeSet::from_iter(sites.iter().map(|site| site.holder));
             let misses = match self.ask_holders(place, sites).await {
                 Ok(bytes) => return Ok(bytes),
                 Err(misses) => misses,
             };
             let located = self.read(partition, LocatePlace(place)).await?;
             let mut holders = located.holders_of(place.volume).iter();
-            ensure(
-                located.lost.is_empty() && holders.any(|it| !misses.deniers.contains(it)),
-                Refusal::NoBytes,
-            )?;
+            // A holder that has denied the block may have got it since, and have taken another's place.
+            let has_moved = asked != located.sites.iter().map(|site| site.holder).collect();
+            let may_be_there = located.lost.is_empty() && holders.any(|it| !misses.deniers.contains(it));
+            ensure(may_be_there || has_moved && !located.sites.is_empty(), Refusal::NoBytes)?;
             if started.elapsed() >= self.timeout() {
                 let cause = misses.trouble.unwrap_or_else(|| "one of them has not joined yet".into());
                 return Err(Error::OutOfReach { partition, cause });

@@ -264,15 +264,39 @@ impl Driver {
         self.get_from(sites.first().ok_or(Refusal::WrongHolder)?, place).await
     }
 
+    /// Whether a holder has checked its disk since it started, or `None` if it answers neither this client nor a store.
+    pub async fn call_roll(&self, site: &Site, patience: Duration) -> Option<bool> {
+        let block = self.block_at(site, Place::nowhere(PartitionId::MAP, Place::ROLL_CALL));
+        match timeout(patience, self.ask_one(&block, site.holder)).await {
+            Ok(Err(Miss::NotThere)) => Some(true),
+            Ok(Err(Miss::Mending)) => Some(false),
+            _ => {
+                timeout(patience, self.is_denied_to_a_store(&block, site.holder)).await.ok()?.then_some(true)
+            }
+        }
+    }
+
+    /// Whether the store that leads `owner` reaches a separate holder at its address.
+    pub async fn is_reached_by(&self, owner: PartitionId, site: &Site) -> bool {
+        let block = self.block_at(site, Place::nowhere(owner, Place::PING));
+        timeout(RELAY_PATIENCE, self.is_denied_to_a_store(&block, site.holder)).await.unwrap_or(false)
+    }
+
+    async fn is_denied_to_a_store(&self, block: &Block<'_>, holder: HolderId) -> bool {
+        let Some((_, route)) = self.directory().route_to_leader(block.place.volume.owner) else {
+            return false;
+        };
+        let relayed = Relayed(block, Route { bulk: true, ..route });
+        matches!(self.ask_one(&relayed, holder).await, Err(Miss::NotThere))
+    }
+
+    fn block_at(&self, site: &Site, place: Place) -> Block<'_> {
+        Block { driver: self, place, sites: vec![site.clone()], has_unknown_holder: false, is_lost: false }
+    }
+
     /// Asks one holder for a block, once. It is refused with [`NoBytes`](Refusal::NoBytes) if that holder denies it.
     pub async fn get_from(&self, site: &Site, place: Place) -> Result<Bytes> {
-        let block = Block {
-            driver: self,
-            place,
-            sites: vec![site.clone()],
-            has_unknown_holder: false,
-            is_lost: false,
-        };
+        let block = self.block_at(site, place);
         let out_of_reach = |cause| Error::OutOfReach { partition: place.volume.owner, cause };
         self.ask_one(&block, site.holder).await.map_err(|miss| match miss {
             Miss::NotThere => Refusal::NoBytes.into(),

@@ -15,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use std::sync::Arc;
 use std::time::Duration;
+use tablestack_wire::cluster::Store;
 use tablestack_wire::frames::{Ask, BlockAt};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::volumes::{Place, Placed, Site, Span};
@@ -129,8 +130,14 @@ impl Driver {
                         // Where the others took seconds, as on a thin link, a pause of seconds is usual too.
                         let is_thin = since - started > LAG_OF_LAST_RESORT;
                         let pause = if is_thin { lag.max(self.timeout().min(since - started)) } else { lag };
+                        // The writer's own machine is no measure for another that the volume cannot do without.
+                        let mut answered = volume.holders.iter().filter(|it| !awaited.contains(it));
+                        let first = answered.next().map(|it| Store::host_of(&it.address));
+                        let is_second_host = volume.last_resorts.contains(&site.holder)
+                            && first != Some(Store::host_of(&site.address))
+                            && answered.all(|it| first == Some(Store::host_of(&it.address)));
                         moved_at.elapsed() >= pause
-                            || since.elapsed() >= lag + (since - started) * (SLOWER - 1)
+                            || !is_second_host && since.elapsed() >= lag + (since - started) * (SLOWER - 1)
                     };
                     let laggards = Vec::from_iter(awaited.iter().filter(lags));
                     if let Some(first) = laggards.first() {

@@ -178,11 +178,16 @@ impl System {
     }
 
     pub(crate) fn policy(&self) -> Policy<'_> {
-        Policy { holders: &self.holders, copies: self.copies(), ticks: self.all_ticks }
+        Policy { holders: &self.holders, copies: self.copies(), ticks: self.all_ticks, format: self.format() }
     }
 
     pub(crate) fn volumes_mut(&mut self) -> (&mut Volumes, Policy<'_>) {
-        let policy = Policy { holders: &self.holders, copies: self.copies(), ticks: self.all_ticks };
+        let policy = Policy {
+            holders: &self.holders,
+            copies: self.copies(),
+            ticks: self.all_ticks,
+            format: self.format(),
+        };
         (&mut self.volumes, policy)
     }
 
@@ -218,7 +223,8 @@ impl System {
     /// Whether a reader of this volume would get an answer now, if only that its blocks are freed or lost.
     pub fn is_within_reach(&self, id: VolumeId) -> bool {
         let Some(volume) = self.volume(id) else { return true };
-        volume.holdings.iter().any(|holding| holding.is_whole && self.holders.is_up(holding.holder))
+        let mut up = volume.holdings.iter().filter(|holding| self.holders.is_up(holding.holder));
+        up.any(|it| it.is_whole || self.format().has::<13>() && volume.has_all_that_is_left(it))
             || self.holders_of(volume).into_iter().all(|holder| self.holders.is_up(holder))
     }
 
@@ -238,23 +244,34 @@ impl System {
         BTreeSet::from_iter(holders).into_iter().filter_map(site).collect()
     }
 
-    /// It reads no more than a few rows.
+    /// It reads no more than a few rows, and those of the volumes with lost blocks.
     pub fn protection(&self, holder: Option<HolderId>) -> Protection {
         // A file whose blocks have no rows any more counts like a volume that has lost them.
         let (volumes, gone) = (&self.volumes, self.content.lost_uploads.len() as u64);
+        let (mut short, mut relieved) = (0, 0);
+        for volume in volumes.lost_volumes.iter().filter_map(|(serial, ())| volumes.volumes.get(serial)) {
+            let has_rest = volume.holdings.iter().any(|it| it.lost.len() < volume.live_blocks as usize);
+            match !has_rest || self.policy().is_rest_safe(volume) {
+                true => relieved += u64::from(holder.is_some_and(|it| volume.holding(it).is_some())),
+                false => short += 1,
+            }
+        }
         Protection {
             volumes: volumes.volumes.len() as u64,
             live_bytes: volumes.live_bytes,
             unsettled: ((volumes.unsettled_volumes.len() - volumes.balancing_volumes.len()) as u64)
                 .max(volumes.is_scanning().into())
-                + gone,
+                + gone
+                + short,
             with_lost_blocks: if self.content.awaits_heirs() {
                 0
             } else {
                 volumes.lost_volumes.len() as u64 + gone
             },
             lost_blobs: self.content.lost_blobs.len() as u64,
-            held: holder.and_then(|holder| volumes.holding_counts.get(&holder)).map_or(0, |&count| count),
+            held: holder
+                .and_then(|holder| volumes.holding_counts.get(&holder))
+                .map_or(0, |&count| count - relieved),
             lacks_holders: self.holders.staying().take(self.copies()).count() < self.copies()
                 && self.holders.holders.len() >= self.map.members().count(),
             could_place: holder.is_some_and(|holder| self.holders.stays(holder)),

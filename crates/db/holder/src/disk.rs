@@ -12,7 +12,8 @@ pub type Pending<'a, T> = BoxFuture<'a, io::Result<T>>;
 ///
 /// A change may fail with [`StorageFull`](io::ErrorKind::StorageFull), or with
 /// [`ResourceBusy`](io::ErrorKind::ResourceBusy) if the process is short of something. Any other failure of a change
-/// stops the holder, since the system reports a lost write only once.
+/// stops the holder, since the system reports a lost write only once. So does any other failure of a read, if the read
+/// fails again: that copy must not go on counting.
 pub trait Disk: Send + Sync + 'static {
     /// The volumes that have files, and the room that each takes.
     fn list(&self) -> Pending<'_, Vec<(VolumeId, u64)>>;

@@ -26,6 +26,10 @@ pub struct State {
     pub is_unvouched: bool,
     /// Since when the owner has not known its name.
     pub unknown_since: Option<Instant>,
+    /// The blocks that the owner has been told are lost. The copy had all the others then.
+    pub lost: Vec<Span>,
+    /// The revision of a [spare](tablestack_wire::holders::Listing::SPARE) listing whose blocks the peers have shown.
+    pub shown_at: Option<u64>,
 }
 
 #[derive(Default)]
@@ -54,6 +58,8 @@ impl Held {
                 writes,
                 is_deleted: false,
                 unknown_since: None,
+                lost: Vec::new(),
+                shown_at: None,
             }),
         }
     }

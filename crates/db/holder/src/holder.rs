@@ -59,6 +59,8 @@ pub struct Holder {
     pub(crate) inherited: Mutex<Vec<(VolumeId, u64)>>,
     /// See [`unchecked_bytes`](Holder::unchecked_bytes).
     pub(crate) unchecked: AtomicU64,
+    /// What it has copied from its peers.
+    pub(crate) fetched_bytes: AtomicU64,
     reserve: AtomicU64,
     /// The room that blocks on their way to the disk will take.
     promised: AtomicU64,
@@ -108,6 +110,7 @@ impl Holder {
             unchecked: (1 + files.iter().map(|(_, bytes)| bytes).sum::<u64>()).into(),
             inherited: files.into(),
             reserve: settings.reserve.into(),
+            fetched_bytes: 0.into(),
             promised: 0.into(),
             changes: Mutex::default(),
             changes_begun: 0.into(),
@@ -174,12 +177,34 @@ impl Holder {
 
     /// A block's bytes, or `None` if the disk has others.
     pub(crate) async fn read_block(&self, volume: VolumeId, span: Span) -> Result<Option<Bytes>, Refusal> {
-        let bytes = self.disk.read(volume, range_of(span)).await.map_err(|error| {
-            // An error that says nothing of the bytes must not pass for a denial. They would be taken for lost.
-            tracing::warn!("cannot read volume {volume}: {error}");
-            Refusal::Mending
-        })?;
+        // An error that says nothing of the bytes must not pass for a denial. They would be taken for lost.
+        let bytes =
+            self.look(volume, || self.disk.read(volume, range_of(span))).await.ok_or(Refusal::Mending)?;
         Ok(has_checksum(&bytes, span.checksum).then_some(bytes))
+    }
+
+    /// Reads from the disk, and judges a failure.
+    pub(crate) async fn look<'a, T>(&self, volume: VolumeId, read: impl Fn() -> Pending<'a, T>) -> Option<T> {
+        let is_shortage =
+            |it: &io::Error| matches!(it.kind(), ErrorKind::ResourceBusy | ErrorKind::OutOfMemory);
+        let outcome = match read().await {
+            Err(error) if !is_shortage(&error) => read().await,
+            outcome => outcome,
+        };
+        let error = match outcome {
+            Ok(found) => return Some(found),
+            Err(error) => error,
+        };
+        tracing::warn!("cannot read volume {volume}: {error}");
+        if !is_shortage(&error) {
+            self.fail(io::Error::new(error.kind(), format!("cannot read volume {volume}: {error}")));
+        }
+        None
+    }
+
+    fn fail(&self, error: io::Error) {
+        self.failure.lock().get_or_insert(error);
+        self.has_failed.send_replace(true);
     }
 
     /// Writes and syncs blocks, if that leaves the reserve free. The caller has the volume's turn.
@@ -211,8 +236,7 @@ impl Holder {
                 Err(Refusal::Busy)
             }
             Err(error) => {
-                self.failure.lock().get_or_insert(error);
-                self.has_failed.send_replace(true);
+                self.fail(error);
                 Err(Refusal::Busy)
             }
         }

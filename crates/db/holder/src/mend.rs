@@ -9,9 +9,11 @@ use crate::holder::Holder;
 use crate::ranges::is_absent;
 use crate::review::Standing;
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use tablestack_driver::{Driver, Error, Result};
 use tablestack_wire::cluster::Health;
 use tablestack_wire::holders::{Finding, Listing};
@@ -66,11 +68,50 @@ impl Holder {
                 let damaged = self.failing(volume, &suspects).await?;
                 self.confess(driver, volume, &damaged).await.map(|()| true)
             }
+            Standing::Closed { held, listing, sites } if listing.is_spare() => {
+                self.give_up(driver, volume, &held, &listing, Peers::new(volume, &listing, &sites)).await
+            }
             Standing::Closed { listing, .. } if listing.is_leaving => Ok(true),
             Standing::Closed { held, listing, sites } => {
                 self.fill(driver, volume, &held, &listing, Peers::new(volume, &listing, &sites), chore).await
             }
         }
+    }
+
+    /// Has a spare copy deleted, if the peers show every block. One that denies a block has its own copy looked into.
+    async fn give_up(
+        &self,
+        driver: &Driver,
+        volume: VolumeId,
+        held: &Held,
+        listing: &Listing,
+        peers: Peers,
+    ) -> Result<bool> {
+        held.seal(Refusal::UploadExpired);
+        let occupied = self.occupied(volume).await?;
+        let here = Vec::from_iter(listing.blocks.iter().copied().filter(|&span| !is_absent(span, &occupied)));
+        for spans in here.chunks(FETCHED_TOGETHER) {
+            let fetches = spans.iter().map(|&span| peers.fetch(driver, Place { volume, span }));
+            if join_all(fetches).await.iter().any(Result::is_err) {
+                return Ok(false);
+            }
+        }
+        held.state.lock().shown_at = Some(listing.revision);
+        Ok(matches!(self.look_up(driver, volume).await?, Standing::Elsewhere))
+    }
+
+    /// A copy that nobody can fetch must not take the place of one that can be.
+    async fn is_within_reach(&self, driver: &Driver, volume: VolumeId) -> bool {
+        let (address, machine) = (self.settings.address.clone(), self.settings.machine.clone());
+        let site = Site { holder: self.id, address, machine, health: Health::Up };
+        let is_reached = self.id.store().is_some() || driver.is_reached_by(volume.owner, &site).await;
+        if !is_reached {
+            tracing::warn!(
+                "the copy of volume {volume} does not count until the stores reach {}",
+                site.address
+            );
+        }
+        is_reached
     }
 
     /// Those of some blocks that this disk does not have intact.
@@ -125,7 +166,10 @@ impl Holder {
 
         let (wanted, mut denied) = (filling.missing.clone(), BTreeSet::new());
         for spans in wanted.chunks(FETCHED_TOGETHER) {
-            let fetches = spans.iter().map(|&span| peers.fetch(driver, Place { volume, span }));
+            let count =
+                |bytes: &Bytes| _ = self.fetched_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            let fetches =
+                spans.iter().map(|&span| peers.fetch(driver, Place { volume, span }).inspect_ok(count));
             let mut blocks = Vec::new();
             for (&span, fetched) in spans.iter().zip(join_all(fetches).await) {
                 match fetched {
@@ -155,6 +199,7 @@ impl Holder {
         let lost = filling.missing.len();
         if !filling.missing.iter().all(|span| denied.contains(span))
             || lost > 0 && lost == filling.reported_lost
+            || !self.is_within_reach(driver, volume).await
         {
             return Ok(false);
         }
@@ -169,6 +214,7 @@ impl Holder {
         };
         self.report(driver, volume.owner, vec![(volume, finding)]).await?;
         filling.reported_lost = lost;
+        held.state.lock().lost.clone_from(&filling.missing);
         // A lost block may yet turn up, on a disk that was only unplugged.
         Ok(lost == 0)
     }

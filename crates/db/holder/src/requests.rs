@@ -90,6 +90,7 @@ impl Holder {
     }
 
     async fn get(&self, volume: VolumeId, span: Span) -> Answer {
+        ensure(volume.lock != Place::ROLL_CALL || self.unchecked_bytes() == 0, Refusal::Mending)?;
         ensure(self.held(volume).is_some(), Refusal::NoBytes)?;
         self.read_block(volume, span).await?.ok_or_else(|| {
             // Only the owner knows whether these bytes should be here.

@@ -128,12 +128,17 @@ impl Holder {
         progress: &mut Progress,
     ) -> Result<Reviewed> {
         let most = if progress.hurried_passes > 0 { REVIEW_FILES } else { PAGE_FILES };
-        let (serials, files) = self.page(owner, progress.serial, most);
+        let (serials, mut files) = self.page(owner, progress.serial, most);
+        if !progress.has_seen_all {
+            // A lookup may have come first, and does not do all that the first review does.
+            files.iter_mut().for_each(|(_, revision)| *revision = 0);
+        }
         let review =
             Review { holder: self.id, life: self.life(), changed_after: progress.revision, serials, files };
         let reviewed = self.review(driver, owner, review, !progress.has_seen_all).await?;
         for (volume, verdict) in &reviewed.verdicts {
-            if matches!(verdict, Verdict::Closed(listing) if !listing.is_whole && !listing.is_leaving) {
+            if matches!(verdict, Verdict::Closed(listing) if listing.is_spare() || !listing.is_whole && !listing.is_leaving)
+            {
                 self.chores.add(*volume, None);
             }
         }
@@ -236,7 +241,18 @@ impl Holder {
             }
         }
         match (verdict, held) {
-            (Verdict::Closed(listing), _) => self.sweep(volume, listing).await,
+            (Verdict::Closed(listing), held) if listing.is_spare() => {
+                match held.filter(|held| held.state.lock().shown_at.take() == Some(listing.revision)) {
+                    Some(held) => self.delete(volume, &held).await.map(|()| None),
+                    None => Ok(None),
+                }
+            }
+            (Verdict::Closed(listing), _) => {
+                // An earlier run may have reported that the copy lacks only what is lost.
+                let doubt =
+                    (is_first && !listing.is_whole).then_some(Finding::Lacking { number: listing.number });
+                Ok(self.sweep(volume, listing).await?.or(doubt))
+            }
             (Verdict::Open { revision, number, freed }, held) => {
                 if let Some(held) = &held {
                     self.free_blocks(volume, held, freed).await?;
@@ -332,10 +348,7 @@ impl Holder {
     }
 
     pub(crate) async fn occupied(&self, volume: VolumeId) -> Result<Vec<Range<u32>>, Refusal> {
-        let occupied = self.disk.occupied(volume).await;
-        occupied
-            .inspect_err(|error| tracing::warn!("cannot open volume {volume}: {error}"))
-            .or(Err(Refusal::Busy))
+        self.look(volume, || self.disk.occupied(volume)).await.ok_or(Refusal::Busy)
     }
 }
 

@@ -131,6 +131,7 @@ impl Holder {
             room_bytes: if room_bytes < LEAST_ROOM { 0 } else { room_bytes },
             unchecked_bytes: self.unchecked_bytes(),
             bulletin,
+            fetched_bytes: self.fetched_bytes.load(std::sync::atomic::Ordering::Relaxed),
             dead_after_ticks: settings.dead_after.div_duration_f64(TICK).ceil() as u64,
         })
     }

@@ -88,6 +88,8 @@ pub struct Client {
     max_message_bytes: usize,
     /// The address of its store, if it has logged in.
     pub(crate) store: Option<Name>,
+    /// The history of that store's map.
+    pub history: Option<tablestack_wire::cluster::History>,
     is_in_transaction: bool,
     has_set: bool,
     /// Whether the latest statements only read, and depend on nothing that earlier ones have left in this session.
@@ -105,6 +107,7 @@ impl Client {
             is_open: true,
             max_message_bytes: usize::MAX,
             store: None,
+            history: None,
             is_in_transaction: false,
             has_set: false,
             could_run_elsewhere: false,

@@ -213,7 +213,7 @@ impl Stores {
         let Offer { store, host, login: Login { port, password, .. }, .. } = offer;
         let mut client =
             promptly(Client::log_in(&self.connector, &format!("{host}:{port}"), &password)).await?;
-        client.store = Some(store);
+        (client.store, client.history) = (Some(store), self.driver.map().history());
         Ok(client)
     }
 

@@ -32,6 +32,10 @@ pub enum StoreError {
          or a map was imposed on only some stores. It is untouched; move it away, and start with an empty one"
     )]
     Superseded(PathBuf),
+    #[error(
+        "{cause}. That file says {says}, so the store does not start without it; put it back, or delete it if {unless}"
+    )]
+    Unguarded { cause: Box<StoreError>, says: &'static str, unless: &'static str },
     #[error("a backup has been restored into the cluster; start the store again")]
     Restored,
     #[error("{0}, and no other replica has sent the page; start the store again")]

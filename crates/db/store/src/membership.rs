@@ -145,7 +145,7 @@ pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
         if !map.impositions.is_empty() && map.revoked.contains(&node.settings.access.credential()?) {
             revocations::forget(&node.settings);
         } else if map.revoked != node.maps.kept().revoked {
-            revocations::keep(&node.settings, &map);
+            revocations::keep(&node.settings, &map)?;
         }
         // The map is then written in its own format, so that an older release refuses the folder.
         map.format().agree();

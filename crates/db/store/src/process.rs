@@ -58,7 +58,7 @@ pub fn serve(
     let layout = claim(&folder, &settings)?;
     let map = membership::load(&folder, &settings)?;
     staging::switch(&settings.data, &map)?;
-    gate.revoke(&revocations::keep(&settings, &map).revoked);
+    gate.revoke(&revocations::keep(&settings, &map)?.revoked);
     gate.revoke(&settings.revoked);
     let address = address(&settings, &map)?;
     // Sockets are a third of a store's work. More threads than that takes would only wake each other.
@@ -102,7 +102,7 @@ pub fn serve(
     // The query engine has a runtime of its own, which would panic if a socket thread were the last to drop it.
     mem::forget(queries);
     end_sockets(runtime);
-    outcome
+    outcome.and_then(|()| node.disk.log.seal())
 }
 
 pub fn end_sockets(runtime: Runtime) {

@@ -27,8 +27,9 @@ pub fn forget(settings: &Settings) {
 
 pub fn check(settings: &Settings) -> Result<()> {
     let marked = atomic_file::read::<(String, NodeId)>(&file(settings));
-    match marked.inspect_err(|error| tracing::warn!("{error}")) {
-        Ok(Some((cluster, node))) if cluster == settings.access.cluster && node == settings.node => {
+    let (says, unless) = ("which store was removed", "this one is still a member");
+    match marked.map_err(|cause| StoreError::Unguarded { cause: cause.into(), says, unless })? {
+        Some((cluster, node)) if cluster == settings.access.cluster && node == settings.node => {
             Err(StoreError::RemovedSince { node, mark: file(settings) })
         }
         _ => Ok(()),

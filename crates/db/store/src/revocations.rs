@@ -5,35 +5,44 @@
 
 use crate::Settings;
 use crate::disk::{Folder, atomic_file};
+use crate::error::{Result, StoreError};
 use std::fs;
 use std::path::PathBuf;
+use tablestack_wire::Format;
 use tablestack_wire::cluster::ClusterMap;
 
 fn file(settings: &Settings) -> PathBuf {
     settings.beside_data(".revocations")
 }
 
-fn read(settings: &Settings) -> ClusterMap {
+fn read(settings: &Settings) -> Result<ClusterMap> {
     let kept = atomic_file::read::<(String, ClusterMap)>(&file(settings));
-    let kept = kept.inspect_err(|error| tracing::warn!("{error}")).ok().flatten();
-    kept.filter(|(cluster, _)| *cluster == settings.access.cluster).map(|(_, kept)| kept).unwrap_or_default()
+    let (says, unless) =
+        ("which credentials are revoked", "the data folder has not been put back from a copy");
+    let kept = kept.map_err(|cause| StoreError::Unguarded { cause: cause.into(), says, unless })?;
+    Ok(kept
+        .filter(|(cluster, _)| *cluster == settings.access.cluster)
+        .map(|(_, kept)| kept)
+        .unwrap_or_default())
 }
 
 /// Adds a map's revocations to those that are kept, and returns them all.
-pub fn keep(settings: &Settings, map: &ClusterMap) -> ClusterMap {
-    let before = read(settings);
+pub fn keep(settings: &Settings, map: &ClusterMap) -> Result<ClusterMap> {
+    let before = read(settings)?;
     let mut kept = if map.disowns(&before) { ClusterMap::default() } else { before.clone() };
     if !map.revoked.is_subset(&kept.revoked) {
         kept.revoked.extend(&map.revoked);
         kept.impositions.retain(|it| !map.impositions.contains(it));
         kept.impositions.extend(&map.impositions);
     }
-    if kept != before
-        && let Err(error) = atomic_file::write(&file(settings), &(&settings.access.cluster, &kept))
+    // The file outlasts a return to any earlier release, which must be able to read it.
+    if (kept != before || atomic_file::format_of(&file(settings))? > Some(Format::OLDEST))
+        && let Err(error) =
+            Format::OLDEST.during(|| atomic_file::write(&file(settings), &(&settings.access.cluster, &kept)))
     {
         tracing::warn!("{error}; so a restore would make this store forget which credentials are revoked");
     }
-    kept
+    Ok(kept)
 }
 
 /// The store's folder is of another history than the cluster, or may be.
@@ -45,6 +54,7 @@ pub fn forget(settings: &Settings) {
 pub fn undone_revocations(settings: &Settings) -> Option<ClusterMap> {
     let map =
         Folder::peek(&settings.data).ok().and_then(|(_, map)| map).unwrap_or_else(|| settings.map.clone());
-    let kept = read(settings);
+    // A store that cannot read them does not start.
+    let kept = read(settings).ok()?;
     (!kept.revoked.is_subset(&map.revoked)).then_some(ClusterMap { stores: map.stores, ..kept })
 }

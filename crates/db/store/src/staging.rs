@@ -4,6 +4,7 @@
 //! decides: once it names that plan, the next start moves them into place. A crash at any point only repeats the rest.
 
 use crate::disk::Folder;
+use crate::disk::listing::exists;
 use crate::error::{At, Result};
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -46,7 +47,7 @@ pub fn sync(data: &Path, plan: u64) -> Result<()> {
 pub fn prepare_switch(data: &Path, kept: &ClusterMap, next: &ClusterMap) -> Result<bool> {
     let Some(plan) = next.restore().filter(|_| kept.restore().is_none()) else { return Ok(false) };
     let place = place_of(data, plan);
-    if kept.history().is_none() && !place.exists() {
+    if kept.history().is_none() && !exists(&place)? {
         return Ok(false);
     }
     Folder::REPLICA_PARTS.iter().try_for_each(|part| private::create_folder(&place.join(part))).at(&place)?;
@@ -55,17 +56,20 @@ pub fn prepare_switch(data: &Path, kept: &ClusterMap, next: &ClusterMap) -> Resu
 
 /// Puts the staged replicas in place of the others, if the map says so. None may be open.
 pub fn switch(data: &Path, map: &ClusterMap) -> Result<()> {
-    let Some(plan) = map.restore().filter(|_| data.join(RESTORE).exists()) else { return Ok(()) };
+    let Some(plan) = map.restore() else { return Ok(()) };
+    if !exists(&data.join(RESTORE))? {
+        return Ok(());
+    }
     for part in Folder::REPLICA_PARTS {
         let (staged, used) = (place_of(data, plan).join(part), data.join(part));
-        if staged.exists() {
-            if used.exists() {
+        if exists(&staged)? {
+            if exists(&used)? {
                 fs::remove_dir_all(&used).at(&used)?;
             }
             fs::rename(&staged, &used).at(&staged)?;
         }
     }
-    if place_of(data, plan).exists() {
+    if exists(&place_of(data, plan))? {
         sync(data, plan)?;
     }
     tracing::info!("starting from a restored backup");
@@ -75,6 +79,25 @@ pub fn switch(data: &Path, map: &ClusterMap) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use tablestack_wire::NodeId;
+    use tablestack_wire::backup::RESTORER;
+    use tablestack_wire::cluster::Store;
+
+    #[test]
+    fn staged_replicas_that_cannot_be_looked_at_for_a_while_are_not_deleted() {
+        let data = tempfile::tempdir().unwrap();
+        let mut map = ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", "")], 1, 1, 0);
+        map.sign(RESTORER, 1);
+        let (place, away, part) =
+            (place_of(data.path(), 1), data.path().join("restore/away"), Folder::REPLICA_PARTS[0]);
+        fs::create_dir_all(away.join(part).join("restored")).unwrap();
+        // A link to itself gives an error that says nothing of the folder.
+        std::os::unix::fs::symlink(&place, &place).unwrap();
+        switch(data.path(), &map).unwrap_err();
+        fs::remove_file(&place).and_then(|()| fs::rename(away, &place)).unwrap();
+        switch(data.path(), &map).unwrap();
+        assert!(data.path().join(part).join("restored").exists());
+    }
 
     #[test]
     fn a_later_plan_deletes_an_earlier_ones_folder_only_once_nobody_uses_it() {

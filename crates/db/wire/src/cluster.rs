@@ -527,7 +527,8 @@ pub struct Protection {
     pub volumes: u64,
     /// The size of their blocks, without the copies.
     pub live_bytes: u64,
-    /// The volumes that are short of a whole copy, or are moving.
+    /// The volumes that are short of a whole copy, or are moving. One with a lost block counts once for that, and once more
+    /// while its other blocks are short of a copy.
     pub unsettled: u64,
     /// Those of them with a block that no holder has.
     pub with_lost_blocks: u64,
@@ -535,10 +536,17 @@ pub struct Protection {
     pub lost_blobs: u64,
     /// Fewer holders are left than the cluster keeps copies.
     pub lacks_holders: bool,
-    /// The volumes that name the holder that was asked about.
+    /// The volumes that still need the holder that was asked about.
     pub held: u64,
     /// Whether the owner could still give that holder another. A holder is drained once no owner holds or could.
     pub could_place: bool,
+}
+
+impl Protection {
+    /// The volumes that lack a copy which can be made, or are moving. A lost block alone does not make one count.
+    pub fn at_risk(&self) -> u64 {
+        self.unsettled.saturating_sub(self.with_lost_blocks)
+    }
 }
 
 /// The values that a replica's rows refer to, and that its disk is known to lack.

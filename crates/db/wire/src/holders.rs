@@ -9,7 +9,7 @@
 
 use crate::cluster::{Health, StoreState};
 use crate::volumes::{self, Site, Span, VolumeId};
-use crate::{HolderId, Name, NodeId, PartitionId, refusals};
+use crate::{HolderId, Name, NodeId, PartitionId, Since, refusals};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use tablestack_schema::Row;
@@ -50,6 +50,9 @@ pub struct Heartbeat {
     pub dead_after_ticks: u64,
     /// The last [`Standing::bulletin`] that the holder has heard, or 0.
     pub bulletin: u64,
+    /// What it has copied from other holders since it started.
+    #[serde(with = "Since::<13>")]
+    pub fetched_bytes: u64,
 }
 
 /// A set of partitions. It may contain more than were put in.
@@ -108,6 +111,9 @@ pub struct Holder {
     pub unchecked_bytes: u64,
     /// Which process acts as this holder. It rises with each start.
     pub life: u64,
+    /// What it has copied from other holders since it started. Only partition 0 has the latest figure.
+    #[serde(with = "Since::<13>")]
+    pub fetched_bytes: u64,
 }
 
 /// Reads a page of the table of holders, on any partition. An empty page is the last.
@@ -116,12 +122,15 @@ pub struct ListHolders {
     pub after: Option<HolderId>,
 }
 
-/// Drains a separate holder, takes that back, or gives the holder up for good, **with any block that only it has**. It
-/// goes to the map partition. A store's holder has the store's state.
+/// Drains a separate holder, takes that back, or removes a holder that is drained. It goes to the map partition. A
+/// store's holder has the store's state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetHolderState {
     pub holder: HolderId,
     pub state: StoreState,
+    /// Removes it even though some volumes may still need it.
+    #[serde(with = "Since::<13>")]
+    pub accepts_loss: bool,
 }
 
 /// Asks an owner what a holder should do.
@@ -159,7 +168,7 @@ pub struct Reviewed {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
-    /// Delete the file. The volume has no block left, or enough other holders have it whole.
+    /// Delete the file. The volume has no block left, or the owner has just relieved this holder of it.
     Delete,
     /// The writer may still add to the volume. Free only these blocks.
     Open {
@@ -188,6 +197,16 @@ pub struct Listing {
     pub blocks: Vec<Span>,
     /// The volume's other holders. Whole copies come first.
     pub peers: Vec<HolderId>,
+}
+
+impl Listing {
+    /// No holding has this number. The rows do not name the holder, and call the peers' copies whole. But the rows may
+    /// have gone back in time, so the holder deletes its file only once the peers have shown it the blocks.
+    pub const SPARE: u64 = 0;
+
+    pub fn is_spare(&self) -> bool {
+        self.number == Listing::SPARE
+    }
 }
 
 /// Tells an owner about some of its volumes. A repeat does no harm, and a report that is out of date is ignored.
@@ -234,6 +253,8 @@ refusals! {
         CredentialWornOut,
         #[error("another process acts as holder {0}, on a copy of this folder")]
         Taken(HolderId),
+        #[error("{0} may have the last good copy of some bytes; drain it first")]
+        StillNeeded(Name),
     }
 }
 

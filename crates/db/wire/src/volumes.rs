@@ -189,6 +189,19 @@ impl std::str::FromStr for VolumeId {
     }
 }
 
+impl Place {
+    /// A lock that no volume has, since it is even. A holder denies that it has this volume only once it has checked its
+    /// disk. Until then it answers [`Mending`](crate::Refusal::Mending).
+    pub const ROLL_CALL: u64 = 2;
+    /// Another, which a holder denies at any time.
+    pub const PING: u64 = 4;
+
+    /// A block of such a volume.
+    pub fn nowhere(owner: PartitionId, lock: u64) -> Place {
+        Place { volume: VolumeId { owner, serial: 0, lock }, span: Span { offset: 0, len: 1, checksum: 0 } }
+    }
+}
+
 impl Span {
     pub fn end(self) -> u64 {
         u64::from(self.offset) + u64::from(self.len)

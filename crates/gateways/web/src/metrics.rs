@@ -83,7 +83,7 @@ const OF_LEADER: [Metric<LeaderReadings<Work>>; 21] = [
     ("slots_busy", "The slots that its tasks occupy.", |it| it.tables.busy_slots as f64),
     ("volumes", "The volumes of large files that the partition owns.", |it| it.tables.protection.volumes as f64),
     ("volume_bytes", "The size of their blocks, without the copies.", |it| it.tables.protection.live_bytes as f64),
-    ("volumes_unsettled", "Those that lack a copy, or are moving.", |it| it.tables.protection.unsettled as f64),
+    ("volumes_unsettled", "Those that lack a copy, or are moving.", |it| it.tables.protection.at_risk() as f64),
     ("volumes_lost", "Those with a block that no holder has.", |it| it.tables.protection.with_lost_blocks as f64),
     ("holders_down", "On partition 0: the holders that are silent or dead.", |it| it.tables.holders_down as f64),
     ("submitters_lost", "On partition 0: the jobs that wait for a submitter which has died.", |it| it.tables.submitters_lost as f64),

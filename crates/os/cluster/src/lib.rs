@@ -10,7 +10,7 @@ use tablestack_protocol::limits::{MAX_PART_BYTES, MAX_REVOKED, MAX_STORES};
 use tablestack_protocol::membership::MapRefusal;
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::CLUSTER;
-use tablestack_protocol::{NodeId, Refusal, ensure};
+use tablestack_protocol::{HolderId, NodeId, Refusal, ensure};
 
 #[derive(Clone, Default)]
 pub struct Cluster;
@@ -65,6 +65,9 @@ impl Run<Cluster> for SetStoreState {
         }
         ensure(store.state != StoreState::Removed, MapRefusal::Removed(store.name.clone()))?;
         require_safe(&self, store, txn.map())?;
+        if self.state == StoreState::Removed && !self.accepts_loss {
+            txn.require_drained(HolderId::of_store(self.store), &store.name, store.state)?;
+        }
 
         store.state = self.state;
         txn.commit_map(map);

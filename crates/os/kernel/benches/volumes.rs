@@ -80,6 +80,7 @@ fn owner() -> Timed {
             room_bytes: 1 << 40,
             unchecked_bytes: 0,
             bulletin: 0,
+            fetched_bytes: 0,
             dead_after_ticks: 3000,
         });
     }

@@ -4,7 +4,7 @@ use crate::NodeId;
 use crate::cluster::{Store, StoreState};
 use crate::roles::Credential;
 use serde::{Deserialize, Serialize};
-use tablestack_wire::refusals;
+use tablestack_wire::{Since, refusals};
 
 /// Adds a store, and answers with its number. If a store is already at that address, the answer is that store's number.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -15,6 +15,9 @@ pub struct AddStore(pub Store);
 pub struct SetStoreState {
     pub store: NodeId,
     pub state: StoreState,
+    /// Removes it even though some volumes may still need it.
+    #[serde(with = "Since::<13>")]
+    pub accepts_loss: bool,
 }
 
 /// Revokes a credential for good. It goes into the map, so every store comes to know, and remembers.

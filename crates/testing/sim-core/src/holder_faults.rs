@@ -91,7 +91,7 @@ async fn drain(sim: &Arc<Sim>, holder: HolderId, time: Duration) {
     let operator = sim.connect(sim.new_process(), Duration::from_secs(3600)).await;
     for (state, time) in [(StoreState::Draining, time), (StoreState::Active, Duration::ZERO)] {
         // A holder that has not yet joined cannot be drained.
-        let _ = operator.call(PartitionId::MAP, SetHolderState { holder, state }).await;
+        let _ = operator.call(PartitionId::MAP, SetHolderState { holder, state, accepts_loss: false }).await;
         sleep(time).await;
     }
 }

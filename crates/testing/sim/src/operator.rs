@@ -12,8 +12,7 @@ use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::admin::{AddStore, SetStoreState};
 use tablestack_protocol::cluster::{ClusterMap, Store, StoreState};
-use tablestack_protocol::holders::GetProtection;
-use tablestack_protocol::{HolderId, NodeId, PartitionId};
+use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_replica::Config;
 use tablestack_sim_core::chance::{a_while, pick};
 use tokio::time::sleep;
@@ -36,9 +35,12 @@ pub async fn operate(sim: &Arc<Sim>) {
         sleep(a_while(random, Duration::from_secs(8))).await;
         let map = sim.world().learn_map();
         let (node, store) = pick(random, &map.members().collect::<Vec<_>>());
+        // With several copies the operator does not wait for the volumes, and none may be lost all the same.
+        let accepts_loss = sim.scenario.replicas > 1;
         // Whatever is refused or times out is simply not done.
-        let set =
-            async |state| client.call(PartitionId::MAP, SetStoreState { store: node, state }).await.is_ok();
+        let set = async |state| {
+            client.call(PartitionId::MAP, SetStoreState { store: node, state, accepts_loss }).await.is_ok()
+        };
         let (what, done) = match (random.random_range(0..4), store.state) {
             (0, _) => ("the operator joined a store", join(sim, &client, &map, random).await),
             (1, _) if sim.scenario.climate == Climate::Calm => {
@@ -47,9 +49,7 @@ pub async fn operate(sim: &Arc<Sim>) {
             (_, StoreState::Active) => ("the operator drained a store", set(StoreState::Draining).await),
             // The clients know only the initial stores' addresses.
             _ if node.0 > 1 && random.random() => {
-                // With several copies the operator does not wait for the volumes, and none may be lost all the same.
-                let may_go = sim.scenario.replicas > 1 || holds_no_volume(&client, &map, node).await;
-                ("the operator removed a store", may_go && set(StoreState::Removed).await)
+                ("the operator removed a store", set(StoreState::Removed).await)
             }
             _ => ("the operator ended a drain", set(StoreState::Active).await),
         };
@@ -57,17 +57,6 @@ pub async fn operate(sim: &Arc<Sim>) {
             tracing::info!(target: "fault", store = %node, "{what}");
         }
     }
-}
-
-/// `tablestack node remove` waits for this, unless it is told to accept a loss.
-async fn holds_no_volume(client: &Client, map: &ClusterMap, node: NodeId) -> bool {
-    for &owner in map.partitions.keys().filter(|&&id| id != PartitionId::MAP) {
-        let answer = client.read(owner, GetProtection { holder: Some(HolderId::of_store(node)) }).await;
-        if !answer.is_ok_and(|it| it.held == 0 && !it.could_place) {
-            return false;
-        }
-    }
-    true
 }
 
 async fn join(sim: &Sim, client: &Client, map: &ClusterMap, random: &mut SmallRng) -> bool {

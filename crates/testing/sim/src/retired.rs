@@ -82,7 +82,11 @@ async fn replace_initial_stores(sim: &Arc<Sim>, random: &mut SmallRng) -> ([Disk
     for (old, new) in RETIRED.into_iter().zip(CURRENT) {
         join(sim, &client, new).await;
         for state in [StoreState::Draining, StoreState::Removed] {
-            while client.call(PartitionId::MAP, SetStoreState { store: old, state }).await.is_err() {
+            while client
+                .call(PartitionId::MAP, SetStoreState { store: old, state, accepts_loss: true })
+                .await
+                .is_err()
+            {
                 sleep(Duration::from_millis(200)).await;
             }
         }

@@ -431,7 +431,7 @@ fn a_fetch_does_not_wait_for_the_dead_store_of_an_old_map_once_it_knows_others()
         for (new, store) in [(NodeId(4), old[1]), (NodeId(5), old[2])] {
             sim.world().add_store(new, &sim.setup);
             operator.call(PartitionId::MAP, AddStore(Store::new(new, &new.to_string(), ""))).await.unwrap();
-            let drain = SetStoreState { store, state: StoreState::Draining };
+            let drain = SetStoreState { store, state: StoreState::Draining, accepts_loss: false };
             operator.call(PartitionId::MAP, drain).await.unwrap();
         }
         sleep(Duration::from_secs(10)).await;

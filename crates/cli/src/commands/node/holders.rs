@@ -1,14 +1,14 @@
 //! What `tablestack node` does about volumes: those of separate holders, and those that each store holds.
 
-use super::POLL;
+use super::waiting::await_volumes;
 use crate::bootstrap::store_number;
 use crate::survey::Survey;
+use crate::survey::roll_call::{list, progress_of, protection};
 use crate::{Exit, Global};
-use futures::future::try_join_all;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::cluster::{Health, StoreState};
-use tablestack_protocol::holders::{GetProtection, Holder, ListHolders, Protection, SetHolderState};
+use tablestack_protocol::holders::Holder;
 use tablestack_protocol::{HolderId, NodeId, PartitionId};
 
 /// `node list` is for a cluster in trouble too, so it does not wait long for the holders.
@@ -35,22 +35,10 @@ pub struct Named {
 /// How long to wait for volumes to leave a holder.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Until {
-    /// Until nothing more can be had from it: it is down, or has only volumes with lost blocks.
+    /// Until nothing more can be had from it: it is empty, or down.
     NothingCanMove,
-    /// Until no volume names it.
+    /// Until no volume needs it.
     Empty,
-}
-
-/// All the holders that a partition knows, the stores' too.
-pub async fn list(client: &Client, partition: PartitionId) -> anyhow::Result<Vec<(HolderId, Holder)>> {
-    let mut all: Vec<(HolderId, Holder)> = Vec::new();
-    loop {
-        let page = client.read(partition, ListHolders { after: all.last().map(|&(id, _)| id) }).await?;
-        if page.is_empty() {
-            return Ok(all);
-        }
-        all.extend(page);
-    }
 }
 
 /// The holders that are no stores, and have not been removed. Only a partition with a leader can list them.
@@ -111,13 +99,6 @@ impl Named {
         Ok(())
     }
 
-    pub async fn set_holders(&self, client: &Client, state: StoreState) -> anyhow::Result<()> {
-        for &holder in &self.holders {
-            client.call(PartitionId::MAP, SetHolderState { holder, state }).await?;
-        }
-        Ok(())
-    }
-
     /// Waits for the volumes to leave these nodes, which are being drained.
     pub async fn await_volumes(&self, client: &Client, until: Until) -> anyhow::Result<()> {
         let ids =
@@ -127,34 +108,23 @@ impl Named {
             for id in ids.clone() {
                 let is_up = all.iter().any(|(other, row)| *other == id && row.health == Health::Up);
                 for it in protection(client, Some(id)).await? {
-                    let only_lost = it.unsettled == it.with_lost_blocks && it.held <= it.with_lost_blocks;
-                    let is_excused = until == Until::NothingCanMove && (!is_up || only_lost);
+                    let is_excused = until == Until::NothingCanMove && !is_up;
                     left += u64::from(it.could_place).max(if is_excused { 0 } else { it.held });
                 }
             }
-            Ok(left)
+            Ok((left, progress_of(&all)))
         };
         let advice = match until {
             Until::NothingCanMove => {
                 "see `tablestack status`; a volume needs another holder with room to go to"
             }
             Until::Empty => {
-                "nothing was removed, since this node may have the last good copy of some bytes; start it, add a holder \
-                 with room, or give those bytes up with --accept-data-loss"
+                "keep this node, since it may have the last good copy of some bytes; start it, add a holder with room \
+                 that the stores reach, or give those bytes up with `node remove --accept-data-loss`"
             }
         };
-        await_no_volumes(client, "volumes left to move", advice, count).await
+        await_volumes(client, advice, count).await
     }
-}
-
-/// Waits until every volume has its copies where they belong, but for blocks that are lost.
-pub async fn settle(client: &Client) -> anyhow::Result<()> {
-    let count = async || {
-        let owners = protection(client, None).await?;
-        Ok(owners.iter().map(|it| it.unsettled.saturating_sub(it.with_lost_blocks)).sum())
-    };
-    let advice = "see `tablestack status`; a volume needs a copy to read from, and a holder with room";
-    await_no_volumes(client, "volumes not yet at rest", advice, count).await
 }
 
 /// A machine whose disk was replaced has two holders of one name. The id tells them apart.
@@ -177,33 +147,5 @@ fn find_holder(all: &[(HolderId, Holder)], name: &str, prefers_live: bool) -> an
             Err(Exit::Usage
                 .because(format!("several holders are called {name}; give an id: {}", ids.join(", "))))
         }
-    }
-}
-
-async fn protection(client: &Client, holder: Option<HolderId>) -> anyhow::Result<Vec<Protection>> {
-    let owners = Vec::from_iter(client.map().partitions.keys().copied().filter(|&id| id != PartitionId::MAP));
-    Ok(try_join_all(owners.into_iter().map(|owner| client.read(owner, GetProtection { holder }))).await?)
-}
-
-/// Gives up once the count has stood still for the client's timeout.
-async fn await_no_volumes(
-    client: &Client,
-    what: &str,
-    advice: &str,
-    count: impl AsyncFn() -> anyhow::Result<u64>,
-) -> anyhow::Result<()> {
-    let (mut told, mut changed_at) = (0, Instant::now());
-    loop {
-        let left = count().await?;
-        if left == 0 {
-            return Ok(());
-        }
-        if std::mem::replace(&mut told, left) != left {
-            eprintln!("{what}: {left}");
-            changed_at = Instant::now();
-        } else if changed_at.elapsed() > client.timeout() {
-            return Err(Exit::Failed.because(format!("{what}: {left}, and nothing is moving; {advice}")));
-        }
-        tokio::time::sleep(POLL).await;
     }
 }

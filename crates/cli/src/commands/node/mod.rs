@@ -3,15 +3,18 @@
 mod abandon;
 mod consent;
 pub(crate) mod holders;
+mod waiting;
 
 use crate::survey::{Survey, explaining};
 use crate::{Exit, Global, block_on, output};
 use holders::{Named, Until};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::SetStoreState;
-use tablestack_protocol::cluster::{ClusterMap, GetMap, Health, Partition, StoreState};
+use tablestack_protocol::cluster::{GetMap, Health, Partition, StoreState};
+use tablestack_protocol::holders::SetHolderState;
+use waiting::{await_bytes, await_none, await_safety, once_drained};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -26,7 +29,7 @@ pub struct Args {
 pub enum Verb {
     /// Show what each store holds and leads, the holders, and the replicas that are moving
     List,
-    /// Move all replicas and volumes off stores or holders, and wait until they are gone. The nodes stay in the cluster
+    /// Move all replicas and volumes off stores or holders, and wait until nothing needs their disks. The nodes stay in the cluster
     Drain(Nodes),
     /// End a drain: the nodes take replicas and volumes again
     Undrain(Nodes),
@@ -38,7 +41,7 @@ pub enum Verb {
         #[arg(long)]
         accept_data_loss: bool,
     },
-    /// Wait until every partition has all its replicas on stores that are up, every volume has its copies, and nothing is moving
+    /// Wait until no replica is moving, and `status` would exit with 0
     Settle,
     /// Unsafe recovery: give up dead stores or lost logs, and repair the cluster. Run it on each surviving store's machine
     Abandon(abandon::Args),
@@ -58,16 +61,16 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             Verb::Drain(Nodes { nodes }) => {
                 let client = &global.client().await?;
                 let named = Named::find_live(client, &nodes).await?;
-                explaining(&global.access()?, drain(client, &named, Until::NothingCanMove)).await
+                explaining(&global.access()?, drain(global, client, &named, Until::Empty)).await
             }
             Verb::Undrain(Nodes { nodes }) => {
                 let client = &global.client().await?;
-                set(client, &Named::find_live(client, &nodes).await?, StoreState::Active).await
+                set(client, &Named::find_live(client, &nodes).await?, StoreState::Active, false).await
             }
             Verb::Remove { nodes, accept_data_loss } => {
                 explaining(&global.access()?, remove(global, &nodes.nodes, accept_data_loss)).await
             }
-            Verb::Settle => explaining(&global.access()?, settle(&global.client().await?)).await,
+            Verb::Settle => explaining(&global.access()?, settle(global)).await,
             Verb::Abandon(args) => abandon::run(args, global).await,
         }
     })
@@ -103,15 +106,27 @@ async fn list(survey: &Survey, global: &Global) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn set(client: &Client, named: &Named, state: StoreState) -> anyhow::Result<()> {
-    for &store in &named.stores {
-        client.call(PartitionId::MAP, SetStoreState { store, state }).await?;
+async fn set(client: &Client, named: &Named, state: StoreState, accepts_loss: bool) -> anyhow::Result<()> {
+    let before = client.read(PartitionId::MAP, GetMap).await?;
+    for (done, &store) in named.stores.iter().enumerate() {
+        if let Err(error) = once_drained(client, SetStoreState { store, state, accepts_loss }).await {
+            // A drain that is refused drains no store.
+            for &store in named.stores[..done].iter().filter(|_| state == StoreState::Draining) {
+                let state = before.stores.get(&store).map_or(StoreState::Active, |it| it.state);
+                client.call(PartitionId::MAP, SetStoreState { store, state, accepts_loss }).await?;
+            }
+            return Err(error);
+        }
     }
-    named.set_holders(client, state).await
+    for &holder in &named.holders {
+        once_drained(client, SetHolderState { holder, state, accepts_loss }).await?;
+    }
+    Ok(())
 }
 
-async fn drain(client: &Client, named: &Named, until: Until) -> anyhow::Result<()> {
-    set(client, named, StoreState::Draining).await?;
+/// With [`Until::Empty`], success means that the nodes' disks may be erased.
+async fn drain(global: &Global, client: &Client, named: &Named, until: Until) -> anyhow::Result<()> {
+    set(client, named, StoreState::Draining, false).await?;
     if !named.stores.is_empty() {
         await_none(client, "replicas left to move", |map| {
             // A partition is not safe without the store until it has settled among its new voters.
@@ -120,7 +135,11 @@ async fn drain(client: &Client, named: &Named, until: Until) -> anyhow::Result<(
         })
         .await?;
     }
-    named.await_volumes(client, until).await
+    named.await_volumes(client, until).await?;
+    if until == Until::Empty && !named.stores.is_empty() {
+        await_bytes(global).await?;
+    }
+    Ok(())
 }
 
 async fn remove(global: &Global, names: &[String], accepts_loss: bool) -> anyhow::Result<()> {
@@ -128,46 +147,12 @@ async fn remove(global: &Global, names: &[String], accepts_loss: bool) -> anyhow
     let (map, mut named) = (client.read(PartitionId::MAP, GetMap).await?, Named::find(client, names).await?);
     named.stores.retain(|&store| !map.is_removed(store));
     named.drop_removed(client).await?;
-    drain(client, &named, if accepts_loss { Until::NothingCanMove } else { Until::Empty }).await?;
-    if !accepts_loss && !named.stores.is_empty() {
-        await_bytes(global).await?;
-    }
-    set(client, &named, StoreState::Removed).await
+    drain(global, client, &named, if accepts_loss { Until::NothingCanMove } else { Until::Empty }).await?;
+    set(client, &named, StoreState::Removed, accepts_loss).await
 }
 
-/// Waits until no replica is looking for bytes, since nobody asks a removed store for any.
-async fn await_bytes(global: &Global) -> anyhow::Result<()> {
-    let (mut told, mut changed_at) = (None, Instant::now());
-    loop {
-        let survey = Survey::take(&global.access()?, global.timeout).await?;
-        let replicas = survey.partitions.iter().flat_map(|partition| &partition.replicas);
-        let wanted = replicas.clone().filter_map(|it| it.wanted_values).reduce(|sum, more| sum + more);
-        let is_up =
-            |name: &str| survey.map.members().any(|(_, it)| it.name == name && it.health == Health::Up);
-        let all_have_said =
-            !survey.partitions.is_empty() && replicas.clone().all(|it| it.lag.is_some() || !is_up(&it.node));
-        if all_have_said && wanted.is_none() {
-            return Ok(());
-        }
-        let wanted = wanted.unwrap_or(0);
-        if told.replace(wanted) != Some(wanted) {
-            eprintln!("replicas are verifying or fetching their bytes; known to be missing: {wanted}");
-            changed_at = Instant::now();
-        }
-        if !all_have_said && wanted == 0 && changed_at.elapsed() > global.timeout {
-            return Err(Exit::Unavailable.because(format!("nothing was removed: {}", survey.summary())));
-        }
-        if wanted > 0 && changed_at.elapsed() > global.timeout {
-            return Err(Exit::Failed.because(
-                "nothing was removed, since replicas lack bytes of which a store that does not answer may have the \
-                 last good copy; start it, or give those bytes up with --accept-data-loss",
-            ));
-        }
-        tokio::time::sleep(POLL).await;
-    }
-}
-
-async fn settle(client: &Client) -> anyhow::Result<()> {
+async fn settle(global: &Global) -> anyhow::Result<()> {
+    let client = &global.client().await?;
     await_none(client, "partitions and stores not yet at rest", |map| {
         let is_sound = |partition: &Partition| {
             let up = partition.replicas.iter().filter(|&node| map.stores[node].condition() == "up");
@@ -178,28 +163,5 @@ async fn settle(client: &Client) -> anyhow::Result<()> {
         silent.count() + map.partitions.values().filter(|partition| !is_sound(partition)).count()
     })
     .await?;
-    holders::settle(client).await
-}
-
-/// Waits until the map has none of something. It gives up only while nothing at all is moving.
-async fn await_none(client: &Client, what: &str, count: impl Fn(&ClusterMap) -> usize) -> anyhow::Result<()> {
-    let (mut told, mut moving_at) = (0, Instant::now());
-    loop {
-        let map = client.read(PartitionId::MAP, GetMap).await?;
-        let left = count(&map);
-        if left == 0 {
-            return Ok(());
-        }
-        if std::mem::replace(&mut told, left) != left {
-            eprintln!("{what}: {left}");
-        }
-        if map.partitions.values().any(|partition| partition.learner().is_some()) {
-            moving_at = Instant::now();
-        } else if moving_at.elapsed() > client.timeout() {
-            let advice =
-                "see `tablestack status`; a replica needs a majority to copy from, and a store to go to";
-            return Err(Exit::Failed.because(format!("{what}: {left}, and nothing is moving; {advice}")));
-        }
-        tokio::time::sleep(POLL).await;
-    }
+    await_safety(global).await
 }

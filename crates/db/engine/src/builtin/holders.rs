@@ -63,6 +63,7 @@ impl Run<Builtin> for Heartbeat {
                 room_bytes,
                 unchecked_bytes,
                 life,
+                fetched_bytes: self.fetched_bytes,
             };
             txn.commit_holder(holder, row);
         }
@@ -81,13 +82,16 @@ impl Run<Builtin> for Heartbeat {
 impl Run<Builtin> for SetHolderState {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
         txn.require_kind(PartitionKind::Map)?;
-        let SetHolderState { holder, state } = self;
+        let SetHolderState { holder, state, accepts_loss } = self;
         let row = txn.holders.holders.get(&holder).ok_or(HolderRefusal::NoSuchHolder(holder))?.clone();
         ensure(holder.store().is_none(), HolderRefusal::PartOfStore(row.name.clone()))?;
         ensure(
             row.state != StoreState::Removed || state == row.state,
             HolderRefusal::Removed(row.name.clone()),
         )?;
+        if state == StoreState::Removed && row.state != state && !accepts_loss {
+            txn.require_drained(holder, &row.name, row.state)?;
+        }
         txn.commit_holder(holder, Holder { state, ..row });
         Ok(())
     }

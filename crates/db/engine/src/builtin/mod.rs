@@ -3,6 +3,7 @@
 mod admission;
 mod backup;
 mod bulletins;
+mod drains;
 mod holders;
 mod inherited;
 mod references;
@@ -83,6 +84,7 @@ impl Service for Builtin {
         Stored::message::<bulletins::Bulletin>(),
         Stored::message::<references::Scan>(),
         Stored::message::<inherited::Heirs>(),
+        Stored::message::<drains::Draining>(),
     ];
     type Context<'a> = &'a mut Txn;
 
@@ -104,6 +106,7 @@ impl Service for Builtin {
                     volumes.balance(&policy, owners);
                 }
                 bulletins::on_tick(txn);
+                drains::on_tick(txn);
             }
             // Before the first election there is no history that could have been undone.
             Occasion::Elected { last_term: 1.. } => step::on_election(txn),

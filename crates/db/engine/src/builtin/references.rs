@@ -62,6 +62,8 @@ pub(super) fn on_phase(txn: &mut Txn, phase: Phase) {
         }
         SEND_HOLDERS if here == PartitionId::MAP => {
             Vec::from_iter(txn.other_partitions()).into_iter().for_each(|to| txn.send_holders(to));
+            // Any question or answer may have been lost, so the owners are asked again.
+            txn.system.holders.drains = Default::default();
         }
         DOUBT_VOLUMES => txn.send(here, &Scan::Volumes(0)),
         Phase::Free | Phase::Check => txn.send(here, &Scan::Uploads(UploadId::default())),

@@ -46,11 +46,14 @@ impl Run<Builtin> for PlanRestore {
         map.place_rows_like(&self.origin);
         map.revoked.extend(&self.origin.revoked);
         map.raise(self.origin.format());
-        for partition in map.partitions.values_mut() {
+        for (id, partition) in &mut map.partitions {
             partition.configuration += CONFIGURATIONS_SKIPPED;
             partition.excused.clear();
-            // The rows remember this number, and a later unsafe recovery must have a higher one.
-            partition.unsafe_recoveries = self.origin.last_unsafe_recovery();
+            // Each partition's rows remember its number, and would take a higher one for a new loss.
+            partition.unsafe_recoveries = match self.origin.partitions.get(id) {
+                Some(origin) if txn.format().has::<13>() => origin.unsafe_recoveries,
+                _ => self.origin.last_unsafe_recovery(),
+            };
         }
         map.sign(RESTORER, id);
         ensure(map.is_sound(), tablestack_wire::Misuse::ForeignMap)?;

@@ -60,7 +60,8 @@ impl Verdicts<'_> {
                 return revision - 1;
             }
             if change.holders.contains(&self.holder) {
-                self.give(VolumeId { owner: self.system.here(), serial: change.serial, lock: change.lock });
+                let volume = VolumeId { owner: self.system.here(), serial: change.serial, lock: change.lock };
+                self.give(volume, true);
             }
         }
         volumes.revision
@@ -79,32 +80,33 @@ impl Verdicts<'_> {
             system.volume(volume).is_none_or(|row| row.revision != seen || row.holding(self.holder).is_none())
         };
         let stale = review.files.iter().filter(is_stale).map(|&(volume, _)| volume);
-        // An open volume has no file until its writer has sent a block.
+        // Even a volume without live blocks may have some that the holder has synced, and the writer has yet to offer.
         let lacking = held.into_iter().filter_map(|serial| {
-            let row = system.volumes.volumes.get(&serial).filter(|row| row.live_blocks > 0)?;
+            let row = system.volumes.volumes.get(&serial)?;
             Some(VolumeId { owner: system.here(), serial, lock: row.lock }).filter(|it| !listed.contains(it))
         });
         for volume in BTreeSet::from_iter(stale.chain(lacking).filter(|volume| volume.serial < end)) {
             if self.rows >= ROWS_A_PART && volume.serial > serials.start {
                 return volume.serial;
             }
-            self.give(volume);
+            self.give(volume, system.holders.is_removed(self.holder));
         }
         end
     }
 
-    fn give(&mut self, volume: VolumeId) {
+    /// `was_named` says that these rows have themselves let the holder go, if they do not name it any more.
+    fn give(&mut self, volume: VolumeId, was_named: bool) {
         self.given.entry(volume).or_insert_with(|| {
             self.rows += 1 + self
                 .system
                 .volume(volume)
                 .map_or(0, |_| self.system.volumes.blocks_of(volume.serial).count());
-            verdict(self.system, self.holder, volume)
+            verdict(self.system, self.holder, volume, was_named)
         });
     }
 }
 
-fn verdict(system: &System, holder: HolderId, id: VolumeId) -> Verdict {
+fn verdict(system: &System, holder: HolderId, id: VolumeId, was_named: bool) -> Verdict {
     let Some(volume) = system.volume(id) else {
         // No serial number is issued twice in one history, so a volume that was issued and has no row is gone for good.
         let was_issued = match id.lock {
@@ -113,13 +115,23 @@ fn verdict(system: &System, holder: HolderId, id: VolumeId) -> Verdict {
         };
         return if was_issued && id.owner == system.here() { Verdict::Delete } else { Verdict::Unknown };
     };
-    let Some(holding) = volume.holding(holder) else {
-        let is_spare = !volume.is_open() && system.policy().is_safe(volume);
-        return if is_spare { Verdict::Delete } else { Verdict::Offer };
-    };
     let blocks = |freed: bool| {
         let rows = system.volumes.blocks_of(id.serial).filter(|&(_, is_freed)| is_freed == freed);
         rows.map(|(extent, _)| Span::from(extent)).collect()
+    };
+    let Some(holding) = volume.holding(holder) else {
+        return match !volume.is_open() && system.policy().is_safe(volume) {
+            false => Verdict::Offer,
+            true if was_named => Verdict::Delete,
+            true => Verdict::Closed(Listing {
+                revision: volume.revision,
+                number: Listing::SPARE,
+                is_whole: false,
+                is_leaving: true,
+                blocks: blocks(false),
+                peers: system.holders_of(volume),
+            }),
+        };
     };
     let (revision, number) = (volume.revision, holding.number);
     if volume.is_open() && !Bug::SweepOpenVolume.is_planted() {

@@ -21,8 +21,15 @@ impl Run<Builtin> for OpenVolume {
         ensure(self.lock != 0, VolumeMisuse::WrongSecret)?;
         let wishes = Wishes { machine: &self.machine, shun: &self.shun, avoid: &self.avoid };
         let (copies, seed) = (txn.copies(), self.lock ^ txn.volumes.issued);
-        let holders = txn.holders.place(&wishes, seed, copies);
-        if holders.len() <= copies / 2 {
+        let (holders, sole_host) = if txn.format().has::<13>() {
+            let holders = txn.holders.place_apart(&wishes, seed, copies);
+            let sole_host = txn.holders.sole_host(&holders, copies);
+            (holders, sole_host)
+        } else {
+            (txn.holders.place(&wishes, seed, copies), None)
+        };
+        if holders.len() <= copies / 2 || sole_host.is_some() {
+            ensure(sole_host.is_none_or(|host| txn.holders.serves_beyond(host)), Refusal::Busy)?;
             ensure(txn.holders.serving > copies as u64 / 2, Refusal::Busy)?;
             return Err(Refusal::Full("the holders' disks are full; delete files, or add a holder".into()));
         }

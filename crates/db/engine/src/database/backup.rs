@@ -3,6 +3,8 @@
 use super::Database;
 use crate::holders::Heard;
 use crate::service::Decoded;
+use crate::streams::{Fragment, RawMessage};
+use crate::txn::SystemMessage;
 use crate::volumes::restore::Destinations;
 use std::sync::Arc;
 use tablestack_wire::backup::{
@@ -28,6 +30,14 @@ const TAKEN_WHILE_CLOSED: [ProcedureId; 6] = [
     CloseForRestore::SIGNATURE.id,
     PlanRestore::SIGNATURE.id,
 ];
+
+/// Whether a message from the map partition tells of stores or holders. Only a map is long enough to come in fragments.
+fn is_of_membership(message: RawMessage) -> bool {
+    matches!(message.decode(), Some(SystemMessage::Holder(..) | SystemMessage::Map(_)))
+        || message
+            .decode()
+            .is_some_and(|it: Fragment| RawMessage { id: it.of, ..message }.is::<SystemMessage>())
+}
 
 impl Database {
     pub fn head_of_backup(&self) -> Head {
@@ -65,6 +75,13 @@ impl Database {
         system.header.stamp = plan.stamp.at_least(system.header.stamp);
         system.content.asks_for_heirs_at = None;
         system.holders = destinations.holders.clone();
+        if plan.map.format().has::<13>() {
+            let copies = system.copies();
+            system.holders.count_domains(&system.map, copies);
+            if owner == PartitionId::MAP {
+                system.streams.outboxes.values_mut().for_each(|outbox| outbox.withdraw(is_of_membership));
+            }
+        }
         for (serial, lock) in Vec::from_iter(system.volumes.volumes.iter().map(|row| (row.0, row.1.lock))) {
             let (volumes, policy) = system.volumes_mut();
             volumes.transplant(serial, &destinations.holders_of(VolumeId { owner, serial, lock }), &policy);

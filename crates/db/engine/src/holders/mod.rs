@@ -22,7 +22,7 @@ const DOMAINS_COUNTED: usize = 8;
 pub struct Holders {
     /// Every holder that the cluster has had.
     #[table(key(holder))]
-    pub holders: Tree<HolderId, Holder>,
+    pub holders: Tree<HolderId, Holder, 28>,
     /// The holders that can take a new volume, in the orders from which volumes draw them.
     #[table(key(ring, position, holder))]
     holder_rings: Tree<(u8, u64, HolderId), ()>,
@@ -40,6 +40,10 @@ pub struct Holders {
     /// On partition 0: the room that large uploads have reserved.
     #[table(key(reservation))]
     pub reservations: Tree<u64, Reservation>,
+    /// The drains that the partition has yet to report on. On partition 0: all drains.
+    #[since(13)]
+    #[table(key(holder))]
+    pub(crate) drains: Tree<HolderId, Drain>,
     /// How many separate holders are not removed.
     pub(crate) separate: u64,
     /// How many stores' holders are removed.
@@ -70,6 +74,14 @@ pub(crate) struct Heard {
     pub seat: u64,
     /// The number of its credential, or 0 for a store's.
     pub credential: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, Row)]
+pub(crate) struct Drain {
+    /// The tick of partition 0 at which it began.
+    pub number: u64,
+    /// On partition 0: the partitions whose volumes may still need the holder.
+    pub awaited: Vec<PartitionId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

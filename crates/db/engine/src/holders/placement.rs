@@ -54,6 +54,33 @@ impl Holders {
         chosen.into_iter().map(|(holder, _)| holder).collect()
     }
 
+    /// The same, but a writer's wishes never put the copies closer together than the cluster wants them.
+    pub(crate) fn place_apart(&self, wishes: &Wishes, seed: u64, copies: usize) -> Vec<HolderId> {
+        let mut chosen = self.place(wishes, seed, copies);
+        // The holders that have failed last come first, and are the last to be taken back.
+        for &holder in wishes.shun.iter().rev().filter(|&&it| self.serves(it) && !self.is_full(it)) {
+            let (crowding, with) =
+                (self.crowding(chosen.iter().copied(), copies), chosen.iter().copied().chain([holder]));
+            if crowding == 0 {
+                break;
+            }
+            if self.crowding(with.clone(), copies) < crowding {
+                chosen = self.safest(with, copies).1;
+            }
+        }
+        chosen
+    }
+
+    /// The host of these holders, if they all share one though the cluster could lose a host and still have two.
+    pub(crate) fn sole_host(&self, holders: &[HolderId], copies: usize) -> Option<&str> {
+        let members = self.members(holders.iter().copied());
+        (copies > 1 && self.hosts > 2 && safety(&members).2 == 1).then(|| host(members[0].1))
+    }
+
+    pub(crate) fn serves_beyond(&self, sole_host: &str) -> bool {
+        self.holders.iter().any(|(_, row)| super::serves(row) && host(row) != sole_host)
+    }
+
     /// One more holder for a volume. Volumes with the same `survivors` get the same one, so the sets stay few.
     pub(crate) fn replacement(&self, survivors: &[HolderId], excluded: &[HolderId]) -> Option<HolderId> {
         let seed = survivors.iter().fold(0, |seed, holder| seed ^ mix(holder.0));

@@ -1,5 +1,6 @@
 //! The batches for one partition that are not known to have been delivered.
 
+use super::{Messages, RawMessage};
 use std::time::Duration;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::Time;
@@ -91,6 +92,20 @@ impl Outbox {
             |&number| number < below,
             |_, batch| self.bytes -= batch.messages.len() as u64,
         );
+    }
+
+    /// Takes some messages out of the batches, which keep their numbers.
+    pub(crate) fn withdraw(&mut self, is_withdrawn: impl Fn(RawMessage) -> bool) {
+        for (number, batch) in Vec::from_iter(self.batches.iter().cloned()) {
+            let (mut messages, mut kept) = (Messages::of(&batch), Vec::new());
+            while let (from, Some(message)) = (messages.rest, messages.next()) {
+                if !is_withdrawn(message) {
+                    kept.extend_from_slice(&from[..from.len() - messages.rest.len()]);
+                }
+            }
+            self.bytes -= (batch.messages.len() - kept.len()) as u64;
+            self.batches.insert(number, Batch { messages: kept.into(), ..batch });
+        }
     }
 
     /// Takes the oldest batch, with its number.

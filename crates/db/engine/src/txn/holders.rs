@@ -28,11 +28,15 @@ impl Txn {
         if old.as_ref() == Some(&row) {
             return;
         }
+        if row.state != StoreState::Draining && self.holders.drains.contains(&holder) {
+            self.system.holders.drains.remove(&holder);
+        }
         let told = self.holders.heartbeats.get(&holder).map_or(0, |heard| heard.told_room_bytes);
         let is_same_room = told.abs_diff(row.room_bytes) <= told.min(row.room_bytes) / ROOM_STEPS;
-        let Holder { room_bytes, disk_bytes, unchecked_bytes, .. } = row;
-        let is_same =
-            old.clone().is_some_and(|old| Holder { room_bytes, disk_bytes, unchecked_bytes, ..old } == row);
+        let Holder { room_bytes, disk_bytes, unchecked_bytes, fetched_bytes, .. } = row;
+        let is_same = old.clone().is_some_and(|old| {
+            Holder { room_bytes, disk_bytes, unchecked_bytes, fetched_bytes, ..old } == row
+        });
         if !(is_same && is_same_room) {
             if let Some(heard) = self.system.holders.heartbeats.get_mut(&holder) {
                 heard.told_room_bytes = room_bytes;
@@ -152,5 +156,6 @@ fn unheard_holder(store: &Store) -> Holder {
         room_bytes: 0,
         unchecked_bytes: 0,
         life: 0,
+        fetched_bytes: 0,
     }
 }

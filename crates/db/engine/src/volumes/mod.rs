@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
-use tablestack_wire::HolderId;
 use tablestack_wire::content::{Address, Extent, Segment};
+use tablestack_wire::{HolderId, Since};
 
 /// Counters of the partition's volumes.
 #[derive(Clone, Default, Tables)]
@@ -107,6 +107,9 @@ pub struct Holding {
     pub gives_way: bool,
     /// The offsets of some blocks that the holder could get from no peer.
     pub lost: Vec<u32>,
+    /// The holder may lack other blocks than those by now.
+    #[serde(with = "Since::<13>")]
+    pub may_lack_more: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
@@ -147,6 +150,16 @@ impl Volume {
     pub fn holders(&self) -> impl Iterator<Item = HolderId> {
         let those = |is_whole| self.holdings.iter().filter(move |holding| holding.is_whole == is_whole);
         those(true).chain(those(false)).map(|holding| holding.holder)
+    }
+
+    /// Whether a copy has every block that any holder is known to have.
+    pub fn has_all_that_is_left(&self, holding: &Holding) -> bool {
+        let lacks_those = |other: &Holding| {
+            !other.is_whole
+                && (other.lost.is_empty() || holding.lost.iter().all(|it| other.lost.contains(it)))
+        };
+        holding.is_whole
+            || !holding.lost.is_empty() && !holding.may_lack_more && self.holdings.iter().all(lacks_those)
     }
 
     /// Whether a holder has asked all the others for the block at this offset in vain, or no holder is left.

@@ -9,12 +9,12 @@
 use super::{Change, Holding, Volume, Volumes};
 use crate::holders::Holders;
 use tablestack_tables::Tree;
-use tablestack_wire::HolderId;
-use tablestack_wire::cluster::Health;
+use tablestack_wire::cluster::{Health, StoreState};
 use tablestack_wire::content::{Address, Segment};
 use tablestack_wire::holders::Finding;
 use tablestack_wire::limits::{RETIRING_TICKS, UPLOAD_TICKS};
 use tablestack_wire::planted::Bug;
+use tablestack_wire::{Format, HolderId};
 
 /// A tick looks at so many volumes for each of its chores.
 const VOLUMES_A_TICK: usize = 256;
@@ -32,12 +32,21 @@ pub(crate) struct Policy<'a> {
     pub holders: &'a Holders,
     pub copies: usize,
     pub ticks: u64,
+    pub format: Format,
 }
 
 impl Policy<'_> {
     /// Whether the volume could do without any copy but those that are whole on holders that serve.
     pub fn is_safe(&self, volume: &Volume) -> bool {
         self.sound(volume).count() >= self.copies
+    }
+
+    /// The same for the blocks that are not lost.
+    pub fn is_rest_safe(&self, volume: &Volume) -> bool {
+        let serving = volume.holdings.iter().filter(|it| !it.gives_way && self.holders.serves(it.holder));
+        // A copy that has yet to be checked may have what the others lack.
+        serving.clone().all(|it| it.is_whole || !it.lost.is_empty() || self.holders.is_full(it.holder))
+            && serving.filter(|it| volume.has_all_that_is_left(it)).count() >= self.copies
     }
 
     fn sound(&self, volume: &Volume) -> impl Iterator<Item = HolderId> {
@@ -91,6 +100,10 @@ impl Policy<'_> {
     }
 
     fn drop_spare_holdings(&self, volume: &mut Volume) {
+        let has_lost = volume.holdings.iter().all(|holding| !holding.is_whole);
+        if self.format.has::<13>() && has_lost && self.is_rest_safe(volume) {
+            volume.holdings.retain(|it| self.holders.standing(it.holder).0 == StoreState::Active);
+        }
         if volume.holdings.len() <= self.copies || !self.is_safe(volume) {
             return;
         }
@@ -160,17 +173,19 @@ impl Volumes {
                 !policy.is_safe(volume) && volume.holdings.len() < policy.copies + SPARE_HOLDINGS;
             match (volume.holdings.iter_mut().find(|holding| holding.holder == holder), finding) {
                 (Some(holding), Finding::Whole { number }) if holding.number == number && is_closed => {
-                    (holding.is_whole, holding.lost) = (true, Vec::new());
+                    (holding.is_whole, holding.lost, holding.may_lack_more) = (true, Vec::new(), false);
                 }
                 (Some(holding), Finding::Lacking { number }) if holding.number == number => {
-                    *holding = Holding { lost: holding.lost.clone(), ..volumes.new_holding(holder) };
+                    let lost = holding.lost.clone();
+                    let may_lack_more = policy.format.has::<13>() && !lost.is_empty();
+                    *holding = Holding { lost, may_lack_more, ..volumes.new_holding(holder) };
                 }
                 (Some(holding), Finding::Lost { number, mut offsets }) if holding.number == number => {
                     if holding.is_whole {
                         *holding = volumes.new_holding(holder);
                     }
                     offsets.truncate(LOST_BLOCKS_KEPT);
-                    holding.lost = offsets;
+                    (holding.lost, holding.may_lack_more) = (offsets, false);
                 }
                 (None, Finding::Offer) if is_closed && takes_offers => {
                     volume.holdings.push(volumes.new_holding(holder));
@@ -235,7 +250,14 @@ impl Volumes {
 
     pub(super) fn new_holding(&mut self, holder: HolderId) -> Holding {
         self.revision += 1;
-        Holding { holder, number: self.revision, is_whole: false, gives_way: false, lost: Vec::new() }
+        Holding {
+            holder,
+            number: self.revision,
+            is_whole: false,
+            gives_way: false,
+            lost: Vec::new(),
+            may_lack_more: false,
+        }
     }
 
     /// The only way in which a volume's state or holdings change. It applies `change`, then the rule of this module, and

@@ -54,11 +54,11 @@ view! {
         bytes: Integer = row.2.live_bytes,
         /// The holders that have it or are being given it, with commas between. Whole copies come first.
         holders: Text = row.0.names_of_holders(row.2),
-        /// How many whole copies are on holders that are up.
+        /// How many copies on holders that are up have all its blocks, but for those that are lost.
         copies: Integer = copies(row.0, row.2),
         /// Whether those are fewer than the cluster keeps.
         lacks_copies: Boolean = copies(row.0, row.2) < row.0.copies(),
-        /// Whether it lacks copies, or they share a zone or a host though the cluster has others.
+        /// Whether it lacks copies, or they are all in one zone or mostly on one host though the cluster has others.
         under_protected: Boolean = copies(row.0, row.2) < row.0.copies()
             || row.0.holders.crowding(whole_and_up(row.0, row.2), row.0.copies()) > 0,
         /// Whether it has a block that no holder has.
@@ -119,6 +119,6 @@ fn copies(snapshot: &Database, volume: &Volume) -> usize {
 }
 
 fn whole_and_up(snapshot: &Database, volume: &Volume) -> impl Iterator<Item = HolderId> {
-    let whole = volume.holdings.iter().filter(|holding| holding.is_whole).map(|holding| holding.holder);
+    let whole = volume.holdings.iter().filter(|it| volume.has_all_that_is_left(it)).map(|it| it.holder);
     whole.filter(|&holder| snapshot.holders.standing(holder).1 == Health::Up)
 }

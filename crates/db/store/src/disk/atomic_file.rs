@@ -1,5 +1,6 @@
 //! Small files that are replaced atomically. Each holds a checksum, the format version, and one encoded value.
 
+use super::bad_pages;
 use crate::error::{At, Result, StoreError, is_unreadable};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -54,7 +55,7 @@ pub fn format_of(path: &Path) -> Result<Option<Format>> {
 /// Returns the file's format and its encoded value. No file is too old here: the map, for one, is written only when it
 /// changes, and so can be much older than its folder.
 fn open(path: &Path) -> Result<Option<(Format, Vec<u8>)>> {
-    let bytes = match fs::read(path) {
+    let bytes = match bad_pages::insist(path, || fs::read(path)).at(path)? {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
         Err(error) if is_unreadable(&error) => return Err(StoreError::damaged(path, error)),
         bytes => bytes.at(path)?,

@@ -14,7 +14,7 @@ use super::atomic_file;
 use super::listing::list;
 use super::segments::{self, DISK_BLOCK_BYTES, Segments, Span};
 use super::shared_blobs::SharedBlobs;
-use crate::error::{At, Result};
+use crate::error::{At, Result, StoreError, is_unreadable};
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -78,8 +78,12 @@ impl State {
 
     /// Takes a range out of the pieces. A piece is not split for less than could be freed.
     fn cut(&mut self, range: Range<Address>) {
+        self.cut_from(range, DISK_BLOCK_BYTES);
+    }
+
+    fn cut_from(&mut self, range: Range<Address>, least_bytes: u64) {
         for (piece, place) in Vec::from_iter(self.touching(range.clone())) {
-            let is_worth_it = |dead: &Span| *dead == piece || u64::from(dead.len) >= DISK_BLOCK_BYTES;
+            let is_worth_it = |dead: &Span| *dead == piece || u64::from(dead.len) >= least_bytes;
             let Some(dead) = piece.within(range.clone()).filter(is_worth_it) else { continue };
             self.pieces.remove(&piece.address);
             self.pieces.extend(piece.around(dead).map(|rest| (rest.address, moved(rest, piece, place))));
@@ -105,7 +109,12 @@ fn moved(part: Span, piece: Span, place: Address) -> Span {
 }
 
 impl BlobLog {
-    pub fn open(folder: PathBuf, shared: Arc<SharedBlobs>) -> Result<BlobLog> {
+    /// `tolerate` says whether the partition can do without a list that cannot be read.
+    pub fn open(
+        folder: PathBuf,
+        shared: Arc<SharedBlobs>,
+        tolerate: impl Fn(StoreError) -> Result<()>,
+    ) -> Result<BlobLog> {
         let (own, mut state) = (Segments::open(folder, OPEN_SEGMENTS)?, State::default());
         for (segment, path) in list(own.folder(), |name| segments::parse_name(name, PLACES))? {
             match atomic_file::read::<Places>(&path) {
@@ -114,11 +123,10 @@ impl BlobLog {
                     state.pieces.extend(places.map(|(offset, place)| (Address { segment, offset }, place)));
                 }
                 // The refill finds that those bytes are missing.
-                Err(error) if error.is_damage() => {
-                    tracing::error!("{error}");
+                Err(error) => {
+                    tolerate(error)?;
                     state.changed.insert(segment);
                 }
-                Err(error) => return Err(error),
             }
         }
         Ok(BlobLog { own, shared, state: state.into(), syncing: Mutex::default() })
@@ -162,13 +170,32 @@ impl BlobLog {
 
     /// The bytes are readable at once, and durable after the next [`sync`](Self::sync).
     pub fn write(&self, address: Address, bytes: &[u8]) -> Result<()> {
-        for (files, address, range) in self.parts(Span { address, len: bytes.len() as u32 }) {
-            files.write(address, &bytes[range.clone()])?;
+        for (files, place, range) in self.parts(Span { address, len: bytes.len() as u32 }) {
+            match files.write(place, &bytes[range.clone()]) {
+                Err(StoreError::Disk { cause, .. })
+                    if is_unreadable(&cause) && files.is_unreadable(place, range.len()) =>
+                {
+                    return self.write_elsewhere(address, bytes);
+                }
+                written => written?,
+            }
             if !std::ptr::eq(files, &self.own) {
                 self.state.lock().mended_bytes += range.len() as u64;
             }
         }
         Ok(())
+    }
+
+    /// A part of a bad page cannot be written without wiping the rest, which may yet be readable. So the bytes become a piece.
+    fn write_elsewhere(&self, address: Address, bytes: &[u8]) -> Result<()> {
+        let (span, place) = (Span { address, len: bytes.len() as u32 }, self.shared.save(&[bytes])?);
+        let mut state = self.state.lock();
+        state.cut_from(span.addresses(), 0);
+        state.pieces.insert(address, Span { address: place, ..span });
+        state.changed.insert(address.segment);
+        drop(state);
+        // No entry of the log knows of this place.
+        self.sync()
     }
 
     /// Writes a part of a long transfer, which syncs as it goes, so that a log's sync never queues

@@ -6,6 +6,7 @@
 //! The manifest lists most pages by the bundle, and a start reads no bundle. So neither takes long, however much is stored.
 
 use super::atomic_file;
+use super::listing::exists;
 use super::packs::{BundleAddress, Contents, Pack, PackReader, PackWriter, Packs, PageAddress};
 use crate::error::{At, Result, StoreError};
 use serde::{Deserialize, Serialize};
@@ -72,12 +73,12 @@ impl Checkpoints {
         let checkpoints = Checkpoints::look_into(&folder)?;
         let Some(mark) = checkpoints.mark.clone() else { return Ok((checkpoints, None)) };
         let (Saved { contents, bytes, .. }, suspect) = (&checkpoints.saved, folder.join(SUSPECT));
-        if suspect.exists() || *bytes <= CHECKED_BYTES {
+        if exists(&suspect)? || *bytes <= CHECKED_BYTES {
             contents.check(drop)?;
             let _ = fs::remove_file(suspect);
         }
-        let loaded = blank.load(&mut PackReader::new(contents.clone()));
-        loaded.map_err(|error| StoreError::damaged(&folder, error))?;
+        let mut pages = PackReader::new(contents.clone());
+        blank.load(&mut pages).map_err(|error| pages.explain(&folder, error))?;
         checkpoints.packs.close_files();
         checkpoints.packs.delete_unused()?;
         Ok((checkpoints, Some((mark, blank))))

@@ -1,6 +1,6 @@
 //! The data folder as a whole: one store at a time, and only ever the same store.
 
-use super::listing::list;
+use super::listing::{exists, list, list_if_any};
 use super::serial::SALT;
 use super::{atomic_file, formats};
 use crate::error::{At, Result, StoreError, is_unreadable};
@@ -92,12 +92,12 @@ impl Folder {
     }
 
     pub fn is_unused(&self) -> bool {
-        [IDENTITY, MAP, LOGS, CHECKPOINTS, BLOB_LOGS].iter().all(|name| !self.path.join(name).exists())
+        [IDENTITY, MAP, LOGS, CHECKPOINTS, BLOB_LOGS].iter().all(|name| !may_exist(&self.path.join(name)))
     }
 
     /// Whether a store has run on the folder, and has not only been bootstrapped in it.
     pub fn has_run(path: &Path) -> bool {
-        [CHECKPOINTS, BLOB_LOGS, DAMAGED].iter().any(|name| path.join(name).exists())
+        [CHECKPOINTS, BLOB_LOGS, DAMAGED].iter().any(|name| may_exist(&path.join(name)))
     }
 
     /// Checks that the folder is this store's, and returns its layout. An unused one gets `fresh`.
@@ -151,15 +151,14 @@ impl Folder {
 
     /// Refuses the whole folder if any log or checkpoint is too new or too old, while all the others are untouched too.
     pub fn check_formats(path: &Path) -> Result<()> {
-        let parts =
-            |name| list(&path.join(name), |_| Some(())).unwrap_or_default().into_iter().map(|it| it.1);
+        let parts = |name| list_if_any(&path.join(name)).map(Vec::into_iter);
         let identity = formats::check_mark(&path.join(IDENTITY))?;
         atomic_file::format_of(&path.join(MAP))?;
         // A folder that this release has marked passed the slower checks then.
         let is_upgrade = identity < Some(Format::FIRST_ROLLING);
-        parts(CHECKPOINTS).try_for_each(|folder| formats::check_checkpoint(&folder))?;
-        parts(LOGS).try_for_each(|folder| formats::check_mark(&folder.join(SALT)).map(drop))?;
-        parts(LOGS).filter(|_| is_upgrade).try_for_each(|folder| {
+        parts(CHECKPOINTS)?.try_for_each(|folder| formats::check_checkpoint(&folder))?;
+        parts(LOGS)?.try_for_each(|folder| formats::check_mark(&folder.join(SALT)).map(drop))?;
+        parts(LOGS)?.filter(|_| is_upgrade).try_for_each(|folder| {
             let is_old = folder.file_stem().is_none_or(|name| name != LOG);
             formats::check_entries(&folder, is_old)
         })
@@ -184,17 +183,16 @@ impl Folder {
     /// not give it, its map has been lost.
     pub fn read_map(&self, bootstrap: &ClusterMap, node: NodeId) -> Result<Option<ClusterMap>> {
         let path = self.path.join(MAP);
-        let has_files = |folder: PathBuf| fs::read_dir(folder).is_ok_and(|mut files| files.next().is_some());
-        let has_moved_here = |&id: &PartitionId| {
-            !bootstrap.holds(node, id) && (has_files(self.checkpoints(id)) || has_files(self.blob_log(id)))
+        let has_moved_here = || {
+            let others = bootstrap.partitions.keys().filter(|&&id| !bootstrap.holds(node, id));
+            let mut folders = others.flat_map(|&id| [self.checkpoints(id), self.blob_log(id)]);
+            folders.try_fold(false, |found, folder| list_if_any(&folder).map(|it| found || !it.is_empty()))
         };
         match atomic_file::read(&path)? {
             None if self.has_only_copy() && bootstrap.copies > 1 => {
                 Err(StoreError::damaged(&path, "it is missing"))
             }
-            None if bootstrap.partitions.keys().any(has_moved_here) => {
-                Err(StoreError::damaged(&path, "it is missing"))
-            }
+            None if has_moved_here()? => Err(StoreError::damaged(&path, "it is missing")),
             kept => {
                 self.map.lock().clone_from(&kept);
                 Ok(kept)
@@ -205,15 +203,16 @@ impl Folder {
     pub fn write_map(&self, map: &ClusterMap, node: NodeId) -> Result<()> {
         let (is_alone, mark) =
             (map.partitions.values().any(|it| it.replicas == [node]), self.path.join(ONLY_COPY));
-        if is_alone && !self.has_only_copy() {
+        let is_marked = exists(&mark)?;
+        if is_alone && !is_marked {
             private::write(&mark, &[]).at(&mark)?;
         }
         atomic_file::write(&self.path.join(MAP), self.map.lock().insert(map.clone()))?;
-        if !is_alone && self.has_only_copy() { fs::remove_file(&mark).at(&mark) } else { Ok(()) }
+        if !is_alone && is_marked { fs::remove_file(&mark).at(&mark) } else { Ok(()) }
     }
 
     pub fn has_only_copy(&self) -> bool {
-        self.path.join(ONLY_COPY).exists()
+        may_exist(&self.path.join(ONLY_COPY))
     }
 
     pub fn log(&self) -> PathBuf {
@@ -237,12 +236,12 @@ impl Folder {
         self.path.join(BLOB_LOGS).join(partition.to_string())
     }
 
-    /// Moves a folder out of the store's sight, in place of any earlier one of its name.
+    /// Moves a folder out of the store's sight.
     pub fn set_aside(&self, part: &Path) -> Result<()> {
-        if !part.exists() {
+        if !may_exist(part) {
             return Ok(());
         }
-        fs::rename(part, self.clear_place_for(part)?).at(part)?;
+        fs::rename(part, self.new_place_for(part)?).at(part)?;
         private::sync_folder(part.parent().unwrap_or(&self.path)).at(part)
     }
 
@@ -259,7 +258,7 @@ impl Folder {
     }
 
     fn duplicate_aside(&self, part: &Path, duplicate: fn(&Path, &Path) -> io::Result<()>) -> Result<()> {
-        let (place, files) = (self.clear_place_for(part)?, list(part, |name| Some(name.to_owned()))?);
+        let (place, files) = (self.new_place_for(part)?, list(part, |name| Some(name.to_owned()))?);
         let copied = private::create_folder(&place)
             .and_then(|()| files.iter().try_for_each(|(name, path)| duplicate(path, &place.join(name))))
             .and_then(|()| private::sync_tree(&place));
@@ -267,16 +266,23 @@ impl Folder {
         copied.inspect_err(|_| drop(fs::remove_dir_all(&place))).at(&place)
     }
 
-    fn clear_place_for(&self, part: &Path) -> Result<PathBuf> {
+    /// What was set aside before may be a last copy, so a later one of the same name gets a number.
+    fn new_place_for(&self, part: &Path) -> Result<PathBuf> {
         let name = part.strip_prefix(&self.path).unwrap_or(part).to_string_lossy().replace('/', "-");
         let damaged = self.path.join(DAMAGED);
-        let place = damaged.join(name);
+        let (mut place, mut number) = (damaged.join(&name), 1);
         private::create_folder(&damaged).at(&damaged)?;
-        if place.exists() {
-            fs::remove_dir_all(&place).at(&place)?;
+        while place.try_exists().at(&place)? {
+            number += 1;
+            place = damaged.join(format!("{name}.{number}"));
         }
         Ok(place)
     }
+}
+
+/// An error is no proof of absence.
+fn may_exist(path: &Path) -> bool {
+    path.try_exists().unwrap_or(true)
 }
 
 /// The copy ends at the first bad sector.

@@ -36,7 +36,7 @@ mod engine_records;
 mod folder;
 mod formats;
 mod inheritance;
-mod listing;
+pub(crate) mod listing;
 mod live_spans;
 mod log;
 mod old_logs;

@@ -3,11 +3,13 @@
 //! The copy gets its name only when it is whole, and the old logs are deleted after that. So a crash at any point only
 //! leaves work for the next start.
 
+use super::bad_pages;
 use super::copied::Copied;
 use super::engine_files::EngineFiles;
 use super::engine_flaws::{self, DAMAGE};
 use super::engine_records::{Blobs, Records, STATE_KEY};
 use super::folder::{Folder, Layout};
+use super::listing::exists;
 use super::log::{Apart, Log};
 use super::segments::Span;
 use super::serial::Salt;
@@ -30,12 +32,15 @@ const STEP_BYTES: usize = 4 << 20;
 const STEP_ENTRIES: u64 = 4096;
 
 pub fn convert(folder: &Folder, layout: &Layout, map: &ClusterMap) -> Result<()> {
-    let olds = layout.replica_threads.iter().enumerate().map(|(number, ids)| (folder.old_log(number), ids));
-    let olds = Vec::from_iter(olds.filter(|(old, _)| old.exists()));
+    let mut olds = Vec::new();
+    for (number, ids) in layout.replica_threads.iter().enumerate() {
+        let old = folder.old_log(number);
+        olds.extend(exists(&old)?.then_some((old, ids)));
+    }
     let (new, draft) = (folder.log(), folder.log().with_extension("draft"));
     let Some(parent) = new.parent().filter(|_| !olds.is_empty()) else { return Ok(()) };
-    if !new.try_exists().at(&new)? {
-        if draft.exists() {
+    if !exists(&new)? {
+        if exists(&draft)? {
             fs::remove_dir_all(&draft).at(&draft)?;
         }
         let log = Log::open(draft.clone())?;
@@ -127,7 +132,7 @@ fn blame_bad_sector(error: StoreError, folder: &Path) -> StoreError {
         return error;
     }
     let bad_sector = engine_flaws::files(folder).into_iter().flatten().find_map(|path| {
-        let error = std::fs::read(&path).err().filter(is_unreadable)?;
+        let error = bad_pages::insist(&path, || fs::read(&path)).ok()?.err().filter(is_unreadable)?;
         Some(StoreError::damaged(&path, error))
     });
     bad_sector.unwrap_or(error)

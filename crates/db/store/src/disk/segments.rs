@@ -109,14 +109,25 @@ impl Segments {
     /// The bytes are readable at once, and durable after the next [`sync`](Self::sync).
     pub fn write(&self, address: Address, bytes: &[u8]) -> Result<()> {
         let file = self.file(address.segment, true).at(&self.folder)?;
-        bad_pages::write_over(&*file, address.offset.into(), bytes).at(&self.folder)?;
+        file.write_all_at(bytes, address.offset.into()).at(&self.folder)?;
         let mut state = self.state.lock();
         state.unsynced.insert(address.segment, file);
         state.unsynced_bytes += bytes.len() as u64;
         Ok(())
     }
 
-    /// The same for several pieces, end to end, in blocks that nothing has been written to.
+    /// Whether a read of this range fails as on a bad sector.
+    pub fn is_unreadable(&self, address: Address, len: usize) -> bool {
+        let read = |file: Arc<File>| file.read_exact_at(&mut vec![0; len], address.offset.into());
+        // An append fails on what precedes it in its page.
+        let before = |file: Arc<File>| file.read_exact_at(&mut [0], address.offset.saturating_sub(1).into());
+        let file = || self.file(address.segment, false);
+        [file().and_then(before), file().and_then(read)]
+            .iter()
+            .any(|it| it.as_ref().is_err_and(is_unreadable))
+    }
+
+    /// Writes several pieces, end to end, in blocks that nothing has been written to.
     pub fn write_new(&self, address: Address, pieces: &[&[u8]]) -> Result<()> {
         let file = self.file(address.segment, true).at(&self.folder)?;
         let mut slices = Vec::from_iter(pieces.iter().map(|piece| IoSlice::new(piece)));
@@ -175,14 +186,12 @@ impl Segments {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
             file => file.at(&self.folder)?,
         };
-        match file.read_exact_at(zeros, address.offset.into()) {
+        let path = self.path(address.segment, SEGMENT);
+        match bad_pages::insist(&path, || file.read_exact_at(zeros, address.offset.into())).at(&path)? {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(()),
             Err(error) if is_unreadable(&error) => {
-                tracing::warn!(
-                    "a part of {} cannot be read: {error}",
-                    self.path(address.segment, SEGMENT).display()
-                );
-                bad_pages::read_around(&*file, address.offset.into(), zeros).at(&self.folder)
+                tracing::warn!("a part of {} cannot be read: {error}", path.display());
+                bad_pages::read_around(&*file, address.offset.into(), zeros).map(drop).at(&path)
             }
             read => read.at(&self.folder),
         }

@@ -67,8 +67,27 @@ impl SharedBlobs {
         self.state.lock().claims.insert(span.address, span.len);
     }
 
+    /// Claims all that no blob log has claimed of the files that were there at the start, and returns it. A list or a log
+    /// that has gone missing may have named some of it.
+    pub fn claim_the_rest(&self) -> Vec<Span> {
+        let mut state = self.state.lock();
+        let mut rest = Vec::new();
+        for file in
+            state.untidy.keys().filter(|it| it.term != state.next.segment.term).map(|&it| Span::whole(it))
+        {
+            let mut from = file.address;
+            for (&address, &len) in state.claims.range(file.addresses()) {
+                rest.extend(file.within(from..address));
+                from = from.max(Span { address, len }.end());
+            }
+            rest.extend(file.within(from..file.end()));
+        }
+        state.claims.extend(rest.iter().map(|span| (span.address, span.len)));
+        rest
+    }
+
     /// Gives up a claim, or a part of one.
-    pub(super) fn free(&self, span: Span) {
+    pub fn free(&self, span: Span) {
         let mut state = self.state.lock();
         let claim =
             state.claims.range(..=span.address).next_back().map(|(&address, &len)| Span { address, len });

@@ -72,9 +72,14 @@ impl StoreDisk {
         let shared_blobs = Arc::new(SharedBlobs::open(folder.shared_blobs())?);
         let mut blob_logs = BTreeMap::new();
         for id in partitions {
-            let blob_log = BlobLog::open(folder.blob_log(id), shared_blobs.clone())?;
+            let blob_log = BlobLog::open(folder.blob_log(id), shared_blobs.clone(), |error| {
+                tolerate(error, &[id], map)
+            })?;
             // The lists of pieces were synced before the checkpoint. A manifest's damage is left to its replica thread.
-            let saved = Checkpoints::index_in(&folder.checkpoints(id)).unwrap_or(0);
+            let saved = match Checkpoints::index_in(&folder.checkpoints(id)) {
+                Err(error) if error.is_damage() => 0,
+                saved => saved?,
+            };
             for Apart { span, place, .. } in log.apart_after(id, saved) {
                 place.into_iter().for_each(|place| blob_log.place_again(span, place));
             }
@@ -134,8 +139,7 @@ impl StoreDisk {
         Ok(())
     }
 
-    /// Keeps a copy of the log for the operator. A second copy for the same cause would replace the first, and lack the
-    /// partitions that have been forgotten in between.
+    /// Keeps a copy of the log for the operator. One for each cause is enough, since it has all partitions.
     pub(super) fn copy_log_aside(&self, folder: &Folder, cause: Cause) -> Result<()> {
         let mut copied_for = self.copied_for.lock();
         if !copied_for.contains(&cause) {

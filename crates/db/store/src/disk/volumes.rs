@@ -126,9 +126,9 @@ impl VolumeFolder {
         if volume.lock == 0 {
             // The blocks of format 11 share pages with their neighbours, so they must not be padded.
             let file = options.open(&path)?;
-            blocks
-                .iter()
-                .try_for_each(|(offset, bytes)| bad_pages::write_over(&file, (*offset).into(), bytes))?;
+            blocks.iter().try_for_each(|(offset, bytes)| {
+                bad_pages::write_over(&file, &path, (*offset).into(), bytes)
+            })?;
             file.sync_data()?;
         } else {
             directly(&options, &path, |file| write_padded(file, blocks).and_then(|()| file.sync_data()))?;
@@ -141,7 +141,9 @@ impl VolumeFolder {
         let mut buffer = vec![0; pages.len() + PAGE];
         let start = buffer.as_ptr().align_offset(PAGE);
         let (into, path) = (&mut buffer[start..][..pages.len()], self.path_of(volume));
-        match directly(OpenOptions::new().read(true), &path, |file| read_up_to_end(file, pages.start, into)) {
+        let read =
+            || directly(OpenOptions::new().read(true), &path, |file| read_up_to_end(file, pages.start, into));
+        match bad_pages::insist(&path, read)? {
             Err(error) if is_unreadable(&error) => {
                 tracing::warn!("a part of {} cannot be read: {error}", path.display());
                 bad_pages::read_around(&File::open(&path)?, pages.start as u64, into)?;

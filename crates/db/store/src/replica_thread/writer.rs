@@ -76,11 +76,26 @@ fn write(node: &Node, handed: Receiver<Handed>) -> Result<()> {
     Ok(())
 }
 
+/// Whether every replica is part of a partition that serves, and has read all the blobs that its rows name.
+fn has_found_all_blobs(node: &Node) -> bool {
+    node.maps.kept().held_by(node.settings.node).all(|partition| {
+        let report = node.replica_threads[node.replica_thread_of(partition)].report.lock();
+        report.replicas.iter().any(|it| it.partition == partition && it.leader.is_some() && !it.incomplete)
+            && node
+                .files(partition)
+                .is_some_and(|it| it.unverified.is_empty() && it.unverified.describe().lost == 0)
+    })
+}
+
 fn sweep(node: &Node) -> Result<()> {
     // A thread that is starting may yet find damage, and want the files as they are.
     node.replica_threads.iter().for_each(|port| _ = port.disk.wait());
     let (disk, mut is_busy) = (&node.disk, false);
+    let mut unclaimed = disk.shared_blobs.claim_the_rest();
     loop {
+        if !unclaimed.is_empty() && has_found_all_blobs(node) {
+            unclaimed.drain(..).for_each(|span| disk.shared_blobs.free(span));
+        }
         let before = disk.log.written_bytes();
         for _ in 0..SWEEPS_PER_ROUND {
             let (began, is_short) = (Instant::now(), *node.short_of.lock() == Some(Resource::Disk));

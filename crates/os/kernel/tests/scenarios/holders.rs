@@ -34,6 +34,7 @@ pub fn beat(number: u128, zone: impl ToString) -> Heartbeat {
         unchecked_bytes: 0,
         dead_after_ticks: DEAD_TICKS,
         bulletin: 0,
+        fetched_bytes: 0,
     }
 }
 
@@ -131,7 +132,7 @@ impl Farm {
     }
 
     pub fn set_state(&mut self, holder: HolderId, state: StoreState) {
-        self.scenario.call(MAP, SetHolderState { holder, state }).unwrap();
+        self.scenario.call(MAP, SetHolderState { holder, state, accepts_loss: true }).unwrap();
         self.wait(20);
     }
 
@@ -185,6 +186,12 @@ impl Farm {
             Verdict::Closed(listing) => listing,
             other => panic!("{other:?}"),
         }
+    }
+
+    /// Whether the holder is told to delete its copy, and one that has missed this news finds the copy spare.
+    pub fn is_relieved(&self, holder: HolderId, volume: VolumeId) -> bool {
+        self.changes(holder, 0).verdicts.contains(&(volume, Verdict::Delete))
+            && self.listing(holder, volume).is_spare()
     }
 
     pub fn report(&mut self, holder: HolderId, volume: VolumeId, finding: Finding) {

@@ -42,7 +42,7 @@ const WITHOUT_REFERENCES: &str = "\
     backups backup_pins pinned_blobs pinned_uploads \
     chore_numbers chores \
     heartbeats holder_rings holder_scans holder_totals holders holding_counts holdings lost_volumes \
-    balancing_volumes bulletins forgotten_changes holder_credentials lost_blobs lost_uploads reservations \
+    balancing_volumes bulletins drains forgotten_changes holder_credentials lost_blobs lost_uploads reservations \
     unsettled_volumes volume_announcements volume_blocks volume_changes volume_expiries volume_totals volumes \
     held_temporaries part_temporaries paused_sweeps pending_reads queued_temporaries";
 

@@ -366,7 +366,11 @@ fn those_whose_holders_are_down_run_once_their_file_is_replaced_or_given_up() {
         if is_replaced {
             readers.put(KEEPER, "/large");
         } else {
-            let remove = SetHolderState { holder: Identity::Key(0).holder(), state: StoreState::Removed };
+            let remove = SetHolderState {
+                holder: Identity::Key(0).holder(),
+                state: StoreState::Removed,
+                accepts_loss: true,
+            };
             readers.scenario.call(MAP, remove).unwrap();
         }
         assert_eq!(readers.work(40, |_| true), (300, 0));

@@ -23,7 +23,7 @@ fn a_drained_holder_keeps_its_copy_until_its_successor_has_a_whole_one() {
     assert_eq!((protection.held, protection.could_place, protection.unsettled), (1, false, 1));
 
     farm.fill(successor, volume);
-    assert_eq!(farm.verdict(leaver, volume), Verdict::Delete);
+    assert!(farm.is_relieved(leaver, volume));
     assert_eq!((farm.owner().protection(Some(leaver)).held, farm.unsettled()), (0, 0));
 }
 
@@ -93,7 +93,7 @@ fn no_copy_is_dropped_for_one_on_a_silent_holder() {
     assert_eq!(farm.holders(volume).len(), 4);
     farm.add([beat]);
     farm.wait(20);
-    assert_eq!(farm.verdict(holders[0], volume), Verdict::Delete);
+    assert!(farm.is_relieved(holders[0], volume));
 }
 
 #[test]
@@ -198,13 +198,13 @@ fn a_copy_that_nobody_knew_of_is_a_source_until_the_others_are_whole() {
     let holders = farm.holders(volume);
     let other =
         farm.beating.iter().map(|beat| beat.identity.holder()).find(|it| !holders.contains(it)).unwrap();
-    assert_eq!(farm.verdict(other, volume), Verdict::Delete);
+    assert!(farm.listing(other, volume).is_spare());
     farm.report(holders[0], volume, Finding::Lacking { number: farm.listing(holders[0], volume).number });
     assert_eq!(farm.verdict(other, volume), Verdict::Offer);
     farm.report(other, volume, Finding::Offer);
     assert!(farm.listing(holders[0], volume).peers.contains(&other));
     farm.fill(holders[0], volume);
-    assert_eq!(farm.verdict(other, volume), Verdict::Delete);
+    assert!(farm.is_relieved(other, volume));
 }
 
 #[test]
@@ -235,7 +235,7 @@ fn a_full_holder_that_cannot_fill_its_copy_is_replaced() {
     assert_eq!(farm.unsettled(), 0);
     farm.report(full, volume, Finding::Lacking { number: farm.listing(full, volume).number });
     farm.fill(farm.holders(volume)[3], volume);
-    assert_eq!(farm.verdict(full, volume), Verdict::Delete);
+    assert!(farm.is_relieved(full, volume));
 }
 
 #[test]
@@ -262,7 +262,9 @@ fn removing_a_holder_closes_its_volumes_and_cannot_be_undone() {
     let holders = farm.holders(volume);
     farm.set_state(holders[0], StoreState::Removed);
     assert_eq!(farm.link("late", content([placed(volume, 4096, 1)])), Err(Refusal::UploadExpired));
-    let undone = farm.scenario.call(MAP, SetHolderState { holder: holders[0], state: StoreState::Active });
+    let undone = farm
+        .scenario
+        .call(MAP, SetHolderState { holder: holders[0], state: StoreState::Active, accepts_loss: false });
     assert!(matches!(undone.unwrap_err().named(), Some(HolderRefusal::Removed(_))));
 
     holders.iter().for_each(|&holder| farm.set_state(holder, StoreState::Removed));

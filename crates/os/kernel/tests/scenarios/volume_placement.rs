@@ -175,3 +175,18 @@ fn a_credential_is_one_holder_at_a_time_and_not_many_in_all() {
     farm.hear_from(Role::Holder, 7, emptied(2)).unwrap();
     assert_eq!(serving(&farm), 2);
 }
+
+#[test]
+fn a_writers_wishes_never_put_all_copies_on_one_machine() {
+    let on_host =
+        |number| Heartbeat { address: format!("host-{}:{number}", number / 2).into(), ..beat(number, "") };
+    let mut farm = Farm::new((0..6).map(on_host));
+    let [local @ .., _, _, _, _] = [0, 1, 2, 3, 4, 5].map(|number| Identity::Key(number).holder());
+    let remote = Vec::from_iter((2..6).map(|number| Identity::Key(number).holder()));
+    let drawn = farm.draw(OpenVolume { shun: remote.clone(), ..OpenVolume::default() });
+    assert!(drawn.iter().any(|holder| !local.contains(holder)));
+
+    remote.into_iter().for_each(|holder| _ = farm.silence(holder));
+    farm.wait(SILENT_TICKS + 20);
+    assert_eq!(farm.scenario.open_volume(OWNER, OpenVolume::default()).err(), Some(Refusal::Busy));
+}

@@ -88,11 +88,11 @@ fn an_empty_holder_learns_of_all_its_volumes_in_pages_and_then_hears_nothing() {
 }
 
 #[test]
-fn a_holder_without_the_file_hears_of_an_open_volume_once_that_has_a_block() {
+fn a_holder_without_the_file_hears_of_an_open_volume_even_before_that_has_a_block() {
     let mut farm = Farm::of(3);
     let (volume, holder) = (farm.open(), farm.beating[0].identity.holder());
     let review = Review { holder, life: 0, changed_after: u64::MAX, serials: 0..u64::MAX, files: Vec::new() };
-    assert_eq!(farm.read(review.clone()).verdicts, []);
+    assert!(matches!(farm.read(review.clone()).verdicts[..], [(_, Verdict::Open { .. })]));
     farm.link("file", content([placed(volume, 0, 1)])).unwrap();
     assert!(matches!(farm.read(review).verdicts[..], [(_, Verdict::Open { .. })]));
 }

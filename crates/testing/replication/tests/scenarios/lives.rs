@@ -23,8 +23,8 @@ impl Cluster {
         self.replace(C, D);
         self.await_drained(C);
         self.restart(C);
-        self.administer(SetStoreState { store: C, state: StoreState::Active });
-        self.administer(SetStoreState { store: D, state: StoreState::Draining });
+        self.administer(SetStoreState { store: C, state: StoreState::Active, accepts_loss: false });
+        self.administer(SetStoreState { store: D, state: StoreState::Draining, accepts_loss: false });
         self.await_drained(D);
     }
 

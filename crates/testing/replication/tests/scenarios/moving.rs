@@ -24,7 +24,7 @@ impl Cluster {
     pub fn replace(&mut self, old: NodeId, new: NodeId) {
         self.stores.insert(new, Store::default());
         self.administer(AddStore(cluster::Store::new(new, &format!("host:1{new}"), "")));
-        self.administer(SetStoreState { store: old, state: StoreState::Draining });
+        self.administer(SetStoreState { store: old, state: StoreState::Draining, accepts_loss: false });
         self.restart(new);
     }
 
@@ -140,8 +140,8 @@ fn a_store_is_not_made_a_voter_for_a_replica_that_it_has_yet_to_drop() {
     cluster.store(C).late_maps = Some(Vec::new());
     cluster.replace(C, D);
     cluster.await_drained(C);
-    cluster.administer(SetStoreState { store: C, state: StoreState::Active });
-    cluster.administer(SetStoreState { store: D, state: StoreState::Draining });
+    cluster.administer(SetStoreState { store: C, state: StoreState::Active, accepts_loss: false });
+    cluster.administer(SetStoreState { store: D, state: StoreState::Draining, accepts_loss: false });
     cluster.run(seconds(5.0));
     assert!(cluster.newest_map().partitions.values().any(|it| it.learner() == Some(C)));
     assert!(cluster.newest_map().partitions.values().all(|it| !it.replicas.contains(&C)));

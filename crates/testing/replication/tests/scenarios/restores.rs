@@ -147,7 +147,7 @@ fn a_learner_from_the_undone_time_is_set_aside_and_copied_anew() {
     cluster.save_word("mistake");
     cluster.stores.insert(D, Store::default());
     cluster.administer(AddStore(cluster::Store::new(D, "host:14", "")));
-    cluster.administer(SetStoreState { store: C, state: StoreState::Draining });
+    cluster.administer(SetStoreState { store: C, state: StoreState::Draining, accepts_loss: false });
     cluster.start_on_time(&[D]);
     cluster.run_until(|cluster| {
         cluster.stores[&D]

@@ -29,7 +29,7 @@ impl Cluster {
         for (old, new) in RETIRED.into_iter().zip(CURRENT) {
             cluster.replace(old, new);
             cluster.await_drained(old);
-            cluster.administer(SetStoreState { store: old, state: StoreState::Removed });
+            cluster.administer(SetStoreState { store: old, state: StoreState::Removed, accepts_loss: true });
             cluster.kill(old);
         }
         let leader = cluster.await_leader();

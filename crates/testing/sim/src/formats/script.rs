@@ -61,7 +61,7 @@ pub fn histories() -> [(Database, Vec<Entry>); 2] {
     map.receive_from(&work);
     map.call(&CloseJob { job: JOB });
     map.call(&AddStore(Store::new(NodeId(2), "host:2", "zone")));
-    map.call(&SetStoreState { store: NodeId(2), state: StoreState::Draining });
+    map.call(&SetStoreState { store: NodeId(2), state: StoreState::Draining, accepts_loss: false });
     map.call(&Revoke(Credential { role: Role::Observer, number: 1 }));
     [(blank(MAP), map.log), (blank(WORK), work.log)]
 }

@@ -50,7 +50,7 @@ fn in_use(sim: &Sim) -> Vec<Endpoint> {
 
 async fn set_state(sim: &Sim, client: &Client, place: Endpoint, state: StoreState) {
     let holder = sim.world().holder(place).id();
-    client.call(PartitionId::MAP, SetHolderState { holder, state }).await.unwrap();
+    client.call(PartitionId::MAP, SetHolderState { holder, state, accepts_loss: false }).await.unwrap();
 }
 
 #[test]

@@ -49,9 +49,11 @@ pub fn scan(folder: &Path, salt: Salt, first: u64, end: Option<u64>, afresh: boo
     let path = path(folder, first);
     let file = open(&path, afresh)?;
     let mut bytes = vec![0; file.metadata().at(&path)?.len() as usize];
-    let read = file.read_exact_at(&mut bytes, 0);
+    let read = bad_pages::insist(&path, || file.read_exact_at(&mut bytes, 0)).at(&path)?;
     let has_bad_sector = read.as_ref().is_err_and(is_unreadable);
-    if has_bad_sector { bad_pages::read_around(&file, 0, &mut bytes) } else { read }.at(&path)?;
+    let bad_below =
+        if has_bad_sector { bad_pages::read_around(&file, 0, &mut bytes) } else { read.map(|()| 0) }
+            .at(&path)?;
 
     let (mut found, mut serial, mut offset) = (Vec::new(), first, 0);
     while Some(serial) != end
@@ -68,9 +70,9 @@ pub fn scan(folder: &Path, salt: Salt, first: u64, end: Option<u64>, afresh: boo
     let last_begun = headers_in(&bytes[offset..], &salt).map(|(_, header)| header.serial).max().unwrap_or(0);
     let last_data = found.last().map_or(0, |last| last.data);
     if last_begun < serial {
-        found.pop_if(|last| !last.has_both_copies || !has_its_entries(last, &bytes));
+        found.pop_if(|last| !has_its_entries(last, &bytes));
     }
-    let hides_end = has_bad_sector && file.read_exact_at(&mut bytes[last_data..], last_data as u64).is_err();
+    let hides_end = bad_below > last_data as u64;
     if last_begun > serial || hides_end { damaged() } else { Ok(found) }
 }
 

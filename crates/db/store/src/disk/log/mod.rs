@@ -15,6 +15,7 @@ pub use batch::Apart;
 
 use super::atomic_file;
 use super::serial::{SALT, Salt};
+use crate::disk::bad_pages;
 use crate::error::{At, Result, StoreError, is_unreadable};
 use crate::machine::free_disk;
 use batch::{Change, Item};
@@ -163,6 +164,11 @@ impl Log {
             pace(usage.bytes as usize);
         }
         Ok(())
+    }
+
+    /// Writes an empty batch, so that damage to any earlier one cannot pass for a torn tail.
+    pub fn seal(&self) -> Result<()> {
+        self.commit(&mut self.tail.lock(), Vec::new(), &[])
     }
 
     pub fn begin_new_file(&self) -> Result<()> {
@@ -334,7 +340,7 @@ fn load(folder: &Path, slots: &[Slot], afresh: bool) -> Result<Vec<Logged>> {
         let file = files::open(&path, afresh)?;
         for Slot { offset, item, .. } in slots {
             let mut bytes = vec![0; item.bytes() as usize];
-            match file.read_exact_at(&mut bytes, *offset) {
+            match bad_pages::insist(&path, || file.read_exact_at(&mut bytes, *offset)).at(&path)? {
                 Err(error) if is_unreadable(&error) => {
                     Err(StoreError::damaged(&path, "a sector cannot be read"))
                 }

@@ -1,8 +1,9 @@
 //! The packs of one partition, as files. Any thread may read them.
 
 use super::parity;
+use crate::disk::bad_pages;
 use crate::disk::listing::list;
-use crate::error::{At, Result, StoreError};
+use crate::error::{At, Result, StoreError, is_unreadable};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustix::fs::Advice;
@@ -237,8 +238,13 @@ impl Pack {
         }
         drop(tail);
         let mut bytes = vec![0; len];
-        let read = self.packs.file(self.number)?.read_exact_at(&mut bytes, page.offset.into());
-        read.map(|()| bytes).map_err(|error| StoreError::damaged(&self.path(), error))
+        let (file, path) = (self.packs.file(self.number)?, self.path());
+        match bad_pages::insist(&path, || file.read_exact_at(&mut bytes, page.offset.into())).at(&path)? {
+            Err(error) if is_unreadable(&error) || error.kind() == io::ErrorKind::UnexpectedEof => {
+                Err(StoreError::damaged(&path, error))
+            }
+            read => read.map(|()| bytes).at(&path),
+        }
     }
 
     pub(super) fn fetch_ahead(&self, page: PageAddress) {

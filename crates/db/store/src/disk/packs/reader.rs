@@ -3,8 +3,9 @@
 use super::contents::{Contents, Item};
 use super::files::PageHash;
 use super::places::StoredPage;
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use bytes::Bytes;
+use std::path::Path;
 use std::sync::Arc;
 use std::vec;
 use tablestack_tables::{Bundle, LoadError, Place, Source};
@@ -16,6 +17,8 @@ pub struct PackReader {
     /// The rest of the bundle that is being read.
     bundled: vec::IntoIter<StoredPage>,
     page: Bytes,
+    /// Why a load has got no page. The tables know only of damage.
+    failure: Option<StoreError>,
 }
 
 /// A page of which only the hash is known without a read.
@@ -42,7 +45,12 @@ impl Unread {
 
 impl PackReader {
     pub fn new(contents: Arc<Contents>) -> PackReader {
-        PackReader { contents, position: 0, bundled: Default::default(), page: Bytes::new() }
+        PackReader { contents, position: 0, bundled: Default::default(), page: Bytes::new(), failure: None }
+    }
+
+    /// Why a load from this reader has failed.
+    pub fn explain(&mut self, folder: &Path, error: LoadError) -> StoreError {
+        self.failure.take().unwrap_or_else(|| StoreError::damaged(folder, error))
     }
 
     /// The size of the whole checkpoint.
@@ -70,7 +78,7 @@ impl PackReader {
 impl Source for PackReader {
     fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
         let read = self.next_unread().and_then(|page| page.map(Unread::read).transpose());
-        let read = read.map_err(|error| LoadError::Damaged(error.to_string()))?;
+        let read = read.map_err(|error| LoadError::Damaged(self.failure.insert(error).to_string()))?;
         let (place, page) = read.ok_or_else(|| LoadError::Damaged("it ends early".into()))?;
         self.page = page;
         Ok((place, &self.page))

@@ -9,7 +9,7 @@ use tablestack_wire::content::{Address, Segment};
 const LEN: u32 = 100_001;
 
 fn open(folder: &std::path::Path) -> BlobLog {
-    BlobLog::open(folder.into(), SharedBlobs::open(folder.join("shared")).unwrap().into()).unwrap()
+    BlobLog::open(folder.into(), SharedBlobs::open(folder.join("shared")).unwrap().into(), Err).unwrap()
 }
 
 fn span(term: u32, slot: u32) -> Span {

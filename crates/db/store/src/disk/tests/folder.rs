@@ -72,3 +72,16 @@ fn a_folder_that_an_unsafe_recovery_has_left_alone_is_not_set_aside() {
     folder.write_map(&bootstrap, NodeId(1)).unwrap();
     claim().unwrap();
 }
+
+#[test]
+fn nothing_that_was_set_aside_is_ever_replaced() {
+    let path = tempfile::tempdir().unwrap();
+    let folder = Folder::lock(path.path()).unwrap();
+    for text in ["first", "second"] {
+        fs::create_dir_all(folder.log()).unwrap();
+        fs::write(folder.log().join("file"), text).unwrap();
+        folder.set_aside(&folder.log()).unwrap();
+    }
+    let kept = |name| fs::read_to_string(path.path().join("damaged").join(name).join("file")).unwrap();
+    assert_eq!([kept("logs-store"), kept("logs-store.2")], ["first", "second"]);
+}

@@ -302,3 +302,49 @@ fn no_damaged_byte_of_a_batch_costs_a_start_more_than_one_entry() {
         assert!(lost.count() <= 1, "byte {position}");
     }
 }
+
+#[test]
+fn a_damaged_or_missing_list_of_pieces_costs_no_bytes() {
+    let mut store = Store::new(0);
+    store.log_on_all(20_000);
+    (0..3).for_each(|at| store.checkpoint(at, 0));
+    let (before, list) = (store.tidy(), files(&store.folder.blob_log(PARTITIONS[1]), ".places").remove(0));
+    flip_byte(&list, 10);
+    let alone =
+        StoreDisk::open(&store.folder, &Layout { replica_threads: vec![PARTITIONS.into()] }, &map(1, 2));
+    assert!(matches!(alone, Err(crate::StoreError::LastCopy { .. })));
+
+    fs::remove_file(list).unwrap();
+    store.disk = open(&store.folder);
+    let unclaimed = store.disk.shared_blobs.claim_the_rest();
+    assert_eq!(store.tidy(), before);
+    unclaimed.into_iter().for_each(|span| store.disk.shared_blobs.free(span));
+    assert!(store.tidy() < before);
+}
+
+#[test]
+fn damage_to_the_last_batch_passes_for_a_torn_tail_only_within_the_entries_of_an_unsealed_log() {
+    for is_sealed in [false, true] {
+        let mut store = Store::new(0);
+        let start = store.disk.log.size() as usize;
+        store.log_on_all(50);
+        let end = store.disk.log.size() as usize;
+        if is_sealed {
+            store.disk.log.seal().unwrap();
+        }
+        let path = files(&store.folder.log(), ".raftlog").remove(0);
+        let (whole, entry) = (fs::read(&path).unwrap(), &store.models[1].entries[0]);
+        let within_entry = memchr::memmem::find(&whole, &entry.blobs).unwrap();
+        for position in [start, end - 1, within_entry] {
+            files(&store.folder.log(), ".raftlog").into_iter().try_for_each(fs::remove_file).unwrap();
+            fs::write(&path, &whole).unwrap();
+            flip_byte(&path, position);
+            let read = crate::disk::Log::open(store.folder.log()).unwrap().read(PARTITIONS[1], 1..2, 0);
+            match (position == within_entry, is_sealed) {
+                (false, _) => assert_eq!(&read.unwrap()[0].entry, entry),
+                (true, true) => assert!(read.is_err_and(|error| error.is_damage())),
+                (true, false) => assert!(read.unwrap().is_empty()),
+            }
+        }
+    }
+}

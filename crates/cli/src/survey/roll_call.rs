@@ -1,0 +1,101 @@
+//! Asking the holders and the owners themselves. Partition 0 takes seconds to miss a holder, and an operator who is told
+//! that all is well harms the next one at once.
+
+use super::{Health, PATIENCE, Survey};
+use crate::Global;
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use tablestack_client::Client;
+use tablestack_protocol::cluster::{self, StoreState};
+use tablestack_protocol::holders::{GetProtection, Holder, ListHolders, Protection};
+use tablestack_protocol::roles::Right;
+use tablestack_protocol::volumes::Site;
+use tablestack_protocol::{HolderId, PartitionId};
+
+const CALLED_AT_ONCE: usize = 64;
+
+/// The active holders whose copies the owners count, and that cannot vouch for them now.
+#[derive(Default)]
+struct RollCall {
+    silent: Vec<String>,
+    checking: Vec<String>,
+    progress: u64,
+}
+
+impl RollCall {
+    /// A holder has told the owners what it lacks before it answers as checked. So the owners are asked after this.
+    async fn take(client: &Client) -> anyhow::Result<RollCall> {
+        let mut rows = list(client, PartitionId::MAP).await?;
+        rows.retain(|(_, row)| row.state == StoreState::Active && row.health != cluster::Health::Dead);
+        let call = async |(holder, row): (HolderId, Holder)| {
+            let site = Site {
+                holder,
+                address: row.address.clone(),
+                machine: row.machine.clone(),
+                health: row.health,
+            };
+            match row.health {
+                cluster::Health::Up => (client.call_roll(&site, PATIENCE.min(client.timeout())).await, row),
+                _ => (None, row),
+            }
+        };
+        let mut roll = RollCall { progress: progress_of(&rows), ..RollCall::default() };
+        let mut answers = stream::iter(rows).map(call).buffered(CALLED_AT_ONCE);
+        while let Some((has_checked, row)) = answers.next().await {
+            match has_checked {
+                Some(true) => {}
+                Some(false) => roll.checking.push(row.name.into()),
+                None => roll.silent.push(row.name.into()),
+            }
+        }
+        Ok(roll)
+    }
+}
+
+impl Survey {
+    /// The one test of whether it is safe to go on, and to harm the next node. A survey that has found nothing wrong stays
+    /// healthy only if no partition lacks a replica, and the holders and owners say that no volume lacks a copy.
+    pub async fn confirm(&mut self, global: &Global) {
+        if self.partitions.iter().any(|it| it.health != Health::Healthy) || self.health == Health::Unavailable
+        {
+            return;
+        }
+        let volumes = &mut self.volumes;
+        let confirm = async {
+            if global.access()?.credential()?.role.may(Right::Watch) {
+                let client = global.client().await?;
+                let roll = RollCall::take(&client).await?;
+                volumes.count_anew(&protection(&client, None).await?);
+                (volumes.silent_holders, volumes.checking_holders) = (roll.silent, roll.checking);
+                volumes.progress = roll.progress;
+            }
+            anyhow::Ok(())
+        };
+        self.volumes.unconfirmed = confirm.await.err().map(|error| error.to_string());
+        let lacks_replicas = self.map.partitions.values().any(|it| self.map.lacks_copies(it));
+        self.health = if lacks_replicas { Health::Degraded } else { self.volumes.health() };
+    }
+}
+
+/// A number that changes as long as any of these holders checks or fetches bytes.
+pub fn progress_of(holders: &[(HolderId, Holder)]) -> u64 {
+    holders.iter().fold(0, |sum, (_, it)| sum.wrapping_add(it.fetched_bytes).wrapping_sub(it.unchecked_bytes))
+}
+
+/// All the holders that a partition knows, the stores' too.
+pub async fn list(client: &Client, partition: PartitionId) -> anyhow::Result<Vec<(HolderId, Holder)>> {
+    let mut all: Vec<(HolderId, Holder)> = Vec::new();
+    loop {
+        let page = client.read(partition, ListHolders { after: all.last().map(|&(id, _)| id) }).await?;
+        if page.is_empty() {
+            return Ok(all);
+        }
+        all.extend(page);
+    }
+}
+
+/// What each owner says of its volumes.
+pub async fn protection(client: &Client, holder: Option<HolderId>) -> anyhow::Result<Vec<Protection>> {
+    let owners = Vec::from_iter(client.map().partitions.keys().copied().filter(|&id| id != PartitionId::MAP));
+    Ok(try_join_all(owners.into_iter().map(|owner| client.read(owner, GetProtection { holder }))).await?)
+}

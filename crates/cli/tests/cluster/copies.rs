@@ -1,0 +1,155 @@
+//! A copy counts only while it is known to be there, and one lost block takes nothing from its neighbours.
+
+use crate::damage::{SCRUB_NEVER, SCRUB_OFTEN};
+use crate::driving::Background;
+use crate::harness::*;
+use crate::holders::{by_hand, start_by_hand, with_file};
+use serde_json::json;
+use std::fs;
+use std::process::Stdio;
+
+const HOLDERS: [&str; 3] = ["holder-1", "holder-2", "holder-3"];
+
+impl Cluster {
+    pub fn await_closed_volumes(&self) {
+        eventually("all volumes are closed", || {
+            self.csv("select volume from volumes where state = 'open'").is_empty()
+        });
+    }
+
+    /// Puts a node's folder back from the copy `NAME.copy`.
+    pub fn go_back_to_copy(&self, node: &str) {
+        fs::remove_dir_all(self.path(node)).unwrap();
+        self.copy_folder(&format!("{node}.copy"), node);
+    }
+}
+
+#[test]
+fn status_is_not_content_with_a_holder_that_is_back_on_an_old_disk_until_it_has_caught_up() {
+    let (cluster, _) = with_file(&["--holders=3"]);
+    cluster.copy_folder("holder-1", "holder-1.copy");
+    let later = noise(2, 900_000);
+    cluster.put("/later", &later);
+    cluster.terminate("holder-1");
+    fs::rename(cluster.path("holder-1"), cluster.path("old-seat")).unwrap();
+    fs::rename(cluster.path("holder-1.copy"), cluster.path("holder-1")).unwrap();
+    let _old = start_by_hand(&cluster, "holder-1");
+    cluster.await_health();
+    assert!(cluster.copies_of(&later).contains(&"holder-1".into()));
+}
+
+#[test]
+fn a_holder_whose_disk_gives_errors_stops_and_is_replaced() {
+    let (cluster, bytes) = with_file(&["--holders=4", SCRUB_OFTEN, "--dead-after=1"]);
+    let failing = cluster.node(&cluster.copies_of(&bytes)[0]);
+    let (process, file) = (failing.process(), files_under(&failing.data.join("volumes")).remove(0));
+    // A link to itself gives an error that says nothing of the bytes.
+    std::os::unix::fs::symlink(&file, cluster.path("link")).unwrap();
+    fs::rename(cluster.path("link"), &file).unwrap();
+    eventually("it has stopped", || !process.is_running());
+    assert!(cluster.log(&failing.name).contains("cannot read volume"));
+    eventually("three others have the file", || cluster.copies_of(&bytes).len() == 3);
+}
+
+#[test]
+fn a_copy_that_nobody_can_reach_takes_the_place_of_none() {
+    let (cluster, bytes) = with_file(&["--stores=1", "--holders=1"]);
+    cluster.await_closed_volumes();
+    cluster.up_with(&["--add-holders=1"]).ok();
+    cluster.kill(&["holder-2"]);
+    let mut hidden = by_hand(&cluster, "holder-2.toml", "holder-2", "holder-2");
+    let hidden = Background::start(hidden.arg("--listen=127.0.0.1:0").stderr(Stdio::null()));
+    eventually("it has a copy", || {
+        cluster.run(&["node", "remove", "holder-1", "--timeout=2"]).fails(1, "last good copy");
+        cluster.copies_of(&bytes).contains(&"holder-2".into())
+    });
+    cluster.run(&["node", "remove", "holder-1", "--timeout=3"]).fails(1, "last good copy");
+    assert!(cluster.get("/file") == bytes);
+    drop(hidden);
+    let _reachable = start_by_hand(&cluster, "holder-2");
+    cluster.run(&["node", "remove", "holder-1"]).ok();
+    assert!(cluster.get("/file") == bytes);
+}
+
+#[test]
+fn a_holder_keeps_a_volume_that_has_moved_to_it_since_the_stores_folder_was_copied() {
+    let (cluster, bytes) = with_file(&["--stores=1", "--holders=1"]);
+    cluster.await_closed_volumes();
+    cluster.up_with(&["--add-holders=1"]).ok();
+    cluster.down().ok();
+    cluster.copy_folder("store-1", "store-1.copy");
+    cluster.heal();
+    cluster.run(&["node", "drain", "holder-1"]).ok();
+    eventually("the first copy has gone", || cluster.copies_of(&bytes) == ["holder-2"]);
+    cluster.down().ok();
+    cluster.go_back_to_copy("store-1");
+
+    let _running = [cluster.start_store_on(1, "store-1"), start_by_hand(&cluster, "holder-2")];
+    // It answers for itself only once it has carried out its first review.
+    eventually("only the other is missed", || {
+        let volumes = &cluster.status()["volumes"];
+        volumes["silent_holders"] == json!(["holder-1"]) && volumes["checking_holders"] == json!([])
+    });
+    let _former = start_by_hand(&cluster, "holder-1");
+    // The rows do not name the other's copy until that has been offered.
+    eventually("the file is read", || cluster.run(&["fs", "get", "/file", "-"]).stdout == bytes);
+}
+
+/// One volume has `/lost`, which is damaged on all its holders, and `/sound`, whose bytes this returns.
+fn with_lost_block(flags: &[&str]) -> (Cluster, Vec<u8>) {
+    let cluster = Cluster::start(&[&["--partitions=1", "--workers=1"], flags].concat());
+    let files = [("lost", noise(1, 300_000)), ("sound", noise(2, 300_000))];
+    cluster.with_client(async |client| {
+        for (name, bytes) in &files {
+            client
+                .files()
+                .write(&format!("/{name}").parse().unwrap(), &bytes[..], Default::default())
+                .await?;
+        }
+        Ok(())
+    });
+    cluster.await_closed_volumes();
+    assert_eq!(cluster.csv("select count(*) from volumes"), ["1"]);
+    let [(_, lost), (_, sound)] = files;
+    let holders = cluster.copies_of(&lost);
+    holders.iter().for_each(|holder| cluster.pause(holder));
+    holders.iter().for_each(|holder| cluster.rot(holder, &lost));
+    holders.iter().for_each(|holder| cluster.resume(holder));
+    cluster.run(&["fs", "get", "/lost", "-"]).fails(1, "is damaged");
+    eventually("it is known to be lost", || cluster.csv("select path from blocks where lost") == ["/lost"]);
+    cluster.await_health();
+    (cluster, sound)
+}
+
+#[test]
+fn a_lost_files_neighbour_is_moved_by_a_drain_and_its_readers_do_not_wait() {
+    let (cluster, sound) = with_lost_block(&["--holders=3", SCRUB_NEVER]);
+    cluster.up_with(&["--add-holders=3"]).ok();
+    cluster.run(&[&["node", "drain"], &HOLDERS[..]].concat()).ok();
+    HOLDERS.iter().for_each(|holder| cluster.wipe(holder));
+    assert_eq!(cluster.copies_of(&sound).len(), 3);
+    eventually("they are missed", || {
+        cluster.csv("select holder from holders where condition = 'draining'").is_empty()
+    });
+    cluster.with_job("run", "reader", [json!({"id": "t", "sim": {"reads": ["/sound"]}})]).ok();
+    cluster.run(&[&["node", "remove"], &HOLDERS[..]].concat()).ok();
+    assert!(cluster.get("/sound") == sound);
+    assert_eq!(cluster.csv("select lost, under_protected from volumes"), ["t,f"]);
+}
+
+#[test]
+fn a_lost_files_neighbour_is_still_scrubbed() {
+    let (cluster, sound) = with_lost_block(&[SCRUB_OFTEN]);
+    for store in STORES {
+        cluster.rot(store, &sound);
+        eventually("it is mended", || cluster.copies_of(&sound) == STORES);
+    }
+}
+
+#[test]
+fn a_drain_that_is_refused_drains_no_store() {
+    let cluster = Cluster::start(&["--stores=4", "--workers=0", "--partitions=2"]);
+    cluster.run(&["node", "drain", "store-3", "store-4"]).fails(1, "join another store first");
+    let nodes = cluster.run(&["node", "list", "--json"]).ok().json();
+    assert!(nodes["nodes"].as_array().unwrap().iter().all(|node| node["state"] == "up"), "{nodes}");
+}

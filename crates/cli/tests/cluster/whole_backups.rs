@@ -1,0 +1,131 @@
+//! A backup that exits with 0 restores whole, and nothing of the old cluster gets into the restored one.
+
+use crate::damage::{CONTENT, Spot};
+use crate::driving::Background;
+use crate::file_errors::Fault;
+use crate::harness::*;
+use crate::holders::{by_hand, with_file};
+use rustix::io::Errno;
+use std::fs;
+use std::net::TcpListener;
+use std::process::{Command, Stdio};
+use tablestack_protocol::backup::LocatePlace;
+use tablestack_protocol::codec::checksum;
+use tablestack_protocol::volumes::{Place, Site, Span};
+use tablestack_protocol::{HolderId, PartitionId};
+
+const TINY: [&str; 3] = ["--stores=1", "--partitions=1", "--workers=0"];
+
+#[test]
+fn a_backup_that_lacks_a_file_fails_and_keeps_the_earlier_one() {
+    let (old, new) = (Cluster::start(&TINY), Cluster::start(&TINY));
+    old.put("/file", b"the earlier version");
+    old.take_backup();
+    let later = noise(1, 3000);
+    old.run_with_input(&["fs", "put", "--force", "-", "/file"], &later).ok();
+    assert!(Spot::find(&old, "store-1", CONTENT, &later[..64]).damage());
+    old.run(&["backup", &old.path("backup")]).fails(1, "keeps its earlier backup");
+    new.restore_from(&old).ok();
+    assert_eq!(new.get("/file"), b"the earlier version");
+}
+
+#[test]
+fn a_backup_after_the_folders_have_gone_back_keeps_no_undone_bytes() {
+    let (old, new) = (Cluster::start(&TINY), Cluster::start(&TINY));
+    // All records that end in their own CRC have the same CRC.
+    let record = |seed| [noise(seed, 2000), checksum(&noise(seed, 2000)).to_le_bytes().into()].concat();
+    old.down().ok();
+    old.copy_folder("store-1", "store-1.copy");
+    for seed in [1, 2] {
+        old.go_back_to_copy("store-1");
+        old.heal();
+        old.put("/file", &record(seed));
+        old.take_backup();
+        old.down().ok();
+    }
+    new.restore_from(&old).ok();
+    assert!(new.get("/file") == record(2));
+}
+
+#[test]
+fn a_block_that_moves_to_a_holder_which_has_denied_it_is_not_taken_for_lost() {
+    let (cluster, bytes) = with_file(&["--stores=1", "--holders=1"]);
+    cluster.await_closed_volumes();
+    cluster.up_with(&["--add-holders=1"]).ok();
+    let volume = cluster.csv("select volume from volumes")[0].parse().unwrap();
+    let place =
+        Place { volume, span: Span { offset: 0, len: bytes.len() as u32, checksum: checksum(&bytes) } };
+    // It stands for the old holder, from which the reader is cut off until the move has ended.
+    let cut_off = TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = cut_off.local_addr().unwrap().to_string().into();
+    cluster.with_client(async |client| {
+        let old = client.read(volume.owner, LocatePlace(place)).await?.sites.remove(0);
+        let holders = tablestack::survey::roll_call::list(&client, PartitionId::MAP).await?;
+        let (holder, row) = holders.into_iter().find(|(_, row)| row.name == "holder-2").unwrap();
+        let sites = vec![
+            Site { holder, address: row.address, ..old.clone() },
+            Site { holder: HolderId(u64::MAX >> 1), address, ..old },
+        ];
+        let mut drain = cluster.command(&["node", "drain", "holder-1"]);
+        let mover = std::thread::spawn(move || {
+            let _asked = cut_off.accept().unwrap();
+            Outcome::of(&mut drain, &[]).ok();
+        });
+        assert!(client.read_place(place, sites).await? == bytes);
+        mover.join().unwrap();
+        Ok(())
+    });
+}
+
+#[test]
+fn two_backups_exclude_each_other_where_a_folder_cannot_be_locked() {
+    let cluster = Cluster::start(&TINY);
+    cluster.take_backup();
+    let fault = Fault { kinds: "lock", error: Errno::BADF, skip: 0, count: 1, pattern: "*/backup" };
+    let back_up = || {
+        Outcome::of(fault.afflict(&cluster, &mut cluster.command(&["backup", &cluster.path("backup")])), &[])
+    };
+    back_up().ok();
+    let other = fs::File::open(cluster.path("backup/lock")).unwrap();
+    other.lock().unwrap();
+    back_up().fails(1, "another");
+}
+
+#[test]
+fn a_store_whose_binary_has_been_replaced_still_starts_again_after_a_restore() {
+    let (old, new) = (Cluster::start(&TINY), Cluster::start(&TINY));
+    old.put("/file", b"saved");
+    old.take_backup();
+    new.down().ok();
+    let program = new.path("tablestack");
+    Outcome::of(Command::new("cp").args([env!("CARGO_BIN_EXE_tablestack"), &program]), &[]).ok();
+    let _store = Background::start(
+        Command::new(&program).args(new.store_on(1, "store-1").get_args()).stderr(Stdio::null()),
+    );
+    new.await_health();
+    fs::remove_file(program).unwrap();
+    new.restore_from(&old).ok();
+    assert_eq!(new.get("/file"), b"saved");
+}
+
+#[test]
+fn the_old_clusters_holder_and_the_restored_cluster_refuse_each_other() {
+    let (cluster, bytes) = with_file(&["--stores=1", "--holders=1"]);
+    cluster.take_backup();
+    // The new store has the old one's credentials and address, and the old holder runs on.
+    cluster.wipe("store-1");
+    cluster.bootstrap_on_new_machine(1, "store-1");
+    let _store = cluster.start_store_on(1, "store-1");
+    cluster.await_health();
+    cluster.restore_from(&cluster).ok();
+    let later = noise(2, 900_000);
+    cluster.put("/later", &later);
+    assert_eq!(cluster.csv("select holder from holders"), ["store-1"]);
+    assert_eq!(cluster.copies_of(&later), ["store-1"]);
+    if cluster.node("holder-1").pid.is_some_and(is_running) {
+        cluster.kill(&["holder-1"]);
+    }
+    Outcome::of(&mut by_hand(&cluster, "holder-1.toml", "holder-1", "holder-1"), &[])
+        .fails(1, "It is untouched");
+    assert_eq!(cluster.copies_of(&bytes), ["store-1", "holder-1"]);
+}
