@@ -67,6 +67,8 @@ pub fn write(path: &str, replace: bool) -> FileOp {
 impl Scenario {
     /// The map partition, and so many work partitions.
     pub fn new(partitions: u16) -> Scenario {
+        // Some tests raise the whole process, so the others would get their format by chance.
+        tablestack_protocol::Format::CURRENT.agree();
         let map = ClusterMap::bootstrap(vec![Store::new(NodeId(1), "nowhere", "")], 1, partitions, 0);
         Scenario {
             databases: map.partitions.keys().map(|&id| Database::new(&OS, id, map.clone())).collect(),

@@ -5,12 +5,13 @@ use crate::scenario::MAP;
 use tablestack_protocol::backup::{Plan, PlanRestore};
 use tablestack_protocol::cluster::{ClusterMap, FolderId};
 use tablestack_protocol::holders::Identity;
-use tablestack_protocol::{NodeId, PartitionId, codec};
+use tablestack_protocol::{Format, NodeId, PartitionId, codec};
 
 /// For a cluster whose holders have the keys 10 to 13. The last is alone in its zone.
 fn plan_for(mut origin: ClusterMap) -> Plan {
     let mut new = Farm::new((10..14).map(|key| beat(key, key / 13)));
     origin.bootstrap_folders.insert(NodeId(1), FolderId(1));
+    origin.raise(Format::CURRENT);
     let call = PlanRestore { origin, term: 0, block_bytes: 0, is_trial: true };
     codec::decode(&new.scenario.call(MAP, call).unwrap()).unwrap()
 }
