@@ -6,6 +6,6 @@
 
 **Cause.** The file was in format 12, which 0.1 skips with a warning.
 
-**Fix.** It is written in format 11, and rewritten so at a start.
+**Fix.** It is written in format 11, and rewritten so at a start. So is the mark of a removal.
 
 **Test.** `revocations::a_store_keeps_its_list_readable_for_every_release_and_starts_with_no_guard_damaged`.

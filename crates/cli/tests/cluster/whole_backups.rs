@@ -9,8 +9,10 @@ use rustix::io::Errno;
 use std::fs;
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
+use std::time::Duration;
 use tablestack_protocol::backup::LocatePlace;
 use tablestack_protocol::codec::checksum;
+use tablestack_protocol::content::BeginUpload;
 use tablestack_protocol::volumes::{Place, Site, Span};
 use tablestack_protocol::{HolderId, PartitionId};
 
@@ -128,4 +130,43 @@ fn the_old_clusters_holder_and_the_restored_cluster_refuse_each_other() {
     Outcome::of(&mut by_hand(&cluster, "holder-1.toml", "holder-1", "holder-1"), &[])
         .fails(1, "It is untouched");
     assert_eq!(cluster.copies_of(&bytes), ["store-1", "holder-1"]);
+}
+
+#[test]
+fn a_backup_mends_a_damaged_manifest_unless_the_folder_is_another_clusters() {
+    let (old, new) = (Cluster::start(&TINY), Cluster::start(&TINY));
+    old.put("/file", b"saved");
+    old.take_backup();
+    fs::write(old.path("backup/manifest"), noise(1, 100)).unwrap();
+    new.run(&["backup", &old.path("backup")]).fails(1, "the backup is damaged");
+    old.take_backup();
+    new.restore_from(&old).ok();
+    assert_eq!(new.get("/file"), b"saved");
+}
+
+#[test]
+fn a_backup_of_a_newer_format_is_refused_before_the_cluster_is_closed() {
+    let (newer, older) = (Cluster::start(&TINY), Cluster::recorded("format12/stopped"));
+    newer.take_backup();
+    older.heal();
+    older.restore_from(&newer).fails(1, "upgrade the cluster first");
+    older.put("/still-serves", b"");
+}
+
+/// The numbers of its uploads, files and jobs would name those of the backup.
+#[test]
+fn a_client_that_has_written_to_the_new_cluster_does_not_get_into_the_restored_one() {
+    let (old, new) = (Cluster::start(&TINY), Cluster::start(&TINY));
+    old.put("/file", b"saved");
+    old.take_backup();
+    let (access, work, file) = (new.access("access.toml"), PartitionId(1), "/file".parse().unwrap());
+    new.with_client(async |writer| {
+        let idle = tablestack::global::connect(&access, DEADLINE).await?;
+        writer.call(work, BeginUpload { size: 0 }).await?;
+        new.restore_from(&old).ok();
+        assert_eq!(idle.files().read(&file).await?, b"saved"[..]);
+        let refused = writer.with_timeout(Duration::from_secs(3)).call(work, BeginUpload { size: 0 }).await;
+        assert!(refused.unwrap_err().is_unavailable());
+        Ok(())
+    });
 }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use tablestack_wire::Format;
 use tablestack_wire::format::OtherFormat;
 use tablestack_wire::{Name, PartitionId};
 
@@ -19,6 +20,11 @@ pub enum Error {
     Unfinished(PathBuf),
     #[error("{0} {1}")]
     OtherFormat(PathBuf, OtherFormat),
+    #[error(
+        "the backup is in format {backup}, and this cluster in format {cluster}; upgrade the cluster first, as far as \
+         `tablestack upgrade`"
+    )]
+    NewerThanCluster { backup: Format, cluster: Format },
     #[error("{0} has files that are no backup's; choose an empty folder")]
     ForeignFolder(PathBuf),
     #[error("{0} has the backup of another cluster, which would be lost; choose an empty folder")]

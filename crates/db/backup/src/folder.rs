@@ -171,13 +171,24 @@ impl Folder {
         write(&packs::file(&self.of(partition), number, INDEX), index)
     }
 
+    /// Whether the map partition's newest intact index is of this cluster. It speaks for a damaged manifest.
+    pub fn is_of(&self, cluster: u64) -> Result<bool> {
+        Ok(self.indexes(PartitionId::MAP)?.next().transpose()?.is_some_and(|index| index.cluster == cluster))
+    }
+
+    /// Those that are not damaged, the newest first.
+    fn indexes(&self, partition: PartitionId) -> Result<impl Iterator<Item = Result<Index>>> {
+        let files = packs::numbered(&self.of(partition))?.into_iter().rev().map(|(_, path)| path);
+        let indexes = files.filter(|path| path.extension().is_some_and(|kind| kind == INDEX));
+        let read = indexes.map(|path| read(&path).map(|(index, _)| index));
+        Ok(read.filter(|index| !matches!(index, Err(Error::Damaged { .. }))))
+    }
+
     /// What a new backup need not copy again. It comes from the newest index, even if that one's backup never finished.
     pub fn reusable(&self, partition: PartitionId, cluster: u64) -> Result<Earlier> {
         let folder = self.of(partition);
-        let files = packs::numbered(&folder)?.into_iter().rev().map(|(_, path)| path);
-        let indexes = files.filter(|path| path.extension().is_some_and(|kind| kind == INDEX));
-        let mut indexes = indexes.filter_map(|path| Some(read::<Index>(&path).ok()?.0));
-        let index = indexes.find(|index| index.cluster == cluster).unwrap_or_default();
+        let index = self.indexes(partition)?.find(|it| !it.as_ref().is_ok_and(|it| it.cluster != cluster));
+        let index = index.transpose()?.unwrap_or_default();
         let mut dense = index.used_bytes();
         dense.retain(|&pack, used| {
             packs::file(&folder, pack, PACK).metadata().is_ok_and(|file| *used >= file.len() / 2)

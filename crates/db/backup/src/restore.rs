@@ -41,6 +41,10 @@ pub fn restore(
     let folder = Folder::for_reading(path)?;
     let mut manifest = folder.manifest()?;
     manifest.map.revoked.extend(revoked);
+    let (backup, format) = (manifest.map.format(), cluster.driver.map().format());
+    if backup > format {
+        return Err(Error::NewerThanCluster { backup, cluster: format });
+    }
     let attempt = cluster.wait(cluster.driver.call(PartitionId::MAP, CloseForRestore::Begin))?;
     let restore = Restore { cluster, attempt, folder, manifest, progress };
 

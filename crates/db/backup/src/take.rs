@@ -83,6 +83,7 @@ fn prepare(
             return Err(Error::OtherCluster(path.into()));
         }
         Err(Error::Unfinished(_)) => Default::default(),
+        Err(Error::Damaged { .. }) if folder.is_of(cluster_of(&map))? => Default::default(),
         earlier => earlier?.parts,
     };
     let copiers = in_parallel(map.partitions.keys(), PARTITIONS_AT_ONCE, |&partition| {

@@ -115,6 +115,9 @@ impl Driver {
     }
 
     fn take_answer<C: Call>(&self, partition: PartitionId, answer: Result<Bytes>) -> Result<C::Output> {
+        if answer.is_ok() {
+            self.directory().note_call(C::SIGNATURE.right);
+        }
         if matches!(answer, Err(Error::Refused(Refusal::UploadExpired))) {
             // Otherwise a caller that writes its content again could be given the same closed volume.
             self.shelves().retire_all(partition);

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::cluster::{ClusterMap, Health, History, StoreStatus};
+use tablestack_wire::roles::Right;
 use tablestack_wire::volumes::Site;
 use tablestack_wire::{HolderId, Name, NodeId, PartitionId};
 use tokio::time::Instant;
@@ -33,6 +34,20 @@ pub(crate) struct Directory {
     pub refreshed_at: Arc<tokio::sync::Mutex<Option<Instant>>>,
     /// When a store last told its status.
     pub learned_at: Option<Instant>,
+    past: Past,
+}
+
+/// What a client has done in its cluster. A restore replaces all rows, and gives their numbers another meaning.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Past {
+    #[default]
+    Nothing,
+    /// It may hold the numbers of uploads, files and jobs.
+    Wrote,
+    /// A worker is told by each partition that its past is undone, and begins anew.
+    Worked,
+    /// It wrote, and then a backup was restored. The restored cluster has this history.
+    Undone(Option<History>),
 }
 
 #[derive(Clone, Copy)]
@@ -69,6 +84,14 @@ impl Directory {
         if self.map.is_disowned_by(&status.map) {
             self.forget_map();
         }
+        if matches!(self.past, Past::Wrote | Past::Undone(_))
+            && self.map.history().is_some()
+            && self.map.restore().is_none()
+            && status.map.restore().is_some()
+            && self.map.may_lead_to(&status.map)
+        {
+            self.past = Past::Undone(status.history);
+        }
         if !self.trusts(status.map_version, status.history) || self.map.disowns(&status.map) {
             return;
         }
@@ -89,7 +112,18 @@ impl Directory {
 
     /// A store with a map that is far behind may be a retired one. That, or one of another history, has leaders of its own.
     pub fn trusts(&self, version: u64, history: Option<History>) -> bool {
-        !self.map.is_far_ahead_of(version) && !self.map.is_foreign_to(history)
+        !self.map.is_far_ahead_of(version)
+            && !self.map.is_foreign_to(history)
+            && self.past != Past::Undone(history)
+    }
+
+    /// A call that needs this right has succeeded.
+    pub fn note_call(&mut self, right: Right) {
+        self.past = match (self.past, right) {
+            (Past::Nothing, Right::Write | Right::Submit) => Past::Wrote,
+            (Past::Nothing | Past::Wrote, Right::Work) => Past::Worked,
+            (past, _) => past,
+        };
     }
 
     pub fn forget_map(&mut self) {

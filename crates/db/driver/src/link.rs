@@ -117,8 +117,10 @@ impl Link {
 
     /// Takes in a status that has come on this link.
     pub fn learn(&self, status: StoreStatus) {
-        lock(&self.state).map = Some((status.map_version, status.history));
+        // The directory comes first, since it may learn from this status not to trust its store.
+        let map = (status.map_version, status.history);
         lock(&self.ears.directory).learn(status);
+        lock(&self.state).map = Some(map);
     }
 
     /// Sends one request, and waits for its answer for as long as the link lasts.

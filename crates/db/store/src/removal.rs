@@ -8,14 +8,16 @@ use crate::disk::atomic_file;
 use crate::error::{Result, StoreError};
 use std::fs;
 use std::path::PathBuf;
-use tablestack_wire::NodeId;
+use tablestack_wire::{Format, NodeId};
 
 fn file(settings: &Settings) -> PathBuf {
     settings.beside_data(".removed")
 }
 
 pub fn mark(settings: &Settings) {
-    if let Err(error) = atomic_file::write(&file(settings), &(&settings.access.cluster, settings.node)) {
+    // An old copy of the folder may come with an old release, which must be able to read the mark.
+    let write = || atomic_file::write(&file(settings), &(&settings.access.cluster, settings.node));
+    if let Err(error) = Format::OLDEST.during(write) {
         tracing::warn!("{error}; so an older copy of this store's folder would start in its place");
     }
 }
