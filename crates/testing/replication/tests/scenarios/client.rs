@@ -52,7 +52,9 @@ impl Cluster {
         let is_exchange = C::SIGNATURE.id == Exchange::SIGNATURE.id;
         let proof = if is_exchange { codec::encode(&WORKER_KEY) } else { Bytes::new() };
         let blob = Bytes::copy_from_slice(blob);
-        let invocation = Invocation::new((!C::IDEMPOTENT).then_some(id), &call);
+        // Another test's cluster may have raised the format of the whole process.
+        let invocation =
+            self.newest_map().format().during(|| Invocation::new((!C::IDEMPOTENT).then_some(id), &call));
         Ask::Call { partition, can_wait, proof, invocation, blob }
     }
 
