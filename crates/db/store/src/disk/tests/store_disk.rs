@@ -326,16 +326,16 @@ fn a_damaged_or_missing_list_of_pieces_costs_no_bytes() {
 fn damage_to_the_last_batch_passes_for_a_torn_tail_only_within_the_entries_of_an_unsealed_log() {
     for is_sealed in [false, true] {
         let mut store = Store::new(0);
-        let start = store.disk.log.size() as usize;
         store.log_on_all(50);
-        let end = store.disk.log.size() as usize;
         if is_sealed {
             store.disk.log.seal().unwrap();
         }
         let path = files(&store.folder.log(), ".raftlog").remove(0);
         let (whole, entry) = (fs::read(&path).unwrap(), &store.models[1].entries[0]);
         let within_entry = memchr::memmem::find(&whole, &entry.blobs).unwrap();
-        for position in [start, end - 1, within_entry] {
+        // Each header begins with the salt, and the file's first batch has two.
+        let headers = memchr::memmem::find_iter(&whole, &whole[..16]).skip(2).take(2);
+        for position in headers.chain([within_entry]) {
             files(&store.folder.log(), ".raftlog").into_iter().try_for_each(fs::remove_file).unwrap();
             fs::write(&path, &whole).unwrap();
             flip_byte(&path, position);
