@@ -6,7 +6,7 @@
 
 **Cause.** The writer measured remote holders against local ones, and the owner counted holders, not hosts.
 
-**Fix.** From format 13 the owner takes shunned holders back until a volume has the spread that the cluster wants. With three hosts or more it opens no volume on one. The writer waits for a second host that is moving.
+**Fix.** From format 13 the owner takes shunned holders back while a volume would be on one host. A first version did so for zones too, and writers then waited over 3 s for a paused store in seeds 40 and 118 of `--bytes --moves`. With three hosts or more it opens no volume on one. The writer waits for a second host that is moving.
 
 **Test.** `a_writers_wishes_never_put_all_copies_on_one_machine`.
 

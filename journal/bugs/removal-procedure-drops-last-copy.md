@@ -6,7 +6,7 @@
 
 **Cause.** Partition 0 removes nodes, and only the owners know their volumes.
 
-**Fix.** From format 13, partition 0 asks every owner about each drain, and refuses the removal until all have done without the holder, unless the call accepts the loss. The simulator's operator with one replica now relies on that alone.
+**Fix.** From format 13, partition 0 asks every owner about each drain, and refuses the removal until all have done without the holder, unless the call accepts the loss. The simulator's operator now relies on that alone. With three copies, seed 108 of `--bytes --moves` had also been left with one copy by a removal.
 
 **Test.** `removals.rs` in the kernel's scenarios.
 

@@ -35,11 +35,12 @@ pub async fn operate(sim: &Arc<Sim>) {
         sleep(a_while(random, Duration::from_secs(8))).await;
         let map = sim.world().learn_map();
         let (node, store) = pick(random, &map.members().collect::<Vec<_>>());
-        // With several copies the operator does not wait for the volumes, and none may be lost all the same.
-        let accepts_loss = sim.scenario.replicas > 1;
         // Whatever is refused or times out is simply not done.
         let set = async |state| {
-            client.call(PartitionId::MAP, SetStoreState { store: node, state, accepts_loss }).await.is_ok()
+            client
+                .call(PartitionId::MAP, SetStoreState { store: node, state, accepts_loss: false })
+                .await
+                .is_ok()
         };
         let (what, done) = match (random.random_range(0..4), store.state) {
             (0, _) => ("the operator joined a store", join(sim, &client, &map, random).await),

@@ -54,21 +54,16 @@ impl Holders {
         chosen.into_iter().map(|(holder, _)| holder).collect()
     }
 
-    /// The same, but a writer's wishes never put the copies closer together than the cluster wants them.
+    /// The same, but a writer's wishes never put all the copies on one host. A zone is not waited for, since its only
+    /// holder may have just stalled.
     pub(crate) fn place_apart(&self, wishes: &Wishes, seed: u64, copies: usize) -> Vec<HolderId> {
-        let mut chosen = self.place(wishes, seed, copies);
+        let chosen = self.place(wishes, seed, copies);
+        let hosts = |holders: &[HolderId]| safety(&self.members(holders.iter().copied())).2;
         // The holders that have failed last come first, and are the last to be taken back.
-        for &holder in wishes.shun.iter().rev().filter(|&&it| self.serves(it) && !self.is_full(it)) {
-            let (crowding, with) =
-                (self.crowding(chosen.iter().copied(), copies), chosen.iter().copied().chain([holder]));
-            if crowding == 0 {
-                break;
-            }
-            if self.crowding(with.clone(), copies) < crowding {
-                chosen = self.safest(with, copies).1;
-            }
-        }
-        chosen
+        let shunned = wishes.shun.iter().rev().filter(|&&it| self.serves(it) && !self.is_full(it));
+        let mut wider = shunned.map(|&it| self.safest(chosen.iter().copied().chain([it]), copies).1);
+        let apart = if hosts(&chosen) == 1 { wider.find(|it| hosts(it) > 1) } else { None };
+        apart.unwrap_or(chosen)
     }
 
     /// The host of these holders, if they all share one though the cluster could lose a host and still have two.
