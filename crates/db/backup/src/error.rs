@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
+use tablestack_wire::Format;
 use tablestack_wire::format::OtherFormat;
 use tablestack_wire::{Name, PartitionId};
 
@@ -19,6 +20,11 @@ pub enum Error {
     Unfinished(PathBuf),
     #[error("{0} {1}")]
     OtherFormat(PathBuf, OtherFormat),
+    #[error(
+        "the backup is in format {backup}, and this cluster in format {cluster}; upgrade the cluster first, as far as \
+         `tablestack upgrade`"
+    )]
+    NewerThanCluster { backup: Format, cluster: Format },
     #[error("{0} has files that are no backup's; choose an empty folder")]
     ForeignFolder(PathBuf),
     #[error("{0} has the backup of another cluster, which would be lost; choose an empty folder")]
@@ -27,6 +33,11 @@ pub enum Error {
     InUse(PathBuf),
     #[error("partition {0} has freed bytes of the backup, which it did not hear from; run the backup again")]
     PinLapsed(PartitionId),
+    #[error(
+        "the cluster has lost pieces of files or messages, {1} in all, so {0} keeps its earlier backup. `tablestack status` \
+         names the files: replace or delete them, or back up into an empty folder"
+    )]
+    Lacking(PathBuf, u64),
     #[error("{store} cannot take its replicas: {cause}")]
     NotStaged { store: Name, cause: String },
     #[error("{0}\nThe cluster serves nothing until a restore has finished; run this one again")]

@@ -23,6 +23,7 @@ use tablestack_wire::{Format, PartitionId, Time, codec};
 
 const MANIFEST: &str = "manifest";
 const PARTITIONS: &str = "partitions";
+const LOCK: &str = "lock";
 const INDEX: &str = "index";
 
 #[derive(Serialize, Deserialize)]
@@ -127,11 +128,18 @@ impl Folder {
     }
 
     fn lock(path: &Path, take: fn(&File) -> Result<(), TryLockError>) -> Result<Folder> {
-        let lock = File::open(path).at(path)?;
-        match take(&lock) {
+        let mut lock = File::open(path).at(path)?;
+        let mut taken = take(&lock);
+        if let Err(TryLockError::Error(_)) = taken {
+            // Some network file systems lock only a file that is open for writing.
+            let file = path.join(LOCK);
+            lock = File::options().read(true).append(true).create(true).open(&file).at(&file)?;
+            taken = take(&lock);
+        }
+        match taken {
+            Ok(()) => Ok(Folder { path: path.into(), _lock: lock }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse(path.into())),
-            // Some network file systems cannot lock a folder.
-            Ok(()) | Err(TryLockError::Error(_)) => Ok(Folder { path: path.into(), _lock: lock }),
+            Err(TryLockError::Error(cause)) => Err(cause).at(&path.join(LOCK)),
         }
     }
 
@@ -141,7 +149,11 @@ impl Folder {
 
     pub fn manifest(&self) -> Result<Manifest> {
         let path = self.path.join(MANIFEST);
-        if path.exists() { Ok(read(&path)?.0) } else { Err(Error::Unfinished(self.path.clone())) }
+        if path.try_exists().at(&path)? {
+            Ok(read(&path)?.0)
+        } else {
+            Err(Error::Unfinished(self.path.clone()))
+        }
     }
 
     pub fn write_manifest(&self, manifest: &Manifest) -> Result<()> {
@@ -159,13 +171,24 @@ impl Folder {
         write(&packs::file(&self.of(partition), number, INDEX), index)
     }
 
+    /// Whether the map partition's newest intact index is of this cluster. It speaks for a damaged manifest.
+    pub fn is_of(&self, cluster: u64) -> Result<bool> {
+        Ok(self.indexes(PartitionId::MAP)?.next().transpose()?.is_some_and(|index| index.cluster == cluster))
+    }
+
+    /// Those that are not damaged, the newest first.
+    fn indexes(&self, partition: PartitionId) -> Result<impl Iterator<Item = Result<Index>>> {
+        let files = packs::numbered(&self.of(partition))?.into_iter().rev().map(|(_, path)| path);
+        let indexes = files.filter(|path| path.extension().is_some_and(|kind| kind == INDEX));
+        let read = indexes.map(|path| read(&path).map(|(index, _)| index));
+        Ok(read.filter(|index| !matches!(index, Err(Error::Damaged { .. }))))
+    }
+
     /// What a new backup need not copy again. It comes from the newest index, even if that one's backup never finished.
     pub fn reusable(&self, partition: PartitionId, cluster: u64) -> Result<Earlier> {
         let folder = self.of(partition);
-        let files = packs::numbered(&folder)?.into_iter().rev().map(|(_, path)| path);
-        let indexes = files.filter(|path| path.extension().is_some_and(|kind| kind == INDEX));
-        let mut indexes = indexes.filter_map(|path| Some(read::<Index>(&path).ok()?.0));
-        let index = indexes.find(|index| index.cluster == cluster).unwrap_or_default();
+        let index = self.indexes(partition)?.find(|it| !it.as_ref().is_ok_and(|it| it.cluster != cluster));
+        let index = index.transpose()?.unwrap_or_default();
         let mut dense = index.used_bytes();
         dense.retain(|&pack, used| {
             packs::file(&folder, pack, PACK).metadata().is_ok_and(|file| *used >= file.len() / 2)
@@ -182,10 +205,10 @@ impl Folder {
         left.try_for_each(|(_, path)| fs::remove_file(path).at(path))
     }
 
-    /// Deletes a partition's packs and indexes, but for those with these numbers.
-    pub fn keep_only(&self, partition: PartitionId, kept: &BTreeSet<u32>) -> Result<()> {
+    /// Deletes a partition's packs and indexes, but for those whose numbers are kept.
+    pub fn keep_only(&self, partition: PartitionId, is_kept: impl Fn(u32) -> bool) -> Result<()> {
         let files = packs::numbered(&self.of(partition))?;
-        let mut spare = files.iter().filter(|(number, _)| !kept.contains(number));
+        let mut spare = files.iter().filter(|(number, _)| !is_kept(*number));
         spare.try_for_each(|(_, path)| fs::remove_file(path).at(path))
     }
 }

@@ -93,6 +93,8 @@ pub struct Client {
     pub(crate) store: Option<Name>,
     /// The address of its SQL port, and the key by which that knows the session.
     pub(crate) key: Option<(String, BackendKeyData)>,
+    /// The history of that store's map.
+    pub history: Option<tablestack_wire::cluster::History>,
     is_in_transaction: bool,
     has_set: bool,
     /// Whether the latest statements only read, and depend on nothing that earlier ones have left in this session.
@@ -111,6 +113,7 @@ impl Client {
             max_message_bytes: usize::MAX,
             store: None,
             key: None,
+            history: None,
             is_in_transaction: false,
             has_set: false,
             could_run_elsewhere: false,
