@@ -154,7 +154,7 @@ async fn impose(sim: &Sim, abandoned: &[NodeId]) -> Vec<NodeId> {
         maps.max_by_key(|map| map.version).expect("there is a survivor")
     };
     let mut map = newest().after_unsafe_recovery(abandoned, 0).expect("every partition has a survivor");
-    map.sign(Credential { role: Role::Store, number: 0 }, sim.random().random());
+    map.sign(Credential { role: Role::Store, number: 1 }, sim.random().random());
     let (survivors, version) = (Vec::from_iter(map.members().map(|(node, _)| node)), map.version);
     sim.world().impose(survivors[0], map);
     while newest().version < version {

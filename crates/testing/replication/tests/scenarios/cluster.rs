@@ -75,6 +75,8 @@ pub fn seconds(seconds: f64) -> Duration {
 impl Cluster {
     /// Stores that have never been started.
     pub fn unborn(stores: usize, config: Config) -> Cluster {
+        // Otherwise another test could raise the format of the whole process between two fingerprints.
+        tablestack_protocol::Format::CURRENT.agree();
         let store = |number| cluster::Store::new(NodeId(number as u32 + 1), &format!("host:{number}"), "");
         let mut map = ClusterMap::bootstrap((0..stores).map(store).collect(), stores, 2, 0);
         map.hashed_partitions = 1;
