@@ -1,9 +1,9 @@
 //! `tablestack credentials`
 
-use super::node::holders;
 use crate::bootstrap::{STORE_FILE, StoreFile};
 use crate::global::ACCESS_FILE;
 use crate::issuer::{self, Issuer};
+use crate::survey::roll_call;
 use crate::{Exit, Global, OrExit, block_on, output, revoked};
 use futures::future::join_all;
 use serde_json::json;
@@ -183,7 +183,7 @@ async fn require_unused(
 /// The separate holders that have not been heard since now. Any other has been told that the map has changed.
 async fn silent_holders(client: &Client) -> anyhow::Result<Vec<Name>> {
     let separate = async || {
-        let all = holders::list(client, PartitionId::MAP).await?.into_iter();
+        let all = roll_call::list(client, PartitionId::MAP).await?.into_iter();
         let separate = all.filter(|(id, holder)| id.store().is_none() && holder.state != StoreState::Removed);
         anyhow::Ok(Vec::from_iter(separate.map(|(_, holder)| holder)))
     };
