@@ -11,3 +11,5 @@
 **Test.** `python/tests/test_files_together.py`: `a_get_that_fails_leaves_the_local_file`.
 
 **Cost.** Two syncs for each file, and the target's folder must be writable.
+
+**What the fix broke.** A model that tested it, and had not written it, found this. A `NamedTemporaryFile` that was open read nothing after `get`, and `compression=` raised. A file that is open here, or has several names, is now overwritten after the whole download. Test: `a_get_reaches_whoever_holds_the_local_file`.

@@ -9,3 +9,5 @@
 **Fix.** A file that a library has opened, and gives up in one of those ways before it has written a byte, replaces nothing.
 
 **Test.** `python/tests/test_stopping.py`: `a_library_that_fails_before_it_writes_leaves_the_old_file`.
+
+**What the fix broke.** A model that tested it, and had not written it, found this. A successful, empty write that was left to the finalizer kept the old file in silence. A finalizer is no sign of failure, so that half is undone: `to_parquet` with a bad option empties the file, as on a local disk. The same test covers it.

@@ -9,3 +9,5 @@
 **Fix.** The nearest `__exit__` decides: if it was told of no error, or its stack has suppressed that, the file is saved. A second `close` never discards a closed file.
 
 **Test.** `python/tests/test_stopping.py`: `an_error_that_is_handled_inside_a_files_block_drops_nothing`.
+
+**What the fix broke.** A model that tested it, and had not written it, found this. An `__exit__` that called `stack.close()` saved half a file. Being told of no error now counts only at the end of a generator's own block. Test: `an_exit_that_passes_no_error_on_saves_no_half_of_a_file`.

@@ -11,3 +11,5 @@
 **Left.** Once a function has seeded `random` or `numpy.random`, or drawn from it, an import goes on from the function's state.
 
 **Test.** `python/tests/test_like_a_pool.py`: `what_modules_draw_as_they_are_imported_follows_from_their_seeds`.
+
+**What the fix broke.** A model that tested it, and had not written it, found this. A thread that drew during another's import got the seeded numbers. Imports now get their state only while no other thread runs. Test: `a_task_draws_fresh_numbers_while_its_thread_imports`.

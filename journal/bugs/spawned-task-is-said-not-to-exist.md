@@ -8,6 +8,6 @@
 
 **Fix.** A `TaskId` from `spawn` is marked as such, and `log` and `cancel_task` wait for that task while the job runs, for the client's timeout at most. By `TaskId`, none of 75 tries missed then.
 
-**Left.** By a plain string, 1 of 75 still missed, and the command line can too. Nothing yet lets a client wait for a partition's messages to arrive.
+**Left.** By a plain string, 1 of 75 still missed, and the command line can too. We tried to wait once for all that the job's partitions had sent each other, and then to ask again. With 1,000 children of 4 kB the last was still not found, and we did not learn why, so that was taken out.
 
 **Test.** `python/tests/test_job_endings.py`: `a_task_that_was_just_spawned_can_be_asked_for`.

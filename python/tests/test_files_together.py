@@ -713,3 +713,20 @@ def test_a_log_is_rotated_while_another_thread_appends_to_it(files, name):
         file.write(b"new")
         pool.submit(files.mv, f"/{name}/log", f"/{name}/rotated").result()
     assert contents(files, f"/{name}") == {"/log": b"new", "/rotated": b"old"}
+
+
+def test_a_folders_name_is_not_taken_for_a_pattern_for_other_folders(files, name):
+    files.pipe(before := {f"/{name}/s1/f": b"plain", f"/{name}/s[1]/f": b"odd"})
+    with pytest.raises(OSError, match="glob.escape"):
+        files.rm(f"/{name}/s[1]/", recursive=True)
+    assert files.find(name) == list(before)
+
+
+def test_a_get_reaches_whoever_holds_the_local_file(files, name, tmp_path):
+    files.pipe(name, gzip.compress(b"new"))
+    with open(tmp_path / "open", "w+b") as held:
+        files.get_file(name, held.name, compression="gzip")
+        assert held.read() == b"new"
+    os.link(tmp_path / "open", tmp_path / "link")
+    files.get(name, tmp_path / "open")
+    assert (tmp_path / "link").read_bytes() == files.cat(name)

@@ -352,3 +352,48 @@ def test_an_exception_keeps_what_its_constructor_has_assigned(executor):
             "samples failed",
             ("s1",),
         )
+
+
+def test_an_argument_is_a_copy_even_if_it_is_a_global(executor):
+    scope = notebook("BASE = {'n': 0}\ndef change(it): it['n'] += 10; return it['n'], BASE['n']")
+    sweep = (scope["BASE"] for scope["BASE"]["n"] in range(3))
+    assert list(executor.map(scope["change"], sweep)) == [(10, 0), (11, 0), (12, 0)]
+
+
+def test_functions_that_exec_has_made_keep_their_globals_in_a_value(executor):
+    def make():
+        spaces = [{"n": n, "__name__": "__main__"} for n in (2, 3)]
+        for space in spaces:
+            exec("def get(): return n", space)
+        return type("Box", (), {})(), [space["get"] for space in spaces]
+
+    made = executor.submit(make)
+    assert [get() for get in made.result()[1]] == [2, 3]
+    assert executor.submit(lambda value: [get() for get in value[1]], made).result() == [2, 3]
+
+
+def test_an_executor_keeps_its_source_when_another_reads_an_edit(cluster, executor, own):
+    assert executor.submit(own.triple, own.Box(1)).result().n == 3
+    Path(own.__file__).with_name("spaced").joinpath("late.py").write_text("FACTOR = 40")
+    with cluster.executor() as later:
+        assert [it.submit(own.triple, own.Box(1)).result().n for it in (later, executor)] == [40, 3]
+
+
+def test_a_task_draws_fresh_numbers_while_its_thread_imports(cluster, tmp_path, monkeypatch):
+    waiting = "import sys\nsys.gate.wait()\nsys.gate.wait()"
+    write_modules(
+        tmp_path, monkeypatch, {"seeded": "import random\nrng = random.Random(1)", "waiting": waiting}
+    )
+
+    def draw():
+        import seeded
+
+        def load():
+            import waiting  # noqa: F401
+
+        sys.gate = threading.Barrier(2)
+        threading.Thread(target=load).start()
+        return sys.gate.wait(), seeded.rng.random(), sys.gate.wait()
+
+    with cluster.executor() as first, cluster.executor() as second:
+        assert first.submit(draw).result()[1] != second.submit(draw).result()[1]

@@ -8,6 +8,7 @@ import signal
 
 import fsspec
 import pandas
+import pyarrow.fs
 import pyarrow.parquet
 import pytest
 from helpers import program
@@ -180,9 +181,23 @@ def test_a_library_that_fails_before_it_writes_leaves_the_old_file(cluster, name
     cluster.files.pipe(name, b"good")
     with pytest.raises(TypeError):
         frame.to_csv(url, compression={"method": "gzip", "unknown": 1})
-    with pytest.raises(pyarrow.ArrowException):
-        frame.to_parquet(url, compression="unknown")
-    gc.collect()
     assert cluster.files.cat(name) == b"good"
     frame[:0].to_csv(url, header=False)
     assert cluster.files.cat(name) == b""
+    cluster.files.pipe(name, b"good")
+    pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(cluster.files)).open_output_stream(f"/{name}")
+    gc.collect()
+    assert cluster.files.cat(name) == b""
+
+
+def test_an_exit_that_passes_no_error_on_saves_no_half_of_a_file(cluster, name):
+    class Owner(contextlib.AbstractContextManager):
+        def __exit__(self, *_):
+            stack.close()
+
+    cluster.files.pipe(name, b"good")
+    stack = contextlib.ExitStack()
+    with pytest.raises(OSError, match="not saved"), Owner():
+        stack.enter_context(fsspec.open(f"tablestack:///{name}", "wb")).write(b"half")
+        raise KeyError
+    assert cluster.files.cat(name) == b"good"

@@ -126,6 +126,7 @@ class Caller:
     def __init__(self, destination: Destination, task_of: Callable[[object], str | None]) -> None:
         self._destination, self._task_of = destination, task_of
         self._sent: set[bytes] = set()
+        self._packer = own_modules.Packer()
         # Gives a reduction for each object among the arguments that must not be sent as a copy.
         self.by_reference: pickling.StandIn | None = None
         # The last bundle that was sent, and its id.
@@ -141,10 +142,8 @@ class Caller:
         if not callable(function):
             raise TypeError(f"{function!r} is not callable")
         pickled, generators, contents = pickling.dump_function(function, TaskId)
-        if not self._sent:
-            own_modules.packer.refresh()
         sent, modules = self._modules
-        if (bundle := own_modules.packer.bundle(function)) is not sent:
+        if (bundle := self._packer.bundle(function)) is not sent:
             self._modules = bundle, (modules := bundle and own_modules.store(bundle, self._constant))
         return Function(self._constant(pickled), generators, modules, contents)
 

@@ -30,14 +30,23 @@ def is_a_wrappers(frame: FrameType) -> bool:
 
 
 def _is_told_of_no_error(end: FrameType) -> bool:
-    """For the frame of an `__exit__`. A stack tells its outer managers of none once an inner one has handled it."""
+    """For the frame of an `__exit__`."""
     names, rest, _, values = inspect.getargvalues(end)
     if end.f_code in _STACKS:
-        # A wrapper's own stack, as in fsspec's `OpenFile.close`, was given none, and tells nothing of the block.
-        is_quiet = not values.get("received_exc") and end.f_code.co_name == "__aexit__"
-        return bool(is_quiet or values.get("suppressed_exc")) and not values.get("pending_raise")
+        return not values.get("received_exc") and not values.get("pending_raise")
     told = [values.get(name, ...) for name in names] + list(values.get(rest or "", ()))
     return len(told) >= 3 and all(it is None for it in told[-3:])
+
+
+def _shows_a_handled_error(end: FrameType) -> bool:
+    """A stack has suppressed it, or a generator into which it was thrown has got to the end of its own block.
+
+    Any other `__exit__` may be told of no error only because its caller passes none on.
+    """
+    if end.f_code in _STACKS:
+        return bool(end.f_locals.get("suppressed_exc")) and not end.f_locals.get("pending_raise")
+    flags = end.f_back.f_code.co_flags if end.f_back else 0
+    return bool(flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR)) and _is_told_of_no_error(end)
 
 
 def _frames_since_a_failed_block() -> list[FrameType] | None:
@@ -48,9 +57,9 @@ def _frames_since_a_failed_block() -> list[FrameType] | None:
             return frames
         frames.append(frame)
         name = frame.f_code.co_name
-        if name in ("__exit__", "__aexit__") and _is_told_of_no_error(frame):
+        if name in ("__exit__", "__aexit__") and _shows_a_handled_error(frame):
             return None
-        if name == "__aexit__":
+        if name == "__aexit__" and not _is_told_of_no_error(frame):
             return frames
     return None
 
@@ -76,7 +85,7 @@ class Opening:
         """Whether a library has opened it, and then failed before it wrote anything, as it does for a bad option."""
         if not self._is_a_librarys or "w" not in file.mode or file.tell():
             return False
-        return (is_unwinding and _is_called_by_a_library()) or _is_in_a_finalizer()
+        return is_unwinding and _is_called_by_a_library()
 
     def discard_if_cut_short(self, file: Any, system: Any) -> None:
         """For a `close` that is not the end of the file's own block.

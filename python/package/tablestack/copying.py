@@ -27,7 +27,12 @@ def without_patterns_for_folders(system: AbstractFileSystem, paths: Any) -> list
     """A pattern that ends in `/` gives way to the directories that it matches. fsspec's `expand_path` adds the files."""
     given, found = path_or_list(paths), []
     for path in [given] if isinstance(given, str) else given:
-        if isinstance(path, str) and has_magic(path) and path.endswith(("/", "/.")):
+        if (
+            isinstance(path, str)
+            and has_magic(path)
+            and path.endswith(("/", "/."))
+            and not _is_a_name(system, path)
+        ):
             matches = system.glob(system._strip_protocol(path.removesuffix(".")))
             found += [escape(match) for match in matches if system.isdir(match)]
         else:
@@ -35,6 +40,14 @@ def without_patterns_for_folders(system: AbstractFileSystem, paths: Any) -> list
     if given and not found:
         raise FileNotFoundError(errno.ENOENT, "no directory matches it", given)
     return found
+
+
+def _is_a_name(system: AbstractFileSystem, pattern: str) -> bool:
+    """Such a path stays as it is, to be refused if its two meanings differ."""
+    try:
+        return bool(system.exists(system._strip_protocol(pattern.removesuffix("."))))
+    except ValueError:
+        return False
 
 
 def ends_of_copy(

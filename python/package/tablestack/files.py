@@ -34,6 +34,7 @@ from .caches import patch_caches
 from .client import find_access_file
 from .copying import ends_of_copy, path_or_list, without_patterns_for_folders
 from .errors import Error
+from .local_files import local_target
 from .open_files import Compressed, File, Text, Transaction, details_of, lineage, open_transaction, pieces_of
 
 # How many names one transaction moves or removes.
@@ -471,12 +472,11 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
             return
         with self.open(rpath, "rb", **options) as source:
             os.makedirs(os.path.dirname(os.path.abspath(lpath)), exist_ok=True)
-            with contextlib.closing(_native.LocalTarget(lpath)) as target:
-                callback.set_size(source.size)
+            with local_target(lpath) as target:
+                callback.set_size(getattr(source, "size", None))
                 while piece := source.read(self.blocksize):
                     target.write(piece)
                     callback.relative_update(len(piece))
-                target.finish()
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
         try:

@@ -82,8 +82,8 @@ def store(bundle: bytes, add_constant: Callable[[bytes], bytes]) -> bytes:
     return add_constant(pickle.dumps([add_constant(bundle[start : start + _PART_BYTES]) for start in starts]))
 
 
-class _Packer:
-    """Keeps the bundle up to date with what this program has imported."""
+class Packer:
+    """Keeps one executor's bundle up to date with what this program has imported. It reads a module again only after a reload."""
 
     def __init__(self) -> None:
         self._sources: dict[str, Source] = {}
@@ -94,35 +94,15 @@ class _Packer:
         self._scanned: weakref.WeakSet[CodeType] = weakref.WeakSet()
         self._state: object = None
         self._listings: dict[str, Listing] = {}
-        self._edited: set[str] = set()
         self._bundle = b""
-        self._renew_lock()
-        os.register_at_fork(after_in_child=self._renew_lock)
-
-    def _renew_lock(self) -> None:
         self._lock = threading.RLock()
-
-    def refresh(self) -> None:
-        """Has the next bundle take in what has been edited, as a new process pool would."""
-        with self._lock:
-            self._state = None
-            for name, (file, text, folders) in self._sources.items():
-                if (file and _read(file) not in (text, None)) or self._listings.get(name) != _listing(
-                    folders
-                ):
-                    self._edited.add(name)
 
     def bundle(self, function: object) -> bytes:
         """It is the same object for as long as nothing has changed, and empty if there are no such modules."""
         if importer.is_installed:
             return importer.bundle
         with self._lock:
-            names = [
-                name
-                for name, spec in self._specs.items()
-                if _spec_of(name) is not spec or name in self._edited
-            ]
-            self._edited.clear()
+            names = [name for name, spec in self._specs.items() if _spec_of(name) is not spec]
             has_changed = bool(names)
             for name in names:
                 del self._specs[name], self._sources[name]
@@ -304,4 +284,4 @@ class _Importer(importlib.abc.MetaPathFinder):
         return _spec_for(name, file, text, folders)
 
 
-packer, importer = _Packer(), _Importer()
+importer = _Importer()

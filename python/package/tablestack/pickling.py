@@ -19,7 +19,7 @@ import sys
 import threading
 from collections.abc import Callable
 from types import CodeType, FunctionType, ModuleType
-from typing import TYPE_CHECKING, Any, NamedTuple
+from typing import TYPE_CHECKING, Any
 
 import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
@@ -57,11 +57,27 @@ _values: dict[str, Any] = {}
 _labels: list[bytes] = []
 
 
-class Contents(NamedTuple):
-    """The objects in a function's pickle, and the globals that it has given each module."""
+class Contents:
+    """What a function's pickle shares with its arguments: code, each module's globals, and what a pool would copy with it.
 
-    memo: Any
-    spaces: dict[int, Any]
+    A pool does not send the values of globals, so an argument is a copy even if it is one of those.
+    """
+
+    def __init__(self, function: object, pickler: Any) -> None:
+        self._function, self._whole, self.spaces = function, pickler.memo, pickler.globals_ref
+
+    @functools.cached_property
+    def memo(self) -> Any:
+        (pools := _PoolsPickler()).dump(self._function)
+        shared = {*pools.memo.copy(), *map(id, self.spaces.values())}
+        entries = self._whole.copy()
+        for key, (place, item) in list(entries.items()):
+            if key not in shared and not issubclass(type(item), (FunctionType, type, ModuleType)):
+                # An object's place follows from the memo's size, so no entry may go.
+                entries[key] = place, object()
+        holder = pickle.Pickler(io.BytesIO())
+        holder.memo = entries  # type: ignore[assignment,unused-ignore]
+        return holder.memo
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -142,7 +158,7 @@ def dump_function(
     pickled, generators, pickler = _dump_part(
         function, passed, lambda item: ids.append(item) if type(item) is task_id else None, None
     )
-    return _VERSION + pickled, generators, None if ids else Contents(pickler.memo, pickler.globals_ref)
+    return _VERSION + pickled, generators, None if ids else Contents(function, pickler)
 
 
 def dump_arguments(
@@ -240,6 +256,8 @@ class _SharingUnpickler(pickle.Unpickler):
     def __init__(self, file: io.BytesIO, spaces: dict[object, Any], is_value: bool) -> None:
         super().__init__(file)
         self._spaces, self._is_value = spaces, is_value
+        # The first globals of each module in this pickle. Any others were made by `exec`, and only bear its name.
+        self._first: dict[object, Any] = {}
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
@@ -250,11 +268,19 @@ class _SharingUnpickler(pickle.Unpickler):
         return found
 
     def _make_function(self, make: Any, code: CodeType, space: dict[str, Any], *rest: Any) -> Any:
-        key = space.get("__name__"), space.get("__file__")
+        key = name, file = space.get("__name__"), space.get("__file__")
+        if (
+            name is None
+            or file not in (None, code.co_filename)
+            or self._first.setdefault(key, space) is not space
+        ):
+            return make(code, space, *rest)
         if not self._is_value:
-            self._spaces.setdefault(key, space)
-        elif code.co_name != "<lambda>" and not code.co_flags & inspect.CO_NESTED:
-            space = self._spaces.setdefault(key, space)
+            self._spaces.setdefault(key, (space, code.co_filename))
+        elif key in self._spaces and code.co_name != "<lambda>" and not code.co_flags & inspect.CO_NESTED:
+            shared, source = self._spaces[key]
+            if code.co_filename == source or not code.co_filename.startswith("<"):
+                space = shared
         return make(code, space, *rest)
 
 

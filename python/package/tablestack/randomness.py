@@ -11,6 +11,7 @@ A `SeedSequence` counts as a generator of the children that it spawns. What it s
 
 from __future__ import annotations
 
+import _thread
 import functools
 import gc
 import hashlib
@@ -69,7 +70,7 @@ class Residents:
         self._left: dict[object, Any] = {}
         # The seed that each of the shared generators was last given, by its module's name.
         self._seeds: dict[str, Any] = {}
-        self._thread, self._lending = threading.local(), threading.Lock()
+        self._thread = threading.local()
         # Python calls this for each module that it has yet to import.
         bootstrap: Any = sys.modules["importlib._bootstrap"]
         self._load, bootstrap._find_and_load = bootstrap._find_and_load, self._import
@@ -108,8 +109,8 @@ class Residents:
             return self._load(name, *rest)
         names = self._thread.names = [name]
         untouched = [shared for shared in _SHARED if self._is_untouched(*shared)]
-        # A second thread would take the imports' state for the function's own, and leave that to the function.
-        lends = self._lending.acquire(blocking=False)
+        # Another thread would draw the seeded numbers meanwhile.
+        lends = _thread._count() == 0
         lent = self._found | {it: _shared(*it) for it in untouched if it in self._left} if lends else {}
         own = {key: _state_of(generator) for key, generator in lent.items()}
         for key, generator in lent.items():
@@ -126,8 +127,6 @@ class Residents:
             for key, generator in lent.items():
                 self._left[key] = _state_of(generator)
                 _put_back(generator, own[key])
-            if lends:
-                self._lending.release()
             for shared in untouched:
                 if shared not in lent and (generator := getattr(sys.modules.get(shared[0]), shared[1], None)):
                     self._left[shared] = _state_of(generator)
