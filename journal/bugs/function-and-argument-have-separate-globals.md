@@ -12,6 +12,6 @@ The classes in other tasks' values join the call's globals by their module's nam
 
 **Test.** `python/tests/test_like_a_pool.py`: `a_function_and_its_arguments_share_their_globals`, `a_function_and_its_arguments_share_their_objects`. `compare_calls.py` generates such calls, and compares them with a process pool.
 
-**Cost.** In `map`, an object that the function holds is sent as it was at the start, also where it is an argument. The submitter's CPU time for `map(len, [[1]] * 20000)` was 45 to 48 µs a call, and is 48 to 54 (debug builds, three runs each, at a load of 150). Workers need this release of the package.
+**Cost.** A `map` of a method or a `partial` over a generator of objects pickles the function for each call, since the generator may change what they share. The submitter's CPU time for `map(len, [[1]] * 20000)` was 45 to 48 µs a call, and is 48 to 54 (debug builds, three runs each, at a load of 150). Workers need this release of the package.
 
 **What the fix broke.** A model that tested it, and had not written it, found this. An argument that was also a global became that global, and in `map` kept its first state. The memo now shares only code, the modules' globals themselves, and what a pool would copy. Functions that `exec` had made got each other's globals in a value; now only a module's own code joins the call's. Tests: `an_argument_is_a_copy_even_if_it_is_a_global`, `functions_that_exec_has_made_keep_their_globals_in_a_value`. The memo is still copied for each call with more than plain arguments: the tester measured 4.2 s against 0.09 s to submit 300 calls with a global of 200,000 entries.

@@ -397,3 +397,11 @@ def test_a_task_draws_fresh_numbers_while_its_thread_imports(cluster, tmp_path, 
 
     with cluster.executor() as first, cluster.executor() as second:
         assert first.submit(draw).result()[1] != second.submit(draw).result()[1]
+
+
+def test_a_map_sends_a_part_of_a_methods_object_as_it_is_at_each_call(executor):
+    settings = {"n": 0}
+    sweep = (settings for settings["n"] in range(3))
+    assert list(executor.map(functools.partial(lambda own, it: (it["n"], it is own), settings), sweep)) == [
+        (n, True) for n in range(3)
+    ]

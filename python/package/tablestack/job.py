@@ -8,13 +8,14 @@ from __future__ import annotations
 
 import concurrent.futures
 import contextlib
+import inspect
 import itertools
 import logging
 import multiprocessing
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
 from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, Literal, NamedTuple, TypeVar
@@ -23,6 +24,7 @@ from . import _native, exits
 from .calls import DEFAULTS, Caller, Leftovers, Options, TaskId, made_up_id
 from .errors import Error, NotFound, OutcomeUnknown, TaskFailed, Unavailable
 from .futures import Batch, Future, Resolver
+from .pickling import PLAIN
 
 T = TypeVar("T")
 
@@ -86,7 +88,11 @@ class Submitter:
             raise ValueError("the tasks of a map cannot all have one id")
         job, batch, caller = self._job, Batch(), self._job._open_caller()
         function, stem = caller.function(fn), job._stem(fn)
+        # The arguments may be parts of the function's own object, which a generator can change between two calls.
+        may_change = not inspect.isfunction(fn) and not all(isinstance(it, Sized) for it in iterables)
         for args in zip(*iterables):
+            if may_change and not PLAIN.issuperset(map(type, args)):
+                function = caller.function(fn)
             batch.ids.append(id := made_up_id(stem, next(job._numbers)))
             job._resolver.expect(id, batch)
             try:
