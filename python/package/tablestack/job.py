@@ -20,11 +20,10 @@ from dataclasses import dataclass
 from types import TracebackType
 from typing import Any, Literal, NamedTuple, TypeVar
 
-from . import _native, exits
+from . import _native, exits, pickling
 from .calls import DEFAULTS, Caller, Leftovers, Options, TaskId, made_up_id
 from .errors import Error, NotFound, OutcomeUnknown, TaskFailed, Unavailable
 from .futures import Batch, Future, Resolver
-from .pickling import PLAIN
 
 T = TypeVar("T")
 
@@ -91,7 +90,7 @@ class Submitter:
         # The arguments may be parts of the function's own object, which a generator can change between two calls.
         may_change = not inspect.isfunction(fn) and not all(isinstance(it, Sized) for it in iterables)
         for args in zip(*iterables):
-            if may_change and not PLAIN.issuperset(map(type, args)):
+            if may_change and not pickling.PLAIN.issuperset(map(type, args)):
                 function = caller.function(fn)
             batch.ids.append(id := made_up_id(stem, next(job._numbers)))
             job._resolver.expect(id, batch)
