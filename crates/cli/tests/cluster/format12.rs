@@ -26,7 +26,8 @@ fn check_needs_and_reuse(cluster: &Cluster) {
     cluster.run(&["job", "rm", "again"]).ok();
 }
 
-fn goes_on(cluster: &Cluster, expected: &Expected) {
+/// The `keepers` must each have a large file's worth of bytes, on average, until everything is deleted.
+fn goes_on(cluster: &Cluster, expected: &Expected, keepers: &[&str]) {
     cluster.heal();
     check_what_was_saved(cluster, expected);
     check_what_a_mount_has_made(cluster);
@@ -41,19 +42,20 @@ fn goes_on(cluster: &Cluster, expected: &Expected) {
     assert_eq!(read_files(cluster, "/plain/"), expected.files);
     let expired = "select count(*) from events where kind = 'lock_expired'";
     cluster.session().await_rows(&format!("select ({expired}), count(*) from locks"), "2|0");
-    assert!(disk_for_content(cluster, "holder-1") > 1 << 20);
+    let kept = Vec::from_iter(keepers.iter().map(|node| disk_for_content(cluster, node)));
+    assert!(kept.iter().sum::<u64>() > (keepers.len() as u64) << 20, "{kept:?}");
     delete_everything(cluster, expected);
     assert_sound(cluster);
 }
 
 #[test]
 fn a_cluster_that_was_stopped_goes_on() {
-    goes_on(&Cluster::recorded("format12/stopped"), &expected("format12/stopped"));
+    goes_on(&Cluster::recorded("format12/stopped"), &expected("format12/stopped"), &["holder-1"]);
 }
 
 #[test]
 fn a_cluster_that_was_killed_goes_on() {
-    goes_on(&Cluster::recorded("format12/killed"), &expected("format12/killed"));
+    goes_on(&Cluster::recorded("format12/killed"), &expected("format12/killed"), &["holder-1"]);
 }
 
 /// The recording has the cluster's credentials, and no node's folder.
@@ -67,5 +69,8 @@ fn a_backup_goes_on() {
     }
     cluster.heal();
     cluster.restore_from(&cluster).ok();
-    goes_on(&cluster, &expected("format12/backup"));
+    // A restore draws the holders of each volume anew, so any one node may get little.
+    let nodes = cluster.nodes();
+    let keepers = nodes.iter().map(|node| &*node.name).filter(|name| !name.starts_with("worker"));
+    goes_on(&cluster, &expected("format12/backup"), &Vec::from_iter(keepers));
 }
