@@ -273,9 +273,16 @@ impl Volume {
     pub async fn set(&self, thread: Thread, entry: &Entry, setting: Setting) -> Result<Node> {
         let _paths = self.paths.read().await;
         let (path, mut inode) = (entry.path()?, entry.version());
+        let mut directory = None;
         loop {
             let ops = set_and_stat(FileOp::Expect { path: path.clone(), inode }, setting, &path);
+            let ops = directory.map(FileOp::InDirectory).into_iter().chain(ops).collect();
             match self.fenced(thread, ops, |ops| self.client.files().transact(&path, ops)).await {
+                // A file that is being written follows its directory, as its save does.
+                Err(failure) if failure.is_stale() && self.openers.is_written(entry) => {
+                    inode = self.newest_version(entry).await?.inode;
+                    directory = entry.place().map(|it| it.parent.identity);
+                }
                 Err(failure) if failure.was_replaced() => inode = self.newest(entry).await?.1.inode,
                 found => {
                     let node = found.map_err(Failure::or_stale)?.ok_or(Errno::EIO)?;

@@ -110,6 +110,11 @@ impl Thread {
         within.map_while(|id| Some(Process { id, began_at: id.stat(START_TIME)? })).collect()
     }
 
+    /// The program that the process runs.
+    pub fn program(self) -> Option<PathBuf> {
+        fs::read_link(format!("/proc/{}/exe", self.0)).ok()
+    }
+
     /// Every process.
     pub fn all() -> impl Iterator<Item = Thread> {
         let names = fs::read_dir("/proc").into_iter().flatten().flatten();
@@ -207,8 +212,12 @@ impl Thread {
 
     /// Has Linux ask the mount for the size of a file that the process has open. This waits for the answer.
     pub fn refresh(self, file: FileId) {
-        // A descriptor that has been closed meanwhile needs no size.
-        self.descriptors().filter(|it| it.is_of(file)).for_each(|it| drop(fs::metadata(it.link)));
+        let stat = || {
+            let_go_of_fuse();
+            // A descriptor that has been closed meanwhile needs no size.
+            self.descriptors().filter(|it| it.is_of(file)).for_each(|it| drop(fs::metadata(it.link)));
+        };
+        std::thread::scope(|scope| drop(scope.spawn(stat)));
     }
 
     /// If Linux itself has given the process a `flock` on this directory, whether that lock is exclusive.
@@ -286,6 +295,21 @@ impl Thread {
 
     fn read(self, name: &str) -> Option<String> {
         Some(String::from_utf8_lossy(&fs::read(format!("/proc/{}/{name}", self.0)).ok()?).into_owned())
+    }
+}
+
+/// Leaves this thread, which must end soon, without `/dev/fuse`. No signal ends its wait for the mount's own answer. So if the
+/// mount is killed meanwhile, the other threads' end must close the connection.
+fn let_go_of_fuse() {
+    if nix::sched::unshare(nix::sched::CloneFlags::CLONE_FILES).is_err() {
+        return;
+    }
+    for link in fs::read_dir("/proc/thread-self/fd").into_iter().flatten().flatten() {
+        if fs::read_link(link.path()).is_ok_and(|it| it == Path::new("/dev/fuse"))
+            && let Ok(number) = link.file_name().to_string_lossy().parse::<std::os::fd::RawFd>()
+        {
+            let _ = nix::unistd::close(number);
+        }
     }
 }
 

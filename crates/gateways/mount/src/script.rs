@@ -10,6 +10,7 @@ use crate::process::{Process, Thread, uptime};
 use fuser::Errno;
 use parking_lot::Mutex;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::Inode;
@@ -19,11 +20,15 @@ pub struct Author {
     pub session: Thread,
     /// The process, and then its ancestors within its session or task.
     lineage: Vec<Process>,
+    /// What each of those ran. A shell becomes its last command.
+    programs: Vec<Option<PathBuf>>,
 }
 
 impl Author {
     pub fn of(thread: Thread) -> Arc<Author> {
-        Arc::new(Author { session: thread.session(), lineage: thread.script() })
+        let lineage = thread.script();
+        let programs = lineage.iter().map(|it| it.id.program()).collect();
+        Arc::new(Author { session: thread.session(), lineage, programs })
     }
 
     pub fn process(&self) -> Option<Process> {
@@ -116,7 +121,9 @@ impl Volume {
                 Notice::Script(step) => is_stopped |= step == Some(process),
                 Notice::Caller(told) if told == process => {}
                 _ if it.author.is_followed_by(&next, it.wrote_at) => {
-                    it.notice = Notice::Script((!it.author.lineage.contains(&process)).then_some(process));
+                    let mut ancestors = it.author.lineage.iter().zip(&it.author.programs);
+                    let is_the_script = ancestors.any(|it| it == (&process, &next.programs[0]));
+                    it.notice = Notice::Script((!is_the_script).then_some(process));
                     is_stopped = true;
                 }
                 _ => {}

@@ -89,5 +89,13 @@ def open_file_under_a_directory_lock():
     assert (THERE / "count").read_text() == "40"
 
 
+def renamed_file():
+    (THERE / "records").write_text("1")
+    adder = Remote(HERE, "file = os.open('records', O_RDWR)")
+    shell("mv records renamed; printf 2 >> renamed", THERE)
+    adder.do("lockf(file, LOCK_EX); os.pwrite(file, b'3', os.fstat(file).st_size); os.close(file)")
+    assert (THERE / "renamed").read_text() == "123"
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]]()

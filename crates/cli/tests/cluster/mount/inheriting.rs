@@ -36,3 +36,8 @@ fn an_unlock_saves_what_was_written_before_the_lock() {
 fn a_lock_on_a_directory_covers_a_file_that_is_open_already() {
     play_from("inheriting.py", "open_file_under_a_directory_lock", &[]);
 }
+
+#[test]
+fn a_lock_follows_a_rename_within_the_directory() {
+    play_from("inheriting.py", "renamed_file", &[]);
+}

@@ -75,5 +75,13 @@ def refused_after_an_outage():
     assert (THERE / "file").read_text() == "good"
 
 
+def refused_before_the_last_step():
+    shell("touch a b c; echo first > out", HERE)
+    script = Script(HERE, f"{writer(1, b'mine')} 1<> out && exec rm a b c")
+    (THERE / "out").write_text("theirs")
+    script.finish()
+    assert sorted(os.listdir(THERE)) == ["a", "b", "c", "out"]
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]]()

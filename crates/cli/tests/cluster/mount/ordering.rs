@@ -26,3 +26,8 @@ fn a_script_whose_output_was_refused_keeps_its_input() {
 fn a_file_that_is_refused_after_an_outage_replaces_no_other() {
     play_from("ordering.py", "refused_after_an_outage", &["--timeout=2"]);
 }
+
+#[test]
+fn a_shell_that_becomes_its_last_step_deletes_no_input() {
+    play_from("ordering.py", "refused_before_the_last_step", &[]);
+}

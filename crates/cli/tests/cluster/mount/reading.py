@@ -68,5 +68,16 @@ def replaced_by_a_neighbour():
     assert not any(isinstance(it, str) for it in answers), answers
 
 
+def own_merge():
+    (THERE / "table").write_text("..")
+    first, second = (Remote(root, "file = os.open('table', O_RDWR)") for root in (HERE, THERE))
+    first.do("lockf(file, LOCK_EX, 1, 0); os.pread(file, 1, 0); os.pwrite(file, b'a', 0)")
+    second.do("lockf(file, LOCK_EX, 1, 1); os.pwrite(file, b'b', 1); os.close(file)")
+    assert first.ask("lockf(file, LOCK_UN, 1, 0); os.lseek(file, 0, os.SEEK_END), os.pread(file, 1, 0)") == (
+        2,
+        b"a",
+    )
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]]()

@@ -26,3 +26,8 @@ fn a_neighbours_lock_gives_no_reader_a_mixture() {
 fn an_open_never_fails_for_a_neighbours_rename() {
     play_from("reading.py", "replaced_by_a_neighbour", &[]);
 }
+
+#[test]
+fn a_writer_reads_on_after_its_own_merge() {
+    play_from("reading.py", "own_merge", &[]);
+}

@@ -133,5 +133,30 @@ def landed_before_the_lock_expired():
     assert (THERE / "out").read_bytes() == (b"" if "are lost" in log_of(HERE) else b"results")
 
 
+def edit_beside_a_follower():
+    (THERE / "list").write_text("a")
+    editor = Remote(HERE, "file = open('list', 'r+b', 0); file.read()")
+    shell("printf b >> list", THERE)
+    # Each `fstat` lets the mount look for appends.
+    editor.do("for _ in range(15): os.fstat(file.fileno()); time.sleep(0.1)")
+    assert editor.ask("file.seek(0); file.write(b'A'); file.truncate(); file.close()") == "ESTALE"
+    assert (THERE / "list").read_text() == "ab"
+
+
+def unrelated_locks():
+    (THERE / "count").write_text("0")
+    opens = "lock = open(f'{os.getpid()}', 'w'); lockf(lock, LOCK_EX); file = os.open('count', O_RDWR)"
+    counters = [Remote(root, f"{opens}; os.write(file, b'1')") for root in (HERE, THERE)]
+    assert [it.ask("os.close(file)") for it in counters] == [None, "ESTALE"]
+
+
+def writers_mode():
+    shell("mkdir run; printf secret > run/file; chmod 600 run/file", HERE)
+    writer = Remote(HERE, "file = os.open('run/file', O_WRONLY | O_TRUNC); os.write(file, b'public')")
+    (THERE / "run").rename(THERE / "moved")
+    writer.do("os.fchmod(file, 0o644)")
+    assert shell("stat -c %a moved/file; cat moved/file", THERE).split() == ["644", "public"]
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]]()

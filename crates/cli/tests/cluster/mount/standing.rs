@@ -52,3 +52,18 @@ fn the_bytes_of_every_refused_save_are_kept() {
 fn a_save_that_landed_before_its_lock_expired_is_not_called_lost() {
     play_from("standing.py", "landed_before_the_lock_expired", &["--timeout=2"]);
 }
+
+#[test]
+fn an_edit_undoes_no_append_that_only_a_neighbour_was_shown() {
+    play_from("standing.py", "edit_beside_a_follower", &[]);
+}
+
+#[test]
+fn unrelated_locks_merge_no_changes_of_the_same_bytes() {
+    play_from("standing.py", "unrelated_locks", &[]);
+}
+
+#[test]
+fn a_writers_chmod_follows_its_bytes_and_its_directory() {
+    play_from("standing.py", "writers_mode", &[]);
+}

@@ -27,9 +27,14 @@ impl Volume {
     pub async fn catch_up(&self, thread: Thread, entry: &Entry) -> Result<()> {
         let Ok(File { status, dropping_pages, .. }) = entry.file() else { return Ok(()) };
         entry.require_not_failed()?;
-        let newest = {
-            let _paths = self.paths.read().await;
-            self.newest_version(entry).await
+        let newest = loop {
+            let found = {
+                let _paths = self.paths.read().await;
+                self.newest_version(entry).await
+            };
+            if !found.as_ref().is_err_and(Failure::is_stale) || !self.follow_rename(entry).await? {
+                break found;
+            }
         };
         let shown = status.lock().version;
         match newest {
@@ -134,7 +139,7 @@ impl Locked<'_> {
             && later.size() > draft.size
             && self.standing() == Standing::Clean
             && !self.entry.is_removed()
-            && writers.values().all(|it| !it.has_emptied)
+            && writers.values().all(|it| it.only_appends && !it.has_emptied)
         {
             self.show(later, draft.base.size());
         }

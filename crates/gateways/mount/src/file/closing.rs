@@ -230,7 +230,7 @@ impl Locked<'_> {
 
     /// Resizes and saves a file that the caller has not opened. If that fails, the draft is as it was.
     pub async fn truncate(&mut self, thread: Thread, size: u64, time: Option<Time>) -> Result<()> {
-        let caller = Caller { handle: self.open(thread, true, false)?, thread };
+        let caller = Caller { handle: self.open(thread, true, false, false)?, thread };
         let outcome = match self.entry.is_removed() {
             true => self.resize(caller, size),
             false => self.save_resized(caller, size, time).await,

@@ -93,6 +93,8 @@ struct State {
 struct Writer {
     opener: Arc<Author>,
     has_emptied: bool,
+    /// Any other writer's edits may depend on where the file ended when it last looked.
+    only_appends: bool,
     /// Whether some of the unsaved changes are this writer's.
     has_changes: bool,
 }
@@ -207,7 +209,13 @@ impl Volume {
 }
 
 impl Locked<'_> {
-    pub fn open(&mut self, thread: Thread, writes: bool, empties: bool) -> Result<FileHandle> {
+    pub fn open(
+        &mut self,
+        thread: Thread,
+        writes: bool,
+        empties: bool,
+        only_appends: bool,
+    ) -> Result<FileHandle> {
         let has_lost_bytes = self.entry.is_removed() && !self.state.is_open() && !self.state.draft.is_local();
         self.volume.reopeners.note_open(thread, has_lost_bytes);
         if has_lost_bytes || self.standing().is_refused() {
@@ -226,9 +234,10 @@ impl Locked<'_> {
             return Ok(handle);
         }
         self.volume.charge(thread, handle, self.entry.number)?;
-        self.state
-            .writers
-            .insert(handle, Writer { opener: Author::of(thread), has_emptied: false, has_changes: false });
+        self.state.writers.insert(
+            handle,
+            Writer { opener: Author::of(thread), has_emptied: false, only_appends, has_changes: false },
+        );
         if empties && let Err(failure) = self.resize(Caller { handle, thread }, 0) {
             self.state.writers.remove(&handle);
             self.volume.accounts.forget(handle);
@@ -256,6 +265,10 @@ impl Locked<'_> {
                 tokio::task::spawn_blocking(move || notifier.map(|it| it.inval_inode(number, 0, 0)));
             }
             Where::At(_) => {}
+        }
+        if let Where::At(start) = at {
+            self.require_leases(caller.thread)?;
+            self.note_overwritten(start..start + bytes.len() as u64).await;
         }
         let written = self.write_to_draft(caller.thread, at, bytes).await;
         match at {
@@ -310,6 +323,11 @@ impl Locked<'_> {
     /// A mode or an owner is saved at once. Times that are set in the middle of writing, as `tar` and `cp -a` do, are
     /// saved with the bytes.
     pub async fn set(&mut self, thread: Thread, setting: Setting) -> Result<()> {
+        let sets_rights = Attributes { accessed_at: None, ..setting.attributes } != Attributes::default();
+        if sets_rights && self.volume.drafts.written_by(thread.process()).contains(&self.entry.number) {
+            // The new rights are meant for the new bytes.
+            self.save(Occasion::Sync(thread, None), Ok(())).await?;
+        }
         let (is_removed, now) = (self.entry.is_removed(), self.volume.date());
         if !self.entry.has_changes_to_save() && !is_removed {
             let node = self.volume.set(thread, self.entry, setting).await?;

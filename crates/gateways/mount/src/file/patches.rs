@@ -2,15 +2,23 @@
 
 use super::Locked;
 use crate::cache::Version;
+use crate::draft::Draft;
+use crate::errors::Result;
+use fuser::Errno;
 use std::ops::Range;
+use std::sync::Arc;
 use tablestack_protocol::locks::{FileLock, LockKind};
 
 const MOST_PATCHES: usize = 1 << 16;
+const MOST_OVERWRITTEN_BYTES: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Patches {
     pub ranges: Vec<Range<u64>>,
     weakest: Cover,
+    /// What was overwritten under a lock on some other range, which other machines may know nothing of.
+    overwritten: Vec<(Range<u64>, Vec<u8>)>,
+    overwritten_bytes: usize,
 }
 
 /// What has protected a change, from the strongest to the weakest.
@@ -35,21 +43,57 @@ impl Patches {
 }
 
 impl Locked<'_> {
-    /// Notes a change in place, and returns whether this mount has locked all its bytes with `fcntl`.
-    pub(super) fn note_patch(&mut self, bytes: Range<u64>) -> bool {
+    /// Comes before a change in place.
+    pub(super) async fn note_overwritten(&mut self, bytes: Range<u64>) {
+        let patches = &self.state.patches;
+        let is_own = |it: &Range<u64>| it.start <= bytes.start && bytes.end <= it.end;
+        if patches.weakest == Cover::Nothing
+            || self.cover(&bytes) != Cover::OtherRange
+            || patches.ranges.iter().any(is_own)
+        {
+            return;
+        }
+        let old = self.state.draft.read(self.volume, bytes.start, bytes.end - bytes.start).await;
+        let patches = &mut self.state.patches;
+        patches.overwritten_bytes += (bytes.end - bytes.start) as usize;
+        match old {
+            Ok(old) if patches.overwritten_bytes <= MOST_OVERWRITTEN_BYTES => {
+                patches.overwritten.push((bytes, old))
+            }
+            _ => patches.spoil(),
+        }
+    }
+
+    /// Fails if another machine has changed bytes that were patched without a lock of their own.
+    pub(super) async fn require_no_clash(&self, newest: &Arc<Version>) -> Result<()> {
+        let theirs = Draft::new(newest.clone());
+        for (bytes, old) in &self.state.patches.overwritten {
+            if theirs.read(self.volume, bytes.start, bytes.end - bytes.start).await? != *old {
+                return Err(Errno::ESTALE.into());
+            }
+        }
+        Ok(())
+    }
+
+    fn cover(&self, bytes: &Range<u64>) -> Cover {
         let is_range = |it: &FileLock| it.kind == LockKind::Fcntl && it.exclusive;
         let mut own = self.locks();
         own.retain(is_range);
         own.sort_by_key(|it| it.first_byte);
         let reach =
             |end: u64, it: &FileLock| if it.first_byte <= end { end.max(it.last_byte + 1) } else { end };
-        let cover = if own.iter().fold(bytes.start, reach) >= bytes.end {
+        if own.iter().fold(bytes.start, reach) >= bytes.end {
             Cover::OwnRange
         } else if self.state.fence.0.iter().any(|lease| lease.locks().iter().any(is_range)) {
             Cover::OtherRange
         } else {
             Cover::Nothing
-        };
+        }
+    }
+
+    /// Notes a change in place, and returns whether this mount has locked all its bytes with `fcntl`.
+    pub(super) fn note_patch(&mut self, bytes: Range<u64>) -> bool {
+        let cover = self.cover(&bytes);
         let patches = &mut self.state.patches;
         patches.weakest = patches.weakest.max(cover);
         let has_room = patches.ranges.len() < MOST_PATCHES && patches.weakest != Cover::Nothing;

@@ -179,6 +179,7 @@ impl Locked<'_> {
             _ if newest.id == draft.base.id => None,
             Change::Appended => Some(draft.appended_to(volume, newest.clone(), appended).await?),
             Change::Edited => {
+                self.require_no_clash(&newest).await?;
                 Some(draft.patched_onto(volume, newest.clone(), &self.state.patches.ranges).await?)
             }
             Change::Rewritten => None,
@@ -267,6 +268,10 @@ impl Locked<'_> {
             self.state.draft.note_same_as_base();
         } else if attempt.change == Change::Edited {
             self.show(version, 0);
+            // Those who have written under locks have asked for the merged version.
+            for (handle, _) in self.state.writers.iter().filter(|(_, it)| it.has_changes) {
+                self.readers.lock().forget(*handle);
+            }
         } else {
             *self.entry.file()?.later.lock() = Some(version);
         }
@@ -278,6 +283,10 @@ impl Locked<'_> {
 
     /// Another machine may have renamed the file, as in the rotation of a log.
     async fn newest_to_save(&mut self) -> Result<Arc<Version>> {
+        // A lock that could not find the file has shown old bytes, and what was written after that must not be merged.
+        if self.status.lock().nameless_at.is_some() {
+            return self.newest().await;
+        }
         loop {
             match self.newest().await {
                 Err(failure) if failure.is_stale() && self.volume.follow_rename(self.entry).await? => {}

@@ -8,7 +8,7 @@ use super::table::{Changing, Lock};
 use crate::Volume;
 use crate::entries::Entry;
 use crate::errors::{Result, unless_stale};
-use crate::file::Occasion;
+use crate::file::{Occasion, only_reads};
 use crate::process::Thread;
 use fuser::{Errno, FileHandle};
 use futures::future::join_all;
@@ -61,6 +61,13 @@ impl Openers {
 
     pub fn is_edited(&self, entry: &Entry) -> bool {
         self.by_handle.lock().values().any(|it| it.edits && it.entry.number == entry.number)
+    }
+
+    pub fn is_written(&self, entry: &Entry) -> bool {
+        self.by_handle
+            .lock()
+            .iter()
+            .any(|(handle, it)| !only_reads(*handle) && it.entry.number == entry.number)
     }
 
     pub fn reads(&self, handle: FileHandle) -> bool {

@@ -185,7 +185,12 @@ async fn open(volume: &Volume, thread: Thread, entry: &Arc<Entry>, flags: i32) -
     if writes && !volume.may_write {
         return Err(Errno::EACCES.into());
     }
-    let handle = volume.lock(entry).await?.open(thread, writes, has(flags, OFlags::TRUNC))?;
+    let handle = volume.lock(entry).await?.open(
+        thread,
+        writes,
+        has(flags, OFlags::TRUNC),
+        has(flags, OFlags::APPEND),
+    )?;
     let reads = !has(flags, OFlags::WRONLY);
     if let Err(failure) = volume.note_open(handle, thread, entry, reads, has(flags, OFlags::RDWR)).await {
         volume.openers.remove(handle);
