@@ -162,5 +162,19 @@ def late_append_after_an_edit():
     assert (THERE / "log").read_bytes() == b"new" + bytes(3 << 20)
 
 
+def emptied_during_a_write():
+    logger, size = Remote(HERE), 3_000_000
+    for number in range(6):
+        log = HERE / f"{number}"
+        logger.do(f"log = os.open('{log}', {APPEND})")
+        logger.begin(f"for _ in range(3): os.write(log, bytes({size}))")
+        until(lambda log=log: log.stat().st_size > 0, pause=0)
+        emptier = os.open(log, os.O_WRONLY | os.O_TRUNC)
+        assert logger.answer() is None
+        os.close(emptier)
+        logger.do("os.close(log)")
+        assert (THERE / log.name).stat().st_size % size == 0
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]]()

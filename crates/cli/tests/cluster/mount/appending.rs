@@ -56,3 +56,8 @@ fn an_append_follows_a_log_that_another_machine_has_rotated() {
 fn an_append_that_was_put_off_follows_a_later_edit() {
     play_from("appending.py", "late_append_after_an_edit", &["--timeout=2"]);
 }
+
+#[test]
+fn emptying_a_log_tears_no_append() {
+    play_from("appending.py", "emptied_during_a_write", &[]);
+}

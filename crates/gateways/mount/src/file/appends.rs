@@ -1,14 +1,21 @@
 //! What keeps an append in one piece, and has it saved exactly once.
 
-use super::{Caller, Occasion, State};
+use super::{Caller, Locked, Occasion, STALL, State};
+use crate::Volume;
+use crate::entries::Entry;
+use crate::errors::Result;
+use crate::process::Thread;
 use parking_lot::Mutex;
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tablestack_protocol::files::Appends;
 use tablestack_protocol::limits::MAX_APPENDERS;
 use tablestack_protocol::{Inode, Time};
 
 const PAGE: u64 = 4096;
+/// The pause in which a neighbour's `write` can go on.
+pub const YIELD: Duration = Duration::from_millis(1);
 
 /// One `write` to the end of a file. Linux may cut it into several requests anywhere, and does not mark the last.
 #[derive(Clone, Copy)]
@@ -41,7 +48,8 @@ impl State {
         let goes_on = |last: &Append| {
             last.caller == caller && (last.writes_before == writes_before || start.is_multiple_of(PAGE))
         };
-        self.last_append = self.last_append.filter(goes_on).or(Some(Append { start, caller, writes_before }));
+        let start = self.last_append.filter(goes_on).map_or(start, |it| it.start);
+        self.last_append = Some(Append { start, caller, writes_before });
     }
 
     /// The append of which more may be on its way. An asynchronous write outlasts its call, but is cut only at the
@@ -54,6 +62,23 @@ impl State {
             Occasion::Order(thread) => it.caller.thread != thread && it.is_running(),
             Occasion::Lookup => may_go_on(it),
         })
+    }
+}
+
+impl Volume {
+    /// Locks a file that is to be emptied by an `open`, for which Linux lets a `write` be half done. The end of an
+    /// asynchronous one never shows, so the wait has a limit.
+    pub async fn lock_between_appends<'a>(&'a self, entry: &'a Entry, thread: Thread) -> Result<Locked<'a>> {
+        let began = Instant::now();
+        loop {
+            let file = self.lock(entry).await?;
+            let running = file.state.unfinished_append(Occasion::Order(thread));
+            if running.is_none_or(|it| !it.has_visible_end()) || began.elapsed() > STALL {
+                return Ok(file);
+            }
+            drop(file);
+            tokio::time::sleep(YIELD).await;
+        }
     }
 }
 

@@ -4,6 +4,7 @@
 //! that takes a lock expects the newest bytes through the descriptor that it has. And a version that only appends has
 //! all the bytes of the old one, so readers can go on in it, as `tail -f` does.
 
+use super::appends::YIELD;
 use super::status::Standing;
 use super::{File, Locked, Occasion};
 use crate::Volume;
@@ -19,8 +20,6 @@ use tablestack_protocol::files::VersionId;
 use tokio::runtime::Handle;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// The pause in which a neighbour's `write` can go on.
-const YIELD: Duration = Duration::from_millis(1);
 
 impl Volume {
     /// Shows the newest version to a thread that is taking a lock.

@@ -185,12 +185,11 @@ async fn open(volume: &Volume, thread: Thread, entry: &Arc<Entry>, flags: i32) -
     if writes && !volume.may_write {
         return Err(Errno::EACCES.into());
     }
-    let handle = volume.lock(entry).await?.open(
-        thread,
-        writes,
-        has(flags, OFlags::TRUNC),
-        has(flags, OFlags::APPEND),
-    )?;
+    let empties = has(flags, OFlags::TRUNC);
+    let mut file =
+        if empties { volume.lock_between_appends(entry, thread).await? } else { volume.lock(entry).await? };
+    let handle = file.open(thread, writes, empties, has(flags, OFlags::APPEND))?;
+    drop(file);
     let reads = !has(flags, OFlags::WRONLY);
     if let Err(failure) = volume.note_open(handle, thread, entry, reads, has(flags, OFlags::RDWR)).await {
         volume.openers.remove(handle);
