@@ -9,11 +9,11 @@ use tree_sitter::{Node, Parser};
 /// Without these, only the last command of a list, loop or pipeline would count.
 const STRICT: [&str; 6] = ["-o", "errexit", "-o", "pipefail", "-O", "inherit_errexit"];
 
-/// A watcher is a subshell around a part of the command. It empties the witness if that part fails, other than by
-/// SIGPIPE, which means that its reader wanted no more. A relay waits for a background job, and can be killed in its place.
+/// A watcher is a subshell around a part of the command. It empties the witness if that part fails, with any status but
+/// the one that it is given. A relay waits for a background job, and can be killed in its place.
 /// After an error in an expansion bash goes on with the next command, so the braces make it all one.
 const SCRIPT: &str = r#"readonly tablestack_witness=$1 tablestack_command=$2; set --
-tablestack_watch() { trap 'case $? in 0 | 141) ;; *) : >| "$tablestack_witness" ;; esac' EXIT; }
+tablestack_watch() { trap 'case $? in 0 | '"${1-0}"') ;; *) : >| "$tablestack_witness" ;; esac' EXIT; }
 tablestack_relay() { trap 'trap - EXIT; kill $!; wait $! || exit; exit' TERM HUP; wait $!; }
 eval "{ :; $tablestack_command
 }""#;
@@ -54,12 +54,21 @@ fn watched(command: &str) -> anyhow::Result<String> {
     parser.set_language(&tree_sitter_bash::LANGUAGE.into())?;
     let tree = parser.parse(command, None).context("cannot parse the command of --from")?;
     let (mut insertions, mut nodes) = (Vec::new(), vec![tree.root_node()]);
+    let mut is_understood =
+        !tree.root_node().has_error() || !["$(", "`", "<(", ">(", "&"].iter().any(|it| command.contains(it));
     while let Some(node) = nodes.pop() {
         let parts = Vec::from_iter(node.children(&mut node.walk()));
         match (node.kind(), &parts[..]) {
-            ("command_substitution" | "process_substitution", [opening, .., closing]) if is_dropped(node) => {
-                insertions
-                    .extend([(opening.end_byte(), "tablestack_watch; ( "), (closing.start_byte(), "\n) ")]);
+            ("command_substitution" | "process_substitution", [opening, .., closing])
+                if is_dropped(node, command) =>
+            {
+                let text = &command[node.byte_range()];
+                is_understood &= !text.contains("$?");
+                // If a lone program gets SIGPIPE, its reader wanted no more. In a loop, a `head` would cut that short.
+                let is_lone =
+                    matches!(&parts[..], [_, only, _] if only.kind() == "command") && text.starts_with('<');
+                let watch = if is_lone { "tablestack_watch 141; ( " } else { "tablestack_watch; ( " };
+                insertions.extend([(opening.end_byte(), watch), (closing.start_byte(), "\n) ")]);
             }
             ("&", _) if let Some(job) = node.prev_named_sibling().filter(|_| !is_arithmetic(node)) => {
                 // Whoever holds the output is waited for, and a job that has sent its own elsewhere may never end.
@@ -69,12 +78,14 @@ fn watched(command: &str) -> anyhow::Result<String> {
                 };
                 insertions.extend([(job.start_byte(), "{ tablestack_watch; "), (node.end_byte(), relay)]);
             }
+            ("heredoc_body", _) if is_quoted(node, command) => continue,
             _ => {}
         }
+        is_understood &= !hides_a_substitution(node, &parts, command);
         nodes.extend(parts);
     }
     ensure!(
-        !tree.root_node().has_error() || !["$(", "`", "<(", ">(", "&"].iter().any(|it| command.contains(it)),
+        is_understood,
         "cannot parse the command of --from, to see which of its parts fail; mend it, or put it in a script"
     );
     insertions.sort_by_key(|&(at, _)| at);
@@ -84,7 +95,12 @@ fn watched(command: &str) -> anyhow::Result<String> {
 }
 
 /// The substitution that ends a bare assignment gives that its status, and one in `[ ]` only decides a test.
-fn is_dropped(substitution: Node) -> bool {
+/// `jobs` knows no jobs in a further subshell.
+fn is_dropped(substitution: Node, command: &str) -> bool {
+    if command[substitution.byte_range()].split(['(', ')', '`', ' ']).find(|it| it.len() > 1) == Some("jobs")
+    {
+        return false;
+    }
     let mut inside = substitution.named_children(&mut substitution.walk()).collect::<Vec<_>>().into_iter();
     if !inside.any(|it| !["comment", "file_redirect"].contains(&it.kind())) {
         return false;
@@ -105,6 +121,24 @@ fn is_dropped(substitution: Node) -> bool {
         }
         _ => true,
     }
+}
+
+fn is_quoted(body: Node, command: &str) -> bool {
+    let mut before = std::iter::successors(body.prev_sibling(), Node::prev_sibling);
+    before.any(|it| it.kind() == "heredoc_start" && command[it.byte_range()].contains(['\'', '"', '\\']))
+}
+
+/// The parser takes some substitutions for plain text, and two in backticks for one.
+fn hides_a_substitution(node: Node, parts: &[Node], command: &str) -> bool {
+    if ["raw_string", "ansi_c_string", "comment", "$(", "$((", "`"].contains(&node.kind()) {
+        return false;
+    }
+    let starts = [node.start_byte()].into_iter().chain(parts.iter().map(Node::end_byte));
+    let ends = parts.iter().map(Node::start_byte).chain([node.end_byte()]);
+    starts.zip(ends).filter_map(|(start, end)| command.get(start..end)).any(|text| {
+        let text = text.replace("\\\\", "").replace("\\$", "").replace("\\`", "").replace("$((", "");
+        text.contains("$(") || text.contains('`')
+    })
 }
 
 fn is_arithmetic(operator: Node) -> bool {
@@ -151,6 +185,7 @@ mod tests {
             "false & exit 0",
             "false > /dev/null & wait",
             "echo $(echo $(false))",
+            "cat <(for a in 1 2; do yes | head -n 1; done)",
             "for a in 07 08; do echo $((a)); done\necho end",
         ] {
             let error = run(command).expect_err(command).to_string();
@@ -160,7 +195,19 @@ mod tests {
 
     #[test]
     fn a_command_whose_parts_cannot_be_told_apart_is_refused() {
-        assert!(run("cat <<END &\na\nEND\nwait").unwrap_err().to_string().contains("put it in a script"));
+        for command in [
+            "cat <<END &\na\nEND\nwait",
+            "for a in `echo a b` `echo c d`; do echo $a; done",
+            "cat <<END\n  $(false)\nEND",
+            "a=b; echo ${a%$(false)}",
+            "false || echo $(echo $?)",
+        ] {
+            let error = run(command).expect_err(command).to_string();
+            assert!(
+                error.contains("put it in a script") || error.contains("--from failed"),
+                "{command}: {error}"
+            );
+        }
     }
 
     #[test]
@@ -170,6 +217,11 @@ mod tests {
             ("exec 2> >(cat >&2); exec > >(tr a b); echo a", "b\n"),
             ("sleep 600 & echo a; until pgrep -P $! sleep > /dev/null; do :; done; kill $!", "a\n"),
             ("head -n 1 <(yes)", "y\n"),
+            (
+                "sleep 600 > /dev/null & [ $(jobs -p) = $! ] && echo $(jobs -p | wc -l); until pgrep -P $! sleep > /dev/null; do :; done; kill $!",
+                "1\n",
+            ),
+            ("cat <<'END'\n  $(a) `b`\nEND\necho \"\\$(c)\"", "  $(a) `b`\n$(c)\n"),
             ("a=$(false) || a=1; b=\"$(false)\" || b=2; [[ -z $(false) ]] && echo $a$b", "12\n"),
             ("echo $((6 & 3)) $(< /dev/null) '$(false) &' $(echo a # b\n)", "2 $(false) & a\n"),
             ("echo `echo a`$(case b in b) echo b ;; esac) $(cat <<END\nc\nEND\n)", "ab c\n"),

@@ -25,6 +25,7 @@ fn each_role_gets_what_it_may_and_a_stranger_only_the_health_check_and_the_empty
     assert_eq!(send(store, b"GET /health HTTP/1.1\r\n\r\n").body, "ok\n");
     let page = send(store, b"GET / HTTP/1.1\r\n\r\n");
     assert_eq!(page.body, include_str!("../../../../gateways/web/page/index.html"));
+    assert_eq!(send(store, b"GET /main.js HTTP/1.1\r\n\r\n").status, 200);
     for path in PATHS {
         assert_eq!(send(store, format!("GET {path} HTTP/1.1\r\n\r\n").as_bytes()).status, 401, "{path}");
         assert_eq!(get(store, path, &observer.replace("observer", "admin")).status, 401, "{path}");
