@@ -3,6 +3,9 @@
 import os
 import subprocess
 import sys
+from collections import Counter, OrderedDict, defaultdict
+from functools import partial
+from types import SimpleNamespace
 
 import pytest
 
@@ -76,3 +79,50 @@ def test_two_functions_may_spawn_one_task_but_not_two_under_one_id(cluster, name
         assert 'different task with the id "child"' in errors["error"][0].as_py()
         job.retry()
         assert job.wait().state == "failed"
+
+
+def assert_told_apart(executor, first, equal, *others):
+    once = executor.options(id="once")
+    assert once.submit(bool, first).result() and once.submit(bool, equal).result()
+    for other in others:
+        with pytest.raises(ValueError, match="different task"):
+            once.submit(bool, other)
+    report = executor.wait()
+    assert (report.state, report.tasks) == ("done", 1)
+
+
+@pytest.mark.parametrize("is_cyclic", [False, True])
+def test_a_graph_with_shared_nodes_is_identified(executor, is_cyclic):
+    def bubbles(end):
+        node = last = {"base": end, "next": []}
+        for _ in range(40):
+            node = {"base": "N", "next": [{"base": base, "next": [node]} for base in "AC"]}
+        if is_cyclic:
+            last["next"].append(node)
+        return node
+
+    assert_told_apart(executor, bubbles("G"), bubbles("G"), bubbles("T"))
+
+
+def test_it_does_not_matter_which_equal_objects_are_one(executor):
+    assert_told_apart(executor, [["a" * 999]] * 2, [["a" * size] for size in (999, 999)], [["b" * 999]] * 2)
+
+
+@pytest.mark.parametrize("kind", [dict, Counter, partial(defaultdict, int), lambda it: SimpleNamespace(**it)])
+def test_the_order_of_a_dict_does_not_matter(executor, kind):
+    dicts = {"a": 1, "b": 2}, {"b": 2, "a": 1}, {"a": 2, "b": 1}, {"a": 1}
+    assert_told_apart(executor, *map(kind, dicts))
+
+
+def test_the_order_of_an_ordered_dict_matters(executor):
+    assert_told_apart(executor, OrderedDict(a=1, b=2), OrderedDict(a=1, b=2), OrderedDict(b=2, a=1))
+
+
+def test_the_order_of_a_dict_does_not_matter_in_a_cycle(executor):
+    def graph(*edges):
+        nodes = {name: {"name": name} for name, _ in edges}
+        for name, target in edges:
+            nodes[name]["next"] = nodes[target]
+        return nodes
+
+    assert_told_apart(executor, graph("ab", "bc", "ca"), graph("ca", "bc", "ab"), graph("ac", "ba", "cb"))

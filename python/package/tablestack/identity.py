@@ -1,7 +1,8 @@
 """Telling a repeat of a call from a different call with the same id.
 
-The pickles of equal calls differ from one process to the next: in the order of sets, in which equal objects are one
-object, and in the ids of classes and tasks. The digest leaves all that out, and a function's globals too.
+The pickles of equal calls differ from one process to the next: in the order of sets and dicts, in which equal objects
+are one object, and in the ids of classes and tasks. The digest leaves all that out, and a function's globals too.
+Each object is described once, without its parts, and its digest is made from that and from theirs.
 """
 
 from __future__ import annotations
@@ -9,7 +10,9 @@ from __future__ import annotations
 import copy
 import hashlib
 import sys
+from collections import defaultdict
 from collections.abc import Callable
+from dataclasses import dataclass
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -18,43 +21,86 @@ import cloudpickle
 from .calls import _MADE_UP_END, Options
 
 _DIGEST_BYTES = 8
+# A text up to this length is described as a piece of what holds it.
+_SHORT = 256
+# Ends the walk through an object that makes up new parts for ever.
+_MAX_DEPTH = 100_000
+
+
+def _hash(*pieces: bytes) -> bytes:
+    return hashlib.blake2b(b"".join(pieces), digest_size=_DIGEST_BYTES).digest()
+
+
+@dataclass(slots=True)
+class _Node:
+    # Held so that no other object gets its `id`.
+    item: object
+    own: bytes
+    parts: list[Any]
+    is_ordered: bool = True
+    digest: bytes = b""
+    # False while the digest lacks a part, as it does in and above a cycle.
+    is_final: bool = False
+
+    def combined(self, nodes: dict[int, _Node]) -> bytes:
+        digests = [nodes[id(part)].digest for part in self.parts]
+        return _hash(self.own, *(digests if self.is_ordered else sorted(digests)))
 
 
 class _Hasher:
-    def __init__(self) -> None:
-        self.hash = hashlib.blake2b(digest_size=_DIGEST_BYTES)
+    def restart(self, kind: bytes) -> None:
+        self.hash = hashlib.blake2b(digest_size=_DIGEST_BYTES, person=kind)
 
     def write(self, data: Any) -> None:
         self.hash.update(data.raw() if hasattr(data, "raw") else data)
 
 
 class _Describer(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: _Hasher, task_of: Callable[[object], str | None]) -> None:
-        super().__init__(file, 5)
-        self._task_of = task_of
-        self._functions: set[FunctionType] = set()
+    def __init__(self, task_of: Callable[[object], str | None]) -> None:
+        self._hasher, self._task_of = _Hasher(), task_of
+        super().__init__(self._hasher, 5)
+        self.fast = True
+
+    def describe(self, item: Any) -> _Node:
+        if isinstance(item, (set, frozenset)):
+            return _Node(item, _hash(b"set"), list(item), is_ordered=False)
+        if type(item) in (dict, defaultdict):
+            factory = [item.default_factory] if type(item) is defaultdict else []
+            return _Node(item, _hash(b"dict"), [*item.items(), *factory], is_ordered=False)
+        kind, essence = self._essence(item)
+        self._hasher.restart(kind)
+        self._parts: list[Any] = []
+        self._has_begun = False
+        self.dump(essence)
+        return _Node(item, self._hasher.hash.digest(), self._parts)
 
     def persistent_id(self, item: Any) -> object:
-        if isinstance(item, (set, frozenset)):
-            return "set", sorted(_digest(member, self._task_of) for member in item)
+        if not self._has_begun:
+            self._has_begun = True
+            return None
+        kind = type(item)
+        if item is None or kind in (int, float, bool) or (kind in (str, bytes) and len(item) <= _SHORT):
+            return None
+        self._parts.append(item)
+        return 0
+
+    def _essence(self, item: Any) -> tuple[bytes, object]:
         if isinstance(item, CodeType):
-            return item.co_code, item.co_consts, item.co_names
+            return b"code", (item.co_code, item.co_consts, item.co_names)
         if isinstance(item, FunctionType):
-            return self._function(item)
+            return b"function", self._function(item)
         if isinstance(item, type):
-            return item.__module__, item.__qualname__
+            return b"class", (item.__module__, item.__qualname__)
         if isinstance(item, ModuleType):
-            return ("module", item.__name__)
+            return b"module", item.__name__
         if (id := self._task_of(item)) is not None:
-            return "task", None if _MADE_UP_END.search(id) else id
-        return None
+            return b"task", None if _MADE_UP_END.search(id) else id
+        return b"", item
 
     def _function(self, function: FunctionType) -> object:
         name = function.__module__, function.__qualname__
-        is_importable = name[0] != "__main__" and getattr(sys.modules.get(name[0]), name[1], None) is function
-        if is_importable or function in self._functions:
+        if name[0] != "__main__" and getattr(sys.modules.get(name[0]), name[1], None) is function:
             return name
-        self._functions.add(function)
         cells = [cell.cell_contents for cell in function.__closure__ or () if _is_filled(cell)]
         return name, function.__code__, function.__defaults__, function.__kwdefaults__, cells
 
@@ -66,17 +112,37 @@ def _is_filled(cell: CellType) -> bool:
         return False
 
 
-def _digest(item: object, task_of: Callable[[object], str | None], keeps_memo: bool = False) -> bytes:
-    describer = _Describer(file := _Hasher(), task_of)
-    describer.fast = not keeps_memo
-    try:
-        describer.dump(item)
-    except (ValueError, RecursionError):
-        # Only a memo gets through an object that holds itself.
-        if keeps_memo:
-            raise
-        return _digest(item, task_of, keeps_memo=True)
-    return file.hash.digest()
+def _digest(item: object, describer: _Describer) -> bytes:
+    root = describer.describe(item)
+    nodes, path = {id(item): root}, [(root, iter(root.parts))]
+    while path:
+        node, parts = path[-1]
+        for part in parts:
+            if id(part) not in nodes:
+                if len(path) > _MAX_DEPTH:
+                    raise RecursionError("the call is nested too deeply")
+                nodes[id(part)] = new = describer.describe(part)
+                path.append((new, iter(new.parts)))
+                break
+        else:
+            path.pop()
+            if all(nodes[id(part)].is_final for part in node.parts):
+                node.digest, node.is_final = node.combined(nodes), True
+    return root.digest if root.is_final else _digest_of_cycles(root, nodes)
+
+
+def _digest_of_cycles(root: _Node, nodes: dict[int, _Node]) -> bytes:
+    """Each round looks one step deeper from every object, until that tells no more of them apart."""
+    unsettled = [node for node in nodes.values() if not node.is_final]
+    for node in unsettled:
+        node.digest = node.own
+    before, distinct = 0, {node.own for node in unsettled}
+    while len(distinct) > before:
+        digests = [node.combined(nodes) for node in unsettled]
+        for node, digest in zip(unsettled, digests):
+            node.digest = digest
+        before, distinct = len(distinct), set(digests)
+    return _hash(root.digest, *sorted(distinct))
 
 
 def identified(
@@ -90,7 +156,7 @@ def identified(
     if options.id is None:
         return options
     try:
-        digest = _digest((function, args, sorted(kwargs.items())), task_of)
+        digest = _digest((function, args, kwargs), _Describer(task_of))
     except Exception:
         # Either the call cannot be sent at all, or it has a part that travels by reference.
         return options
