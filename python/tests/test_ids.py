@@ -126,3 +126,23 @@ def test_the_order_of_a_dict_does_not_matter_in_a_cycle(executor):
         return nodes
 
     assert_told_apart(executor, graph("ab", "bc", "ca"), graph("ca", "bc", "ab"), graph("ac", "ba", "cb"))
+
+
+def test_a_call_with_another_future_is_different(executor):
+    one, two = executor.submit(abs, 1), executor.submit(abs, 2)
+    once = executor.options(id="once")
+    assert once.submit(str, one).result() == "1"
+    with pytest.raises(ValueError, match="different task"):
+        once.submit(str, two)
+    assert once.submit(str, one).result() == "1"
+
+
+def test_a_call_with_another_global_is_different(executor):
+    scope = {"__name__": "__main__", "number": 1, "real": 1}
+    function, once = eval("lambda: [number.real for _ in 'a']", scope), executor.options(id="once")
+    assert once.submit(function).result() == [1]
+    scope["real"] = 2
+    assert once.submit(function).result() == [1]
+    scope["number"] = 2
+    with pytest.raises(ValueError, match="different task"):
+        once.submit(function)

@@ -126,6 +126,8 @@ class Caller:
     def __init__(self, destination: Destination, task_of: Callable[[object], str | None]) -> None:
         self._destination, self._task_of = destination, task_of
         self._sent: set[bytes] = set()
+        # By chosen id, for the calls that use globals or tasks without one.
+        self.exact_digests: dict[str, bytes] = {}
         self._packer = own_modules.Packer()
         # Gives a reduction for each object among the arguments that must not be sent as a copy.
         self.by_reference: pickling.StandIn | None = None

@@ -2,23 +2,26 @@
 
 The pickles of equal calls differ from one process to the next: in the order of sets and dicts, in which equal objects
 are one object, and in the ids of classes and tasks. The digest leaves all that out, and a function's globals too.
+Those, and the ids that are made up, count only among the calls of one caller, which keeps an exact digest for that.
 Each object is described once, without its parts, and its digest is made from that and from theirs.
 """
 
 from __future__ import annotations
 
 import copy
+import dis
 import hashlib
 import sys
 from collections import defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from types import CellType, CodeType, FunctionType, ModuleType
 from typing import Any
 
 import cloudpickle
 
-from .calls import _MADE_UP_END, Options
+from .calls import _MADE_UP_END, Caller, Options
 
 _DIGEST_BYTES = 8
 # A text up to this length is described as a piece of what holds it.
@@ -56,8 +59,9 @@ class _Hasher:
 
 
 class _Describer(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, task_of: Callable[[object], str | None]) -> None:
-        self._hasher, self._task_of = _Hasher(), task_of
+    def __init__(self, task_of: Callable[[object], str | None], is_exact: bool) -> None:
+        self._hasher, self._task_of, self._is_exact = _Hasher(), task_of, is_exact
+        self.is_complete = True
         super().__init__(self._hasher, 5)
         self.fast = True
 
@@ -94,15 +98,33 @@ class _Describer(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(item, ModuleType):
             return b"module", item.__name__
         if (id := self._task_of(item)) is not None:
-            return b"task", None if _MADE_UP_END.search(id) else id
+            return b"task", self._if_exact(id) if _MADE_UP_END.search(id) else id
         return b"", item
 
     def _function(self, function: FunctionType) -> object:
         name = function.__module__, function.__qualname__
-        if name[0] != "__main__" and getattr(sys.modules.get(name[0]), name[1], None) is function:
+        found: object = sys.modules.get(name[0])
+        for step in name[1].split("."):
+            found = getattr(found, step, None)
+        if name[0] != "__main__" and found is function:
             return name
         cells = [cell.cell_contents for cell in function.__closure__ or () if _is_filled(cell)]
-        return name, function.__code__, function.__defaults__, function.__kwdefaults__, cells
+        code, scope = function.__code__, function.__globals__
+        used = {key: scope[key] for key in _global_names(code) if key in scope}
+        return name, code, function.__defaults__, function.__kwdefaults__, cells, self._if_exact(used or None)
+
+    def _if_exact(self, part: object) -> object:
+        if self._is_exact:
+            return part
+        self.is_complete &= part is None
+        return None
+
+
+def _global_names(code: CodeType) -> Iterator[str]:
+    yield from (it.argval for it in dis.get_instructions(code) if it.opname == "LOAD_GLOBAL")
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from _global_names(constant)
 
 
 def _is_filled(cell: CellType) -> bool:
@@ -145,21 +167,33 @@ def _digest_of_cycles(root: _Node, nodes: dict[int, _Node]) -> bytes:
     return _hash(root.digest, *sorted(distinct))
 
 
+@contextmanager
 def identified(
     options: Options,
-    task_of: Callable[[object], str | None],
+    caller: Caller,
     function: Callable[..., object],
     args: tuple[Any, ...],
     kwargs: dict[str, Any],
-) -> Options:
-    """The options for this very call."""
-    if options.id is None:
-        return options
-    try:
-        digest = _digest((function, args, kwargs), _Describer(task_of))
-    except Exception:
+) -> Iterator[Options]:
+    """The options for this very call, which the block adds."""
+    call, digest, exact = (function, args, kwargs), None, None
+    if (id := options.id) is not None:
         # Either the call cannot be sent at all, or it has a part that travels by reference.
-        return options
-    options = copy.copy(options)
-    options.needs = options.needs.identified(digest)
-    return options
+        with suppress(Exception):
+            digest = _digest(call, describer := _Describer(caller._task_of, is_exact=False))
+            if not describer.is_complete:
+                exact = _digest(call, _Describer(caller._task_of, is_exact=True))
+    if digest is not None:
+        options = copy.copy(options)
+        options.needs = options.needs.identified(digest)
+    if id is None or exact is None:
+        yield options
+        return
+    if (first := caller.exact_digests.setdefault(id, exact)) != exact:
+        raise ValueError(f'the job has a different task with the id "{id}"; give each task an id of its own')
+    try:
+        yield options
+    except BaseException:
+        if first is exact:
+            del caller.exact_digests[id]
+        raise

@@ -70,10 +70,10 @@ class Submitter:
         It returns before the task is saved. See `Job.flush`.
         """
         caller = self._job._open_caller()
-        submitter = self
-        if self._options.id is not None:
-            submitter = Submitter(self._job, identified(self._options, self._job._task_of, fn, args, kwargs))
-        return submitter._add(fn, caller.call, caller.function(fn), args, kwargs)
+        if self._options.id is None:
+            return self._add(fn, caller.call, caller.function(fn), args, kwargs)
+        with identified(self._options, caller, fn, args, kwargs) as options:
+            return Submitter(self._job, options)._add(fn, caller.call, caller.function(fn), args, kwargs)
 
     def map(
         self,

@@ -136,8 +136,8 @@ class Spawner:
         """Like `Job.submit`. The new task exists only once this one is done, so it cannot be waited for."""
         with self._task._line():
             id, caller = self._next_id(), self._task._caller
-            options = identified(self._options, caller._task_of, fn, args, kwargs)
-            caller.call(id, caller.function(fn), args, kwargs, options)
+            with identified(self._options, caller, fn, args, kwargs) as options:
+                caller.call(id, caller.function(fn), args, kwargs, options)
         return TaskId(id, _was_spawned=True)
 
     def run(
