@@ -146,3 +146,15 @@ def test_a_call_with_another_global_is_different(executor):
     scope["number"] = 2
     with pytest.raises(ValueError, match="different task"):
         once.submit(function)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Made-up ids count only within one caller")
+def test_a_call_with_another_future_is_different_in_another_function(cluster, name):
+    def parent(number):
+        task = tablestack.current_task()
+        task.options(id="child").spawn(str, task.spawn(abs, number))
+
+    job = cluster.executor(name)
+    for number in (1, 2):
+        job.submit(parent, number)
+    assert job.wait().state == "failed"
