@@ -53,3 +53,18 @@ fn a_warning_reaches_each_rank_and_none_of_its_children() {
     let steps = "timeout 1h srun -n1 env -i sh solver 2>&- & srun -n2 sh solver 2>/dev/null; wait";
     assert_eq!(slurm.prints("-n 3 -t 1 --signal=USR1@55", steps), "143; 143; 143");
 }
+
+#[test]
+fn the_ranks_and_their_children_die_with_a_killed_srun() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    // The ranks and their children share a lock, which is free once all of them have gone.
+    let script = "exec 2>/dev/null
+        for group in '' -; do
+            rm -f up0 up1
+            setsid srun sh -c 'exec 9>>lock; flock -s 9; sleep 100 & touch up$SLURM_PROCID; wait' &
+            until [ -e up0 -a -e up1 ]; do sleep 0.05; done
+            kill -s KILL -- $group$!
+            flock -w 20 lock echo gone
+        done";
+    assert_eq!(slurm.prints("-n 2", script), "gone; gone");
+}

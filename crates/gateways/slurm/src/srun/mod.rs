@@ -1,6 +1,7 @@
 //! `srun`, inside a job. A job has one machine, so its steps are local processes.
 
 mod streams;
+mod watcher;
 
 use crate::cluster::parse;
 use crate::steps;
@@ -16,6 +17,7 @@ use std::path::{Path, PathBuf};
 use std::process::{self, Child, Command, Stdio};
 use std::{env, thread};
 use streams::Streams;
+use watcher::Watcher;
 
 /// Run a program within the present job
 #[derive(clap::Args)]
@@ -97,16 +99,15 @@ pub fn run(arguments: Vec<OsString>) -> Result<u8> {
         return Err(copy(0).exec()).with_context(cannot_run);
     }
     let output = || if args.unbuffered { Stdio::inherit() } else { Stdio::piped() };
+    let watcher = Watcher::start().context("cannot start /bin/sh to watch the step")?;
     let mut copies = Vec::<Child>::new();
     for rank in 0..tasks.get() {
         // In a group of its own, a copy gets each signal once, from this process.
-        match copy(rank).process_group(0).stdin(Stdio::piped()).stdout(output()).stderr(output()).spawn() {
-            Ok(copy) => copies.push(copy),
-            Err(error) => {
-                copies.iter_mut().for_each(|copy| _ = copy.kill());
-                return Err(error).with_context(cannot_run);
-            }
-        }
+        let copy =
+            copy(rank).process_group(0).stdin(Stdio::piped()).stdout(output()).stderr(output()).spawn();
+        let mut copy = copy.with_context(cannot_run)?;
+        watcher.watch(&copy).inspect_err(|_| _ = copy.kill()).context("the step's watcher has gone")?;
+        copies.push(copy);
     }
     forward_signals(copies.iter().map(|copy| Pid::from_raw(copy.id() as i32)).collect())?;
     register();
@@ -120,6 +121,7 @@ pub fn run(arguments: Vec<OsString>) -> Result<u8> {
             exit.and_then(|it| it.exit_status().or(it.terminating_signal().map(|signal| 128 + signal)));
         worst = worst.max(code.unwrap_or(1));
     }
+    watcher.release();
     streams.finish()?;
     Ok(worst as u8)
 }
