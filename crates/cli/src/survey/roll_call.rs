@@ -1,7 +1,7 @@
 //! Asking the holders and the owners themselves. Partition 0 takes seconds to miss a holder, and an operator who is told
 //! that all is well harms the next one at once.
 
-use super::{Health, PATIENCE, Survey};
+use super::{Health, PATIENCE, Survey, VolumesView};
 use crate::Global;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
@@ -10,7 +10,7 @@ use tablestack_protocol::cluster::{self, StoreState};
 use tablestack_protocol::holders::{GetProtection, Holder, ListHolders, Protection};
 use tablestack_protocol::roles::Right;
 use tablestack_protocol::volumes::Site;
-use tablestack_protocol::{HolderId, PartitionId};
+use tablestack_protocol::{Format, HolderId, PartitionId};
 
 const CALLED_AT_ONCE: usize = 64;
 
@@ -50,6 +50,14 @@ impl RollCall {
         }
         Ok(roll)
     }
+
+    /// Before format 13 a holder may be of a release that answers at once, checked or not, so what it has reported stands.
+    fn enter(self, volumes: &mut VolumesView, format: Format) {
+        let checking = &mut volumes.checking_holders;
+        checking.retain(|name| !format.has::<13>() && !self.checking.contains(name));
+        checking.extend(self.checking);
+        (volumes.silent_holders, volumes.progress) = (self.silent, self.progress);
+    }
 }
 
 impl Survey {
@@ -60,14 +68,13 @@ impl Survey {
         {
             return;
         }
-        let volumes = &mut self.volumes;
+        let (volumes, format) = (&mut self.volumes, self.map.format());
         let confirm = async {
             if global.access()?.credential()?.role.may(Right::Watch) {
                 let client = global.client().await?;
                 let roll = RollCall::take(&client).await?;
                 volumes.count_anew(&protection(&client, None).await?);
-                (volumes.silent_holders, volumes.checking_holders) = (roll.silent, roll.checking);
-                volumes.progress = roll.progress;
+                roll.enter(volumes, format);
             }
             anyhow::Ok(())
         };
@@ -98,4 +105,22 @@ pub async fn list(client: &Client, partition: PartitionId) -> anyhow::Result<Vec
 pub async fn protection(client: &Client, holder: Option<HolderId>) -> anyhow::Result<Vec<Protection>> {
     let owners = Vec::from_iter(client.map().partitions.keys().copied().filter(|&id| id != PartitionId::MAP));
     Ok(try_join_all(owners.into_iter().map(|owner| client.read(owner, GetProtection { holder }))).await?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_holder_that_reports_verifying_is_cleared_by_its_answer_only_from_format_13_on() {
+        let checking_in = |format| {
+            let checking_holders = vec!["old".into(), "both".into()];
+            let mut volumes = VolumesView { count: 1, checking_holders, ..VolumesView::default() };
+            let roll = RollCall { checking: vec!["both".into(), "new".into()], ..RollCall::default() };
+            roll.enter(&mut volumes, format);
+            volumes.checking_holders
+        };
+        assert_eq!(checking_in(Format(12)), ["old", "both", "new"]);
+        assert_eq!(checking_in(Format(13)), ["both", "new"]);
+    }
 }

@@ -8,8 +8,8 @@ use crate::{Exit, Global};
 use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::cluster::{Health, StoreState};
-use tablestack_protocol::holders::Holder;
-use tablestack_protocol::{HolderId, NodeId, PartitionId};
+use tablestack_protocol::holders::{Holder, Protection};
+use tablestack_protocol::{Format, HolderId, NodeId, PartitionId};
 
 /// `node list` is for a cluster in trouble too, so it does not wait long for the holders.
 const LIST_PATIENCE: Duration = Duration::from_secs(2);
@@ -39,6 +39,16 @@ pub enum Until {
     NothingCanMove,
     /// Until no volume needs it.
     Empty,
+}
+
+impl Until {
+    /// How many of one owner's volumes are still to leave a holder.
+    fn left(self, owner: &Protection, is_up: bool, format: Format) -> u64 {
+        // Before format 13 the owner may be of a release that counts a volume with a lost block as held for ever.
+        let only_lost = !format.has::<13>() && owner.at_risk() == 0 && owner.held <= owner.with_lost_blocks;
+        let is_excused = self == Until::NothingCanMove && (!is_up || only_lost);
+        u64::from(owner.could_place).max(if is_excused { 0 } else { owner.held })
+    }
 }
 
 /// The holders that are no stores, and have not been removed. Only a partition with a leader can list them.
@@ -108,8 +118,7 @@ impl Named {
             for id in ids.clone() {
                 let is_up = all.iter().any(|(other, row)| *other == id && row.health == Health::Up);
                 for it in protection(client, Some(id)).await? {
-                    let is_excused = until == Until::NothingCanMove && !is_up;
-                    left += u64::from(it.could_place).max(if is_excused { 0 } else { it.held });
+                    left += until.left(&it, is_up, client.map().format());
                 }
             }
             Ok((left, progress_of(&all)))
@@ -147,5 +156,19 @@ fn find_holder(all: &[(HolderId, Holder)], name: &str, prefers_live: bool) -> an
             Err(Exit::Usage
                 .because(format!("several holders are called {name}; give an id: {}", ids.join(", "))))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_accepted_loss_does_not_wait_for_an_old_owners_lost_volumes() {
+        let lost = Protection { unsettled: 1, with_lost_blocks: 1, held: 1, ..Protection::default() };
+        assert_eq!(Until::NothingCanMove.left(&lost, true, Format(12)), 0);
+        assert_eq!(Until::NothingCanMove.left(&lost, true, Format(13)), 1);
+        assert_eq!(Until::Empty.left(&lost, true, Format(12)), 1);
+        assert_eq!(Until::NothingCanMove.left(&Protection { unsettled: 2, ..lost }, true, Format(12)), 1);
     }
 }
