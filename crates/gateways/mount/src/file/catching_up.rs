@@ -4,6 +4,7 @@
 //! that takes a lock expects the newest bytes through the descriptor that it has. And a version that only appends has
 //! all the bytes of the old one, so readers can go on in it, as `tail -f` does.
 
+use super::appends::YIELD;
 use super::status::Standing;
 use super::{File, Locked, Occasion};
 use crate::Volume;
@@ -19,17 +20,20 @@ use tablestack_protocol::files::VersionId;
 use tokio::runtime::Handle;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// The pause in which a neighbour's `write` can go on.
-const YIELD: Duration = Duration::from_millis(1);
 
 impl Volume {
     /// Shows the newest version to a thread that is taking a lock.
     pub async fn catch_up(&self, thread: Thread, entry: &Entry) -> Result<()> {
         let Ok(File { status, dropping_pages, .. }) = entry.file() else { return Ok(()) };
         entry.require_not_failed()?;
-        let newest = {
-            let _paths = self.paths.read().await;
-            self.newest_version(entry).await
+        let newest = loop {
+            let found = {
+                let _paths = self.paths.read().await;
+                self.newest_version(entry).await
+            };
+            if !found.as_ref().is_err_and(Failure::is_stale) || !self.follow_rename(entry).await? {
+                break found;
+            }
         };
         let shown = status.lock().version;
         match newest {
@@ -134,7 +138,7 @@ impl Locked<'_> {
             && later.size() > draft.size
             && self.standing() == Standing::Clean
             && !self.entry.is_removed()
-            && writers.values().all(|it| !it.has_emptied)
+            && writers.values().all(|it| it.only_appends && !it.has_emptied)
         {
             self.show(later, draft.base.size());
         }
