@@ -11,7 +11,9 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `moved-replicas-serve-again` | Stores whose replicas were rebuilt elsewhere serve their old ones, if they start cut off from the cluster. |
 | `old-copy-ends-the-wait` | When most replicas have come back empty, starting one on an old copy loses the newer writes, and nobody is asked. |
 | `reset-stores-begin-empty` | First-start images of all stores begin an empty cluster under the same credentials. |
-| `removing-a-dead-holder-loses-files` | The runbook says that removing a dead holder loses the files that only it had. Nobody has tested the guard. |
+| `log-end-damage-passes-for-torn-tail` | After a crash, damage to the very last batch of a log still passes for a torn write. With one replica, or a second harmed one, its writes are lost. |
+| `removal-procedure-drops-last-copy` | Only `node remove`, and not the procedure beneath it, guards a small file's last copy. |
+| `holders-do-not-check-a-writers-cluster` | Holders do not check from which start of the cluster a writer comes. |
 | `replaced-holder-still-takes-blocks` | A holder that a clone has replaced takes blocks until its next heartbeat. They are a copy short until the clone has fetched them. |
 | `copies-stay-short-unnoticed` | Rot is unknown to `status` until the scrub comes to it, and an open volume is mended only once it has closed. |
 | `short-voter-leaves-one-copy` | A returning store that is short of disk takes only the rows, so some files have one copy that is up. |
@@ -26,24 +28,27 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | lead | what may happen |
 | --- | --- |
 | `clients-outlive-a-folder-restore` | Clients that run on while all stores' folders are put back remember the undone history. |
+| `reading-mount-outlives-a-restore` | A mount that has only read from a new cluster goes on after a restore into it. |
+| `procedures-depend-on-the-process` | A cache of paths, and the agreed format, are state outside the tables on which procedures depend, so replicas could differ. |
+| `background-writer-fails-unseen` | A background writer's failure is not seen if its own shell has reaped it, as on a local machine. |
 | `mixed-restore-serves-without-partition-0` | After only some folders were put back, partitions serve what they have if partition 0 is down. |
-| `status-content-with-too-few-replicas` | After an unsafe recovery, `status` may exit with 0 though partitions lack replicas. |
 | `wrong-row-served-until-audited` | A row that bad memory has changed is served, and can spread, until the audit comes to it. |
 | `reuse-keeps-stale-results` | `--reuse` does not see that a library, or a file outside a task's inputs, has changed. |
 | `root-as-input-is-not-serial` | A listing of `/`, or `/` as an input folder, is checked only by the worker, and not in the commit. |
 | `reuse-shows-a-function-old-outputs` | Under `--reuse`, a function that counts names, or opens a known path, can see a dropped task's output. |
-| `exec-done-though-signalled-early` | A program that is signalled over 0.25 s before its worker, or over 0.5 s after it, and exits with 0, is done with half its output. |
 | `named-job-repeats-old-success` | Running a done job's name again runs nothing and exits with 0, if only something other than its declared inputs has changed. |
 | `listing-is-no-snapshot` | A listing can miss a file that is renamed while it runs. |
 | `unanswered-send-arrives-late` | A send that got no answer can arrive after later ones. |
 | `put-saves-a-half-changed-file` | `fs put` saves a half-made change if the file's writer rests during both readings. |
 | `spawned-task-is-said-not-to-exist` | Asked by a plain string or from the command line, a task that was just spawned can be "not found" (1 of 75). |
 | `module-state-passes-between-tasks` | A module keeps its globals from one task of a job to the next, as in a process pool. |
-| `import-after-a-draw-differs` | If a function draws from `random` before it imports a module, what that module draws on import differs between tasks. |
+| `import-after-a-draw-differs` | If a function imports a module after it has drawn from `random`, or while another thread runs, what that module draws on import differs between tasks. |
 | `python-library-hooks-never-run` | Exit hooks that an installed package registers on import may never run. |
 | `fsspec-append-doubles-byte-order-mark` | Two text appends to a missing file at once both write a byte order mark. |
 | `seed-sequence-differs-from-a-pool` | A global `SeedSequence` spawns other numbers in a task than in a process pool. |
 | `mount-old-version-after-writers-exit` | After a program has exited during an outage, another machine opens the old version until its save lands. |
+| `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that is asynchronous, or stalls for 2 s. |
+| `cat-sees-no-prefix-of-a-shared-log` | Up to 9 of 587 reads of a log to which two mounts appended were no prefix of its final lines. That was not traced. |
 | `mount-times-miss-some-changes` | A task's rename does not move `ctime`, and a short-lived name leaves its directory's time alone. |
 | `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. A subquery in `HAVING` that repeats an expression of a `ROLLUP` differs. |
 | `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error. |
@@ -54,8 +59,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
-| `program-can-stop-its-worker-and-stores` | Without `--run-as`, a program can signal its worker, and any store of the same user. |
-| `copied-credential-not-hidden` | A credential that is copied beside the worker's can be read by programs that already run. |
 | `revoked-store-fools-clients` | Clients do not learn of revocations, so a revoked store's file can still pose as a store to them. |
 | `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
 | `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
@@ -107,4 +110,9 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `moves-make-paths-too-long` | A move can make a path longer than 4,096 bytes, and no task can then name the file. |
 | `computed-import-does-not-travel` | A module that a function imports by a computed name does not reach the workers. |
 | `growing-jobs-dead-submitter-unnoticed` | A Python job whose program has died stays open, and is never marked. |
+| `restored-read-fails-as-damaged` | After the stores' folders go back without the holders', a read can fail as damaged until a holder offers its copy. |
+| `interrupted-array-stays-pending` | The elements of an interrupted `sbatch` stay pending until `scancel`. |
+| `old-snakemake-guesses-memory` | Snakemake before 9.16.3 gives every rule a guessed memory, for which it can be killed. |
+| `appender-that-reads-gets-estale` | A logger with `a+` that has read its own line gets `ESTALE` once that line is saved after another machine's. |
+| `killed-mount-may-hang-dropping-pages` | A mount that is killed while it drops changed pages may never end. That has not been seen. |
 | `half-fixed-waits` | A second outage can keep a worker's spare buffer, and a mended input's reader can wait 15 s behind stranded ones. |

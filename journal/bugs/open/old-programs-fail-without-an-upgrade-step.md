@@ -1,6 +1,6 @@
 # old-programs-fail-without-an-upgrade-step
 
-Some Python programs that ran on 0.2 now raise, such as one that passes `compression` to fsspec's `get_file`.
+Some Python programs that ran on 0.2 now raise, such as one that removes a file inside a transaction, or multiplies a quotient from `query` by a float. The changelog has the steps.
 
 **Who found it.** A model that tested the Python package's fixes, and had not written them.
 
@@ -8,6 +8,6 @@ Some Python programs that ran on 0.2 now raise, such as one that passes `compres
 
     these fail: ['get_with_compression: AttributeError', 'removal_in_a_transaction: Error', 'quotient_as_a_float: TypeError', 'memmap_that_is_only_read: ValueError']
 
-**Likely cause.** `get_file` asks a decompressing reader for its size. The script's other cases are new refusals. They came with the package's fixes.
+**Likely cause.** These are new refusals and types, which came with the package's fixes and are meant.
 
-**Not fixed.** No fix was tried.
+**Not fixed.** The one plain bug among its cases, `get_file` with `compression`, is fixed.
