@@ -185,8 +185,8 @@ fn a_voter_that_has_no_room_for_the_files_makes_a_majority_and_fetches_them_once
     cluster.put_pieces("/kept", &bytes);
     cramped.process.signal(rustix::process::Signal::CONT);
     cramped.lives_until("it has found no room", |_| cluster.log("cramped").contains("has no room for"));
-    // It may have been away for long enough to be excused.
-    cluster.run(&["node", "settle"]).ok();
+    // It may have been away for long enough to be excused. It stays behind, so the cluster never comes to rest.
+    cluster.session().await_rows("select min(voters) from partitions", "3");
     cluster.kill(&["store-1"]);
     assert!(cluster.has_pieces("/kept", &bytes));
 
