@@ -116,3 +116,14 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `appender-that-reads-gets-estale` | A logger with `a+` that has read its own line gets `ESTALE` once that line is saved after another machine's. |
 | `killed-mount-may-hang-dropping-pages` | A mount that is killed while it drops changed pages may never end. That has not been seen. |
 | `half-fixed-waits` | A second outage can keep a worker's spare buffer, and a mended input's reader can wait 15 s behind stranded ones. |
+
+## Seen in the last tests of format 13's fixes
+
+All but the first come from reading.
+
+- `revivals::restored_stores_that_meet_a_later_one_serve_nothing_until_that_is_abandoned` failed once, at a load of 170. The one partition of which the later store had no replica never noticed that it was out of step.
+- `backup --quick` reads back every small file, though its help says otherwise. On NFS, a backup and a restore may lock different things.
+- In format 12, a holder's `held` leaves out volumes with lost blocks. A store with one lost blob never frees its unclaimed shared bytes.
+- An exported `OMP_NUM_THREADS` removes a Slurm job's other thread limits. An `srun` of several ranks may drop what a rank's `>(tee)` writes late.
+- A named job's check of its inputs misses deleted ones, and those that were replaced while it ran.
+- Tests that have become narrower: no kernel scenario runs at format 12; the simulator's operator removes no store that still holds volumes; `nodes.rs` does not demand the warning about too few replicas at once; `reuse_at_random.rs` accepts any failure where it means "would delete".
