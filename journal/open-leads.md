@@ -119,9 +119,8 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 ## Seen in the last tests of format 13's fixes
 
-All but the first come from reading.
+All come from reading.
 
-- `revivals::restored_stores_that_meet_a_later_one_serve_nothing_until_that_is_abandoned` failed once, at a load of 170. The one partition of which the later store had no replica never noticed that it was out of step.
 - `backup --quick` reads back every small file, though its help says otherwise. On NFS, a backup and a restore may lock different things.
 - In format 12, a holder's `held` leaves out volumes with lost blocks. A store with one lost blob never frees its unclaimed shared bytes.
 - An exported `OMP_NUM_THREADS` removes a Slurm job's other thread limits. An `srun` of several ranks may drop what a rank's `>(tee)` writes late.

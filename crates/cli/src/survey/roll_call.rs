@@ -71,7 +71,8 @@ impl Survey {
         let (volumes, format) = (&mut self.volumes, self.map.format());
         let confirm = async {
             if global.access()?.credential()?.role.may(Right::Watch) {
-                let client = global.client().await?;
+                // A partition that has gone down since the survey must not hold up the answer for a long `--timeout`.
+                let client = global.client().await?.with_timeout(global.timeout.min(5 * PATIENCE));
                 let roll = RollCall::take(&client).await?;
                 volumes.count_anew(&protection(&client, None).await?);
                 roll.enter(volumes, format);
