@@ -47,7 +47,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `fsspec-append-doubles-byte-order-mark` | Two text appends to a missing file at once both write a byte order mark. |
 | `seed-sequence-differs-from-a-pool` | A global `SeedSequence` spawns other numbers in a task than in a process pool. |
 | `mount-old-version-after-writers-exit` | After a program has exited during an outage, another machine opens the old version until its save lands. |
-| `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that is asynchronous, or stalls for 2 s. |
+| `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that lasts over 2 s, if it is asynchronous or Linux hides its system call from the mount. |
 | `cat-sees-no-prefix-of-a-shared-log` | Up to 9 of 587 reads of a log to which two mounts appended were no prefix of its final lines. That was not traced. |
 | `mount-times-miss-some-changes` | A task's rename does not move `ctime`, and a short-lived name leaves its directory's time alone. |
 | `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. A subquery in `HAVING` that repeats an expression of a `ROLLUP` differs. |

@@ -15,6 +15,6 @@
 
 **Still open.**
 
-- `: > log` can still tear a `write` that is asynchronous, or stalls for 2 s.
+- `: > log` can still tear a `write` that lasts over 2 s, if it is asynchronous or Linux hides its system call from the mount.
 - A logger with `a+` that has read its own line gets `ESTALE` for reads once that line has been saved after another machine's.
 - Dropping changed pages also waits for the mount itself, and may hang after a `kill -9` in the same way. That has not been seen.

@@ -140,11 +140,22 @@ impl Thread {
     pub fn opts_out_of_appending(self) -> bool {
         const RWF_NOAPPEND: u64 = 0x20;
         self.system_call()
-            .is_some_and(|(number, last)| number == nix::libc::SYS_pwritev2 && last & RWF_NOAPPEND != 0)
+            .is_some_and(|(number, [_, last])| number == nix::libc::SYS_pwritev2 && last & RWF_NOAPPEND != 0)
     }
 
-    /// The number and the sixth argument of the call in which the thread waits. Linux may show that only to root.
-    fn system_call(self) -> Option<(nix::libc::c_long, u64)> {
+    /// Whether the thread is known to wait in a call of the `write` family on this file.
+    pub fn is_writing_to(self, file: FileId) -> bool {
+        use nix::libc::{SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev};
+        self.system_call().is_some_and(|(number, [descriptor, _])| {
+            let link = PathBuf::from(format!("/proc/{}/fd/{descriptor}", self.0));
+            [SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2].contains(&number)
+                && Descriptor::at(&link).is_some_and(|it| it.is_of(file))
+        })
+    }
+
+    /// The number, and the first and sixth arguments, of the call in which the thread waits. Linux may show that only
+    /// to root.
+    fn system_call(self) -> Option<(nix::libc::c_long, [u64; 2])> {
         let began = Instant::now();
         loop {
             let line = self.read_unless_in_exec(format!("task/{}/syscall", self.0))?;
@@ -153,11 +164,9 @@ impl Thread {
                 ["running"] if began.elapsed() < EXEC_PATIENCE => {
                     std::thread::sleep(Duration::from_micros(100))
                 }
-                [number, _, _, _, _, _, last, ..] => {
-                    return Some((
-                        number.parse().ok()?,
-                        u64::from_str_radix(last.strip_prefix("0x")?, 16).ok()?,
-                    ));
+                [number, first, _, _, _, _, last, ..] => {
+                    let argument = |text: &str| u64::from_str_radix(text.strip_prefix("0x")?, 16).ok();
+                    return Some((number.parse().ok()?, [argument(first)?, argument(last)?]));
                 }
                 _ => return None,
             }

@@ -176,5 +176,22 @@ def emptied_during_a_write():
         assert (THERE / log.name).stat().st_size % size == 0
 
 
+def emptied_during_a_stalled_write():
+    """The write's second part is in a map of the other mount, which is paused for longer than any wait of this one."""
+    logger, emptier, log = Remote(HERE), Remote(HERE), HERE / "log"
+    (HERE / "tail").write_bytes(b"t" * 5000)
+    logger.do(f"tail = mmap.mmap(os.open('{THERE}/tail', O_RDONLY), 0, prot=mmap.PROT_READ)")
+    logger.do(f"log = os.open('{log}', {APPEND})")
+    with paused_mount("OTHER_MOUNT_PID"):
+        logger.begin("os.writev(log, [b'h' * (2 << 20), tail])")
+        until(lambda: log.stat().st_size > 0)
+        emptier.begin(f"os.close(os.open('{log}', O_WRONLY | O_TRUNC))")
+        time.sleep(2 * STALL)
+    assert logger.answer() == (2 << 20) + 5000
+    assert emptier.answer() is None
+    logger.do("os.close(log)")
+    assert (THERE / "log").read_bytes() == b""
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]]()

@@ -61,3 +61,8 @@ fn an_append_that_was_put_off_follows_a_later_edit() {
 fn emptying_a_log_tears_no_append() {
     play_from("appending.py", "emptied_during_a_write", &[]);
 }
+
+#[test]
+fn emptying_a_log_waits_for_an_append_that_stalls() {
+    play_from("appending.py", "emptied_during_a_stalled_write", &[]);
+}

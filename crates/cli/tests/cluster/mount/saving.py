@@ -23,8 +23,8 @@ def shell(script, folder=HERE.parent):
 
 
 @contextlib.contextmanager
-def paused_mount():
-    mount = int(os.environ["MOUNT_PID"])
+def paused_mount(which="MOUNT_PID"):
+    mount = int(os.environ[which])
     os.kill(mount, signal.SIGSTOP)
     try:
         until(

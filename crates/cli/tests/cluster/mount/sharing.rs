@@ -35,7 +35,8 @@ pub(super) fn play_on(
     python.args(STORES.map(|store| cluster.node(store).pid.unwrap().to_string()));
     python
         .env("TABLESTACK", env!("CARGO_BIN_EXE_tablestack"))
-        .env("TABLESTACK_CLUSTER", cluster.path("access.toml"));
+        .env("TABLESTACK_CLUSTER", cluster.path("access.toml"))
+        .env("OTHER_MOUNT_PID", there.process.id().to_string());
     Outcome::of(python.env("MOUNT_PID", here.process.id().to_string()), b"").ok();
     Some((here, cluster))
 }

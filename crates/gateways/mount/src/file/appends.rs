@@ -66,14 +66,18 @@ impl State {
 }
 
 impl Volume {
-    /// Locks a file that is to be emptied by an `open`, for which Linux lets a `write` be half done. The end of an
-    /// asynchronous one never shows, so the wait has a limit.
+    /// Locks a file that is to be emptied by an `open`, for which Linux lets a `write` be half done. The wait lasts as
+    /// long as that call. The end of an asynchronous write never shows, so only the wait for one of those has a limit.
     pub async fn lock_between_appends<'a>(&'a self, entry: &'a Entry, thread: Thread) -> Result<Locked<'a>> {
         let began = Instant::now();
         loop {
             let file = self.lock(entry).await?;
-            let running = file.state.unfinished_append(Occasion::Order(thread));
-            if running.is_none_or(|it| !it.has_visible_end()) || began.elapsed() > STALL {
+            let running =
+                || file.state.unfinished_append(Occasion::Order(thread)).filter(Append::has_visible_end);
+            // The lock holds up the appender's next request. So if it has reached its next `write`, that shows now.
+            let goes_on =
+                |it: Append| it.caller.thread.is_writing_to(self.file_id(entry)) && running().is_some();
+            if !running().is_some_and(|it| began.elapsed() < STALL || goes_on(it)) {
                 return Ok(file);
             }
             drop(file);
