@@ -50,7 +50,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that lasts over 2 s, if it is asynchronous or Linux hides its system call from the mount. |
 | `cat-sees-no-prefix-of-a-shared-log` | Up to 9 of 587 reads of a log to which two mounts appended were no prefix of its final lines. That was not traced. |
 | `mount-times-miss-some-changes` | A task's rename does not move `ctime`, and a short-lived name leaves its directory's time alone. |
-| `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. A subquery in `HAVING` that repeats an expression of a `ROLLUP` differs. |
+| `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. |
 | `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error. |
 | `clock-lead-over-a-day-stays` | If a majority's clocks were once over a day ahead, the cluster's times stay in the future. |
 | `task-times-off-after-clock-step` | A worker's clock that is set back a little shortens a task's recorded length. |

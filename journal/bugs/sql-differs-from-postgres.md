@@ -14,6 +14,7 @@ PostgreSQL 15 itself loses a group in `select distinct slots … where slots = 1
 
 **Measured.** Refused, of the script's own queries that PostgreSQL answers: about 20% at `7d4ea00`, 32% (1,061 of 3,279) with only two forms of subquery, and 4% (24 of 604) now.
 The tester as it is here compared 9,080 answers on new seeds, and 271 more queries (2.9%) were refused. One answer differed: a subquery in `HAVING` repeated an expression of a `ROLLUP`.
+Nine such queries were tried again with format 13. Five gave the rows of PostgreSQL 15, two failed on both, and two were refused because [one key holds another](parts-change-each-other.md). The query that had differed was not kept.
 There PostgreSQL 15 gives one row, but gives our two when `OFFSET 0` keeps it from rewriting the subquery.
 
 Later, on new seeds (`SQL_SEED=311 SQL_QUERIES=14500 cargo test --workspace --test cluster generated_queries_of_the_views -- --nocapture` runs the same queries):

@@ -21,11 +21,12 @@ ${STATES.map((state) => `  count(*) filter (where state = '${state}') as ${state
 ${Object.entries(PHASES).map(([phase, [from, to]]) => `  avg(date_part('epoch', ${to} - ${from})) filter (where state = 'done') as ${phase}`).join(",\n")}
 from tasks where ${where} group by step order by min(started_at), step limit ${MAX_STEPS}`;
 
-/** Errors that differ only in paths and sizes count as one. */
+/** Errors that differ only in paths and sizes count as one. Cancelled tasks come last, since one can fail its job too. */
 const failuresQuery = (where) => `select step, regexp_replace(regexp_replace(error, '/[^ ]+', '/…', 'g'), '[0-9]+ MB', '… MB', 'g') as kind,
   sum(tasks) as tasks, min(id) as id, count(*) over () as kinds
-from (select step, error, count(*) as tasks, min(id) as id from tasks where ${where} and state = 'failed' group by step, error) as errors
-group by 1, 2 order by 3 desc, 1, 2 limit ${MAX_ERRORS}`;
+from (select step, error, count(*) as tasks, min(id) as id from tasks where ${where} and state = 'failed' group by step, error
+  union all select step, 'cancelled', count(*), min(id) from tasks where ${where} and state = 'cancelled' group by step) as errors
+group by 1, 2 order by bool_and(error = 'cancelled'), 3 desc, 1, 2 limit ${MAX_ERRORS}`;
 
 const waitsQuery = (where) => `select waits_for, count(*) as tasks, min(id) as id
 from tasks where ${where} and waits_for is not null group by waits_for order by tasks desc`;

@@ -20,6 +20,11 @@ fn ctrl_c_ends_the_statement_and_keeps_the_transaction_and_the_settings() {
 }
 
 #[test]
+fn a_statement_with_a_bad_token_fails_alone() {
+    at_the_prompt("mistype");
+}
+
+#[test]
 fn the_loss_of_a_session_with_a_setting_ends_the_prompt() {
     at_the_prompt("lose_the_session");
 }

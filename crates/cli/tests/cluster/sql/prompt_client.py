@@ -38,6 +38,12 @@ def interrupt():
     assert "42" in ask("select 6 * 7;")
 
 
+def mistype():
+    for statement in r"select E'\xff';", r"select U&'\zzzz';", "select ._1;":
+        assert "error" in ask(statement)
+        assert "42" in ask("select 6 * 7;")
+
+
 def lose_the_session():
     for verb in "down", "up":
         subprocess.run([tablestack, verb, "--dir", folder], check=True)

@@ -221,6 +221,14 @@ def retry_a_job_while_the_page_is_hidden():
     expect("#failures", "job / second")
 
 
+def find_the_cancelled_task():
+    submit("two", [{"id": "part/1", "sim": {}}, {"id": "part/4711", "sim": {"sleep_ms": 3_600_000}}], done=1)
+    tablestack("task", "cancel", "two", "part/4711")
+    await_report("two", state="failed")
+    browser.get(f"{ORIGIN}/job#name=two")
+    expect("#failures", r"1 task\s+part/#\s+cancelled.*part/4711")
+
+
 def count_the_failures_of_jobs_that_are_not_listed():
     failure = [{"id": "task", "sim": {"reads": ["/missing"]}}]
     for number in range(4):

@@ -142,6 +142,13 @@ fn each_attempts_memory_is_set_against_its_own_limit_and_stderr_hides_no_error()
 }
 
 #[test]
+fn a_jobs_page_names_the_cancelled_task_that_failed_it() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=2", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "find_the_cancelled_task");
+}
+
+#[test]
 fn a_page_whose_observer_is_revoked_is_emptied() {
     let cluster = Cluster::unstarted();
     let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer, TokenizerError};
 
 #[derive(Clone)]
 pub enum Statement {
@@ -70,8 +70,25 @@ pub fn parse(text: &str) -> Result<Vec<Statement>> {
 
 /// Whether it ends in a semicolon that is outside strings, names and comments.
 pub fn is_whole(text: &str) -> bool {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize().unwrap_or_default();
-    tokens.iter().rfind(|token| !matches!(token, Token::Whitespace(_))) == Some(&Token::SemiColon)
+    let tokenize = |text: &str| Tokenizer::new(&PostgreSqlDialect {}, text).tokenize();
+    let is_open =
+        |error: &TokenizerError| ["Unterminated", "EOF"].iter().any(|it| error.message.contains(it));
+    let tokens = tokenize(text).or_else(|error| match error.message.contains("Unterminated encoded") {
+        // The tokenizer says that of a bad escape too. Without their letters and digits, none is bad.
+        true => {
+            let parts = text
+                .split('\\')
+                .map(|it| it.strip_prefix(char::is_alphanumeric).map_or(it.into(), |it| format!("z{it}")));
+            tokenize(&Vec::<String>::from_iter(parts).join("\\"))
+        }
+        false => Err(error),
+    });
+    match tokens {
+        Ok(tokens) => {
+            tokens.iter().rfind(|it| !matches!(it, Token::Whitespace(_))) == Some(&Token::SemiColon)
+        }
+        Err(error) => !is_open(&error) && text.trim_end().ends_with(';'),
+    }
 }
 
 fn classify(mut statement: ast::Statement) -> Result<Statement> {
