@@ -11,6 +11,7 @@ use crate::record::{
 };
 
 const STALL_TARGET: Micros = 3 * SECOND;
+const LEAST_ANSWERS: u64 = 10;
 
 #[derive(Default)]
 pub struct Figures {
@@ -75,6 +76,19 @@ impl Figures {
                 _ => {}
             }
         }
+    }
+
+    /// The kinds of call that were answered so seldom that their checks have shown nothing.
+    pub fn barely_answered(&self) -> Vec<&'static str> {
+        let count = |what: &str| self.counts.get(what).copied().unwrap_or_default();
+        let is_rare = |kind: &&str| {
+            let unanswered =
+                count(&format!("{kind}, unavailable")) + count(&format!("{kind}, outcome unknown"));
+            count(kind) - unanswered < LEAST_ANSWERS.max(unanswered)
+        };
+        let optional = ["fsspec calls", "calls through a mount"].into_iter().filter(|kind| count(kind) > 0);
+        let always = ["file calls", "mail sends", "mail looks", "mail steps", "queries"];
+        always.into_iter().chain(optional).filter(is_rare).collect()
     }
 
     fn add_fault(&mut self, record: &[Event], event: &Event, fault: Fault) {

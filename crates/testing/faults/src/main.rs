@@ -125,6 +125,10 @@ impl Run {
         let mut complaints: Vec<_> =
             ending.err().iter().map(|error| format!("cut short: {error:#}")).collect();
         complaints.extend(checks::check(&record).iter().map(ToString::to_string));
+        let mut figures = Figures::default();
+        figures.add(&record);
+        complaints
+            .extend(figures.barely_answered().iter().map(|kind| format!("too few {kind} were answered")));
         if complaints.is_empty() {
             fs::remove_dir_all(folder)?;
         }

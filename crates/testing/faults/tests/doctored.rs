@@ -2,6 +2,7 @@
 
 use tablestack_faults::checks::{Promise, check};
 use tablestack_faults::faults::Fault;
+use tablestack_faults::figures::Figures;
 use tablestack_faults::record::{
     Answer, Change, Door, Event, ExecutorsLook, FileCall, How, Inbox, JobOutcome, Node, Reason, SECOND, Seen,
     SqlAnswer, TaskLook, Upset, Version, What,
@@ -92,6 +93,23 @@ impl Scenario {
         let broken = self.broken_promises();
         assert!(broken.contains(&promise), "found only {broken:?}");
     }
+}
+
+#[test]
+fn a_kind_of_call_that_is_seldom_answered_is_named() {
+    let lacks_sends = |answered, unanswered| {
+        let answers =
+            (0..answered).map(|_| Answer::Done(())).chain((0..unanswered).map(|_| Answer::Unavailable));
+        let mut figures = Figures::default();
+        figures.add(&Vec::from_iter(answers.map(|answer| Event {
+            began: 0,
+            ended: 1,
+            what: send(1, answer),
+        })));
+        figures.barely_answered().contains(&"mail sends")
+    };
+    assert!(lacks_sends(0, 0) && lacks_sends(9, 0) && lacks_sends(100, 101));
+    assert!(!lacks_sends(100, 100));
 }
 
 #[test]
