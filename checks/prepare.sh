@@ -6,4 +6,4 @@ source scripts/packages.sh
 install_check_packages
 prepare_python
 TABLESTACK=$(realpath "${TABLESTACK:-$target/debug/tablestack}")
-export TABLESTACK
+export TABLESTACK OLD_RELEASE=$target/old-release/tablestack

@@ -66,6 +66,16 @@ require() {
     for name; do [ ! -e "$logs/$name.failed" ] || exit 1; done
 }
 
+# Fails if a test has said that it lacks something that this machine has.
+nothing_is_needlessly_untested() {
+    local has='debug assertions'
+    if [ "$(id -u)" = 0 ]; then has+='|root'; fi
+    if unshare --map-root-user --mount true; then has+='|user namespaces'; fi
+    if unshare --pid --fork --mount-proc true; then has+='|PID namespaces|hidepid'; fi
+    if [ -w /dev/fuse ] && (: <>/dev/fuse); then has+='|to open /dev/fuse'; fi
+    ! grep --extended-regexp " needs ($has)\$" "$UNTESTED"
+}
+
 report() {
     local status=$? failure
     wait
