@@ -9,14 +9,19 @@ use tree_sitter::{Node, Parser};
 /// Without these, only the last command of a list, loop or pipeline would count.
 const STRICT: [&str; 6] = ["-o", "errexit", "-o", "pipefail", "-O", "inherit_errexit"];
 
-/// A watcher is a subshell around a part of the command. It empties the witness if that part fails, with any status but
-/// the one that it is given. A relay waits for a background job, and can be killed in its place.
+/// A watcher is a subshell around a part of the command. It empties the witness if that part fails. With an argument, it
+/// excuses SIGPIPE once its own reader has gone. The helpers are exported, since the command's functions may be.
 /// After an error in an expansion bash goes on with the next command, so the braces make it all one.
-const SCRIPT: &str = r#"readonly tablestack_witness=$1 tablestack_command=$2; set --
-tablestack_watch() { trap 'case $? in 0 | '"${1-0}"') ;; *) : >| "$tablestack_witness" ;; esac' EXIT; }
-tablestack_relay() { trap 'trap - EXIT; kill $!; wait $! || exit; exit' TERM HUP; wait $!; }
+const SCRIPT: &str = r#"declare -rx tablestack_witness=$1; readonly tablestack_command=$2; set --
+tablestack_watch() {
+    trap 'case $? in 0) ;; '"${1-0}"') read -t 0 <&1 ;; *) false ;; esac || : >| "$tablestack_witness"' EXIT
+}
+export -f tablestack_watch
 eval "{ :; $tablestack_command
 }""#;
+
+/// What a watcher changes for a substitution.
+const SHELLS_STATE: [&str; 5] = ["?", "_", "PIPESTATUS", "BASH_SUBSHELL", "jobs"];
 
 pub struct Producer {
     shell: Child,
@@ -29,6 +34,8 @@ impl Producer {
         let witness = NamedTempFile::new().context("cannot make the temporary file that --from needs")?;
         witness.as_file().set_len(1)?;
         let mut bash = Command::new("bash");
+        // The whole command is parsed before its `shopt` runs.
+        bash.args(command.contains("extglob").then_some(["-O", "extglob"]).into_iter().flatten());
         bash.args(STRICT).args(["-c", SCRIPT, "bash"]).arg(witness.path()).arg(watched(command)?);
         let mut shell =
             bash.stdout(Stdio::piped()).spawn().context("cannot start bash, which --from needs")?;
@@ -63,7 +70,7 @@ fn watched(command: &str) -> anyhow::Result<String> {
                 if is_dropped(node, command) =>
             {
                 let text = &command[node.byte_range()];
-                is_understood &= !text.contains("$?");
+                is_understood &= !names_any(node, &SHELLS_STATE, command);
                 // If a lone program gets SIGPIPE, its reader wanted no more. In a loop, a `head` would cut that short.
                 let is_lone =
                     matches!(&parts[..], [_, only, _] if only.kind() == "command") && text.starts_with('<');
@@ -71,22 +78,28 @@ fn watched(command: &str) -> anyhow::Result<String> {
                 insertions.extend([(opening.end_byte(), watch), (closing.start_byte(), "\n) ")]);
             }
             ("&", _) if let Some(job) = node.prev_named_sibling().filter(|_| !is_arithmetic(node)) => {
-                // Whoever holds the output is waited for, and a job that has sent its own elsewhere may never end.
-                let relay = match writes_elsewhere(job, command) {
-                    true => " exec >&-; tablestack_relay; } &",
-                    false => " tablestack_relay; } &",
-                };
+                // `$!` names the watcher, so a signal would miss the job.
+                is_understood &= !command
+                    .split(|it: char| !it.is_alphanumeric())
+                    .any(|it| ["kill", "pkill"].contains(&it));
+                // The watcher holds the output, and so is waited for. It passes the input on, so that bash decides as usual
+                // whether the job gets that.
+                let relay = " exec <&-; wait $!; } <&0 &";
                 insertions.extend([(job.start_byte(), "{ tablestack_watch; "), (node.end_byte(), relay)]);
             }
             ("heredoc_body", _) if is_quoted(node, command) => continue,
             _ => {}
         }
         is_understood &= !hides_a_substitution(node, &parts, command);
+        ensure!(
+            !has_unchecked_steps(node, command),
+            "bash overlooks failures in a loop or group before `&&` or `||`; in the command of --from, write `;` there"
+        );
         nodes.extend(parts);
     }
     ensure!(
         is_understood,
-        "cannot parse the command of --from, to see which of its parts fail; mend it, or put it in a script"
+        "cannot watch each part of the command of --from without changing what it does; mend it, or put it in a script"
     );
     insertions.sort_by_key(|&(at, _)| at);
     let mut watched = command.to_owned();
@@ -97,7 +110,8 @@ fn watched(command: &str) -> anyhow::Result<String> {
 /// The substitution that ends a bare assignment gives that its status, and one in `[ ]` only decides a test.
 /// `jobs` knows no jobs in a further subshell.
 fn is_dropped(substitution: Node, command: &str) -> bool {
-    if command[substitution.byte_range()].split(['(', ')', '`', ' ']).find(|it| it.len() > 1) == Some("jobs")
+    if command[substitution.byte_range()].split(['(', ')', '`', ' ', '|']).find(|it| it.len() > 1)
+        == Some("jobs")
     {
         return false;
     }
@@ -123,6 +137,20 @@ fn is_dropped(substitution: Node, command: &str) -> bool {
     }
 }
 
+/// Whether it uses one of these variables or commands.
+fn names_any(node: Node, names: &[&str], command: &str) -> bool {
+    let mut nodes = vec![node];
+    while let Some(node) = nodes.pop() {
+        let is_name = node.kind().ends_with("variable_name") || node.kind() == "command_name";
+        let is_set = node.parent().is_some_and(|it| it.kind() == "for_statement");
+        if is_name && !is_set && names.contains(&&command[node.byte_range()]) {
+            return true;
+        }
+        nodes.extend(node.children(&mut node.walk()));
+    }
+    false
+}
+
 fn is_quoted(body: Node, command: &str) -> bool {
     let mut before = std::iter::successors(body.prev_sibling(), Node::prev_sibling);
     before.any(|it| it.kind() == "heredoc_start" && command[it.byte_range()].contains(['\'', '"', '\\']))
@@ -145,15 +173,28 @@ fn is_arithmetic(operator: Node) -> bool {
     operator.parent().is_some_and(|it| it.kind().ends_with("_expression"))
 }
 
-fn writes_elsewhere(job: Node, command: &str) -> bool {
-    match job.kind() {
-        "pipeline" => {
-            job.named_children(&mut job.walk()).last().is_some_and(|it| writes_elsewhere(it, command))
+/// Before `&&` or `||`, bash goes on after a failure, so only the last of several commands would count.
+fn has_unchecked_steps(node: Node, command: &str) -> bool {
+    let has_steps = match node.kind() {
+        "do_group" => true,
+        "subshell" | "compound_statement" | "command_substitution" | "process_substitution" => {
+            let is_step = |it: &Node| {
+                !["comment", "file_redirect"].contains(&it.kind())
+                    && it.next_sibling().is_none_or(|it| it.kind() != "&")
+            };
+            !command[node.byte_range()].starts_with("((")
+                && node.named_children(&mut node.walk()).filter(is_step).count() > 1
         }
-        _ => job.children_by_field_name("redirect", &mut job.walk()).any(|redirect| {
-            [">", "1>", "&>"].iter().any(|it| command[redirect.byte_range()].starts_with(it))
-        }),
-    }
+        _ => false,
+    };
+    let around = std::iter::successors(Some(node), Node::parent);
+    let mut operators =
+        around.filter_map(|it| it.next_sibling()).filter(|it| ["&&", "||"].contains(&it.kind()));
+    let excuses = |it: Node| {
+        it.kind() == "||"
+            && it.next_sibling().is_some_and(|it| ["true", ":"].contains(&&command[it.byte_range()]))
+    };
+    has_steps && operators.clone().next().is_some() && !operators.any(excuses)
 }
 
 #[cfg(test)]
@@ -169,7 +210,8 @@ mod tests {
     #[test]
     fn a_failure_counts_wherever_bash_would_drop_it() {
         for command in [
-            "sort <(echo a; false) | uniq && echo b",
+            "sort <(echo a && false) | uniq && echo b",
+            "{ sleep 0.5; false; } > /dev/null &",
             "cat <(echo a) <(false) || exit 1",
             "echo $(echo a; false || exit 1)",
             "echo \"`false`\"",
@@ -186,6 +228,8 @@ mod tests {
             "false > /dev/null & wait",
             "echo $(echo $(false))",
             "cat <(for a in 1 2; do yes | head -n 1; done)",
+            "sort <(bash -eo pipefail -c 'yes | head -n 1; echo b')",
+            "f() { cat <(false); }; export -f f; bash -c f",
             "for a in 07 08; do echo $((a)); done\necho end",
         ] {
             let error = run(command).expect_err(command).to_string();
@@ -201,6 +245,11 @@ mod tests {
             "cat <<END\n  $(false)\nEND",
             "a=b; echo ${a%$(false)}",
             "false || echo $(echo $?)",
+            "false || echo $(echo ${?})",
+            ": a && echo $(echo $_)",
+            "false | true || echo $(echo ${PIPESTATUS[0]})",
+            "true & echo $(:; jobs)",
+            "(sleep 1; echo a) & kill -9 $!",
         ] {
             let error = run(command).expect_err(command).to_string();
             assert!(
@@ -211,16 +260,37 @@ mod tests {
     }
 
     #[test]
+    fn steps_that_bash_would_not_check_are_refused() {
+        for command in [
+            "sort <(echo a; false) | uniq && echo b",
+            "sort <(for a in false true; do $a; done) || exit 1",
+            "for a in false true; do $a; done | sort && echo b",
+            "{ false; true; } && echo b",
+        ] {
+            assert!(run(command).expect_err(command).to_string().contains("write `;`"), "{command}");
+        }
+    }
+
+    #[test]
     fn a_sound_command_prints_what_it_prints_in_bash() {
         for (command, expected) in [
             ("for a in 1 2; do echo $a | cat > /dev/null & done; echo a | cat & wait; wait", "a\n"),
             ("exec 2> >(cat >&2); exec > >(tr a b); echo a", "b\n"),
-            ("sleep 600 & echo a; until pgrep -P $! sleep > /dev/null; do :; done; kill $!", "a\n"),
             ("head -n 1 <(yes)", "y\n"),
             (
-                "sleep 600 > /dev/null & [ $(jobs -p) = $! ] && echo $(jobs -p | wc -l); until pgrep -P $! sleep > /dev/null; do :; done; kill $!",
+                "cd / && for a in 1; do echo $a; done; (false; echo b) || true; (cd / && pwd) && :",
+                "1\nb\n/\n",
+            ),
+            ("head -n 1 <(yes); wait $! || true", "y\n"),
+            (
+                "p=$(mktemp -u); mkfifo $p; cat $p & [ $(jobs -p) = $! ] && echo $(jobs|wc -l); : > $p; rm $p",
                 "1\n",
             ),
+            ("f() { echo $1 & wait; cat <(echo b); }; export -f f; bash -ec 'f a'", "a\nb\n"),
+            ("exec < <(echo a); cat <&0 & wait", "a\n"),
+            ("exec < <(echo a); cat > /dev/null & wait $!; cat", "a\n"),
+            ("echo $(for _ in 1 2; do read -r _ <<< a; echo jobs; done)", "jobs jobs\n"),
+            ("shopt -s extglob\necho /dev/@(null)", "/dev/null\n"),
             ("cat <<'END'\n  $(a) `b`\nEND\necho \"\\$(c)\"", "  $(a) `b`\n$(c)\n"),
             ("a=$(false) || a=1; b=\"$(false)\" || b=2; [[ -z $(false) ]] && echo $a$b", "12\n"),
             ("echo $((6 & 3)) $(< /dev/null) '$(false) &' $(echo a # b\n)", "2 $(false) & a\n"),
