@@ -184,9 +184,15 @@ def test_five_replicas_bear_two_failures_and_refuse_at_three(unstarted):
 def test_another_format_is_refused_and_a_second_bootstrap_begins_nothing(cluster):
     cluster.run("fs", "put", "-", "/saved", input="saved")
     store, format = cluster.stores[0], wire.current_format(cluster)
-    for other in format - 1, format + 1:
+    for other in format - 2, format + 1:
         with wire.Dialer(cluster, cluster.access, other) as dialer, pytest.raises(ssl.SSLError):
             dialer.ask(store, wire.STATUS)
+    # A store still speaks the format before its own, if only to refuse it.
+    with (
+        wire.Dialer(cluster, cluster.access, format - 1) as dialer,
+        pytest.raises(AssertionError, match="not let it in"),
+    ):
+        dialer.ask(store, wire.STATUS)
     with wire.Dialer(cluster, cluster.access) as dialer:
         assert wire.is_granted(dialer.ask(store, wire.STATUS))
 
