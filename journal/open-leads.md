@@ -13,13 +13,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `reset-stores-begin-empty` | First-start images of all stores begin an empty cluster under the same credentials. |
 | `log-end-damage-passes-for-torn-tail` | After a crash, damage to the very last batch of a log still passes for a torn write. With one replica, or a second harmed one, its writes are lost. |
 | `removal-procedure-drops-last-copy` | Only `node remove`, and not the procedure beneath it, guards a small file's last copy. |
-| `holders-do-not-check-a-writers-cluster` | Holders do not check from which start of the cluster a writer comes. |
-| `replaced-holder-still-takes-blocks` | A holder that a clone has replaced takes blocks until its next heartbeat. They are a copy short until the clone has fetched them. |
-| `copies-stay-short-unnoticed` | Rot is unknown to `status` until the scrub comes to it, and an open volume is mended only once it has closed. |
-| `short-voter-leaves-one-copy` | A returning store that is short of disk takes only the rows, so some files have one copy that is up. |
-| `repair-misses-format-11-moves` | The repair after an unsafe recovery can free directories that were moved under format 11. |
-| `unsafe-recovery-leaves-false-done` | After an unsafe recovery, a job that had just ended can be `done` and lack results. |
-| `backups-on-nfs-do-not-exclude-each-other` | A folder's lock is local on NFS, so two machines that back up into one folder delete each other's packs. |
+| `repair-misses-format-11-moves` | The repair after an unsafe recovery can free directories that were moved into each other under format 11, if the lost time reaches back to those moves. |
 | `mount-drops-an-append-in-doubt` | An append whose outcome an outage has hidden is refused if the file is edited meanwhile. Its bytes stay in `--scratch`. |
 | `killed-python-drops-unflushed-tasks` | A Python process that ends by `os._exit` or a kill drops the tasks that it had not flushed. |
 
@@ -87,7 +81,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `bad-sector-costs-idle-store-all-logs` | One bad sector can make an idle store give up the logs of all its partitions. |
 | `last-entrys-damage-stops-partition` | Damage to the last entry's blob on all replicas needs an unsafe recovery. |
 | `damaged-message-blocks-mailbox` | A message that is damaged on every store holds up its mailbox. |
-| `failed-repair-keeps-cluster-closed` | If the check after an unsafe recovery fails, the cluster serves nothing. |
 | `woken-twin-store-exits` | A frozen store that wakes beside its replacement exits. |
 | `leaders-change-with-no-fault` | The night on 256 machines had 143 changes of leader with no fault. |
 | `starved-store-reruns-tasks` | With one store almost without CPU, programs ran again in one run of seven. That was never traced. |
@@ -110,7 +103,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `moves-make-paths-too-long` | A move can make a path longer than 4,096 bytes, and no task can then name the file. |
 | `computed-import-does-not-travel` | A module that a function imports by a computed name does not reach the workers. |
 | `growing-jobs-dead-submitter-unnoticed` | A Python job whose program has died stays open, and is never marked. |
-| `restored-read-fails-as-damaged` | After the stores' folders go back without the holders', a read can fail as damaged until a holder offers its copy. |
+| `restored-read-fails-as-damaged` | After the stores' folders go back without the holders', a file whose volume has moved since can fail as damaged until its new holder offers it (3 of 4 tries). The rows do not name that holder, so a reader cannot wait for it. |
 | `interrupted-array-stays-pending` | The elements of an interrupted `sbatch` stay pending until `scancel`. |
 | `old-snakemake-guesses-memory` | Snakemake before 9.16.3 gives every rule a guessed memory, for which it can be killed. |
 | `appender-that-reads-gets-estale` | A logger with `a+` that has read its own line gets `ESTALE` once that line is saved after another machine's. |
@@ -121,8 +114,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 All come from reading.
 
-- `backup --quick` reads back every small file, though its help says otherwise. On NFS, a backup and a restore may lock different things.
-- In format 12, a holder's `held` leaves out volumes with lost blocks. A store with one lost blob never frees its unclaimed shared bytes.
+- A store with a lost blob keeps its unclaimed shared bytes until that blob is deleted, since they may contain it.
 - An exported `OMP_NUM_THREADS` removes a Slurm job's other thread limits. An `srun` of several ranks may drop what a rank's `>(tee)` writes late.
 - A named job's check of its inputs misses deleted ones, and those that were replaced while it ran.
-- Tests that have become narrower: no kernel scenario runs at format 12; the simulator's operator removes no store that still holds volumes; `nodes.rs` does not demand the warning about too few replicas at once; `reuse_at_random.rs` accepts any failure where it means "would delete".
+- Tests that have become narrower: hardly any kernel scenario runs at format 12; `reuse_at_random.rs` accepts any failure where it means "would delete".

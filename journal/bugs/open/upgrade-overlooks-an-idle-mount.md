@@ -10,4 +10,6 @@
 
 **Likely cause.** Stores count only open connections. A rolling restart cuts the mount's, and an idle mount does not connect again.
 
-**Not fixed.** No fix was tried. The script needs a build of 0.2 in `TABLESTACK12`, and says that it could not run without one.
+**Not fixed.** No later release can find such a mount. After the rolling restart, `ss` showed no socket of it in 150 looks over a minute. A mount without locks has no row either, so the stores see the same as if it had ended.
+Letting it in after the raise would mean serving format 12 for ever. Its `close` fails, so nothing that was confirmed is lost.
+The script needs a build of 0.2 in `TABLESTACK12`, and says that it could not run without one.

@@ -14,8 +14,8 @@ use tokio::runtime::Handle;
 pub struct Args {
     /// An empty folder, or one with an earlier backup of this cluster, which this one replaces
     pub dir: PathBuf,
-    /// Do not read back what the folder has already. Damage there is then neither found nor mended
-    // It saves reading the whole earlier backup. It is off because a backup must not inherit damage unseen. Turn it on
+    /// Do not read back the large files that the folder has already. Damage to those is then neither found nor mended
+    // It saves reading most of the earlier backup. It is off because a backup must not inherit damage unseen. Turn it on
     // where `restore --check` runs apart from the backups. See `journal/backups.md`.
     #[arg(long)]
     pub quick: bool,

@@ -3,12 +3,12 @@
 
 use super::{Health, PATIENCE, Survey, VolumesView};
 use crate::Global;
+use crate::global::connect;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tablestack_client::Client;
 use tablestack_protocol::cluster::{self, StoreState};
 use tablestack_protocol::holders::{GetProtection, Holder, ListHolders, Protection};
-use tablestack_protocol::roles::Right;
 use tablestack_protocol::volumes::Site;
 use tablestack_protocol::{Format, HolderId, PartitionId};
 
@@ -70,13 +70,11 @@ impl Survey {
         }
         let (volumes, format) = (&mut self.volumes, self.map.format());
         let confirm = async {
-            if global.access()?.credential()?.role.may(Right::Watch) {
-                // A partition that has gone down since the survey must not hold up the answer for a long `--timeout`.
-                let client = global.client().await?.with_timeout(global.timeout.min(5 * PATIENCE));
-                let roll = RollCall::take(&client).await?;
-                volumes.count_anew(&protection(&client, None).await?);
-                roll.enter(volumes, format);
-            }
+            // A partition that has gone down since the survey must not hold up the answer for a long `--timeout`.
+            let client = connect(&global.access()?, global.timeout.min(5 * PATIENCE)).await?;
+            let roll = RollCall::take(&client).await?;
+            volumes.count_anew(&protection(&client, None).await?);
+            roll.enter(volumes, format);
             anyhow::Ok(())
         };
         self.volumes.unconfirmed = confirm.await.err().map(|error| error.to_string());

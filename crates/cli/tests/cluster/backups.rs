@@ -120,7 +120,7 @@ fn flip(file: &Path) {
 fn a_backup_with_any_file_damaged_or_missing_is_refused_before_anything_changes() {
     let (old, new) = (with_files(&TINY), Cluster::start(&TINY));
     old.take_backup();
-    for file in files_under(Path::new(&old.path("backup"))) {
+    for file in files_under(Path::new(&old.path("backup"))).into_iter().filter(|it| !it.ends_with("lock")) {
         let whole = fs::read(&file).unwrap();
         flip(&file);
         new.restore_from(&old).fails(1, "the backup is damaged");

@@ -7,6 +7,12 @@ use crate::holders::{by_hand, start_by_hand, with_file};
 use serde_json::json;
 use std::fs;
 use std::process::Stdio;
+use tablestack_client::Client;
+use tablestack_protocol::backup::LocatePlace;
+use tablestack_protocol::cluster::{GetMap, Health};
+use tablestack_protocol::codec::checksum;
+use tablestack_protocol::volumes::{Place, Span};
+use tablestack_protocol::{NodeId, PartitionId};
 
 const HOLDERS: [&str; 3] = ["holder-1", "holder-2", "holder-3"];
 
@@ -152,4 +158,77 @@ fn a_drain_that_is_refused_drains_no_store() {
     cluster.run(&["node", "drain", "store-3", "store-4"]).fails(1, "join another store first");
     let nodes = cluster.run(&["node", "list", "--json"]).ok().json();
     assert!(nodes["nodes"].as_array().unwrap().iter().all(|node| node["state"] == "up"), "{nodes}");
+}
+
+#[test]
+fn a_holder_that_was_drained_while_it_was_down_brings_a_lost_block_back() {
+    let (cluster, bytes) = with_file(&["--holders=4", SCRUB_OFTEN]);
+    let away = cluster.copies_of(&bytes).remove(0);
+    cluster.kill(&[&away]);
+    cluster.run(&["node", "drain", &away]).ok();
+    let others = Vec::from_iter(cluster.copies_of(&bytes).into_iter().filter(|holder| *holder != away));
+    others.iter().for_each(|holder| cluster.pause(holder));
+    others.iter().for_each(|holder| cluster.rot(holder, &bytes));
+    others.iter().for_each(|holder| cluster.resume(holder));
+    eventually("all have given up", || {
+        others.iter().all(|it| cluster.log(it).contains("no holder has them"))
+    });
+    cluster.await_health();
+    cluster.heal();
+    cluster.run(&["node", "drain", &away]).ok();
+    cluster.wipe(&away);
+    assert_eq!(cluster.copies_of(&bytes), others);
+    assert!(cluster.get("/file") == bytes);
+}
+
+#[test]
+fn rot_is_mended_in_a_volume_that_its_writer_keeps_open() {
+    for scrub in [SCRUB_OFTEN, SCRUB_NEVER] {
+        let cluster = Cluster::start(&["--partitions=1", "--workers=0", scrub]);
+        cluster.await_health();
+        let bytes = noise(1, 300_000);
+        cluster.with_client(async |client| {
+            let write = async |name: usize, bytes: &[u8]| {
+                client.files().write(&format!("/{name}").parse().unwrap(), bytes, Default::default()).await
+            };
+            write(0, &bytes).await?;
+            let had = cluster.copies_of(&bytes);
+            had[1..].iter().for_each(|store| cluster.rot(store, &bytes));
+            // These are too few to fill the volume.
+            for name in 1..200 {
+                write(name, &noise(2, bytes.len())).await?;
+                if scrub == SCRUB_NEVER {
+                    ask_each_holder(&cluster, &client, &bytes).await?;
+                }
+                if cluster.copies_of(&bytes) == STORES {
+                    return Ok(());
+                }
+                tokio::time::sleep(DEADLINE / 200).await;
+            }
+            anyhow::bail!("it was never mended")
+        });
+    }
+}
+
+/// For the only block of `/0`, which is the first of its volume.
+async fn ask_each_holder(cluster: &Cluster, client: &Client, bytes: &[u8]) -> anyhow::Result<()> {
+    let volume = cluster.csv("select volume from blocks where path = '/0'")[0].parse().unwrap();
+    let place =
+        Place { volume, span: Span { offset: 0, len: bytes.len() as u32, checksum: checksum(bytes) } };
+    for site in client.read(volume.owner, LocatePlace(place)).await?.sites {
+        let _ = client.get_from(&site, place).await;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_cluster_settles_without_a_drained_store() {
+    let cluster = Cluster::start(&["--stores=4", "--workers=0", "--partitions=1"]);
+    cluster.run(&["node", "drain", "store-4"]).ok();
+    cluster.kill(&["store-4"]);
+    eventually("it is missed", || {
+        let map = cluster.with_client(async |client| Ok(client.read(PartitionId::MAP, GetMap).await?));
+        map.stores[&NodeId(4)].health == Health::Silent
+    });
+    cluster.run(&["node", "settle"]).ok();
 }

@@ -26,13 +26,13 @@ struct Cramped {
     data: PathBuf,
 }
 
-fn in_namespaces(script: &str) -> Command {
+pub fn in_namespaces(script: &str) -> Command {
     let mut command = Command::new("unshare");
     command.args(["--map-root-user", "--mount", "sh", "-c", script]);
     command
 }
 
-fn can_mount() -> bool {
+pub fn can_mount() -> bool {
     let can = in_namespaces("mount -t tmpfs none /tmp").stderr(Stdio::null()).status();
     let can = can.is_ok_and(|status| status.success());
     if !can {

@@ -6,6 +6,8 @@ use crate::harness::*;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::process::{Command, Stdio};
+use tablestack::Global;
+use tablestack::survey::{Health, Survey};
 use tablestack_net::Connector;
 
 const MIB: usize = 1 << 20;
@@ -251,4 +253,43 @@ fn neither_status_nor_settle_nor_a_drain_takes_silence_for_success() {
     cluster.up_with(&[]).ok();
     cluster.run(&["node", "drain", "holder-1"]).ok();
     assert!(cluster.get("/file") == bytes);
+}
+
+/// Surveys a healthy cluster, and calls the roll only after the `fault`. Its timeout is longer than any test.
+fn confirmed_after(cluster: &Cluster, access: &str, fault: impl FnOnce()) -> Survey {
+    let global = Global { cluster: Some(cluster.path(access).into()), timeout: 100 * DEADLINE, json: false };
+    let mut survey = None;
+    eventually("the survey finds nothing wrong", || {
+        survey = tablestack::block_on(Survey::take(&cluster.access(access), DEADLINE)).ok();
+        survey.as_ref().is_some_and(|it| it.health == Health::Healthy)
+    });
+    let mut survey = survey.unwrap();
+    fault();
+    tablestack::block_on(async { Ok(tokio::time::timeout(DEADLINE, survey.confirm(&global)).await?) })
+        .unwrap();
+    survey
+}
+
+#[test]
+fn status_calls_the_roll_with_a_workers_or_a_holders_credential_too() {
+    let (cluster, _) = with_file(&["--holders=3"]);
+    for access in ["worker.toml", "holder-2.toml"] {
+        cluster.up_with(&[]).ok();
+        eventually("it is content", || {
+            cluster.run(&["status", "--cluster", &cluster.path(access)]).code == Some(0)
+        });
+        let survey = confirmed_after(&cluster, access, || cluster.kill(&["holder-1"]));
+        assert_eq!(survey.health, Health::Degraded);
+        assert!(survey.volumes.silent_holders.contains(&"holder-1".into()), "{}", survey.summary());
+    }
+}
+
+#[test]
+fn status_answers_though_the_partitions_go_down_before_its_roll_call() {
+    let (cluster, _) = with_file(&[]);
+    for stores in [&STORES[1..], &STORES] {
+        cluster.up_with(&[]).ok();
+        let survey = confirmed_after(&cluster, "access.toml", || cluster.kill(stores));
+        assert!(survey.health == Health::Degraded && survey.volumes.unconfirmed.is_some());
+    }
 }

@@ -49,6 +49,7 @@ mod room;
 mod saved_files;
 mod slow_links;
 mod slurm;
+mod small_holders;
 mod sql;
 mod steering;
 mod submitting;

@@ -202,6 +202,7 @@ fn status_and_the_tables_show_that_an_unsafe_recovery_has_left_too_few_replicas(
     eventually("status advises", || cluster.run(&["status"]).stderr.contains("start store-3 again"));
     cluster.kill(&["store-2"]);
     cluster.abandon(&["store-2", "store-3"]).ok();
+    assert!(cluster.run(&["status"]).stderr.contains("partitions have fewer than 3 replicas"));
     eventually("status asks for stores", || {
         cluster.run(&["status"]).fails(1, "").stderr.contains("add stores")
     });

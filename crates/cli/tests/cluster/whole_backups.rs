@@ -5,8 +5,10 @@ use crate::driving::Background;
 use crate::file_errors::Fault;
 use crate::harness::*;
 use crate::holders::{by_hand, with_file};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use std::fs;
+use std::io::Write;
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
 use std::time::Duration;
@@ -169,4 +171,87 @@ fn a_client_that_has_written_to_the_new_cluster_does_not_get_into_the_restored_o
         assert!(refused.unwrap_err().is_unavailable());
         Ok(())
     });
+}
+
+/// On NFS, that lock is all that one machine sees of another's.
+#[test]
+fn the_lock_on_a_backups_file_keeps_out_backups_and_restores() {
+    let cluster = Cluster::start(&TINY);
+    cluster.take_backup();
+    let (folder, other) = (cluster.path("backup"), fs::File::create(cluster.path("backup/lock")).unwrap());
+    other.lock_shared().unwrap();
+    cluster.run(&["backup", &folder]).fails(1, "another backup or restore");
+    cluster.run(&["restore", "--check", &folder]).ok();
+    other.lock().unwrap();
+    cluster.run(&["restore", "--check", &folder]).fails(1, "another backup or restore");
+}
+
+#[test]
+fn a_backup_that_fills_its_disk_gives_the_room_back_and_keeps_the_earlier_one() {
+    let (old, new) = (Cluster::start(&TINY), Cluster::start(&TINY));
+    old.put("/kept", &noise(1, 900_000));
+    old.take_backup();
+    let files = || files_under(old.path("backup/partitions").as_ref());
+    let before = files();
+    old.put("/scratch", &noise(2, 900_000));
+    let fault = Fault { kinds: "rename", error: Errno::NOSPC, skip: 0, count: 9, pattern: "*manifest*" };
+    Outcome::of(fault.afflict(&old, &mut old.command(&["backup", &old.path("backup")])), &[])
+        .fails(1, "No space");
+    assert_eq!(files(), before);
+    new.restore_from(&old).ok();
+    assert!(new.get("/kept") == noise(1, 900_000));
+}
+
+#[test]
+fn a_backup_keeps_the_earlier_one_if_an_unsafe_recovery_has_left_files_without_their_bytes() {
+    for size in [3000, 300_000] {
+        let old = Cluster::start(&["--replicas=1", "--partitions=2", "--workers=0"]);
+        let paths = Vec::from_iter((0..32).map(|number| format!("/{number}/file")));
+        paths.iter().for_each(|path| old.put(path, &noise(1, size)));
+        // Its bytes stay with partition 2, and its name goes to partition 1.
+        let moved = old.csv("select path from blocks where partition_id = 2").remove(0);
+        let target = old.csv("select path from blocks where partition_id = 1").remove(0) + "-moved";
+        old.run(&["fs", "mv", &moved, &target]).ok();
+        eventually("the name is at home", || {
+            old.csv("select count(*) from sys.loans where name = 'file-moved'") == ["0"]
+        });
+        old.take_backup();
+        old.wipe(&old.leader(2));
+        old.up_with(&["--timeout=1"]);
+        eventually("the loss is accepted", || old.abandon(&[]).code == Some(0));
+        old.run(&["fs", "get", &target, "-"]).fails(1, "is damaged");
+        old.run(&["backup", &old.path("backup")]).fails(1, "keeps its earlier backup");
+        let new = Cluster::start(&["--stores=1", "--partitions=2", "--workers=0"]);
+        new.restore_from(&old).ok();
+        assert!(new.get(&target) == noise(1, size));
+        for path in old.csv("select distinct path from blocks where lost") {
+            old.run(&["fs", "rm", &path]).ok();
+        }
+        eventually("a backup is whole again", || old.run(&["backup", &old.path("backup")]).code == Some(0));
+    }
+}
+
+#[test]
+fn a_restore_may_connect_before_the_new_cluster_has_formed() {
+    let (old, new) = (Cluster::start(&TINY), Cluster::start(&TINY[1..]));
+    old.put("/file", b"saved");
+    old.take_backup();
+    new.down().ok();
+    (1..=3).for_each(|node| new.bootstrap_on_new_machine(node, &format!("new-{node}")));
+    let _first = new.start_store_on(1, "new-1");
+    // The command opens the manifest once it has connected, and waits at this pipe.
+    let path = old.path("backup/manifest");
+    let manifest = fs::read(&path).unwrap();
+    fs::remove_file(&path).unwrap();
+    Outcome::of(Command::new("mkfifo").arg(&path), &[]).ok();
+    let mut restore = new.command(&["restore", &old.path("backup")]);
+    let restore = std::thread::spawn(move || Outcome::of(&mut restore, &[]));
+    eventually("it has connected", || {
+        let pipe =
+            rustix::fs::open(&path, OFlags::WRONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty());
+        pipe.is_ok_and(|pipe| fs::File::from(pipe).write_all(&manifest).is_ok())
+    });
+    let _others = [new.start_store_on(2, "new-2"), new.start_store_on(3, "new-3")];
+    restore.join().unwrap().ok();
+    assert_eq!(new.get("/file"), b"saved");
 }

@@ -1,6 +1,7 @@
 //! A backup's folder.
 //!
 //! ```text
+//! lock                      empty
 //! manifest                  the cluster's map, and each partition's index with its hash
 //! partitions/P/N.index      where each page, blob and block of the partition is
 //! partitions/P/N.pack       their bytes
@@ -106,12 +107,14 @@ pub struct Earlier {
 /// It is locked for as long as this lives.
 pub struct Folder {
     path: PathBuf,
-    _lock: File,
+    _locks: (File, Option<File>),
 }
 
 impl Folder {
     pub fn for_reading(path: &Path) -> Result<Folder> {
-        Folder::lock(path, File::try_lock_shared)
+        // A reader checks all that it reads, so it can do without a lock that is not to be had.
+        let can_lock = |file: &File| !matches!(file.try_lock_shared(), Err(TryLockError::Error(_)));
+        Folder::lock(path, File::open(path.join(LOCK)).ok().filter(can_lock), File::try_lock_shared)
     }
 
     /// Makes the folder if it is missing.
@@ -124,22 +127,23 @@ impl Folder {
             return Err(Error::ForeignFolder(path.into()));
         }
         private::create_folder(&first).at(&first)?;
-        Folder::lock(path, File::try_lock)
+        let lock = path.join(LOCK);
+        Folder::lock(
+            path,
+            Some(File::options().append(true).create(true).open(&lock).at(&lock)?),
+            File::try_lock,
+        )
     }
 
-    fn lock(path: &Path, take: fn(&File) -> Result<(), TryLockError>) -> Result<Folder> {
-        let mut lock = File::open(path).at(path)?;
-        let mut taken = take(&lock);
-        if let Err(TryLockError::Error(_)) = taken {
-            // Some network file systems lock only a file that is open for writing.
-            let file = path.join(LOCK);
-            lock = File::options().read(true).append(true).create(true).open(&file).at(&file)?;
-            taken = take(&lock);
-        }
-        match taken {
-            Ok(()) => Ok(Folder { path: path.into(), _lock: lock }),
-            Err(TryLockError::WouldBlock) => Err(Error::InUse(path.into())),
-            Err(TryLockError::Error(cause)) => Err(cause).at(&path.join(LOCK)),
+    /// NFS passes only a file's lock on to its server. Release 0.2 knows only the lock on the folder itself.
+    fn lock(path: &Path, file: Option<File>, take: fn(&File) -> Result<(), TryLockError>) -> Result<Folder> {
+        let folder = File::open(path).at(path)?;
+        match (take(&folder), file.as_ref().map(take)) {
+            (Err(TryLockError::WouldBlock), _) | (_, Some(Err(TryLockError::WouldBlock))) => {
+                Err(Error::InUse(path.into()))
+            }
+            (_, Some(Err(TryLockError::Error(cause)))) => Err(cause).at(&path.join(LOCK)),
+            _ => Ok(Folder { path: path.into(), _locks: (folder, file) }),
         }
     }
 
@@ -203,6 +207,18 @@ impl Folder {
             *number > finished && path.extension().is_none_or(|kind| kind != INDEX)
         });
         left.try_for_each(|(_, path)| fs::remove_file(path).at(path))
+    }
+
+    /// Deletes all that backups have added since the last one that finished.
+    pub fn drop_unfinished(&self, partitions: impl IntoIterator<Item = PartitionId>) -> Result<()> {
+        let parts = match self.manifest() {
+            Err(Error::Unfinished(_)) => BTreeMap::new(),
+            manifest => manifest?.parts,
+        };
+        partitions.into_iter().try_for_each(|partition| {
+            let finished = parts.get(&partition).map_or(0, |part| part.index);
+            self.keep_only(partition, |number| number <= finished)
+        })
     }
 
     /// Deletes a partition's packs and indexes, but for those whose numbers are kept.

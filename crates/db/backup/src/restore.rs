@@ -3,9 +3,10 @@
 use crate::check::read_through;
 use crate::context::{Cluster, Progress, in_parallel};
 use crate::error::{Error, Result};
-use crate::folder::{Contents, Folder, Manifest};
+use crate::folder::{Contents, Folder, Index, Manifest};
 use crate::packs::{PackReader, Value};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use parking_lot::RwLock;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::path::Path;
@@ -18,7 +19,8 @@ use tablestack_wire::backup::{
 };
 use tablestack_wire::cluster::{GetMap, Store};
 use tablestack_wire::frames::BlockAt;
-use tablestack_wire::limits::BLOCK_BYTES;
+use tablestack_wire::holders::Holder;
+use tablestack_wire::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES};
 use tablestack_wire::volumes::{Site, VolumeId};
 use tablestack_wire::{HolderId, NodeId, PartitionId, Refusal};
 use tokio::time::timeout;
@@ -29,6 +31,8 @@ const VOLUMES_AT_ONCE: usize = 16;
 const PUT_BYTES: usize = 2 << 20;
 /// A store says nothing while it writes a replica's checkpoint, and is waited for as if it wrote at this rate.
 const SLOWEST_BYTES_A_SECOND: u64 = 1 << 20;
+/// A plan leaves this share of each holder's room to its file system's own needs.
+const SPARE_SHARE: u64 = 64;
 const NAP: Duration = Duration::from_millis(200);
 
 /// Returns once the restored cluster serves. It refuses what the backup had revoked, and what is `revoked` besides.
@@ -41,12 +45,18 @@ pub fn restore(
     let folder = Folder::for_reading(path)?;
     let mut manifest = folder.manifest()?;
     manifest.map.revoked.extend(revoked);
-    let (backup, format) = (manifest.map.format(), cluster.driver.map().format());
-    if backup > format {
-        return Err(Error::NewerThanCluster { backup, cluster: format });
+    let format = match cluster.driver.map() {
+        // The cluster had yet to form, which gives it its format.
+        map if map.history().is_none() => {
+            cluster.wait(cluster.driver.read(PartitionId::MAP, GetMap))?.format()
+        }
+        map => map.format(),
+    };
+    if manifest.map.format() > format {
+        return Err(Error::NewerThanCluster { backup: manifest.map.format(), cluster: format });
     }
     let attempt = cluster.wait(cluster.driver.call(PartitionId::MAP, CloseForRestore::Begin))?;
-    let restore = Restore { cluster, attempt, folder, manifest, progress };
+    let restore = Restore { cluster, attempt, folder, manifest, progress, sending: RwLock::new(()) };
 
     // All that can be refused is found out first, the cheapest first, while nothing has changed.
     restore.close(CloseForRestore::Check)?;
@@ -68,6 +78,8 @@ struct Restore<'a> {
     folder: Folder,
     manifest: Manifest,
     progress: &'a dyn Progress,
+    /// It is held while blocks are on their way.
+    sending: RwLock<()>,
 }
 
 impl Restore<'_> {
@@ -105,9 +117,39 @@ impl Restore<'_> {
                 Err(error) if error.is(BackupRefusal::Unsettled) && started.elapsed() < driver.timeout() => {
                     thread::sleep(NAP)
                 }
-                plan => return Ok(plan?),
+                plan => return self.fit(plan?),
             }
         }
+    }
+
+    /// Goes through all volumes in order, so that the plan gives no holder more than it has room for.
+    fn fit(&self, plan: Plan) -> Result<Plan> {
+        if !plan.map.format().has::<13>() {
+            return Ok(plan);
+        }
+        // Otherwise the stores would be sent the plan without what is added here.
+        plan.map.format().agree();
+        let room_of = |(holder, row): &(HolderId, Holder)| {
+            let replicas = holder.store().into_iter().flat_map(|node| plan.map.held_by(node));
+            let staged = replicas.map(|partition| self.manifest.parts[&partition].contents);
+            let room = row.room_bytes - row.room_bytes / SPARE_SHARE;
+            (*holder, room.saturating_sub(staged.map(|it| it.page_bytes + it.blob_bytes).sum()))
+        };
+        let mut room = plan.holders.iter().map(room_of).collect();
+        let (mut destinations, mut needed, mut fitted) = (Destinations::of(&plan), 0u64, 0);
+        for (&owner, part) in &self.manifest.parts {
+            for (volume, blocks) in volumes_of(owner, &self.folder.index(owner, part)?) {
+                let bytes =
+                    blocks.iter().map(|it| u64::from(it.extent.len.next_multiple_of(BLOCK_ALIGNMENT))).sum();
+                needed += bytes;
+                fitted += if destinations.fit(volume, bytes, &mut room) { bytes } else { 0 };
+            }
+        }
+        if fitted < needed {
+            let refusal = BackupRefusal::NoRoom { needed: needed.div_ceil(1 << 20), room: fitted >> 20 };
+            return Err(Error::Cluster(Refusal::from(refusal).into()));
+        }
+        Ok(Plan { full_from: destinations.into_full_from(), ..plan })
     }
 
     /// Makes a plan, and gives the stores and holders all that it asks of them.
@@ -119,11 +161,7 @@ impl Restore<'_> {
         let (destinations, sites) = (Destinations::of(&plan), sites_of(&plan));
         for (&owner, part) in &self.manifest.parts {
             let index = self.folder.index(owner, part)?;
-            let volumes =
-                index.blocks.chunk_by(|one, next| one.extent.address.segment == next.extent.address.segment);
-            in_parallel(volumes, VOLUMES_AT_ONCE, |blocks| {
-                let serial = blocks[0].extent.address.segment.serial();
-                let volume = VolumeId { owner, serial, lock: index.locks[&serial] };
+            in_parallel(volumes_of(owner, &index), VOLUMES_AT_ONCE, |(volume, blocks)| {
                 let holders = destinations.holders_of(volume);
                 self.send_volume(volume, blocks, &Vec::from_iter(holders.iter().map(|holder| &sites[holder])))
             })?;
@@ -169,8 +207,21 @@ impl Restore<'_> {
                 Ok(BlockAt { offset, checksum, bytes: packs.value(block)? })
             };
             let blocks = batch.iter().map(read).collect::<Result<Vec<_>>>()?;
-            let puts = holders.iter().map(|site| self.cluster.driver.restore_blocks(site, volume, &blocks));
-            self.cluster.wait(try_join_all(puts))?;
+            let send = || {
+                let puts =
+                    holders.iter().map(|site| self.cluster.driver.restore_blocks(site, volume, &blocks));
+                self.cluster.wait(join_all(puts)).into_iter().collect::<Result<(), _>>()
+            };
+            let (beside_others, sent) = (self.sending.read(), send());
+            drop(beside_others);
+            match sent {
+                // Until a holder has synced a block, it may count that one's room twice.
+                Err(tablestack_driver::Error::Refused(Refusal::Full(_))) => {
+                    let _alone = self.sending.write();
+                    send()?
+                }
+                sent => sent?,
+            };
             self.progress
                 .advance(blocks.iter().map(|block| (block.bytes.len() * holders.len()) as u64).sum());
         }
@@ -230,6 +281,14 @@ impl Stage<'_> {
 
 fn not_staged(store: &Store, cause: impl Display) -> Error {
     Error::NotStaged { store: store.name.clone(), cause: cause.to_string() }
+}
+
+fn volumes_of(owner: PartitionId, index: &Index) -> impl Iterator<Item = (VolumeId, &[Value])> {
+    let serial = |block: &Value| block.extent.address.segment.serial();
+    index.blocks.chunk_by(move |one, next| serial(one) == serial(next)).map(move |blocks| {
+        let serial = serial(&blocks[0]);
+        (VolumeId { owner, serial, lock: index.locks[&serial] }, blocks)
+    })
 }
 
 fn sites_of(plan: &Plan) -> BTreeMap<HolderId, Site> {

@@ -31,6 +31,8 @@ pub struct Snapshot {
     pub lists: Lists,
     /// The size of its blobs and blocks.
     pub value_bytes: u64,
+    /// Those that are on no list, since an unsafe recovery has lost them.
+    pub lost_values: u64,
 }
 
 /// The frames that list a snapshot's blobs and blocks, in a file without a name.
@@ -81,7 +83,7 @@ impl Copier {
         let (mut connection, head) = cluster.wait(self.find_snapshot(cluster, epoch))?;
         let lists =
             Lists { file: tempfile::tempfile_in(&self.folder).at(&self.folder)?, lengths: Vec::new() };
-        let mut snapshot = Snapshot { head, pages: Vec::new(), lists, value_bytes: 0 };
+        let mut snapshot = Snapshot { head, pages: Vec::new(), lists, value_bytes: 0, lost_values: 0 };
         let mut earlier = PackReader::new(&self.folder);
         loop {
             let frame =
@@ -94,6 +96,10 @@ impl Copier {
                 }
                 Saved::Blobs(extents) => extents.iter().map(|extent| u64::from(extent.len)).sum::<u64>(),
                 Saved::Blocks(places) => places.iter().map(|place| u64::from(place.span.len)).sum(),
+                Saved::Lost(count) => {
+                    snapshot.lost_values = *count;
+                    continue;
+                }
                 Saved::End => return Ok(snapshot),
                 Saved::Refused(refusal) => return Err(self.unavailable(refusal)),
                 Saved::Head(_) => return Err(self.unavailable("its snapshot begins twice")),

@@ -8,6 +8,7 @@ use crate::pins::Pins;
 use crate::rows::{Copier, Snapshot};
 use crate::values::Values;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -32,8 +33,24 @@ pub fn back_up(cluster: &Cluster, path: &Path, rereads: bool, progress: &dyn Pro
     // Whoever may not take a backup is refused here, before the folder is made.
     pins.take()?;
     let folder = Folder::for_writing(path)?;
-    let (mut copiers, earlier) = prepare(cluster, &folder, path, rereads)?;
-    let (map, snapshots) = insist(cluster, || copy_rows(cluster, &pins, &mut copiers, progress))?;
+    copy_all(cluster, &pins, &folder, path, rereads, progress).inspect_err(|error| {
+        // What has been copied is otherwise kept for the next backup, but here it would leave that one no room.
+        if matches!(error, Error::Disk { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded)) {
+            let _ = folder.drop_unfinished(cluster.driver.map().partitions.keys().copied());
+        }
+    })
+}
+
+fn copy_all(
+    cluster: &Cluster,
+    pins: &Pins,
+    folder: &Folder,
+    path: &Path,
+    rereads: bool,
+    progress: &dyn Progress,
+) -> Result<Taken> {
+    let (mut copiers, earlier) = prepare(cluster, folder, path, rereads)?;
+    let (map, snapshots) = insist(cluster, || copy_rows(cluster, pins, &mut copiers, progress))?;
     for (copier, (snapshot, _)) in copiers.iter().zip(&snapshots) {
         pins.narrow(copier.partition, snapshot.head.bounds);
     }
@@ -41,8 +58,8 @@ pub fn back_up(cluster: &Cluster, path: &Path, rereads: bool, progress: &dyn Pro
     progress.begin("copying files", Some(snapshots.iter().map(|(snapshot, _)| snapshot.value_bytes).sum()));
     let copy = |(copier, (snapshot, pinned)): (&mut Copier, (Snapshot, Pinned))| {
         let partition = copier.partition;
-        let values = Values { cluster, progress, pins: &pins, pinned, copier, rereads, lost: 0 };
-        let (part, files) = finish_part(&folder, cluster_of(&map), values, snapshot)?;
+        let values = Values { cluster, progress, pins, pinned, copier, rereads, lost: snapshot.lost_values };
+        let (part, files) = finish_part(folder, cluster_of(&map), values, snapshot)?;
         // The map partition's pin stays to the end, so that the cluster can tell of a backup that has died.
         if partition != PartitionId::MAP {
             pins.end(&[partition]);

@@ -252,6 +252,8 @@ impl System {
         for volume in volumes.lost_volumes.iter().filter_map(|(serial, ())| volumes.volumes.get(serial)) {
             let has_rest = volume.holdings.iter().any(|it| it.lost.len() < volume.live_blocks as usize);
             match !has_rest || self.policy().is_rest_safe(volume) {
+                // Before format 13 such a volume drops no holding, and its readers wait for every holder.
+                true if !self.format().has::<13>() => {}
                 true => relieved += u64::from(holder.is_some_and(|it| volume.holding(it).is_some())),
                 false => short += 1,
             }

@@ -99,6 +99,10 @@ impl Writes {
         }
     }
 
+    pub fn synced(&self) -> Vec<Span> {
+        self.taken.values().filter(|(_, is_synced)| *is_synced).map(|&(span, _)| span).collect()
+    }
+
     pub fn are_synced(&self, spans: &[Span]) -> bool {
         spans.iter().all(|&span| self.taken.get(&span.offset) == Some(&(span, true)))
     }

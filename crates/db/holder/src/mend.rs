@@ -60,8 +60,13 @@ impl Holder {
     async fn mend(&self, driver: &Driver, volume: VolumeId, chore: &mut Chore) -> Result<bool> {
         match self.look_up(driver, volume).await? {
             Standing::Elsewhere => Ok(true),
-            // Only a closed volume has a list to check the suspects by.
-            Standing::Open => Ok(chore.suspects.is_empty()),
+            Standing::Open { blocks, .. } => {
+                let (known, others): (Vec<_>, _) = chore.suspects.iter().partition(|it| blocks.contains(it));
+                self.confess(driver, volume, &self.failing(volume, &known).await?).await?;
+                // They wait for the closed volume's list.
+                chore.suspects = others;
+                Ok(chore.suspects.is_empty())
+            }
             Standing::Closed { listing, .. } if listing.is_whole => {
                 let suspects =
                     Vec::from_iter(chore.suspects.iter().copied().filter(|&it| lists(&listing, it)));
@@ -128,14 +133,15 @@ impl Holder {
     /// Tells the owner that a copy is not whole, unless all the blocks that have failed have been freed.
     pub(crate) async fn confess(&self, driver: &Driver, volume: VolumeId, failed: &[Span]) -> Result<()> {
         if !failed.is_empty()
-            && let Standing::Closed { listing, .. } = self.look_up(driver, volume).await?
-            && failed.iter().any(|&span| lists(&listing, span))
+            && let standing = self.look_up(driver, volume).await?
+            && let Standing::Open { number, .. } | Standing::Closed { listing: Listing { number, .. }, .. } =
+                standing
+            && failed.iter().any(|&span| standing.lists(span))
         {
             tracing::error!(
                 "blocks of volume {volume} are damaged here; fetching them from its other holders"
             );
-            self.report(driver, volume.owner, vec![(volume, Finding::Lacking { number: listing.number })])
-                .await?;
+            self.report(driver, volume.owner, vec![(volume, Finding::Lacking { number })]).await?;
         }
         Ok(())
     }

@@ -23,7 +23,7 @@ impl Holder {
             self.urgent.notify_one();
             return Err(Refusal::Busy);
         }
-        let mut end = 0;
+        let (mut end, mut spans) = (0, Vec::new());
         for &BlockAt { offset, checksum, ref bytes } in &blocks {
             let span = Span { offset, len: bytes.len() as u32, checksum };
             // The blocks of format 11 lie anywhere.
@@ -31,9 +31,14 @@ impl Holder {
             ensure(fits && end <= offset.into(), VolumeMisuse::BadSpan)?;
             ensure(has_checksum(bytes, checksum), Misuse::BlockChecksum)?;
             end = span.end();
+            spans.push(span);
         }
         let held = self.held_or(volume, Held::sealed);
         let _turn = held.turn.lock().await;
-        self.save(volume, blocks.into_iter().map(|block| (block.offset, block.bytes)).collect()).await
+        // What an earlier try has left needs no room again, but may never have been synced.
+        let lacking = self.failing(volume, &spans).await?;
+        let blocks =
+            blocks.into_iter().filter(|block| lacking.iter().any(|span| span.offset == block.offset));
+        self.save(volume, blocks.map(|block| (block.offset, block.bytes)).collect()).await
     }
 }

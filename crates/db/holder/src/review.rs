@@ -7,6 +7,7 @@ use crate::held::Held;
 use crate::holder::Holder;
 use crate::ranges;
 use futures::future::join_all;
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -43,7 +44,11 @@ struct Progress {
 
 /// An owner's fresh word on one volume, which the holder has carried out.
 pub enum Standing {
-    Open,
+    /// With the blocks that this run of the holder has synced, and the owner has not freed.
+    Open {
+        number: u64,
+        blocks: Vec<Span>,
+    },
     Closed {
         held: Arc<Held>,
         listing: Listing,
@@ -51,6 +56,18 @@ pub enum Standing {
     },
     /// This holder is not meant to have it.
     Elsewhere,
+}
+
+impl Standing {
+    /// Whether this block should be here.
+    pub fn lists(&self, span: Span) -> bool {
+        match self {
+            Standing::Open { blocks, .. } | Standing::Closed { listing: Listing { blocks, .. }, .. } => {
+                blocks.contains(&span)
+            }
+            Standing::Elsewhere => false,
+        }
+    }
 }
 
 impl Holder {
@@ -179,7 +196,12 @@ impl Holder {
         let Reviewed { verdicts, sites, .. } = self.review(driver, volume.owner, review, false).await?;
         Ok(match (verdicts.into_iter().find(|(named, _)| *named == volume), held) {
             (Some((_, Verdict::Closed(listing))), Some(held)) => Standing::Closed { held, listing, sites },
-            (Some((_, Verdict::Open { .. })), _) => Standing::Open,
+            (Some((_, Verdict::Open { number, freed, .. })), held) => {
+                let freed = BTreeSet::from_iter(freed);
+                let synced = held.and_then(|held| held.with_writes(|writes| writes.synced()).ok());
+                let blocks = synced.into_iter().flatten().filter(|span| !freed.contains(span)).collect();
+                Standing::Open { number, blocks }
+            }
             _ => Standing::Elsewhere,
         })
     }
@@ -233,6 +255,7 @@ impl Holder {
         is_first: bool,
     ) -> Result<Option<Finding>, Refusal> {
         let held = self.held(volume);
+        let carried_out = held.as_ref().map(|held| held.state.lock().revision);
         if let Some(held) = &held {
             let mut state = held.state.lock();
             state.revision = 0;
@@ -270,7 +293,15 @@ impl Holder {
                 Ok((!self.occupied(volume).await?.is_empty()).then_some(Finding::Offer))
             }
             (Verdict::Unknown, Some(held)) => self.on_unknown(volume, &held).await.map(|()| None),
-            (Verdict::Delete | Verdict::Offer | Verdict::Unknown, None) => Ok(None),
+            (Verdict::Wanted { revision, blocks }, Some(held)) => {
+                if carried_out != Some(*revision) && self.failing(volume, blocks).await?.len() < blocks.len()
+                {
+                    return Ok(Some(Finding::Found));
+                }
+                held.state.lock().revision = *revision;
+                Ok(None)
+            }
+            (Verdict::Delete | Verdict::Offer | Verdict::Unknown | Verdict::Wanted { .. }, None) => Ok(None),
         }
     }
 

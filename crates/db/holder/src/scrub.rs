@@ -64,15 +64,17 @@ impl Holder {
     }
 
     async fn scrub(&self, driver: &Driver, volume: VolumeId, rate: f64) -> Result<()> {
-        let Standing::Closed { held, mut listing, .. } = self.look_up(driver, volume).await? else {
-            return Ok(());
+        let blocks = match self.look_up(driver, volume).await? {
+            Standing::Closed { held, listing, .. } if !listing.is_whole => {
+                // A copy that counts for nothing yet is checked as it is filled.
+                let lost = BTreeSet::from_iter(held.state.lock().lost.iter().copied());
+                listing.blocks.into_iter().filter(|span| !lost.is_empty() && !lost.contains(span)).collect()
+            }
+            Standing::Closed { listing, .. } => listing.blocks,
+            Standing::Open { blocks, .. } => blocks,
+            Standing::Elsewhere => Vec::new(),
         };
-        if !listing.is_whole {
-            // A copy that counts for nothing yet is checked as it is filled.
-            let lost = BTreeSet::from_iter(held.state.lock().lost.iter().copied());
-            listing.blocks.retain(|span| !lost.is_empty() && !lost.contains(span));
-        }
-        for spans in listing.blocks.chunks(STRIDE) {
+        for spans in blocks.chunks(STRIDE) {
             let (began, bytes) = (Instant::now(), spans.iter().map(|span| f64::from(span.len)).sum::<f64>());
             let failed = self.failing(volume, spans).await?;
             self.confess(driver, volume, &failed).await?;

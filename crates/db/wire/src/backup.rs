@@ -12,8 +12,8 @@ use crate::cluster::ClusterMap;
 use crate::content::{Address, Extent};
 use crate::holders::Holder;
 use crate::roles::{Credential, Role};
-use crate::volumes::{Place, Secret};
-use crate::{Epoch, Format, HolderId, Name, PartitionId, Refusal, Stamp, Time, refusals};
+use crate::volumes::{Place, Secret, VolumeId};
+use crate::{Epoch, Format, HolderId, Name, PartitionId, Refusal, Since, Stamp, Time, refusals};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -114,6 +114,9 @@ pub struct Plan {
     pub stamp: Stamp,
     /// The Raft term after which every partition goes on.
     pub term: u64,
+    /// Each of these holders has no room from that volume on. The command adds them, since only it knows the volumes.
+    #[serde(with = "Since::<13>")]
+    pub full_from: Vec<(HolderId, VolumeId)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -141,6 +144,9 @@ pub enum Saved {
     Blobs(Vec<Extent>),
     Blocks(Vec<Place>),
     End,
+    /// Rows refer to so many values that an unsafe recovery has lost. It is sent only if there are any, but in any format:
+    /// a backup that does not know it must fail.
+    Lost(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -53,8 +53,8 @@ procedures! {
     19: Heartbeat -> Standing, needs Hold to "act as a holder";
     20: Review -> Reviewed, needs Hold to "act as a holder";
     21: ReportHoldings -> (), needs Hold to "act as a holder";
-    22: ListHolders -> Vec<(HolderId, Holder)>, needs Watch to "look at the holders";
-    23: GetProtection -> Protection, needs Watch to "look at the holders";
+    22: ListHolders -> Vec<(HolderId, Holder)>, needs Read to "look at the holders";
+    23: GetProtection -> Protection, needs Read to "look at the holders";
     24: SetHolderState -> (), needs Administer to "change the holders";
     30: ReserveRoom -> u64, needs Write to "upload data";
     40: PinBytes -> Pinned, needs Administer to "take a backup";

@@ -181,6 +181,12 @@ pub enum Verdict {
     Offer,
     /// The owner has never issued this name. A writer has invented it, or a restore has taken it back.
     Unknown,
+    /// From format 13 on. The holder is being drained, and the volume needs only these blocks, which are lost. Keep the
+    /// file, and [say](Finding::Found) if it has one of them.
+    Wanted {
+        revision: u64,
+        blocks: Vec<Span>,
+    },
 }
 
 /// All that a closed volume contains. The holder frees the rest of its file, and fetches what it lacks.
@@ -227,6 +233,8 @@ pub enum Finding {
     Lost { number: u64, offsets: Vec<u32> },
     /// The answer to [`Verdict::Offer`].
     Offer,
+    /// A block that is [wanted](Verdict::Wanted) is intact here.
+    Found,
 }
 
 /// Asks an owner how well its volumes are protected.

@@ -91,7 +91,17 @@ impl Handle<Jobs> for Progressed {
             row.cancel_after_loss(txn);
         }
         row.allow_sweep(txn, from.partition, &report);
-        jobs.reports.insert((job, from.partition), report);
+        let done = report.progress.done;
+        let has_lost_results =
+            jobs.reports.insert((job, from.partition), report).is_some_and(|it| it.progress.done > done);
+        if has_lost_results
+            && row.job.state == JobState::Done
+            && txn.has_lost_entries()
+            && txn.format().has::<13>()
+        {
+            row.end(txn, JobState::Cancelled);
+            row.cancel_after_loss(txn);
+        }
         jobs.review(txn, job);
     }
 }
@@ -136,6 +146,12 @@ impl Jobs {
 
     pub(crate) fn cancel_all_after_loss(&mut self, txn: &mut Txn) {
         self.newest_at_loss = self.newest;
+        if txn.format().has::<13>() {
+            // A partition that has forgotten such a job must still report that it has none of its results.
+            for (id, row) in self.rows.iter().filter(|(_, row)| row.job.state == JobState::Done) {
+                row.tell_parts(txn, PartOrder::Open(*id, row.job.owner));
+            }
+        }
         let unsettled = self.rows.iter().filter(|(_, row)| !row.job.settled);
         for (id, mut row) in unsettled.cloned().collect::<Vec<_>>() {
             row.cancel_after_loss(txn);

@@ -107,6 +107,7 @@ impl Figures {
             Answer::Refused(_) => self.count(&format!("{kind}, refused"), 1),
             Answer::Unavailable => self.count(&format!("{kind}, unavailable"), 1),
             Answer::Unknown => self.count(&format!("{kind}, outcome unknown"), 1),
+            Answer::OutOfReach(_) => self.count(&format!("{kind}, holders out of reach"), 1),
             Answer::Done(_) | Answer::Broken(_) => {}
         }
     }

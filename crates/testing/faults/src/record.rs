@@ -161,6 +161,8 @@ pub enum What {
     },
     /// A store was killed before another had recovered, and `status` said that a partition waited for it.
     AwaitedDeadStore,
+    /// The store that had the last good copy of some bytes was dead, or had yet to hand them on.
+    LastCopiesAway,
     /// A node ended, though nothing was done to it that explains that.
     Died {
         node: String,
@@ -187,6 +189,8 @@ pub enum Answer<T> {
     Unavailable,
     /// It has happened once or not at all, and may yet happen.
     Unknown,
+    /// No holder of the bytes answered. Only [`What::LastCopiesAway`] excuses that, and only for a read.
+    OutOfReach(String),
     /// An answer that no fault excuses.
     Broken(String),
 }
@@ -362,6 +366,7 @@ impl<T> From<tablestack_client::Result<T>> for Answer<T> {
                 return Answer::Unavailable;
             }
             Err(Error::OutcomeUnknown { .. }) => return Answer::Unknown,
+            Err(error @ Error::OutOfReach { .. }) => return Answer::OutOfReach(error.to_string()),
             Err(other) => return Answer::Broken(other.to_string()),
         };
         if let Some(reason) = Reason::of(&refusal) {

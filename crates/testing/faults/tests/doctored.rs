@@ -410,3 +410,17 @@ fn expression(ours: SqlAnswer, theirs: SqlAnswer) -> What {
 fn rows(row: &str) -> SqlAnswer {
     SqlAnswer::Rows(vec![row.into()])
 }
+
+#[test]
+fn holders_may_be_out_of_reach_only_for_a_read_while_the_last_copies_are_away() {
+    let missed = |call| honest().with("read", file(call, Answer::OutOfReach("no answer".into())));
+    let away_for = |scenario: Scenario, seconds| {
+        scenario.with("old read", What::LastCopiesAway).lasting("old read", seconds)
+    };
+    let read = || missed(FileCall::Read { size: 7 });
+    assert_eq!(away_for(read(), 9).broken_promises(), []);
+    away_for(read(), 8).breaks(Promise::NeverAWrongAnswer);
+    read().breaks(Promise::NeverAWrongAnswer);
+    let write = missed(FileCall::Write { path: "g".into(), size: 9, replace: false });
+    away_for(write, 9).breaks(Promise::NeverAWrongAnswer);
+}

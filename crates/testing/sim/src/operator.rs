@@ -37,10 +37,9 @@ pub async fn operate(sim: &Arc<Sim>) {
         let (node, store) = pick(random, &map.members().collect::<Vec<_>>());
         // Whatever is refused or times out is simply not done.
         let set = async |state| {
-            client
-                .call(PartitionId::MAP, SetStoreState { store: node, state, accepts_loss: false })
-                .await
-                .is_ok()
+            // With several copies the operator does not wait for the volumes, and none may be lost all the same.
+            let accepts_loss = sim.scenario.replicas > 1;
+            client.call(PartitionId::MAP, SetStoreState { store: node, state, accepts_loss }).await.is_ok()
         };
         let (what, done) = match (random.random_range(0..4), store.state) {
             (0, _) => ("the operator joined a store", join(sim, &client, &map, random).await),

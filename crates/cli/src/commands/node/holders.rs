@@ -44,7 +44,7 @@ pub enum Until {
 impl Until {
     /// How many of one owner's volumes are still to leave a holder.
     fn left(self, owner: &Protection, is_up: bool, format: Format) -> u64 {
-        // Before format 13 the owner may be of a release that counts a volume with a lost block as held for ever.
+        // Before format 13 the owner counts a volume with a lost block as held for ever.
         let only_lost = !format.has::<13>() && owner.at_risk() == 0 && owner.held <= owner.with_lost_blocks;
         let is_excused = self == Until::NothingCanMove && (!is_up || only_lost);
         u64::from(owner.could_place).max(if is_excused { 0 } else { owner.held })
@@ -132,7 +132,13 @@ impl Named {
                  that the stores reach, or give those bytes up with `node remove --accept-data-loss`"
             }
         };
-        await_volumes(client, advice, count).await
+        let of_losses = match client.map().format().has::<13>() {
+            true => "",
+            false => {
+                ". Until `tablestack upgrade`, also delete any files that `tablestack status` names as damaged"
+            }
+        };
+        await_volumes(client, &format!("{advice}{of_losses}"), count).await
     }
 }
 

@@ -159,7 +159,9 @@ async fn settle(global: &Global) -> anyhow::Result<()> {
             partition.is_at_rest() && partition.excused.is_empty() && up.count() == usize::from(map.copies)
         };
         // One that has just joined is silent until it has started, and is then given its share.
-        let silent = map.members().filter(|(_, store)| store.health == Health::Silent);
+        let silent = map
+            .members()
+            .filter(|(_, store)| (store.state, store.health) == (StoreState::Active, Health::Silent));
         silent.count() + map.partitions.values().filter(|partition| !is_sound(partition)).count()
     })
     .await?;

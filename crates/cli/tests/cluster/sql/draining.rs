@@ -67,3 +67,16 @@ fn a_worker_that_may_be_at_a_partition_that_is_down_is_not_reported_as_drained()
     assert!(error.to_string().contains(&format!("partition {partition} is unavailable")), "{error}");
     cluster.resume("worker-1");
 }
+
+#[test]
+fn a_paused_worker_leaves_only_if_the_drain_has_said_that_it_may() {
+    let cluster = Cluster::start(&["--workers=1", "--partitions=1"]);
+    let mut session = cluster.session();
+    session.await_rows("select count(*) from workers where state = 'active'", "1");
+    let name = session.query("select min(worker) from workers");
+    cluster.pause("worker-1");
+    let error = session.try_query(&format!("call drain_worker('{name}')")).unwrap_err().to_string();
+    let was_told = session.query("select count(*) > 0 from events where kind = 'worker_drained'") == "t";
+    assert!(error.contains(if was_told { "may still leave" } else { "cannot be told" }), "{error}");
+    cluster.resume("worker-1");
+}

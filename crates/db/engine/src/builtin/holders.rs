@@ -51,6 +51,10 @@ impl Run<Builtin> for Heartbeat {
             txn.system.holders.heartbeats.insert(holder, heard);
             let Heartbeat { name, address, zone, machine, disk_bytes, room_bytes, unchecked_bytes, .. } =
                 self;
+            // Only a restore fills a closed cluster. Its next attempt plans with the same room, and so finds its blocks there.
+            let is_restoring = txn.backups.is_closed && txn.format().has::<13>();
+            let before = txn.holders.holders.get(&holder).filter(|_| is_restoring);
+            let room_bytes = before.map_or(0, |row| row.room_bytes.min(disk_bytes)).max(room_bytes);
             let health = Health::Up;
             let row = Holder {
                 name,

@@ -111,6 +111,7 @@ impl Service for Builtin {
             // Before the first election there is no history that could have been undone.
             Occasion::Elected { last_term: 1.. } => step::on_election(txn),
             Occasion::Upgraded { .. } => inherited::on_upgrade(txn),
+            Occasion::Raised { .. } => txn.review_copies(txn.copies()),
             Occasion::Repair(phase) => references::on_phase(txn, phase),
             _ => {}
         }

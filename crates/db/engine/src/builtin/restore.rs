@@ -62,7 +62,8 @@ impl Run<Builtin> for PlanRestore {
             (txn.system.backups.last_number, txn.system.backups.planned_map) = (id, Some(map.clone()));
         }
         let holders = txn.holders.holders.iter().cloned().collect();
-        Ok(Plan { id, map, holders, stamp: txn.stamp(), term: self.term.saturating_add(TERMS_SKIPPED) })
+        let term = self.term.saturating_add(TERMS_SKIPPED);
+        Ok(Plan { id, map, holders, stamp: txn.stamp(), term, full_from: Vec::new() })
     }
 }
 
@@ -85,7 +86,7 @@ fn require_fit(PlanRestore { origin, block_bytes, .. }: &PlanRestore, txn: &Txn)
     let has_holders = txn.holders.serving >= txn.copies().max(map.members().count()) as u64;
     ensure(are_up && has_holders && map.is_at_rest(), BackupRefusal::Unsettled)?;
     let [needed, room] =
-        [*block_bytes, txn.holders.room_for(txn.copies())].map(|bytes| bytes.div_ceil(1 << 20));
+        [*block_bytes, txn.holders.room_for(txn.copies(), txn.format())].map(|bytes| bytes.div_ceil(1 << 20));
     ensure(needed <= room, BackupRefusal::NoRoom { needed, room })
 }
 

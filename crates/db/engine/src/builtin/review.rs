@@ -121,6 +121,14 @@ fn verdict(system: &System, holder: HolderId, id: VolumeId, was_named: bool) -> 
     };
     let Some(holding) = volume.holding(holder) else {
         return match !volume.is_open() && system.policy().is_safe(volume) {
+            false
+                if system.holders.standing(holder).0 == StoreState::Draining
+                    && system.policy().lacks_only_lost_blocks(volume) =>
+            {
+                let mut blocks: Vec<Span> = blocks(false);
+                blocks.retain(|block| volume.has_lost(block.offset));
+                Verdict::Wanted { revision: volume.revision, blocks }
+            }
             false => Verdict::Offer,
             true if was_named => Verdict::Delete,
             true => Verdict::Closed(Listing {

@@ -33,7 +33,7 @@ impl Run<Builtin> for ReserveRoom {
                     .insert(id, Reservation { bytes, left, until: ticks + UPLOAD_TICKS });
             }
         }
-        Ok(txn.holders.capacity_for(txn.copies()))
+        Ok(txn.holders.capacity_for(txn.copies(), txn.format()))
     }
 }
 
@@ -45,8 +45,8 @@ impl System {
 
     /// Refuses an upload of so many `bytes`, of which some are `left` to be saved, unless it fits beside the reservations.
     pub(super) fn check_room(&self, bytes: u64, left: u64) -> Result<(), Refusal> {
-        let room = self.holders.room_for(self.copies());
-        let capacity = self.holders.capacity_for(self.copies()).max(room);
+        let room = self.holders.room_for(self.copies(), self.format());
+        let capacity = self.holders.capacity_for(self.copies(), self.format()).max(room);
         CONTENT.with_max(capacity as usize).check(bytes as usize)?;
         let less = |(room, capacity): (u64, u64), (_, other): &(u64, Reservation)| {
             (room.saturating_sub(other.left), capacity.saturating_sub(other.bytes))

@@ -14,7 +14,7 @@ use tablestack_wire::{Refusal, UploadId};
 impl Run<Builtin> for BeginUpload {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<UploadId, Refusal> {
         txn.require_kind(PartitionKind::Work)?;
-        if self.size > txn.holders.room_for(txn.copies()) && txn.knows_room() {
+        if self.size > txn.holders.room_for(txn.copies(), txn.format()) && txn.knows_room() {
             txn.check_room(self.size, self.size)?;
         }
 

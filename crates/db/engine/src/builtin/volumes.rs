@@ -39,7 +39,7 @@ impl Run<Builtin> for OpenVolume {
         Ok(OpenedVolume {
             volume,
             holders: txn.sites(holders),
-            capacity_bytes: txn.holders.capacity_for(copies),
+            capacity_bytes: txn.holders.capacity_for(copies, txn.format()),
         })
     }
 }

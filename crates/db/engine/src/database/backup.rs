@@ -76,8 +76,8 @@ impl Database {
         system.content.asks_for_heirs_at = None;
         system.holders = destinations.holders.clone();
         if plan.map.format().has::<13>() {
-            let copies = system.copies();
-            system.holders.count_domains(&system.map, copies);
+            let (copies, format) = (system.copies(), system.format());
+            system.holders.count_domains(&system.map, copies, format);
             if owner == PartitionId::MAP {
                 system.streams.outboxes.values_mut().for_each(|outbox| outbox.withdraw(is_of_membership));
             }

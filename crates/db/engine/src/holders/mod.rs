@@ -4,12 +4,13 @@ pub(crate) mod placement;
 mod rings;
 
 use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::cluster::{Alert, ClusterMap, Health, Store, StoreState};
 use tablestack_wire::holders::{Holder, HolderRefusal, Life};
-use tablestack_wire::{HolderId, Name, PartitionId, Refusal, ensure};
+use tablestack_wire::{Format, HolderId, Name, PartitionId, Refusal, ensure};
 
 /// So many holders are named in alerts.
 const ALERTS: usize = 16;
@@ -60,6 +61,9 @@ pub struct Holders {
     pub last_return: u64,
     /// On partition 0: the version of the map that the stores' holders agree with.
     pub(crate) map_version: u64,
+    /// Whether each copy of a volume should have a host of its own, and not only most of them.
+    #[since(13)]
+    wants_all_hosts: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
@@ -181,21 +185,32 @@ impl Holders {
     }
 
     /// About how much more content the holders could take, with so many copies of it.
-    pub(crate) fn room_for(&self, copies: usize) -> u64 {
-        (self.room_mib / self.serving.clamp(1, copies as u64)).saturating_mul(1 << 20)
+    pub(crate) fn room_for(&self, copies: usize, format: Format) -> u64 {
+        let mib = if format.has::<13>() {
+            let serving = self.holders.iter().filter(|(_, row)| serves(row));
+            content_that_fits(serving.map(|(_, row)| row.room_bytes.div_ceil(1 << 20)).collect(), copies)
+        } else {
+            self.room_mib / self.serving.clamp(1, copies as u64)
+        };
+        mib.saturating_mul(1 << 20)
     }
 
     /// The same if they were all empty and up.
-    pub(crate) fn capacity_for(&self, copies: usize) -> u64 {
-        let disks = self.holders.iter().filter(|(_, row)| row.state == StoreState::Active);
-        let (count, mib) =
-            disks.fold((0, 0), |(count, mib), (_, row)| (count + 1, mib + (row.disk_bytes >> 20)));
-        (mib / count.clamp(1, copies as u64)).saturating_mul(1 << 20)
+    pub(crate) fn capacity_for(&self, copies: usize, format: Format) -> u64 {
+        let active = self.holders.iter().filter(|(_, row)| row.state == StoreState::Active);
+        let disks = Vec::from_iter(active.map(|(_, row)| row.disk_bytes >> 20));
+        let mib = if format.has::<13>() {
+            content_that_fits(disks, copies)
+        } else {
+            disks.iter().sum::<u64>() / disks.len().clamp(1, copies) as u64
+        };
+        mib.saturating_mul(1 << 20)
     }
 
     /// Counts the zones and hosts anew, and returns whether volumes must now lie further apart, or need not.
-    pub(crate) fn count_domains(&mut self, map: &ClusterMap, copies: usize) -> bool {
+    pub(crate) fn count_domains(&mut self, map: &ClusterMap, copies: usize, format: Format) -> bool {
         let before = self.wanted_spread(copies);
+        self.wants_all_hosts = format.has::<13>();
         let unheard =
             map.stores.iter().filter(|&(&node, _)| !self.holders.contains(&HolderId::of_store(node)));
         let heard = self.holders.iter().map(|(_, it)| (it.state, &it.zone, Store::host_of(&it.address)));
@@ -210,9 +225,10 @@ impl Holders {
         self.wanted_spread(copies) != before
     }
 
-    /// The zones and hosts that a volume needs to outlive one zone, or a minority of hosts, as far as the cluster has them.
+    /// The zones and hosts that a volume should lie in, as far as the cluster has them.
     fn wanted_spread(&self, copies: usize) -> (usize, usize) {
-        ((self.zones as usize).min(copies).min(2), (self.hosts as usize).min(copies / 2 + 1))
+        let hosts = if self.wants_all_hosts { copies } else { copies / 2 + 1 };
+        ((self.zones as usize).min(copies).min(2), (self.hosts as usize).min(hosts))
     }
 
     /// How many zones and hosts a volume on these holders is short of.
@@ -244,4 +260,16 @@ impl Holders {
 
 pub(crate) fn serves(row: &Holder) -> bool {
     (row.state, row.health) == (StoreState::Active, Health::Up)
+}
+
+/// A disk takes only one copy, however large it is. Content gets all its copies while enough disks have room, and after
+/// that a majority of them.
+fn content_that_fits(mut rooms: Vec<u64>, copies: usize) -> u64 {
+    let copies = copies.min(rooms.len());
+    let Some(last) = copies.checked_sub(1) else { return 0 };
+    let total: u64 = rooms.iter().sum();
+    rooms.select_nth_unstable_by_key(last, |&room| Reverse(room)).0.sort_by_key(|&room| Reverse(room));
+    let beside_largest = |count| (total - rooms[..count].iter().sum::<u64>()) / (copies - count) as u64;
+    let with_all_copies = (0..copies).map(beside_largest).min().unwrap_or(0);
+    rooms[copies / 2].clamp(with_all_copies, beside_largest(0))
 }

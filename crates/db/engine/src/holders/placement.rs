@@ -8,7 +8,7 @@
 
 use super::Holders;
 use super::rings::{HOSTS, MACHINES, STORES, ZONES, mix, position};
-use std::cmp::Reverse;
+use std::cmp::{Reverse, max_by_key};
 use tablestack_wire::HolderId;
 use tablestack_wire::cluster::Store;
 use tablestack_wire::holders::Holder;
@@ -90,7 +90,12 @@ impl Holders {
         holders: impl Iterator<Item = HolderId>,
         copies: usize,
     ) -> (Safety, Vec<HolderId>) {
-        let chosen = spread(&[], &self.members(holders), copies);
+        let members = self.members(holders);
+        let mut chosen = spread(&[], &members, copies);
+        // If a host is in two zones, the first choice decides whether the second zone costs a host.
+        for &first in members.iter().filter(|_| self.wants_all_hosts && members.len() > copies) {
+            chosen = max_by_key(spread(&[first], &members, copies), chosen, |set| safety(set));
+        }
         (safety(&chosen), chosen.into_iter().map(|(holder, _)| holder).collect())
     }
 

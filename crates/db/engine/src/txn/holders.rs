@@ -77,9 +77,9 @@ impl Txn {
 
     /// Has all volumes looked at, if they should now have another number of copies than `before`, or another spread.
     pub(crate) fn review_copies(&mut self, before: usize) {
-        let copies = self.copies();
+        let (copies, format) = (self.copies(), self.format());
         let system = &mut self.system;
-        if system.holders.count_domains(&system.map, copies) || copies != before {
+        if system.holders.count_domains(&system.map, copies, format) || copies != before {
             for (holder, _) in Vec::from_iter(self.volumes.holding_counts.iter().copied()) {
                 self.system.volumes.scan_holder(holder);
             }

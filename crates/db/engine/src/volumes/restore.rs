@@ -4,6 +4,7 @@ use super::tending::Policy;
 use super::{Holding, Volumes};
 use crate::holders::Holders;
 use crate::holders::placement::Wishes;
+use std::collections::BTreeMap;
 use tablestack_wire::HolderId;
 use tablestack_wire::backup::Plan;
 use tablestack_wire::volumes::VolumeId;
@@ -12,18 +13,42 @@ use tablestack_wire::volumes::VolumeId;
 pub struct Destinations {
     pub(crate) holders: Holders,
     copies: usize,
+    full_from: Vec<(HolderId, VolumeId)>,
 }
 
 impl Destinations {
     pub fn of(plan: &Plan) -> Destinations {
         let mut holders = Holders::default();
         plan.holders.iter().for_each(|(holder, row)| holders.set(*holder, row.clone()));
-        Destinations { holders, copies: plan.map.copies.into() }
+        Destinations { holders, copies: plan.map.copies.into(), full_from: plan.full_from.clone() }
     }
 
     pub fn holders_of(&self, volume: VolumeId) -> Vec<HolderId> {
         let seed = volume.lock ^ volume.serial ^ u64::from(volume.owner.0) << 48;
-        self.holders.place(&Wishes::default(), seed, self.copies)
+        let full = self.full_from.iter().filter(|&&(_, first)| first <= volume);
+        let shun = Vec::from_iter(full.map(|&(holder, _)| holder));
+        self.holders.place(&Wishes { shun: &shun, ..Wishes::default() }, seed, self.copies)
+    }
+
+    /// Takes the next volume's size from the `room` of its holders. One that lacks it is full from here on. Returns
+    /// whether enough holders are left.
+    pub fn fit(&mut self, volume: VolumeId, bytes: u64, room: &mut BTreeMap<HolderId, u64>) -> bool {
+        loop {
+            let holders = self.holders_of(volume);
+            match holders.iter().find(|holder| room[holder] < bytes) {
+                Some(full) if self.full_from.iter().any(|(holder, _)| holder == full) => return false,
+                Some(&full) => self.full_from.push((full, volume)),
+                None => {
+                    holders.iter().for_each(|&holder| _ = room.insert(holder, room[&holder] - bytes));
+                    return !holders.is_empty();
+                }
+            }
+        }
+    }
+
+    /// For [`Plan::full_from`].
+    pub fn into_full_from(self) -> Vec<(HolderId, VolumeId)> {
+        self.full_from
     }
 }
 

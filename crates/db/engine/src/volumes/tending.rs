@@ -49,6 +49,11 @@ impl Policy<'_> {
             && serving.filter(|it| volume.has_all_that_is_left(it)).count() >= self.copies
     }
 
+    /// Whether the volume lacks only what none of its holders has, and so does without those that are leaving.
+    pub fn lacks_only_lost_blocks(&self, volume: &Volume) -> bool {
+        self.format.has::<13>() && volume.holdings.iter().all(|it| !it.is_whole) && self.is_rest_safe(volume)
+    }
+
     fn sound(&self, volume: &Volume) -> impl Iterator<Item = HolderId> {
         let is_whole = |holding: &&Holding| holding.is_whole || Bug::DropBeforeFilled.is_planted();
         let whole =
@@ -100,8 +105,7 @@ impl Policy<'_> {
     }
 
     fn drop_spare_holdings(&self, volume: &mut Volume) {
-        let has_lost = volume.holdings.iter().all(|holding| !holding.is_whole);
-        if self.format.has::<13>() && has_lost && self.is_rest_safe(volume) {
+        if self.lacks_only_lost_blocks(volume) {
             volume.holdings.retain(|it| self.holders.standing(it.holder).0 == StoreState::Active);
         }
         if volume.holdings.len() <= self.copies || !self.is_safe(volume) {
@@ -171,6 +175,7 @@ impl Volumes {
             let is_closed = !volume.is_open();
             let takes_offers =
                 !policy.is_safe(volume) && volume.holdings.len() < policy.copies + SPARE_HOLDINGS;
+            let wants_lost_blocks = takes_offers && policy.lacks_only_lost_blocks(volume);
             match (volume.holdings.iter_mut().find(|holding| holding.holder == holder), finding) {
                 (Some(holding), Finding::Whole { number }) if holding.number == number && is_closed => {
                     (holding.is_whole, holding.lost, holding.may_lack_more) = (true, Vec::new(), false);
@@ -187,8 +192,14 @@ impl Volumes {
                     offsets.truncate(LOST_BLOCKS_KEPT);
                     (holding.lost, holding.may_lack_more) = (offsets, false);
                 }
-                (None, Finding::Offer) if is_closed && takes_offers => {
+                // An open volume has moved only if the rows have gone back in time since.
+                (None, Finding::Offer) if takes_offers && (is_closed || policy.format.has::<13>()) => {
                     volume.holdings.push(volumes.new_holding(holder));
+                }
+                (None, Finding::Found) if wants_lost_blocks => {
+                    // No holder has asked the finder, so no report of a loss stands.
+                    let holders = Vec::from_iter(volume.holders().chain([holder]));
+                    volume.holdings = holders.into_iter().map(|it| volumes.new_holding(it)).collect();
                 }
                 _ => {}
             }

@@ -74,6 +74,9 @@ fn send_snapshot(
     database.save(&mut sender);
     chunks(database.content.extents(), VALUES_A_FRAME).for_each(|blobs| sender.push(Saved::Blobs(blobs)));
     chunks(database.places_of_blocks(), VALUES_A_FRAME).for_each(|blocks| sender.push(Saved::Blocks(blocks)));
+    if let lost @ 1.. = database.content.lost_blobs.len() + database.content.lost_uploads.len() {
+        sender.push(Saved::Lost(lost as u64));
+    }
     sender.outcome?;
     stream.send(&Saved::End)
 }

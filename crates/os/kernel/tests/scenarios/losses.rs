@@ -8,13 +8,14 @@ use tablestack_engine::{Database, Header};
 use tablestack_kernel::OS;
 use tablestack_protocol::cluster::{ClusterMap, Store};
 use tablestack_protocol::content::{BeginUpload, NewContent};
+use tablestack_protocol::exchange::{Exchange, Opening, Outcome, Report, Worker};
 use tablestack_protocol::files::{FileOp, Spread, Transact};
-use tablestack_protocol::jobs::{Job, OpenJob};
+use tablestack_protocol::jobs::{Job, JobState, OpenJob, PinBlocks, SealJob};
 use tablestack_protocol::procedure::Answer;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
 use tablestack_protocol::volumes::{NoteBlocks, OpenVolume};
-use tablestack_protocol::{Inode, Name, NodeId, PartitionId, Refusal, codec};
+use tablestack_protocol::{Inode, Name, NodeId, PartitionId, Refusal, SessionId, WorkerId, codec};
 
 /// The home of the root's names.
 const HOME: usize = 1;
@@ -66,6 +67,29 @@ impl Scenario {
                 .unwrap(),
         )
         .unwrap()
+    }
+
+    fn finish_one_task(&mut self) {
+        let session = SessionId { worker: WorkerId(1), stay: 1 };
+        let worker = Worker { name: "w".into(), node: "n".into(), slots: 1, equipment: Default::default() };
+        let exchange = |opening, reports| Exchange {
+            session,
+            opening,
+            lent: 1,
+            reserve: 0,
+            leaving: false,
+            goes_on: false,
+            resend_from: None,
+            renewals: 0,
+            reports,
+            lent_amounts: Default::default(),
+            widest_elsewhere: 0,
+        };
+        self.call(HOME, exchange(Some(Opening { worker, at: Default::default() }), Vec::new())).unwrap();
+        let lease_id = self.databases[HOME].os().scheduler.assignments(session, 0)[0].assignments[0].lease_id;
+        let outcome = Some(Outcome::Done { result: [0; 32] });
+        let report = Report { lease_id, part: 0, effects: Default::default(), outcome, worked: None };
+        self.call(HOME, exchange(None, vec![report])).unwrap();
     }
 
     /// Begins a new term on every partition.
@@ -502,4 +526,35 @@ fn a_borrowed_name_replaces_the_older_file_that_its_home_has_gone_back_to() {
     scenario.drain(&ALL);
     scenario.recover(HOME, earlier, 1);
     assert_eq!(scenario.inodes("file")[0].1.maker(), PartitionId(OTHER as u16));
+}
+
+#[test]
+fn a_job_stays_done_only_if_no_partition_has_lost_its_results() {
+    // The partition goes back to before the job, before its task, before the task's end, or loses nothing.
+    for steps_kept in 0..4 {
+        let mut scenario = Scenario::with_bulk();
+        let mut past = vec![scenario.databases[HOME].clone()];
+        let mut step = |scenario: &mut Scenario| {
+            scenario.drain(&ALL);
+            past.push(scenario.databases[HOME].clone());
+        };
+        let job = scenario.open_job("job").id;
+        step(&mut scenario);
+        let tasks = vec![NewTask { number: 0, id: "task".into(), slots: 1, spec: Spec::default() }];
+        scenario.call(HOME, Submit { job, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+        let (hashes, advice) = (vec![[1; 16]], Default::default());
+        scenario.call(MAP, PinBlocks { job, from: 0, hashes, last: true, advice, estimate: None }).unwrap();
+        scenario.call(MAP, SealJob { job, tasks: 1 }).unwrap();
+        step(&mut scenario);
+        scenario.finish_one_task();
+        step(&mut scenario);
+        assert_eq!(scenario.job().state, JobState::Done);
+
+        scenario.recover(HOME, past.remove(steps_kept), 1);
+        scenario.entry_with(HOME, Header { ticks: 10, ..*scenario.databases[HOME].header() }, None::<Call>);
+        scenario.drain(&ALL);
+        let Job { state, progress, settled, .. } = scenario.job();
+        let expected = if steps_kept == 3 { (JobState::Done, 1) } else { (JobState::Cancelled, 0) };
+        assert_eq!(((state, progress.done), settled), (expected, true), "{steps_kept}");
+    }
 }

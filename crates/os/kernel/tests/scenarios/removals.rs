@@ -1,14 +1,15 @@
 //! The procedures themselves refuse to give up a copy that may be needed, whoever calls them.
 
 use crate::holders::{Farm, OWNER, beat};
-use crate::scenario::MAP;
+use crate::scenario::{Call, MAP};
+use tablestack_engine::Header;
 use tablestack_protocol::admin::{AddStore, SetStoreState};
 use tablestack_protocol::cluster::{Store, StoreState};
 use tablestack_protocol::holders::{
     Finding, Heartbeat, HolderRefusal, Identity, ReportHoldings, SetHolderState,
 };
 use tablestack_protocol::procedure::Answer;
-use tablestack_protocol::{HolderId, NodeId};
+use tablestack_protocol::{Format, HolderId, NodeId};
 
 fn is_refused(answer: Answer) -> bool {
     answer.is_err_and(|refusal| matches!(refusal.named(), Some(HolderRefusal::StillNeeded(_))))
@@ -79,4 +80,20 @@ fn no_holder_reports_on_anothers_copy() {
     assert_eq!(report(Identity::Store(NodeId(1)), other), refused(HolderRefusal::NotAStore));
     assert!(matches!(report(Identity::Key(other), other), (Ok(_), true)));
     assert!(matches!(report(Identity::Key(victim), victim), (Ok(_), false)));
+}
+
+#[test]
+fn in_format_12_a_holder_is_needed_for_as_long_as_a_volume_with_a_lost_block_names_it() {
+    let mut farm = Farm::of(4);
+    let volume = farm.closed_volume();
+    let leaver = farm.holders(volume)[0];
+    farm.set_state(leaver, StoreState::Draining);
+    let header = Header { format: Format(12), ..*farm.owner().header() };
+    farm.scenario.entry_with(OWNER, header, None::<Call>);
+    for holder in farm.holders(volume).into_iter().filter(|&holder| holder != leaver) {
+        let number = farm.listing(holder, volume).number;
+        farm.report(holder, volume, Finding::Lost { number, offsets: vec![0] });
+    }
+    assert!(farm.holders(volume).contains(&leaver));
+    assert_eq!(farm.owner().protection(Some(leaver)).held, 1);
 }

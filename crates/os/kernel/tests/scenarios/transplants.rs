@@ -2,7 +2,7 @@
 
 use crate::holders::{Farm, OWNER, beat};
 use crate::scenario::MAP;
-use tablestack_protocol::backup::{Plan, PlanRestore};
+use tablestack_protocol::backup::{CloseForRestore, Plan, PlanRestore};
 use tablestack_protocol::cluster::{ClusterMap, FolderId};
 use tablestack_protocol::holders::Identity;
 use tablestack_protocol::{Format, NodeId, PartitionId, codec};
@@ -46,4 +46,20 @@ fn each_partition_keeps_its_own_count_of_unsafe_recoveries() {
     origin.partitions.get_mut(&PartitionId(1)).unwrap().unsafe_recoveries = 1;
     let counts = Vec::from_iter(plan_for(origin).map.partitions.values().map(|it| it.unsafe_recoveries));
     assert_eq!(counts, [0, 1]);
+}
+
+#[test]
+fn a_repeated_restore_plans_with_the_room_that_the_first_had() {
+    let mut farm = Farm::of(3);
+    let mut origin = farm.scenario.databases[MAP].map().clone();
+    origin.bootstrap_folders.insert(NodeId(1), FolderId(1));
+    let call = PlanRestore { origin, term: 0, block_bytes: 1 << 39, is_trial: false };
+    let plan = |farm: &mut Farm, attempt| {
+        farm.scenario.call(MAP, CloseForRestore::Close(attempt)).unwrap();
+        codec::decode::<Plan>(&farm.scenario.call(MAP, call.clone()).unwrap()).unwrap().holders
+    };
+    let first = plan(&mut farm, 1);
+    farm.beating.iter_mut().for_each(|beat| beat.room_bytes = 0);
+    farm.wait(10);
+    assert_eq!(plan(&mut farm, 2), first);
 }

@@ -185,6 +185,8 @@ fn settled_volumes_spread_when_a_second_zone_appears_and_when_a_holder_changes_i
         farm.wait(100);
         assert_eq!(farm.unsettled(), 1);
         farm.fill(holder, volume);
+        // This one is on the third host.
+        farm.fill(Identity::Key(13).holder(), volume);
         assert!(farm.holders(volume).contains(&holder) && farm.unsettled() == 0);
         farm.silence(holder);
         farm.add([Heartbeat { room_bytes: 0, ..beat(number + 20, "b") }, beat(number, "a")]);
@@ -358,4 +360,68 @@ fn volumes_move_to_a_much_emptier_holder_a_few_at_a_time_and_stay_protected() {
     assert_eq!(farm.unsettled(), 1);
     farm.fill(newcomer, volume);
     assert_eq!((farm.holders(volume), farm.unsettled()), (vec![old[0], old[2], newcomer], 0));
+}
+
+#[test]
+fn a_volume_with_two_copies_on_one_machine_spreads_when_the_third_machine_returns() {
+    // In the second case the only holder of the other zone shares its machine.
+    for zones in ["aabbcc", "abaaaa"] {
+        let holder = |number: usize| Heartbeat {
+            address: format!("store-{}:{number}", number / 2 + 1).into(),
+            ..beat(number as u128, &zones[number..=number])
+        };
+        let mut farm = Farm::new([0, 1, 2, 4].map(holder));
+        let absent = farm.silence(Identity::Key(4).holder());
+        farm.wait(SILENT_TICKS + 20);
+        let volumes = Vec::from_iter((0..20).map(|_| farm.closed_volume()));
+        assert_eq!(farm.unsettled(), 20);
+        farm.add([absent.clone()]);
+        farm.wait(20);
+        volumes.iter().for_each(|&volume| farm.fill(absent.identity.holder(), volume));
+        assert!(volumes.iter().all(|&volume| farm.holders(volume).contains(&absent.identity.holder())));
+        assert_eq!(farm.unsettled(), 0);
+    }
+}
+
+#[test]
+fn a_drained_holder_that_has_found_a_lost_block_is_needed_until_the_others_have_asked_it() {
+    for has_it_still in [true, false] {
+        let mut farm = Farm::of(4);
+        let volume = farm.closed_volume();
+        let drained = farm.holders(volume)[0];
+        farm.set_state(drained, StoreState::Draining);
+        farm.fill(farm.holders(volume)[3], volume);
+        let others = farm.holders(volume);
+        let lose = |farm: &mut Farm, holder| {
+            let number = farm.listing(holder, volume).number;
+            farm.report(holder, volume, Finding::Lost { number, offsets: vec![0] })
+        };
+        let is_asked = |farm: &Farm| matches!(farm.verdict(drained, volume), Verdict::Wanted { .. });
+        others.iter().for_each(|&holder| lose(&mut farm, holder));
+        assert!(is_asked(&farm));
+        farm.report(drained, volume, Finding::Found);
+        for &holder in &others {
+            farm.wait(20);
+            assert!(farm.listing(holder, volume).peers.contains(&drained));
+            assert_eq!(farm.owner().protection(Some(drained)).held, 1);
+            if has_it_still { farm.fill(holder, volume) } else { lose(&mut farm, holder) }
+        }
+        assert_eq!((farm.holders(volume), is_asked(&farm)), (others, !has_it_still));
+    }
+}
+
+#[test]
+fn an_offer_for_an_open_volume_is_a_source_as_soon_as_that_closes() {
+    let mut farm = Farm::of(3);
+    let volume = farm.open();
+    farm.link("file", content([placed(volume, 0, 1)])).unwrap();
+    farm.add([beat(3, 3)]);
+    let (named, other) =
+        (farm.owner().volume(volume).unwrap().holdings[0].clone(), Identity::Key(3).holder());
+    farm.report(other, volume, Finding::Offer);
+    assert!(!farm.holders(volume).contains(&other));
+    farm.report(named.holder, volume, Finding::Lacking { number: named.number });
+    farm.report(other, volume, Finding::Offer);
+    farm.scenario.close_volume(volume);
+    assert!(farm.listing(named.holder, volume).peers.contains(&other));
 }

@@ -190,3 +190,21 @@ fn a_writers_wishes_never_put_all_copies_on_one_machine() {
     farm.wait(SILENT_TICKS + 20);
     assert_eq!(farm.scenario.open_volume(OWNER, OpenVolume::default()).err(), Some(Refusal::Busy));
 }
+
+#[test]
+fn a_large_disk_makes_room_for_only_one_copy() {
+    for (disks, fits) in
+        [(&[6, 6, 6, 900][..], 9), (&[0, 30, 30], 20), (&[6, 30, 900], 30), (&[30; 6], 60), (&[6, 900], 6)]
+    {
+        let with_disk = |(it, gib): (u128, u64)| Heartbeat {
+            disk_bytes: gib << 30,
+            room_bytes: gib << 30,
+            ..beat(it, it)
+        };
+        let mut farm = Farm::new((0..).zip(disks.iter().copied()).map(with_disk));
+        let mut reserve =
+            |gib: u64| farm.scenario.call(MAP, ReserveRoom { id: 1, bytes: gib << 30, left: gib << 30 });
+        assert!(matches!(reserve(fits + 1), Err(Refusal::TooLarge(_))), "{disks:?}");
+        reserve(fits).unwrap();
+    }
+}

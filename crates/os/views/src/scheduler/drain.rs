@@ -34,7 +34,7 @@ pub const DRAIN_WORKER: Procedure = Procedure {
 /// A worker never takes that word back, so it holds whatever the partitions that are down know. But that a worker is
 /// missing or lost can be said only if all have answered.
 async fn drain_worker(cluster: &Arc<Cluster>, name: &str) -> Result<()> {
-    let (mut looks_in_vain, mut outages) = (0, Outages::new());
+    let (mut looks_in_vain, mut outages, mut was_told) = (0, Outages::new(), false);
     while looks_in_vain < LOOKS {
         if looks_in_vain == LOOKS - 1 {
             // The worker may be at a partition that has come back.
@@ -53,8 +53,16 @@ async fn drain_worker(cluster: &Arc<Cluster>, name: &str) -> Result<()> {
         looks_in_vain = if active.is_empty() { looks_in_vain + 1 } else { 0 };
         for worker in active {
             cluster.driver().await?.call(worker.partition, DrainWorker { worker: worker.id }).await?;
+            was_told = true;
         }
         sleep(LOOK_AGAIN).await;
+    }
+    if was_told {
+        let outage = outages.pop_first().map_or(String::new(), |(_, outage)| format!(" ({outage})"));
+        return Err(Error::Procedure(format!(
+            "worker {name} has not answered{outage}, and may still leave. If it comes back and stays, drain it again; see the \
+             table workers"
+        )));
     }
     if let Some((_, outage)) = outages.pop_first() {
         return Err(outage);

@@ -118,7 +118,7 @@ fn is_excused(event: &Event, all: &[&Event]) -> bool {
         (Answer::Unavailable | Answer::Unknown, _) => {
             *door == Door::ImpatientMount || event.length() >= PATIENCE
         }
-        (Answer::Refused(_) | Answer::Broken(_), _) => false,
+        (Answer::Refused(_) | Answer::OutOfReach(_) | Answer::Broken(_), _) => false,
     }
 }
 

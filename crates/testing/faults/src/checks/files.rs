@@ -56,7 +56,7 @@ pub fn check(record: &[Event], findings: &mut Findings) {
 fn claims(event: &Event, findings: &mut Findings) -> Vec<Operation<Arena>> {
     let What::File { call, answer, .. } = &event.what else { return Vec::new() };
     let claims = match (call, answer) {
-        (_, Answer::Unavailable | Answer::Broken(_)) => Vec::new(),
+        (_, Answer::Unavailable | Answer::OutOfReach(_) | Answer::Broken(_)) => Vec::new(),
         (FileCall::Read { size }, Answer::Refused(Reason::FileChanged)) => vec![Claim::Gone { size: *size }],
         (FileCall::Read { .. }, Answer::Done(_)) => Vec::new(),
         (FileCall::List, Answer::Done(Seen::Names(names))) => {

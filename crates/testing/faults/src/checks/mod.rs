@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use porcupine_rs::{CheckResult, Model, Operation};
 
-use crate::record::{Answer, Event, Micros, SECOND, What};
+use crate::record::{Answer, Event, FileCall, Micros, SECOND, What};
 
 const SEARCH_LIMIT: Duration = Duration::from_secs(120);
 
@@ -73,14 +73,21 @@ impl Findings {
     }
 }
 
+fn has_missed_the_last_copy(read: &Event, record: &[Event]) -> bool {
+    let mut absences = record.iter().filter(|event| matches!(event.what, What::LastCopiesAway));
+    matches!(read.what, What::File { call: FileCall::Read { .. }, answer: Answer::OutOfReach(_), .. })
+        && absences.any(|away| (away.began..=away.ended).contains(&read.ended))
+}
+
 pub fn check(record: &[Event]) -> Vec<Violation> {
     let mut findings = Findings::default();
     for event in record {
-        if let What::File { answer: Answer::Broken(_), .. }
-        | What::Send { answer: Answer::Broken(_) | Answer::Refused(_), .. }
-        | What::Peek { answer: Answer::Broken(_) | Answer::Refused(_), .. }
-        | What::Step { answer: Answer::Broken(_), .. }
-        | What::Query { answer: Answer::Broken(_), .. } = event.what
+        if let What::File { answer: Answer::Broken(_) | Answer::OutOfReach(_), .. }
+        | What::Send { answer: Answer::Broken(_) | Answer::OutOfReach(_) | Answer::Refused(_), .. }
+        | What::Peek { answer: Answer::Broken(_) | Answer::OutOfReach(_) | Answer::Refused(_), .. }
+        | What::Step { answer: Answer::Broken(_) | Answer::OutOfReach(_), .. }
+        | What::Query { answer: Answer::Broken(_) | Answer::OutOfReach(_), .. } = event.what
+            && !has_missed_the_last_copy(event, record)
         {
             findings.add(Promise::NeverAWrongAnswer, event, format!("{:?}", event.what));
         }

@@ -45,34 +45,38 @@ impl Harm<'_> {
 
     /// The leader stays dead until its replicas have been rebuilt on a store that joins, and then returns.
     pub(super) async fn rebuild_dead_store(&mut self) -> Result<()> {
-        self.rebuild(false).await
+        self.rebuild(None).await
     }
 
-    async fn rebuild(&mut self, has_last_copies: bool) -> Result<()> {
+    async fn rebuild(&mut self, last_copies_left_at: Option<u64>) -> Result<()> {
+        let has_last_copies = last_copies_left_at.is_some();
         self.store(0).kill().await;
         let newcomer = self.cluster.newcomer().await?;
         newcomer.start()?;
         let name = self.await_name(&newcomer).await?;
         match self.change("node settle").await {
             // The partitions are at rest. A volume cannot be while the dead store has the last good copy of a block.
-            Err(error) if has_last_copies && error.to_string().contains("error: volumes not yet at rest") => {
-            }
+            Err(error) if has_last_copies && error.to_string().contains("error: not yet at rest") => {}
             settled => settled?,
         }
         self.store(0).start()?;
         self.change(&format!("node remove {name}")).await?;
+        if let Some(began) = last_copies_left_at {
+            self.trial.recorder.add(began, What::LastCopiesAway);
+        }
         newcomer.kill().await;
         self.change("node settle").await
     }
 
     pub(super) async fn rot_and_rebuild(&mut self) -> Result<()> {
+        let began = self.trial.recorder.now();
         self.store(0).kill().await;
         let others = [self.disk(1), self.disk(2)];
         let (rotted, shared) = self.disk(0).rot_other_copies(others, &mut self.random)?;
         self.store(0).note(&format!(
             "it has the last good copy of {rotted} bytes; {shared} bad copies are shared blobs"
         ));
-        self.rebuild(true).await
+        self.rebuild(Some(began)).await
     }
 
     /// If a store that has just `restarted` has not recovered yet, this harms two replicas of three. Their
