@@ -18,6 +18,8 @@ Three tests failed although the system did as documented, and were replaced:
 
 - The fault `rot-and-rebuild` failed on seed 2 at a rate of 3,000. It asked `node settle` to succeed while a dead store had the last good copy of some blocks, and `settle` rightly said that volumes were not at rest.
   That one answer is now allowed before the store returns. Afterwards all must settle, and every file is read back.
-  That seed still fails. Four reads were rightly told that the holders were unavailable while the only good copy was dead, and the judge takes `OutOfReach` for a wrong answer. It had no other complaint.
+  That seed then still failed. Four reads were rightly told that the holders were unavailable while the only good copy was dead, and the judge took `OutOfReach` for a wrong answer. It had no other complaint.
+  The judge now allows that error only for a read that ends while this fault has the last good copies away. The fault also had to learn `settle`'s new words.
+  The seed then passed once, with three faults, on a development build. No read met the error in that run, so only a doctored record tests the allowance.
 - `a_statement_that_is_stuck_in_planning...` failed in 2 of 6 copies. Its timeout of 100 ms could pass while the statement asked a store for the time, and so before it was stuck. It now runs in a transaction that has its time and its snapshot already. A bare `begin` was our first try, and failed in 7 of 8: the statement then waits for the snapshot.
 - `lookups_by_worker_and_state...` failed in 6 of 6 copies on two cores, and in none of 22 on more. Starved stores lose leaderships, and a transaction then its snapshot. Such a round now begins again. Any other error, and any difference between two answers, still fails it.

@@ -6,6 +6,6 @@
 
 **Cause.** Stores that have yet to form a cluster give out a map without a format. An earlier fix compared the backup with that map.
 
-**Fix.** If the command's map is from before the bootstrap, it asks partition 0 for the map.
+**Fix.** If the command's map is from before the bootstrap, it waits until partition 0 has a later one. Asking only once still failed the trial, since that partition answers a moment before it has logged the map.
 
 **Test.** `whole_backups::a_restore_may_connect_before_the_new_cluster_has_formed`.

@@ -22,7 +22,7 @@ use tablestack_wire::frames::BlockAt;
 use tablestack_wire::holders::Holder;
 use tablestack_wire::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES};
 use tablestack_wire::volumes::{Site, VolumeId};
-use tablestack_wire::{HolderId, NodeId, PartitionId, Refusal};
+use tablestack_wire::{Format, HolderId, NodeId, PartitionId, Refusal};
 use tokio::time::timeout;
 
 const STORES_AT_ONCE: usize = 8;
@@ -45,13 +45,7 @@ pub fn restore(
     let folder = Folder::for_reading(path)?;
     let mut manifest = folder.manifest()?;
     manifest.map.revoked.extend(revoked);
-    let format = match cluster.driver.map() {
-        // The cluster had yet to form, which gives it its format.
-        map if map.history().is_none() => {
-            cluster.wait(cluster.driver.read(PartitionId::MAP, GetMap))?.format()
-        }
-        map => map.format(),
-    };
+    let format = format_of(cluster)?;
     if manifest.map.format() > format {
         return Err(Error::NewerThanCluster { backup: manifest.map.format(), cluster: format });
     }
@@ -70,6 +64,19 @@ pub fn restore(
     restore.close(CloseForRestore::Close(attempt))?;
     restore.commit(&plan).map_err(|error| Error::Unconfirmed(error.into()))?;
     Ok(restore.manifest.contents())
+}
+
+/// A new cluster gets its format with its history, and partition 0 answers a moment before it has either.
+fn format_of(cluster: &Cluster) -> Result<Format> {
+    let (mut map, started) = (cluster.driver.map(), Instant::now());
+    while map.history().is_none() {
+        if started.elapsed() > cluster.driver.timeout() {
+            return Err(Error::Cluster(Refusal::from(BackupRefusal::Unsettled).into()));
+        }
+        thread::sleep(NAP);
+        map = cluster.wait(cluster.driver.read(PartitionId::MAP, GetMap))?.into();
+    }
+    Ok(map.format())
 }
 
 struct Restore<'a> {

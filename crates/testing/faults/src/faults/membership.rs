@@ -7,7 +7,6 @@ use rand::Rng;
 use serde_json::{Value, json};
 
 use super::Harm;
-use crate::cluster::describe;
 use crate::cluster::node::Node;
 use crate::record::What;
 use crate::trial::sleep_ms;
@@ -135,7 +134,8 @@ impl Harm<'_> {
         let output = tokio::time::timeout(CHANGE_LIMIT, self.cluster.run_when_available(command)).await;
         let output =
             output.with_context(|| format!("`{command}` had not ended after {CHANGE_LIMIT:?}"))??;
-        ensure!(output.status.success(), "`{command}` failed with {}", describe(&output));
+        let errors = String::from_utf8_lossy(&output.stderr);
+        ensure!(output.status.success(), "`{command}` failed with {}: {errors}", output.status);
         Ok(())
     }
 
