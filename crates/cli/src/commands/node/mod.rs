@@ -14,7 +14,7 @@ use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::SetStoreState;
 use tablestack_protocol::cluster::{GetMap, Health, Partition, StoreState};
 use tablestack_protocol::holders::SetHolderState;
-use waiting::{await_bytes, await_none, await_safety, once_drained};
+use waiting::{await_bytes, await_news, await_none, await_safety, once_drained};
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -65,7 +65,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             }
             Verb::Undrain(Nodes { nodes }) => {
                 let client = &global.client().await?;
-                set(client, &Named::find_live(client, &nodes).await?, StoreState::Active, false).await
+                set(global, client, &Named::find_live(client, &nodes).await?, StoreState::Active, false).await
             }
             Verb::Remove { nodes, accept_data_loss } => {
                 explaining(&global.access()?, remove(global, &nodes.nodes, accept_data_loss)).await
@@ -106,7 +106,13 @@ async fn list(survey: &Survey, global: &Global) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn set(client: &Client, named: &Named, state: StoreState, accepts_loss: bool) -> anyhow::Result<()> {
+async fn set(
+    global: &Global,
+    client: &Client,
+    named: &Named,
+    state: StoreState,
+    accepts_loss: bool,
+) -> anyhow::Result<()> {
     let before = client.read(PartitionId::MAP, GetMap).await?;
     for (done, &store) in named.stores.iter().enumerate() {
         if let Err(error) = once_drained(client, SetStoreState { store, state, accepts_loss }).await {
@@ -115,18 +121,24 @@ async fn set(client: &Client, named: &Named, state: StoreState, accepts_loss: bo
                 let state = before.stores.get(&store).map_or(StoreState::Active, |it| it.state);
                 client.call(PartitionId::MAP, SetStoreState { store, state, accepts_loss }).await?;
             }
+            if done > 0 {
+                await_news(global, client).await?;
+            }
             return Err(error);
         }
     }
     for &holder in &named.holders {
         once_drained(client, SetHolderState { holder, state, accepts_loss }).await?;
     }
+    if state == StoreState::Active && !named.stores.is_empty() {
+        await_news(global, client).await?;
+    }
     Ok(())
 }
 
 /// With [`Until::Empty`], success means that the nodes' disks may be erased.
 async fn drain(global: &Global, client: &Client, named: &Named, until: Until) -> anyhow::Result<()> {
-    set(client, named, StoreState::Draining, false).await?;
+    set(global, client, named, StoreState::Draining, false).await?;
     if !named.stores.is_empty() {
         await_none(client, "replicas left to move", |map| {
             // A partition is not safe without the store until it has settled among its new voters.
@@ -148,7 +160,7 @@ async fn remove(global: &Global, names: &[String], accepts_loss: bool) -> anyhow
     named.stores.retain(|&store| !map.is_removed(store));
     named.drop_removed(client).await?;
     drain(global, client, &named, if accepts_loss { Until::NothingCanMove } else { Until::Empty }).await?;
-    set(client, &named, StoreState::Removed, accepts_loss).await
+    set(global, client, &named, StoreState::Removed, accepts_loss).await
 }
 
 async fn settle(global: &Global) -> anyhow::Result<()> {

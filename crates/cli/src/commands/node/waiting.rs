@@ -135,3 +135,14 @@ pub async fn once_drained(client: &Client, change: impl Call<Output = ()> + Clon
         tokio::time::sleep(POLL).await;
     }
 }
+
+/// Waits until `node list` shows what partition 0 has committed. A store tells of a map only once it has saved it.
+pub async fn await_news(global: &Global, client: &Client) -> anyhow::Result<()> {
+    let (version, started) = (client.read(PartitionId::MAP, GetMap).await?.version, Instant::now());
+    while Survey::take(&global.access()?, global.timeout).await?.map.version < version
+        && started.elapsed() < global.timeout
+    {
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
