@@ -1,6 +1,6 @@
 # Drivers connect by the URL that we print
 
-> Since then, [one rule](sql-catalog.md) answers most of the drivers' queries on the catalog.
+> Since then, [one rule](sql-catalog.md) answers most of the drivers' queries on the catalog, and the URL [names a certificate](bugs/url-does-not-verify-the-store.md).
 
 **Problem.** SQLAlchemy, and so pandas, could not parse a URL with several hosts, and then failed on `pg_type` and `current_schema()`. asyncpg passed `channel_binding` to the store as a setting, which was refused.
 

@@ -84,9 +84,14 @@ pub async fn connect(access: &Access, timeout: Duration) -> anyhow::Result<Clien
 
 /// The folder of the default local cluster.
 fn default_folder() -> anyhow::Result<PathBuf> {
+    Ok(data_folder()?.join("local"))
+}
+
+/// Where the user's own files of Tablestack are.
+pub fn data_folder() -> anyhow::Result<PathBuf> {
     let data = env::var_os("XDG_DATA_HOME").filter(|folder| !folder.is_empty()).map(PathBuf::from);
     data.or_else(|| Some(env::home_dir()?.join(".local/share")))
-        .map(|data| data.join("tablestack/local"))
+        .map(|data| data.join("tablestack"))
         .ok_or_else(|| Exit::Usage.because("there is no home folder; pass --dir or --cluster"))
 }
 

@@ -1,14 +1,18 @@
 //! `tablestack sql`
 
+use crate::global::data_folder;
 use crate::results::{Format, Printer};
 use crate::{Exit, Global, block_on, local_file, output};
 use anyhow::{Context, bail};
-use std::io::{self, BufRead, IsTerminal};
+use std::fs::Permissions;
+use std::io::{self, BufRead, IsTerminal, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::{Duration, Instant};
 use tablestack_jobfile::threads;
-use tablestack_net::Access;
+use tablestack_net::{Access, private};
 use tablestack_sql::client::{self, Client, Error};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc;
@@ -63,16 +67,19 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             async || client::directions(&console.access, global.timeout).await.map_err(with_exit);
         if let Some(arguments) = args.psql {
             let (directions, mut psql) = (directions().await?, Command::new("psql"));
-            let error =
-                psql.arg(directions.url(false)).args(arguments).env("PGPASSWORD", directions.password).exec();
+            let error = psql
+                .arg(directions.url_without_password())
+                .args(arguments)
+                .env("PGPASSWORD", directions.password)
+                .exec();
             bail!("cannot run psql ({error}); install PostgreSQL's client, or leave out --psql");
         }
         match (args.url, args.query) {
             (Some(driver), _) => {
                 let directions = directions().await?;
                 let url = match driver {
-                    Driver::Libpq => directions.url(true),
-                    Driver::Node => directions.node_url(),
+                    Driver::Libpq => directions.url(&save_authority(&console.access, global)?),
+                    Driver::Node => directions.node_url(&save_authority(&console.access, global)?),
                     Driver::Jdbc => directions.jdbc_url(),
                 };
                 if global.json { output::json(&serde_json::json!({ "url": url })) } else { output::line(url) }
@@ -81,6 +88,28 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             (_, None) => console.read_statements().await,
         }
     })
+}
+
+/// Writes the certificate by which drivers know a store: beside the access file if it can, and else among the user's data.
+fn save_authority(access: &Access, global: &Global) -> anyhow::Result<PathBuf> {
+    let (pem, name) = (access.authority_of_stores_pem()?, format!("stores-{}.crt", access.cluster));
+    let save = |folder: &PathBuf| {
+        private::create_folder(folder)?;
+        let mut draft =
+            tempfile::Builder::new().permissions(Permissions::from_mode(0o644)).tempfile_in(folder)?;
+        draft.write_all(pem.as_bytes())?;
+        draft.as_file().sync_all()?;
+        anyhow::Ok(draft.persist(folder.join(&name))?)
+    };
+    let beside = global.folder()?;
+    let saved = [beside.clone()].into_iter().chain(data_folder()).find(|folder| save(folder).is_ok());
+    if saved.is_none() {
+        eprintln!(
+            "warning: cannot write {name} in {}, and asyncpg and node-postgres need it",
+            beside.display()
+        );
+    }
+    Ok(saved.unwrap_or(beside).join(name))
 }
 
 impl Console {

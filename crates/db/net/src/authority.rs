@@ -2,7 +2,13 @@
 
 use crate::Access;
 use crate::certificate::host_name;
-use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, PublicKeyData};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, GeneralSubtree, IsCa, Issuer, KeyPair, NameConstraints,
+    PublicKeyData, SignatureAlgorithm,
+};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
 use tablestack_wire::ids::stable_hash;
 use tablestack_wire::roles::Role;
@@ -49,6 +55,42 @@ impl Authority {
         parameters.distinguished_name.push(DnType::CommonName, format!("Tablestack cluster {cluster}"));
         parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         parameters
+    }
+}
+
+impl Access {
+    /// A certificate with the authority's name and key that vouches only for stores. It is for programs that cannot be told
+    /// which name to expect, and would take any credential for a store's. They do not check a trusted root's own signature.
+    pub fn authority_of_stores_pem(&self) -> Result<String, rcgen::Error> {
+        let key = PublicKey::in_certificate(&self.authority).ok_or(rcgen::Error::CouldNotParseCertificate)?;
+        let mut parameters = Authority::parameters(&self.cluster);
+        parameters.name_constraints = Some(NameConstraints {
+            permitted_subtrees: vec![GeneralSubtree::DnsName(host_name(Role::Store))],
+            excluded_subtrees: Vec::new(),
+        });
+        let signer = Issuer::new(Authority::parameters(&self.cluster), generate_key()?);
+        Ok(parameters.signed_by(&key, &signer)?.pem())
+    }
+}
+
+/// A point of P-256, with which a certificate's description of such a key ends.
+struct PublicKey([u8; 65]);
+
+impl PublicKey {
+    fn in_certificate(pem: &str) -> Option<PublicKey> {
+        let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
+        let description = ParsedCertificate::try_from(&certificate).ok()?.subject_public_key_info();
+        description.last_chunk().copied().map(PublicKey)
+    }
+}
+
+impl PublicKeyData for PublicKey {
+    fn der_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        &rcgen::PKCS_ECDSA_P256_SHA256
     }
 }
 

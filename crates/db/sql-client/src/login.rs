@@ -7,6 +7,7 @@ use crate::client::{Client, Error, failure, write};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_encode};
 use pgwire::messages::PgWireBackendMessage as Told;
 use pgwire::messages::startup::{
     Authentication, PasswordMessageFamily, SASLInitialResponse, SASLResponse, SslRequest, Startup,
@@ -15,6 +16,7 @@ use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, Scr
 use serde::{Deserialize, Serialize};
 use std::hash::{BuildHasher, RandomState};
 use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_driver::{Driver, Error as DriverError, Options};
@@ -56,9 +58,18 @@ pub struct Directions {
 }
 
 impl Directions {
-    /// For libpq, SQLAlchemy and asyncpg. SQLAlchemy can read several hosts only among the parameters.
-    pub fn url(&self, with_password: bool) -> String {
-        let password = if with_password { format!(":{}", self.password) } else { String::new() };
+    /// For libpq, SQLAlchemy and asyncpg. asyncpg binds no channel, and needs the file of the [`authority`](Access::authority_of_stores_pem).
+    /// In this mode libpq does without that file, on a machine that lacks it.
+    pub fn url(&self, authority: &Path) -> String {
+        format!("{}&{}", self.libpq_url(&format!(":{}", self.password)), trust(authority))
+    }
+
+    pub fn url_without_password(&self) -> String {
+        self.libpq_url("")
+    }
+
+    /// SQLAlchemy can read several hosts only among the parameters.
+    fn libpq_url(&self, password: &str) -> String {
         let hosts = self.list(|host, _| host.trim_matches(['[', ']']).into());
         let (user, ports) = (user_of(&self.password), self.list(|_, port| port.to_string()));
         format!(
@@ -66,13 +77,14 @@ impl Directions {
         )
     }
 
-    /// For node-postgres. It takes one host, and with `sslmode=require` it would want a certificate for that host's name.
-    pub fn node_url(&self) -> String {
+    /// For node-postgres. It takes one host, and without `uselibpqcompat` it would want a certificate for that host's name.
+    pub fn node_url(&self, authority: &Path) -> String {
         let first = self.addresses.first().map_or(String::new(), |(host, port)| format!("{host}:{port}"));
         format!(
-            "postgresql://{}:{}@{first}/{DATABASE}?sslmode=no-verify",
+            "postgresql://{}:{}@{first}/{DATABASE}?uselibpqcompat=true&sslmode=verify-ca&{}",
             user_of(&self.password),
-            self.password
+            self.password,
+            trust(authority)
         )
     }
 
@@ -85,6 +97,11 @@ impl Directions {
     fn list(&self, item: impl Fn(&str, u16) -> String) -> String {
         Vec::from_iter(self.addresses.iter().map(|(host, port)| item(host, *port))).join(",")
     }
+}
+
+fn trust(authority: &Path) -> String {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'.').remove(b'-').remove(b'_');
+    format!("sslrootcert={}", percent_encode(authority.as_os_str().as_encoded_bytes(), ESCAPED))
 }
 
 /// A password begins with its credential's id.

@@ -148,3 +148,14 @@ fn the_command_prints_three_formats_and_reads_scripts() {
     cluster.down().ok();
     cluster.run(&["sql", "select 1", "--timeout=0.2"]).fails(3, "is the cluster up?");
 }
+
+#[test]
+fn with_the_url_no_driver_takes_a_stranger_or_a_worker_for_a_store() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0", "--partitions=1"]);
+    let access = cluster.path("a&b c%/access.toml");
+    std::fs::create_dir(cluster.path("a&b c%")).unwrap();
+    std::fs::copy(cluster.path("access.toml"), &access).unwrap();
+    let url = cluster.run(&["sql", "--url", "--cluster", &access]).ok().text();
+    let mut script = python(&cluster, "impostor.py");
+    Outcome::of(script.arg(cluster.path("")).env("URL", url.trim()), &[]).ok();
+}

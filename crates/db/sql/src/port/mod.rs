@@ -35,7 +35,6 @@ use tokio_util::codec::{Decoder, Framed};
 /// Connections that have logged in. More are refused.
 const SESSIONS: usize = 100;
 const TOO_MANY: &str = "this store has too many SQL sessions";
-const UNBOUND: &str = "this driver has no channel binding, so it has not checked that it talks to a store";
 const KEPT_FOR_ADMINISTRATORS: usize = 5;
 /// The sockets between a store and the runner of a session.
 const RUNNER_FILES: usize = 2;
@@ -116,7 +115,6 @@ impl Port {
     async fn log_in(&self, socket: &mut Socket) -> PgWireResult<Option<Admission<'_>>> {
         let challenge = Arc::new(Challenge { gate: self.gate.clone(), asked_of: OnceLock::new() });
         let (login, mut settings) = (self.login(challenge.clone())?, Vec::new());
-        let mut is_unbound = false;
         while !matches!(socket.state(), PgWireConnectionState::ReadyForQuery) {
             let stage = match (socket.state(), challenge.asked_of.get()) {
                 (PgWireConnectionState::AwaitingStartup, _) => Stage::Startup,
@@ -137,7 +135,6 @@ impl Port {
                     if let PgWireFrontendMessage::Startup(startup) = &message {
                         settings =
                             session::of_login(&startup.parameters).map_err(|why| refuse("22023", why))?;
-                        is_unbound = startup.parameters.contains_key("channel_binding");
                     }
                     // The answer to the proof ends the login, so a client hears before it whether there is a place.
                     // It keeps none yet.
@@ -149,10 +146,6 @@ impl Port {
             }
         }
         let Some(&proved) = challenge.asked_of.get() else { return Ok(None) };
-        if is_unbound {
-            let warning = ErrorInfo::new("WARNING".into(), "01000".into(), UNBOUND.into());
-            socket.send(PgWireBackendMessage::NoticeResponse(warning.into())).await?;
-        }
         Ok(Some((self.find_place(proved)?, settings)))
     }
 
