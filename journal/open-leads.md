@@ -123,6 +123,5 @@ All come from reading.
 
 - `backup --quick` reads back every small file, though its help says otherwise. On NFS, a backup and a restore may lock different things.
 - In format 12, a holder's `held` leaves out volumes with lost blocks. A store with one lost blob never frees its unclaimed shared bytes.
-- An exported `OMP_NUM_THREADS` removes a Slurm job's other thread limits. An `srun` of several ranks may drop what a rank's `>(tee)` writes late.
 - A named job's check of its inputs misses deleted ones, and those that were replaced while it ran.
 - Tests that have become narrower: no kernel scenario runs at format 12; the simulator's operator removes no store that still holds volumes; `nodes.rs` does not demand the warning about too few replicas at once; `reuse_at_random.rs` accepts any failure where it means "would delete".

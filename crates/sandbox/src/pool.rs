@@ -334,13 +334,18 @@ impl Hired {
         let by_signal = matches!(ended.exit, Exit::Signal(_) | Exit::Code(129..));
         // The keeper, which has waited since the exit, survives a signal that is sent only to the worker and the program.
         // Any program may have obeyed that: one that waits for signals shows no handler.
-        let is_recent = |told_at: &Instant| told_at.elapsed() < 2 * SIGNAL_SPREAD;
-        let may_have_obeyed = self.pool.told_to_stop_at.get().is_some_and(is_recent);
+        let told_ago = self.pool.told_to_stop_at.get().map(Instant::elapsed);
+        let recently = told_ago.filter(|&ago| ago < 2 * SIGNAL_SPREAD);
+        let may_have_obeyed = recently.is_some_and(|ago| ended.without_handler < ago + SIGNAL_SPREAD);
         if may_have_obeyed || by_signal && self.pool.was_told_to_stop().await {
-            Err(SandboxError::Interrupted)
-        } else {
-            Ok(ended)
+            return Err(SandboxError::Interrupted);
         }
+        if recently.is_some() {
+            // A signal to all processes may have killed a part of the program. It reaches the keeper too.
+            sleep(SIGNAL_SPREAD).await;
+            self.ask::<()>(Request::Ping).await?;
+        }
+        Ok(ended)
     }
 
     /// A failed attempt waits too, or the keeper's next one would inherit its mounts.

@@ -39,6 +39,8 @@ pub enum Request {
     Size { name: String },
     /// Answer: `Bytes`.
     Read { name: String, offset: u64, len: usize },
+    /// Answer: `()`, which shows that the keeper lives.
+    Ping,
     /// Clears the folder away.
     Close,
 }

@@ -173,6 +173,8 @@ pub struct Ended {
     pub stderr: Captured,
     /// Whether it failed, and its folder had gone or its disk was full then.
     pub lacked_room: bool,
+    /// For how long, before this report, none of its processes was seen to handle SIGTERM. Zero if nobody kept looking.
+    pub without_handler: Duration,
     pub usage: Usage,
 }
 

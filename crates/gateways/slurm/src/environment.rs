@@ -18,6 +18,8 @@ const LENT: [&str; 7] = [
     "TABLESTACK_ATTEMPT",
     "TMPDIR",
 ];
+/// These libraries obey `OMP_NUM_THREADS` unless their own variable is set. Others never read it.
+const OVERRULING: [&str; 3] = ["OPENBLAS_NUM_THREADS", "MKL_NUM_THREADS", "NUMEXPR_NUM_THREADS"];
 /// Lists the counts of threads that the worker has set for this job.
 const DEFAULTS: &str = "TABLESTACK_SLURM_DEFAULTS";
 /// How the names begin that describe a job or a step, after `SLURM`.
@@ -29,13 +31,14 @@ pub fn variables(record: &Record, launch: &Launch, node: &str, attempt: u32) -> 
     // The worker itself may run in an allocation of a real Slurm.
     let is_stale = |name: &OsString| ["SLURM", PIECE].iter().any(|it| name.to_string_lossy().starts_with(it));
     let mut all = BTreeMap::from_iter(env::vars_os().filter(|(name, _)| !is_stale(name)));
-    // The worker has set the counts of threads to the job's CPUs. Those of libraries would overrule the submitter's count.
+    // The worker has set the counts of threads to the job's CPUs. None may overrule the submitter's count.
     let is_exported = |name: &str| launch.variables.iter().any(|(it, _)| it == name);
     let is_default = |name: &OsStr, value: &OsStr| {
         name.to_str().is_some_and(|name| name.ends_with("_THREADS") && !is_exported(name))
             && *value == *record.cpus.to_string()
     };
-    all.retain(|name, value| !(is_exported("OMP_NUM_THREADS") && is_default(name, value)));
+    let overrules = |name: &OsStr| is_exported("OMP_NUM_THREADS") && OVERRULING.iter().any(|it| name == *it);
+    all.retain(|name, value| !(overrules(name) && is_default(name, value)));
     let defaults = all.iter().filter(|(name, value)| is_default(name, value));
     let defaults = Vec::from_iter(defaults.map(|(name, value)| assignment(name, value))).join(" ");
     all.extend(launch.variables.iter().filter(|(name, _)| !LENT.iter().any(|it| name == it)).cloned());

@@ -5,22 +5,24 @@ use crate::launch::{Launch, Warning};
 use crate::record::Record;
 use crate::status::{State, Status};
 use crate::{steps, units};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use nix::errno::Errno;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::sys::stat::{Mode, umask};
-use nix::unistd::{Pid, getpgid, truncate};
+use nix::unistd::{AccessFlags, Pid, access, getpgid, truncate};
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::io::Write;
-use std::os::unix::fs::{OpenOptionsExt, symlink};
+use std::io::{self, Write};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{self, Child, Command};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 use std::{env, thread};
+use tablestack_protocol::programs::FENCED_VARIABLE;
 use tablestack_protocol::tasks::Terms;
 
 /// The time between SIGTERM and SIGKILL, at the time limit.
@@ -31,10 +33,10 @@ pub fn run(record: &str) -> u8 {
     let status = match run_script(record) {
         Ok(status) if status.state == State::Completed => return 0,
         Ok(status) => status,
-        // Another worker may be able to start it.
         Err(error) => {
             eprintln!("{}; {}", Status::new(State::Failed, 1, 0), format!("{error:#}").replace('\n', " "));
-            return Terms::NOT_BEGUN;
+            // Another worker may be able to start a sound job.
+            return if error.is::<Mistake>() { 1 } else { Terms::NOT_BEGUN };
         }
     };
     eprintln!("{status}");
@@ -44,6 +46,22 @@ pub fn run(record: &str) -> u8 {
         // A worker that is being stopped must see that a signal has ended the script.
         Status { state: State::Failed, signal: 1.., .. } => 128 + status.signal,
         _ => status.exit_code(),
+    }
+}
+
+/// The job names a file that cannot be used, and so fails at once, as under Slurm.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Mistake(String);
+
+/// For a failure to use a path that the job has named. A disk's error, or a lack of something, is no mistake of the job's.
+fn cannot(what: String) -> impl FnOnce(io::Error) -> anyhow::Error {
+    use Errno::*;
+    move |error| match error.raw_os_error().map(Errno::from_raw) {
+        Some(ENOENT | ENOTDIR | EISDIR | EEXIST | EACCES | EPERM | ELOOP | ENAMETOOLONG | ENOEXEC) => {
+            Mistake(format!("cannot {what}: {error}")).into()
+        }
+        _ => anyhow::Error::new(error).context(format!("cannot {what}")),
     }
 }
 
@@ -61,6 +79,7 @@ fn run_script(record: &str) -> Result<Status> {
     let own_folder = env::current_dir()?;
     let [script, commands, register] = ["slurm_script", "bin", "steps"].map(|name| own_folder.join(name));
     File::options().write(true).create_new(true).mode(0o700).open(&script)?.write_all(&launch.script)?;
+    access(&script, AccessFlags::X_OK).context("the worker's --scratch must allow execution")?;
     [&commands, &register].into_iter().try_for_each(fs::create_dir)?;
     // The binary may have been installed anew.
     let binary = env::current_exe().ok().filter(|path| path.exists());
@@ -72,9 +91,20 @@ fn run_script(record: &str) -> Result<Status> {
     })?;
     umask(Mode::from_bits_truncate(launch.umask));
     let [input, output, error] = launch.streams.each_ref().map(|it| PathBuf::from(record.fill(it, node)));
-    let stdin = File::open(&input).with_context(|| format!("cannot read {}", input.display()))?;
-    let stdout = create(&output, launch.appends)?;
-    let mut stderr = if error == output { stdout.try_clone()? } else { create(&error, launch.appends)? };
+    let stdin = File::open(&input).map_err(cannot(format!("read {}", input.display())))?;
+    let create =
+        |path: &Path| create(path, launch.appends).map_err(cannot(format!("write {}", path.display())));
+    let stdout = create(&output)?;
+    let mut stderr = if error == output { stdout.try_clone()? } else { create(&error)? };
+    if is_fenced(folder)? {
+        let why = format!(
+            "{node} refuses user namespaces, so a job could not read the files that it makes in {}, which holds the \
+             worker's credentials or lies above them; run it in another folder, such as a subfolder",
+            folder.display()
+        );
+        let _ = writeln!(stderr, "{why}");
+        bail!(why);
+    }
 
     let mut variables = variables(&record, &launch, node, attempt);
     let path = variables.entry("PATH".into()).or_insert_with(|| "/usr/bin:/bin".into());
@@ -89,7 +119,7 @@ fn run_script(record: &str) -> Result<Status> {
     let mut command = Command::new(script);
     command.args(&launch.arguments).env_clear().envs(variables).process_group(0);
     let child = command.stdin(stdin).stdout(stdout).stderr(stderr.try_clone()?).spawn();
-    let child = child.context("cannot start the interpreter in the script's first line")?;
+    let child = child.map_err(cannot("start the interpreter in the script's first line".into()))?;
 
     let limit = Duration::from_secs(60 * u64::from(record.minutes));
     let status = supervise(child, Some(limit).filter(|it| !it.is_zero()), launch.warning, &register);
@@ -100,16 +130,20 @@ fn run_script(record: &str) -> Result<Status> {
     Ok(status)
 }
 
-fn create(path: &Path, appends: bool) -> Result<File> {
+fn is_fenced(folder: &Path) -> io::Result<bool> {
+    let Ok(fenced) = env::var(FENCED_VARIABLE) else { return Ok(false) };
+    let found = folder.metadata()?;
+    Ok(fenced.split(' ').any(|word| word == format!("{}:{}", found.dev(), found.ino())))
+}
+
+fn create(path: &Path, appends: bool) -> io::Result<File> {
     // On the mount, a file that is opened with truncation replaces the one that other jobs still write.
     if !appends && path.metadata().is_ok_and(|found| found.is_file() && found.len() > 0) {
-        truncate(path, 0).with_context(|| format!("cannot write {}", path.display()))?;
+        truncate(path, 0)?;
     }
     // Other jobs, and `>>/dev/stderr` in this one, write to the same file with offsets of their own.
     let open = || File::options().create(true).append(true).open(path);
-    let file =
-        open().or_else(|error| path.parent().map_or(Err(error), fs::create_dir_all).and_then(|()| open()));
-    file.with_context(|| format!("cannot write {}", path.display()))
+    open().or_else(|error| path.parent().map_or(Err(error), fs::create_dir_all).and_then(|()| open()))
 }
 
 /// Waits for the script, which leads a process group, and sends the signals that are due meanwhile.

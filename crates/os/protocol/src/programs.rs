@@ -56,6 +56,10 @@ pub struct Command {
 
 /// If a command with this variable passes its memory, its largest process is killed first, so that a wrapper can note that.
 pub const WRAPPER_VARIABLE: &str = "TABLESTACK_SLURM_WRAPPER";
+/// A command with this variable cannot run again, so its exit is doubted only if it could have obeyed a signal.
+pub const ONCE_VARIABLE: &str = "TABLESTACK_SLURM_ONCE";
+/// Tells a wrapper in which folders it cannot read new files. Each is a word `DEVICE:INODE`.
+pub const FENCED_VARIABLE: &str = "TABLESTACK_SLURM_FENCED";
 
 /// What becomes of the processes that still run when a program has exited with 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

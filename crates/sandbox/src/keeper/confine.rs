@@ -95,6 +95,7 @@ pub fn hide(settings: &Settings) -> io::Result<Covers> {
     let identities = folders.chain(files).collect::<io::Result<_>>()?;
     // Mounts that a namespace inherits are locked, even against its root.
     enter_namespaces()?;
+    super::fence::keep_signals_in()?;
     let searched = settings.access_paths.iter().map(|path| (path.clone(), None)).collect();
     Ok(Covers { identities, searched, mounts })
 }

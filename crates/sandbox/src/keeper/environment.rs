@@ -36,6 +36,10 @@ pub fn defaults<'a>(command: &'a Command, temporary: &'a Path) -> Vec<(&'static 
     unless_set.into_iter().map(|(name, value)| (name, value.as_ref())).chain(folders).collect()
 }
 
+pub fn has(command: &Command, variable: &str) -> bool {
+    command.env.iter().any(|(name, _)| name == variable)
+}
+
 /// The bytes that the command's program may have.
 pub fn memory_limit(command: &Command) -> Option<u64> {
     let (_, megabytes) = command.env.iter().rfind(|(name, _)| name == MEMORY_VARIABLE)?;

@@ -1,11 +1,11 @@
-//! How a keeper keeps the secrets from its programs where the system refuses it namespaces.
+//! How a keeper keeps its programs' signals in, and the secrets from them where the system refuses it namespaces.
 //!
 //! Landlock can only allow, and allows a folder with all that it holds. So reading is allowed for each entry of the folders
 //! above the secrets, except those that lead to one. A file that is made in such a folder later cannot be read.
 
 use crate::Settings;
 use crate::secrets::{Above, holds_key, secrets};
-use landlock::{AccessFs, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus};
+use landlock::{AccessFs, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, RulesetStatus, Scope};
 use nix::libc::{O_NOFOLLOW, O_PATH};
 use std::collections::BTreeSet;
 use std::fs::{self, File, Metadata};
@@ -28,7 +28,7 @@ pub fn fence_off(settings: &Settings) -> io::Result<Above> {
     // Without the second right, nothing can be moved or linked to another folder.
     let rights = AccessFs::ReadFile | AccessFs::Refer;
     let mut rules =
-        Ruleset::default().handle_access(rights).and_then(Ruleset::create).map_err(io::Error::other)?;
+        signal_rules()?.handle_access(rights).and_then(Ruleset::create).map_err(io::Error::other)?;
     for folder in above.0.keys().filter(|folder| !hidden.iter().any(|secret| folder.starts_with(secret))) {
         for path in fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()) {
             let Ok(entry) = File::options().read(true).custom_flags(O_PATH | O_NOFOLLOW).open(&path) else {
@@ -50,4 +50,15 @@ pub fn fence_off(settings: &Settings) -> io::Result<Above> {
         RulesetStatus::NotEnforced => Err(io::Error::other("this system has no Landlock")),
         _ => Ok(above),
     }
+}
+
+/// For a keeper that is in its own user namespace, and so may use Landlock without giving up anything else.
+pub fn keep_signals_in() -> io::Result<()> {
+    let rules = signal_rules()?.create().map_err(io::Error::other)?;
+    rules.no_new_privs(false).restrict_self().map(drop).map_err(io::Error::other)
+}
+
+/// The keeper and its programs can signal only each other. Linux before 6.12 has no such rule, and goes without.
+fn signal_rules() -> io::Result<Ruleset> {
+    Ruleset::default().scope(Scope::Signal).map_err(io::Error::other)
 }

@@ -8,6 +8,7 @@ mod fence;
 mod folder;
 mod gauge;
 mod gpus;
+mod handlers;
 mod inputs;
 mod listing;
 mod measures;
@@ -37,7 +38,7 @@ use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -45,7 +46,7 @@ use std::sync::Arc;
 use tablestack_client::settling::KEEPER_NAME;
 use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Blame;
-use tablestack_protocol::programs::Command;
+use tablestack_protocol::programs::{Command, FENCED_VARIABLE, WRAPPER_VARIABLE};
 use tablestack_worker::sandbox::{InputPiece, SandboxError};
 
 /// A keeper's main function. It must be called while the process has only one thread.
@@ -191,6 +192,7 @@ impl Keeper {
                 Request::List { folder, is_first } => line.answer(self.list(&folder, is_first))?,
                 Request::Size { name } => line.answer(self.size(&name))?,
                 Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,
+                Request::Ping => line.answer(Ok(()))?,
                 Request::Close => {
                     (self.measures, self.listing) = Default::default();
                     self.inputs.take_back(&self.folders);
@@ -201,7 +203,14 @@ impl Keeper {
         }
     }
 
-    fn run(&mut self, command: Command, input: Stdio, line: &mut Line) -> io::Result<()> {
+    fn run(&mut self, mut command: Command, input: Stdio, line: &mut Line) -> io::Result<()> {
+        if let Guard::Fence(above) = &self.guard
+            && environment::has(&command, WRAPPER_VARIABLE)
+        {
+            let folders = above.0.keys().flat_map(fs::metadata);
+            let words = folders.map(|found| format!("{}:{} ", found.dev(), found.ino()));
+            command.env.push((FENCED_VARIABLE.into(), words.collect()));
+        }
         self.inputs.before_program();
         let ended = self.watch.run(command, input, &self.folders, line);
         line.answer(self.inputs.after_program().and(ended))

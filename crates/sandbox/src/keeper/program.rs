@@ -5,6 +5,7 @@ use super::cage::{self, Cage};
 use super::folder::{Folders, is_full};
 use super::gauge::{self, Gauge};
 use super::gpus::Marks;
+use super::handlers::Handlers;
 use super::teller::Teller;
 use super::{Line, cannot, environment, tree};
 use nix::errno::Errno;
@@ -21,15 +22,13 @@ use std::process::{self, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 use tablestack_protocol::capture::Capture;
-use tablestack_protocol::programs::{Command, Leftovers, WRAPPER_VARIABLE};
+use tablestack_protocol::programs::{Command, Leftovers, ONCE_VARIABLE, WRAPPER_VARIABLE};
 use tablestack_worker::sandbox::{Ended, Exit, LEFTOVER_WAIT, SandboxError, Unfinished, signal_wait};
 
 /// What a pipe holds, unless the program enlarges it.
 const PIPE_BYTES: usize = 64 << 10;
 /// How many reads of [`PIPE_BYTES`] empty a pipe of the largest size.
 const LAST_READS: usize = 16;
-/// A program is first inspected for a handler of SIGTERM at this age, and again whenever it is a quarter older.
-const FIRST_INSPECTION: Duration = Duration::from_millis(20);
 /// The milliseconds between two looks at whether the programs of a dead worker have left their GPUs.
 const GPU_PAUSE_MS: u8 = 5;
 /// How long [a wrapper](WRAPPER_VARIABLE) may outlive the process that was killed for its memory.
@@ -58,9 +57,7 @@ struct Running {
     streams: [Stream; 2],
     began: Instant,
     teller: Teller,
-    /// Whether one of its processes has been seen to handle SIGTERM.
-    handles_sigterm: bool,
-    next_inspection: Option<Instant>,
+    handlers: Handlers,
 }
 
 struct Stream {
@@ -90,12 +87,14 @@ impl Watch {
         }
         self.alarms.snooze();
         let limit = environment::memory_limit(&command);
-        let outlives_excess = command.env.iter().any(|(name, _)| name == WRAPPER_VARIABLE);
+        let outlives_excess = environment::has(&command, WRAPPER_VARIABLE);
         let cage = limit.and(self.cgroup.as_deref()).and_then(|parent| Cage::enter(parent).ok());
         let child = start(&command, input, folders);
         let is_caged =
             cage.as_ref().zip(limit).is_some_and(|(cage, limit)| cage.lock(limit, !outlives_excess).is_ok());
-        let mut running = Running::new(child?, Gauge::start(limit.filter(|_| !is_caged)), outlives_excess);
+        let handlers = Handlers::watch(environment::has(&command, ONCE_VARIABLE));
+        let mut running =
+            Running::new(child?, Gauge::start(limit.filter(|_| !is_caged)), handlers, outlives_excess);
         let end = self.await_end(&command, &mut running, line);
         tree::kill(running.program);
         // The warden may have killed a part of the tree, and what is left tells nothing.
@@ -110,7 +109,7 @@ impl Watch {
         let (exit, leftovers) = limit.zip(excess).map_or(end?, |sizes| (out_of_memory(sizes), None));
         let usage = running.gauge.finish(running.largest, excess);
         // A signal that is on its way to all the worker's processes kills the keeper here, before it reports the exit.
-        let wait = signal_wait(running.began.elapsed(), running.handles_sigterm);
+        let wait = signal_wait(running.began.elapsed(), running.handlers.were_seen);
         if !wait.is_zero() {
             thread::sleep(wait);
         }
@@ -118,7 +117,8 @@ impl Watch {
         let folder = folders.working();
         let has_failed = exit != Exit::Code(0) || leftovers.is_some();
         let lacked_room = has_failed && (is_full(&folder) || !folder.exists());
-        Ok(Ended { exit, leftovers, stdout, stderr, lacked_room, usage })
+        let without_handler = running.handlers.absence();
+        Ok(Ended { exit, leftovers, stdout, stderr, lacked_room, without_handler, usage })
     }
 
     /// Marks the command's GPUs, and waits until no program of a dead worker has them.
@@ -177,8 +177,11 @@ impl Watch {
         mut on_death: impl FnMut(&mut process::Child) -> Option<T>,
     ) -> Result<Option<T>, SandboxError> {
         loop {
-            let until =
-                deadline.into_iter().chain(running.next_inspection).chain([running.gauge.next_sample]).min();
+            let until = deadline
+                .into_iter()
+                .chain(running.handlers.next_inspection)
+                .chain([running.gauge.next_sample])
+                .min();
             let [hung_up, expired, died, printed @ ..] =
                 self.wait(line, &running.streams, until).map_err(cannot("wait"))?;
             self.alarms.snooze();
@@ -206,7 +209,7 @@ impl Watch {
             if deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 return Ok(None);
             }
-            running.inspect_if_due();
+            running.handlers.inspect_if_due();
         }
     }
 
@@ -231,7 +234,7 @@ impl Watch {
 }
 
 impl Running {
-    fn new(mut child: process::Child, gauge: Gauge, outlives_excess: bool) -> Running {
+    fn new(mut child: process::Child, gauge: Gauge, handlers: Handlers, outlives_excess: bool) -> Running {
         let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
         let began = Instant::now();
         Running {
@@ -239,21 +242,12 @@ impl Running {
             streams: pipes.map(|pipe| Stream { pipe: pipe.map(File::from), capture: Capture::default() }),
             began,
             teller: Teller::new(),
-            handles_sigterm: false,
-            next_inspection: Some(began + FIRST_INSPECTION),
+            handlers,
             child,
             gauge,
             excess: None,
             outlives_excess,
             largest: 0,
-        }
-    }
-
-    fn inspect_if_due(&mut self) {
-        let now = Instant::now();
-        if self.next_inspection.is_some_and(|due| due <= now) {
-            self.handles_sigterm = tree::handles_sigterm();
-            self.next_inspection = (!self.handles_sigterm).then(|| now + (now - self.began) / 4);
         }
     }
 }

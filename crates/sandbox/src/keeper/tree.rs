@@ -151,7 +151,7 @@ fn children_of(thread: &Path) -> Vec<u32> {
 
 /// Whether any process has a handler for SIGTERM, or takes it as it chooses.
 pub fn handles_sigterm() -> bool {
-    let children = |id: u32| children_of(Path::new(&format!("/proc/{id}/task/{id}")));
+    let children = |id: u32| Vec::from_iter(threads(id).flat_map(|thread| children_of(&thread)));
     // While a thread waits for a signal, its mask does not show it.
     let awaits_signal =
         |id| fs::read_to_string(format!("/proc/{id}/wchan")).is_ok_and(|it| it.contains("sigtimedwait"));

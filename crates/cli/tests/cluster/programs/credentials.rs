@@ -203,7 +203,7 @@ fn credentials_stay_hidden_when_a_program_renames_their_folder() {
 }
 
 /// Starts a worker with one user namespace left, which is too few, after `first` has run in its process.
-fn start_confined_worker(cluster: &Cluster, first: &str, flags: &[&str]) -> Background {
+pub fn start_confined_worker(cluster: &Cluster, first: &str, flags: &[&str]) -> Background {
     let limit = "open('/proc/sys/user/max_user_namespaces', 'w').write('1')";
     let launch = format!("import ctypes, os, sys\n{limit}\n{first}\nos.execv(sys.argv[1], sys.argv[1:])");
     let mut worker = Command::new("unshare");
@@ -213,9 +213,33 @@ fn start_confined_worker(cluster: &Cluster, first: &str, flags: &[&str]) -> Back
 }
 
 /// Whether [`start_confined_worker`] works here, and leaves its worker Landlock.
-fn can_confine() -> bool {
-    let ask = "import ctypes, sys; sys.exit(ctypes.CDLL(None).syscall(444, None, 0, 1) < 2)";
-    has_namespaces() && Outcome::of(Command::new("python3").args(["-c", ask]), b"").code == Some(0)
+pub fn can_confine() -> bool {
+    has_namespaces() && has_landlock(2)
+}
+
+fn has_landlock(version: u8) -> bool {
+    let ask = format!("import ctypes, sys; sys.exit(ctypes.CDLL(None).syscall(444, None, 0, 1) < {version})");
+    Outcome::of(Command::new("python3").args(["-c", &ask]), b"").code == Some(0)
+}
+
+#[test]
+fn a_program_can_signal_its_own_processes_but_neither_its_worker_nor_a_store() {
+    if !has_namespaces() || !has_landlock(6) {
+        return report_untested("user namespaces, and Landlock of Linux 6.12");
+    }
+    let cluster = Cluster::start(&["--workers=0"]);
+    let text = format!(
+        r#"for id in {} $(cut -d' ' -f4 /proc/$PPID/stat); do kill -CONT $id 2>&1 | grep -c 'not permitted'; done
+        setsid sleep 999 & kill -KILL $!; wait $! || echo $?"#,
+        cluster.node("store-1").pid.unwrap()
+    );
+    let check = |job, worker: Background| {
+        cluster.with_job("run", job, [script("t", &text, json!({}))]).ok();
+        assert_eq!(log(&cluster, job, "t")["stdout"], "1\n1\n137\n");
+        assert!(worker.terminate());
+    };
+    check("hidden", cluster.start_worker(&[]));
+    check("fenced", start_confined_worker(&cluster, "", &[]));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 mod broken;
 mod cancelling;
 mod clean_start;
-mod credentials;
+pub mod credentials;
 mod folders;
 mod leases;
 mod leftovers;

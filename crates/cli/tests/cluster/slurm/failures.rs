@@ -2,8 +2,9 @@
 
 use super::Slurm;
 use crate::driving::Background;
-use crate::harness::eventually;
+use crate::harness::{eventually, report_untested};
 use crate::process::Process;
+use crate::programs::credentials::{can_confine, start_confined_worker};
 use rustix::process::Signal;
 use std::process::Command;
 use std::time::Duration;
@@ -82,4 +83,52 @@ fn a_worker_in_an_allocation_offers_only_its_memory() {
     let _worker =
         slurm.0.start_worker_with(&[], &[("SLURM_MEM_PER_CPU", "500"), ("SLURM_CPUS_ON_NODE", "2")]);
     eventually("it has joined", || slurm.says("sinfo -Nh -o %m") == "1000");
+}
+
+#[test]
+fn a_job_that_names_a_bad_file_fails_while_another_worker_is_busy() {
+    let slurm = Slurm::start(&["--workers=2", "--slots=2"]);
+    slurm.says("sbatch -QW --wrap 'touch file'; sbatch -c 2 --wrap 'sleep 999'");
+    slurm.await_states("1|COMPLETED; 2|RUNNING");
+    slurm.says("sbatch -o file/log --wrap true; sbatch -i absent --wrap true; echo '#!/bin/bsah' | sbatch");
+    slurm.await_states("1|COMPLETED; 2|RUNNING; 3|FAILED; 4|FAILED; 5|FAILED");
+    assert!(slurm.says("scontrol show job 3").contains("cannot write file/log"));
+}
+
+#[test]
+fn a_job_that_may_not_run_again_completes_as_a_drain_begins_unless_it_could_have_obeyed() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    slurm.says("mkfifo go");
+    let start = |first: &str| {
+        let worker = slurm.0.start_worker(&["--drain=600"]);
+        let script = format!("{first}; cat /proc/$$/stat > draft; mv draft shell; read word < go");
+        slurm.says(&format!("rm -f shell; sbatch --no-requeue --wrap '{script}'"));
+        let script = slurm.says("until [ -e shell ]; do sleep 0.05; done; cat shell");
+        // A process that starts another blocks all signals meanwhile, and so leaves a doubt for a moment.
+        thread::sleep(Duration::from_secs(4));
+        worker.signal(Signal::TERM);
+        (worker, Process::described_by(&script))
+    };
+    let _draining = start("true");
+    fs::write(slurm.0.path("work/go"), "go\n").unwrap();
+    slurm.await_states("1|COMPLETED");
+
+    let (_draining, script) = start(r#"trap "exit 0" TERM"#);
+    script.signal(Signal::TERM);
+    slurm.await_states("1|COMPLETED; 2|NODE_FAIL");
+}
+
+#[test]
+fn no_job_runs_in_a_folder_where_it_could_not_read_its_own_files() {
+    if !can_confine() {
+        return report_untested("user namespaces and Landlock");
+    }
+    let slurm = Slurm::start(&["--workers=0"]);
+    let _fenced = start_confined_worker(&slurm.0, "", &[]);
+    let job = "sbatch -QW -o log --wrap 'mkdir out; seq 100 > out/all; cat out/all | wc -l'";
+    assert_eq!(slurm.says(&format!("{job}; cat log")), "100");
+    assert!(slurm.says(&format!("cd ..; {job} || cat log")).contains("run it in another folder"));
+    let _sound = slurm.0.start_worker(&["--name=sound"]);
+    eventually("it has joined", || slurm.says("sinfo -h -o %N").contains("sound"));
+    assert_eq!(slurm.says(&format!("cd ..; {job}; cat log")), "100");
 }

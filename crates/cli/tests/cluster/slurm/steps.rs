@@ -68,3 +68,31 @@ fn the_ranks_and_their_children_die_with_a_killed_srun() {
         done";
     assert_eq!(slurm.prints("-n 2", script), "gone; gone");
 }
+
+#[test]
+fn ranks_take_a_loops_input_as_under_slurm_unless_they_are_given_another() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    // Each rank waits for input, and reads none.
+    let each = |input| {
+        let rank = r#"bash -c "until read -t 0; do sleep 0.05; done; echo $x""#;
+        slurm.prints("-n 2", &format!("seq 2 > list; while read x; do srun {rank} {input}; done < list"))
+    };
+    assert_eq!(each(""), "1; 1");
+    assert_eq!(each("< /dev/null"), "1; 1; 2; 2");
+}
+
+#[test]
+fn what_a_ranks_child_prints_after_the_step_is_passed_on() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    let late = "(until [ -e ended ]; do sleep 0.05; done; echo out; echo error >&2) &";
+    let script = format!("(srun sh -c '{late}'; touch ended) 2>&1 | sort");
+    assert_eq!(slurm.prints("-n 2", &script), "error; error; out; out");
+}
+
+#[test]
+fn an_exported_count_of_threads_leaves_the_limits_of_libraries_that_ignore_it() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    let show =
+        "echo $OMP_NUM_THREADS [$MKL_NUM_THREADS] $RAYON_NUM_THREADS $POLARS_MAX_THREADS $NUMBA_NUM_THREADS";
+    assert_eq!(slurm.prints("-c 3 --export=ALL,OMP_NUM_THREADS=1", show), "1 [] 3 3 3");
+}

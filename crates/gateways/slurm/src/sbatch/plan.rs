@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::growing::NamedTask;
-use tablestack_protocol::programs::{Command, Leftovers, Program, WRAPPER_VARIABLE};
+use tablestack_protocol::programs::{Command, Leftovers, ONCE_VARIABLE, Program, WRAPPER_VARIABLE};
 use tablestack_protocol::resources::{GPU, Needs};
 use tablestack_protocol::tasks::{Terms, Work};
 use tablestack_protocol::{Format, Name};
@@ -163,9 +163,10 @@ impl Plan {
     ) -> Result<NamedTask> {
         // The runner keeps the time limit. The worker's only backs it up.
         let limit = Duration::from_secs(60 * u64::from(self.record.minutes));
+        let marks = [WRAPPER_VARIABLE].into_iter().chain(self.runs_once.then_some(ONCE_VARIABLE));
         let command = Command {
             argv: Record { id, number, ..self.record.clone() }.arguments()?,
-            env: [variables, &[(WRAPPER_VARIABLE.into(), String::new())]].concat(),
+            env: variables.iter().cloned().chain(marks.map(|name| (name.into(), String::new()))).collect(),
             timeout: (!limit.is_zero()).then(|| limit + 2 * KILL_WAIT),
             leftovers: Leftovers::Kill,
         };

@@ -7,7 +7,8 @@ use std::fs::File;
 use std::io::{self, PipeReader, PipeWriter, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::FileExt;
-use std::process::{Child, ChildStdin};
+use std::os::unix::process::CommandExt;
+use std::process::{Child, ChildStdin, Command, Stdio};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
 
@@ -37,8 +38,10 @@ impl Streams {
             let pipes = [copy.stdout.take().map(OwnedFd::from), copy.stderr.take().map(OwnedFd::from)];
             for (stream, pipe) in pipes.into_iter().enumerate().filter_map(|(at, pipe)| Some((at, pipe?))) {
                 let (own, end) = (own.clone(), end.clone());
-                let print =
-                    move || pass_lines(pipe.into(), &end, |lines| lock(&own)[stream].write_all(lines));
+                let print = move || {
+                    let open = pass_lines(pipe.into(), &end, |lines| lock(&own)[stream].write_all(lines))?;
+                    open.map_or(Ok(()), |pipe| relay(pipe, lock(&own)[stream].try_clone()?))
+                };
                 printers.push(thread::Builder::new().spawn(print)?);
             }
         }
@@ -60,8 +63,12 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-/// After the `end`, it passes on only what the pipe holds, since a daemon may keep that open.
-fn pass_lines(mut pipe: File, end: &PipeReader, print: impl Fn(&[u8]) -> io::Result<()>) -> io::Result<()> {
+/// After the `end`, it passes on only what the pipe holds, since a daemon may keep that open. It returns such a pipe.
+fn pass_lines(
+    mut pipe: File,
+    end: &PipeReader,
+    print: impl Fn(&[u8]) -> io::Result<()>,
+) -> io::Result<Option<File>> {
     let (mut held, mut block) = (Vec::new(), vec![0; BLOCK_BYTES]);
     loop {
         let mut sources = [end.as_fd(), pipe.as_fd()].map(|source| PollFd::new(source, PollFlags::POLLIN));
@@ -70,13 +77,14 @@ fn pass_lines(mut pipe: File, end: &PipeReader, print: impl Fn(&[u8]) -> io::Res
             outcome => outcome?,
         };
         if sources[0].any() != Some(false) {
+            let is_closed = sources[1].revents().is_some_and(|it| it.contains(PollFlags::POLLHUP));
             let left = rustix::io::ioctl_fionread(&pipe)?;
-            pipe.take(left).read_to_end(&mut held)?;
-            return print(&held);
+            (&pipe).take(left).read_to_end(&mut held)?;
+            return print(&held).map(|()| (!is_closed).then_some(pipe));
         }
         let len = pipe.read(&mut block)?;
         if len == 0 {
-            return print(&held);
+            return print(&held).map(|()| None);
         }
         let lines = block[..len].iter().rposition(|&byte| byte == b'\n').map(|last| held.len() + last + 1);
         held.extend(&block[..len]);
@@ -85,6 +93,13 @@ fn pass_lines(mut pipe: File, end: &PipeReader, print: impl Fn(&[u8]) -> io::Res
             held.drain(..whole);
         }
     }
+}
+
+/// Leaves a process behind that passes on what a copy's children still write, such as the `tee` of a `>(tee log)`.
+fn relay(pipe: File, stream: File) -> io::Result<()> {
+    let mut cat = Command::new("cat");
+    cat.env_clear().env("PATH", "/usr/bin:/bin").process_group(0);
+    cat.stdin(pipe).stdout(stream).stderr(Stdio::null()).spawn().map(drop)
 }
 
 /// Standard input is read as far as the fastest copy wants it, and kept on disk for the others, which may wait for that one.
