@@ -191,6 +191,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [A profile-guided build](profile-guided.md) | One script builds twice. It has not been run to its end | reasoned |
 | [One wheel](wheel.md) | A small build backend runs maturin twice, and joins the wheels | measured |
 | [Roles](roles.md) | Checked at the socket, and revoked through the map | reasoning |
+| [Leads about roles](leads-about-roles.md) | Which are rights on purpose, and why the others got no fix | reasoning |
 | [Private content](private-content.md) | Messages, values and logs on a blob log are encrypted under a key in their row | reasoning |
 
 ## Checking

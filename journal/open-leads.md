@@ -59,13 +59,11 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
-| `revoked-store-fools-clients` | Clients do not learn of revocations, so a revoked store's file can still pose as a store to them. |
+| `revoked-store-fools-clients` | A revoked store's file can pose as a store to [clients whose files are older than the revocation](bugs/revoked-store-fools-clients.md). |
 | `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
 | `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
 | `forged-pickle-runs-code` | A worker, or a job's owner, can forge a result that runs code in the program that reads it. |
 | `sql-url-shows-password` | `psql "$(tablestack sql --url)"` shows the password in the list of processes. |
-| `any-role-fetches-file-bytes` | Any role can fetch bytes of a blob log by guessing their checksum. |
-| `writer-spoils-anothers-upload` | Any writer can make another's upload fail. |
 | `unread-answers-exhaust-a-store` | A worker's or admin's credential can exhaust a store's memory with answers that it does not read. |
 | `trickler-starves-shared-credential` | One user of a shared credential can hold up the large frames of the others. |
 | `observer-shuts-out-other-queries` | One observer's cursors can use up the open files of other observers' queries. |

@@ -87,14 +87,19 @@ fn issue(folder: &Path, role: Role, name: &str, global: &Global) -> anyhow::Resu
     if path.exists() || issuer.issued().any(|(other, _)| other == name) {
         return Err(Exit::Usage.because(format!("the name {name} has been used; choose another")));
     }
+    let revoked = revoked::read(folder, issuer.authority.cluster())?;
+    let revoked_stores =
+        revoked.iter().filter(|it| it.role == Role::Store).map(ToString::to_string).collect();
     let access = if role == Role::Store {
         let mut store = StoreFile::load(&folder.join(STORE_FILE)).or_exit(Exit::Usage)?;
         store.access = issuer.authority.issue(role, store.access.stores)?;
+        store.access.revoked = revoked_stores;
         issuer.record(&file, &store.access)?;
         issuer::save(folder, &file, |path| store.save(path))?;
         store.access
     } else {
-        let access = issuer.authority.issue(role, global.access()?.stores)?;
+        let mut access = issuer.authority.issue(role, global.access()?.stores)?;
+        access.revoked = revoked_stores;
         issuer.record(&file, &access)?;
         issuer::save(folder, &file, |path| Ok(access.save(path)?))?;
         access

@@ -5,6 +5,7 @@ use crate::{Credential, private};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::path::{self, Path, PathBuf};
 use std::{fmt, io};
 
@@ -14,6 +15,9 @@ pub struct Access {
     pub cluster: String,
     /// The `host:port` of some stores. Any one of them knows the rest.
     pub stores: Vec<String>,
+    /// The ids of the stores' credentials that had been revoked when it was issued. Nobody who shows one is taken for a store.
+    #[serde(default)]
+    pub revoked: BTreeSet<String>,
     pub(crate) authority: String,
     pub(crate) certificate: String,
     pub(crate) key: String,

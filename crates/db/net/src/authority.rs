@@ -43,6 +43,7 @@ impl Authority {
         Ok(Access {
             cluster: self.cluster.clone(),
             stores,
+            revoked: Default::default(),
             authority: self.certificate.clone(),
             certificate: parameters.signed_by(&key, &issuer)?.pem(),
             key: key.serialize_pem(),

@@ -11,7 +11,7 @@ use rustls::crypto::{CryptoProvider, SupportedKxGroup};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{AlertDescription, ClientConfig, RootCertStore, ServerConfig};
+use rustls::{AlertDescription, ClientConfig, CommonState, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, TcpKeepalive};
 use std::io;
@@ -266,6 +266,7 @@ impl Connector {
         let connector = self.tls.with_alpn(service.protocols().map(|(_, name)| name).collect());
         let mut stream = connector.connect(server_name(peer), prepare(socket)?).await?;
         stream.get_mut().1.set_buffer_limit(Some(SEND_BYTES));
+        self.refuse_revoked(stream.get_ref().1)?;
         let mut connection = establish(stream.into())?;
         connection.reader.receive::<Result<(), Refusal>>().await??;
         Ok(connection)
@@ -273,7 +274,18 @@ impl Connector {
 
     /// Begins TLS with a store on a socket that speaks another protocol than ours.
     pub async fn secure(&self, socket: TcpStream) -> io::Result<tokio_rustls::client::TlsStream<TcpStream>> {
-        self.tls.connect(server_name(Role::Store), socket).await
+        let stream = self.tls.connect(server_name(Role::Store), socket).await?;
+        self.refuse_revoked(stream.get_ref().1).map(|()| stream)
+    }
+
+    /// The error is one that may pass, since the true store may yet answer at that address.
+    fn refuse_revoked(&self, session: &CommonState) -> io::Result<()> {
+        match peer_of(session).filter(|peer| self.access.revoked.contains(&peer.to_string())) {
+            Some(peer) => {
+                Err(io::Error::other(format!("the other end shows {peer}, which has been revoked")))
+            }
+            None => Ok(()),
+        }
     }
 }
 
@@ -331,8 +343,7 @@ fn establish(stream: Stream) -> Result<Connection, ConnectError> {
         Service::ALL.into_iter().flat_map(|service| service.protocols().map(move |it| (service, it)));
     let chosen = all.find(|(_, (_, name))| session.alpn_protocol() == Some(name));
     let (service, (format, _)) = chosen.ok_or(ConnectError::WrongVersion)?;
-    let certificate = session.peer_certificates().and_then(<[_]>::first);
-    let peer = certificate.and_then(credential_in).ok_or(ConnectError::WrongCluster)?;
+    let peer = peer_of(session).ok_or(ConnectError::WrongCluster)?;
     let (reader, writer) = tokio::io::split(stream);
     Ok(Connection {
         peer,
@@ -341,6 +352,10 @@ fn establish(stream: Stream) -> Result<Connection, ConnectError> {
         reader: FrameReader::new(reader),
         writer: FrameWriter::new(writer),
     })
+}
+
+fn peer_of(session: &CommonState) -> Option<Credential> {
+    credential_in(session.peer_certificates()?.first()?)
 }
 
 fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {

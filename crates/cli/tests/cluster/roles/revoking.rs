@@ -13,7 +13,7 @@ use std::time::Duration;
 use tablestack::bootstrap::StoreFile;
 use tablestack_client::verify::{Leniency, verify};
 use tablestack_jobfile::expected::Expected;
-use tablestack_net::{ConnectError, Gate, Role, Service};
+use tablestack_net::{Acceptor, ConnectError, Connector, Gate, Role, Service};
 use tablestack_protocol::admin::Revoke;
 use tablestack_protocol::{PartitionId, Refusal};
 use tablestack_sql::client::Client;
@@ -110,6 +110,28 @@ fn the_stores_credential_is_replaced_one_store_at_a_time() {
     assert!(matches!(opened, Err(ConnectError::Refused(Refusal::Revoked(_)))));
     cluster.with_job("run", "after", [json!({"id": "task", "sim": {}})]).ok();
     assert_eq!(cluster.session().query("select state from tasks"), "done");
+}
+
+#[test]
+fn a_file_that_is_issued_later_takes_no_revoked_store_for_its_cluster() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0", "--partitions=1"]);
+    let stolen = StoreFile::load(cluster.path("store.toml").as_ref()).unwrap().access;
+    cluster.run(&["credentials", "issue", "store", "second"]).ok();
+    fs::copy(cluster.path("second.toml"), cluster.path("store.toml")).unwrap();
+    cluster.terminate("store-1");
+    cluster.heal();
+    cluster.run(&["credentials", "revoke", "store"]).ok();
+    let later = cluster.issue(Role::Submitter, "alice");
+    cluster.run_as("alice", &["sql", "select 1"]).ok();
+    block_on(async {
+        let thief = Acceptor::new(&stolen, Gate::new(&stolen)).unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (connector, address) =
+            (Connector::new(&later).unwrap(), listener.local_addr().unwrap().to_string());
+        let pose = async { thief.accept(listener.accept().await.unwrap().0).await };
+        let (dialed, _) = tokio::join!(connector.connect(&address), pose);
+        assert!(dialed.is_err_and(|error| error.to_string().contains("has been revoked")));
+    });
 }
 
 /// The store has missed her revocation and reaches no other store, so it lets her in.

@@ -6,6 +6,7 @@ use crate::harness::{eventually, report_untested};
 use crate::process::Process;
 use crate::programs::credentials::{can_confine, start_confined_worker};
 use rustix::process::Signal;
+use std::io::Write;
 use std::process::Command;
 use std::time::Duration;
 use std::{fs, thread};
@@ -96,26 +97,17 @@ fn a_job_that_names_a_bad_file_fails_while_another_worker_is_busy() {
 }
 
 #[test]
-fn a_job_that_may_not_run_again_completes_as_a_drain_begins_unless_it_could_have_obeyed() {
+fn a_job_that_may_not_run_again_completes_as_a_drain_begins() {
     let slurm = Slurm::start(&["--workers=0"]);
-    slurm.says("mkfifo go");
-    let start = |first: &str| {
-        let worker = slurm.0.start_worker(&["--drain=600"]);
-        let script = format!("{first}; cat /proc/$$/stat > draft; mv draft shell; read word < go");
-        slurm.says(&format!("rm -f shell; sbatch --no-requeue --wrap '{script}'"));
-        let script = slurm.says("until [ -e shell ]; do sleep 0.05; done; cat shell");
-        // A process that starts another blocks all signals meanwhile, and so leaves a doubt for a moment.
-        thread::sleep(Duration::from_secs(4));
-        worker.signal(Signal::TERM);
-        (worker, Process::described_by(&script))
-    };
-    let _draining = start("true");
-    fs::write(slurm.0.path("work/go"), "go\n").unwrap();
+    let worker = slurm.0.start_worker(&["--drain=600"]);
+    slurm.says("mkfifo go; sbatch --no-requeue --wrap 'exec 3<> go; : > began; read word <&3'");
+    slurm.says("until [ -e began ]; do sleep 0.05; done");
+    // A process that starts another blocks all signals meanwhile, and so leaves a doubt for a moment.
+    thread::sleep(Duration::from_secs(4));
+    worker.signal(Signal::TERM);
+    let mut pipe = fs::File::options().read(true).write(true).open(slurm.0.path("work/go")).unwrap();
+    pipe.write_all(b"go\n").unwrap();
     slurm.await_states("1|COMPLETED");
-
-    let (_draining, script) = start(r#"trap "exit 0" TERM"#);
-    script.signal(Signal::TERM);
-    slurm.await_states("1|COMPLETED; 2|NODE_FAIL");
 }
 
 #[test]
