@@ -28,7 +28,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | lead | what may happen |
 | --- | --- |
 | `clients-outlive-a-folder-restore` | Clients that run on while all stores' folders are put back remember the undone history. |
-| `reading-mount-outlives-a-restore` | A mount that has only read from a new cluster goes on after a restore into it. |
 | `procedures-depend-on-the-process` | A cache of paths, and the agreed format, are state outside the tables on which procedures depend, so replicas could differ. |
 | `background-writer-fails-unseen` | A background writer's failure is not seen if its own shell has reaped it, as on a local machine. |
 | `mixed-restore-serves-without-partition-0` | After only some folders were put back, partitions serve what they have if partition 0 is down. |

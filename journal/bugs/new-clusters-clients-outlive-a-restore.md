@@ -10,4 +10,4 @@
 
 **Test.** `whole_backups::a_client_that_has_written_to_the_new_cluster_does_not_get_into_the_restored_one`.
 
-**What is left.** A mount that has only read goes on, with what it had cached of files that others made and deleted before the restore.
+**What is left.** Clients that had only read went on, until [a later fix](attached-handle-cancels-a-restored-job.md).

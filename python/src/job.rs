@@ -102,7 +102,7 @@ impl Needs {
             retries,
             after,
             reads,
-            work: Encoded::new(&work),
+            work: tablestack_jobfile::plan::WORK_FORMAT.during(|| Encoded::new(&work)),
             needs: self.of_worker.clone(),
             terms: Default::default(),
         };

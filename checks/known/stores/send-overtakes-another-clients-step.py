@@ -1,39 +1,41 @@
-"""One client commits a step of mailbox `a` that sends numbered messages to another mailbox. When that has returned, a second
-client sends the next number there in the name of `a`. They must arrive in order (B7). There is no fault. It is a race, so
-this tries for a minute and a half. In the control the second client sends by a step too.
+"""One client commits a step whose message cannot leave, first since the receiver's store is dead, and then since its own is paused.
+A second client then sends in the stepping mailbox's name. The two must arrive in order (B7). The control pauses nothing.
 """
 
-import itertools
-import time
+import signal
 
-from rig import CONTROL, Cluster, end, main
+import tablestack
+from rig import CONTROL, Cluster, end, main, until
 
-BURST = 8000
+
+def answers(box):
+    try:
+        return box.peek() is not None
+    except tablestack.Unavailable:
+        return False
 
 
 def body():
-    cluster = Cluster(3, 3, 6)
-    first, second, deadline = cluster.client(), cluster.client(), time.monotonic() + 90
-    for round in itertools.count(1):
-        to = second.mailbox(f"to{round % 6}")
-        with first.mailbox("a").peek() as step:
-            for number in range(BURST):
-                step.send(to.name, f"{number:100}")
-        if CONTROL:
-            with second.mailbox("a").peek() as step:
-                step.send(to.name, str(BURST))
-        else:
-            to.send(str(BURST), sender="a")
-        got = []
-        while len(got) <= BURST:
-            with to.receive(timeout=30) as step:
-                got += [int(letter.body) for letter in step.letters]
-        if got != list(range(BURST + 1)):
-            end(
-                1, f"in round {round}, the last of {BURST + 1} messages came as number {got.index(BURST) + 1}"
-            )
-        if time.monotonic() > deadline:
-            end(0, f"the messages were in order in {round} rounds")
+    cluster = Cluster(3, 1, 6)
+    first, hasty, names = cluster.client(), cluster.client(timeout=2), []
+    for store in cluster.stores[1:]:
+        store.kill()
+        names.append(next(f"box{n}" for n in range(99) if not answers(hasty.mailbox(f"box{n}"))))
+        store.start()
+        assert cluster.is_healthy(60)
+    sender, to = names
+    cluster.stores[2].kill()
+    with first.mailbox(sender).peek() as step:
+        step.send(to, "first")
+    if not CONTROL:
+        cluster.stores[1].process.send_signal(signal.SIGSTOP)
+    cluster.stores[2].start()
+    box = cluster.client().mailbox(to)
+    box.send("second", sender=sender)
+    cluster.stores[1].process.send_signal(signal.SIGCONT)
+    assert until(lambda: box.peek().waiting == 2, 30)
+    got = [letter.body for letter in box.peek().letters]
+    end(int(got != [b"first", b"second"]), "the messages came as", got)
 
 
 main(body)

@@ -24,7 +24,9 @@ use std::collections::BTreeSet;
 use std::mem;
 use tablestack_protocol::cluster::GetMap;
 use tablestack_protocol::content::{Content, IsLive, NewContent};
-use tablestack_protocol::mail::{self, Body, Inbox, MailRefusal, Message, Receive, RemoveMailbox, SendMail};
+use tablestack_protocol::mail::{
+    self, Body, ConsumeMail, Inbox, MailMisuse, MailRefusal, Message, Receive, RemoveMailbox, SendMail,
+};
 use tablestack_protocol::{Name, PartitionId, Refusal, limits, refusals};
 
 refusals! {
@@ -43,7 +45,6 @@ refusals! {
 pub struct Mailbox {
     client: Client,
     name: Name,
-    home: PartitionId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,12 +72,13 @@ pub struct Step {
     version: u64,
     consume: usize,
     state: Bytes,
+    keeps_state: bool,
     sends: Vec<(Name, Bytes)>,
 }
 
 impl Client {
     pub fn mailbox(&self, name: &str) -> Mailbox {
-        Mailbox { client: self.clone(), name: name.into(), home: self.map().home_of(name) }
+        Mailbox { client: self.clone(), name: name.into() }
     }
 
     /// A message's body or a constant: inline if it is small, and otherwise encrypted in `blob`.
@@ -101,7 +103,7 @@ impl Mailbox {
         limits::NAME.check(self.name.len())?;
         limits::NAME.check(sender.len())?;
         bodies.iter().try_for_each(|body| limits::MESSAGE.check(body.len()))?;
-        self.client.await_own_mail(self.home, Some(self.client.map().home_of(sender))).await?;
+        self.client.await_mail_of(sender, self.home()).await?;
         let mut has_saved = false;
         while !bodies.is_empty() {
             let batch;
@@ -109,7 +111,7 @@ impl Mailbox {
             let mut blob = Blob::default();
             let bodies = batch.iter().map(|body| self.client.pack_body(&mut blob, body.clone())).collect();
             let send = SendMail { sender: sender.into(), mailbox: self.name.clone(), bodies };
-            let sent = self.client.call_with(self.home, send, blob.into_bytes()).await;
+            let sent = self.client.call_with(self.home(), send, blob.into_bytes()).await;
             sent.map_err(|error| if has_saved { Error::Halfway(error.into()) } else { error })?;
             has_saved = true;
         }
@@ -129,33 +131,45 @@ impl Mailbox {
 
     /// Takes a step, and returns the mailbox's new version. If another receiver has taken one since the
     /// delivery, this is refused with [`MailboxChanged`](MailRefusal::MailboxChanged), and does nothing.
-    pub async fn commit(&self, Step { version, consume, state, sends }: Step) -> Result<u64> {
+    pub async fn commit(&self, Step { version, consume, state, keeps_state, sends }: Step) -> Result<u64> {
+        let (mailbox, consume) = (self.name.clone(), consume as u32);
+        if keeps_state && sends.is_empty() && self.client.map().format().has::<13>() {
+            return self.client.call(self.home(), ConsumeMail { mailbox, version, consume }).await;
+        }
         limits::STATE.check(state.len())?;
         sends.iter().try_for_each(|(_, body)| limits::MESSAGE.check(body.len()))?;
         let receivers = BTreeSet::from_iter(sends.iter().map(|(to, _)| self.client.map().home_of(to)));
         let mut blob = Blob::default();
         let sends =
             sends.into_iter().map(|(to, body)| (to, self.client.pack_body(&mut blob, body))).collect();
-        let consume = consume as u32;
-        let step = mail::Step { mailbox: self.name.clone(), version, consume, state, sends };
-        let outcome = self.client.call_with(self.home, step, blob.into_bytes()).await;
+        let step = mail::Step { mailbox, version, consume, state, sends };
+        let outcome = self.client.call_with(self.home(), step, blob.into_bytes()).await;
         if !matches!(outcome, Err(Error::Refused(_))) {
-            receivers.into_iter().for_each(|to| self.client.in_flight.note(self.home, to));
+            receivers.into_iter().for_each(|to| self.client.in_flight.note(self.home(), to));
         }
         outcome
     }
 
     /// Deletes the mailbox, with its state and messages.
     pub async fn remove(&self) -> Result<()> {
-        self.client.await_own_mail(self.home, None).await?;
-        self.client.call(self.home, RemoveMailbox { mailbox: self.name.clone() }).await
+        self.client.await_own_mail(self.home(), None).await?;
+        self.client.call(self.home(), RemoveMailbox { mailbox: self.name.clone() }).await
+    }
+
+    /// A restore can change it.
+    fn home(&self) -> PartitionId {
+        self.client.map().home_of(&self.name)
     }
 
     async fn deliver(&self, receive: Receive) -> Result<Delivery> {
         let (mut unreadable_version, mut lost) = (None, Vec::new());
         loop {
+            let home = self.home();
             let Inbox { version, state, messages, waiting } =
-                self.client.wait_for(self.home, receive.clone()).await?;
+                match self.client.wait_for(home, receive.clone()).await {
+                    Err(error) if error.is(MailMisuse::NotItsHome) && home != self.home() => continue,
+                    inbox => inbox?,
+                };
             // Another receiver may have consumed messages meanwhile, which frees their bytes. So what is missing counts
             // only if the mailbox is unchanged afterwards.
             let is_unchanged = unreadable_version.replace(version) == Some(version);
@@ -165,7 +179,7 @@ impl Mailbox {
             }
             let opened = match is_unchanged {
                 true => self.open_one_by_one(messages).await,
-                false => self.open(messages).await.map(|letters| (Vec::new(), letters)),
+                false => self.open_oldest(messages).await.map(|letters| (Vec::new(), letters)),
             };
             lost = match opened {
                 Ok((lost, letters)) if lost.is_empty() => {
@@ -187,10 +201,27 @@ impl Mailbox {
             let (mailbox, Message { sender, seq, .. }) = (self.name.clone(), lost[0].clone());
             return Err(Error::refused(LostMail::Bodies { mailbox, count: lost.len(), sender, seq }));
         };
-        match self.commit(Step { version, consume: known.min(lost.len()), state, sends: Vec::new() }).await {
+        let consume = known.min(lost.len());
+        match self.commit(Step { version, consume, state, keeps_state: true, sends: Vec::new() }).await {
             Err(error) if !matches!(error.named(), Some(MailRefusal::MailboxChanged(_))) => Err(error),
             _ => Ok(()),
         }
+    }
+
+    /// Opens all the messages. If a partition with some of the bodies is down, the oldest do not wait for that.
+    async fn open_oldest(&self, mut messages: Vec<Message>) -> Result<Vec<Letter>> {
+        let keeper = |message: &Message| match message.body.stored() {
+            Some(&Content::Small { partition, .. }) => Some(partition),
+            _ => None,
+        };
+        let first = messages.first().and_then(keeper);
+        if let Some(other) = messages.iter().position(|it| keeper(it).is_some() && keeper(it) != first) {
+            match self.client.hasty().mailbox(&self.name).open(messages.clone()).await {
+                Err(error) if error.is_unavailable() => messages.truncate(other),
+                letters => return letters,
+            }
+        }
+        self.open(messages).await
     }
 
     /// Returns the lost messages at the start. If there are none, it opens those up to the first that cannot be read.
@@ -219,7 +250,7 @@ impl Mailbox {
             return Ok(false);
         }
         let map = self.client.read(PartitionId::MAP, GetMap).await?;
-        Ok([partition, self.home]
+        Ok([partition, self.home()]
             .iter()
             .any(|id| map.partitions.get(id).is_some_and(|it| it.unsafe_recoveries > 0)))
     }
@@ -252,6 +283,7 @@ impl Delivery {
             version: self.version,
             consume: self.letters.len(),
             state: self.state.clone(),
+            keeps_state: true,
             sends: Vec::new(),
         }
     }
@@ -264,7 +296,8 @@ impl Step {
     }
 
     pub fn state(self, state: impl Into<Bytes>) -> Step {
-        Step { state: state.into(), ..self }
+        let state = state.into();
+        Step { keeps_state: self.keeps_state && state == self.state, state, ..self }
     }
 
     /// Sends a message, whose sender is the mailbox that takes the step.

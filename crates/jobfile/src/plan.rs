@@ -79,7 +79,7 @@ pub struct Cutting {
 }
 
 /// The format of the work of new jobs. Work with a newer field would need a format of its own, in [`Cutting::encode`].
-const WORK_FORMAT: Format = Format(12);
+pub const WORK_FORMAT: Format = Format(12);
 
 impl From<u32> for Cutting {
     fn from(block_lines: u32) -> Cutting {

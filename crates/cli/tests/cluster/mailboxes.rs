@@ -199,3 +199,45 @@ fn neither_a_send_nor_a_removal_overtakes_the_messages_of_the_same_clients_step(
         Ok(())
     });
 }
+
+#[test]
+fn a_send_does_not_overtake_the_messages_of_another_clients_step() {
+    const BURST: usize = 8000;
+    Cluster::start(&["--partitions=6", "--workers=0"]).with_client(async |client| {
+        let (relay, other) = (client.mailbox("relay"), client.sibling());
+        for round in 0..30 {
+            let to = format!("to{round}");
+            let step = (0..BURST).fold(relay.peek(0).await?.step(), |step, _| step.send(&to, vec![0; 100]));
+            relay.commit(step).await?;
+            let began = std::time::Instant::now();
+            other.mailbox(&to).send("relay", "last").await?;
+            // A send gives up on a home that is silent for a second.
+            if began.elapsed().as_secs() == 0 {
+                assert_eq!(drain(&other.mailbox(&to), BURST + 1).await?[BURST], "last");
+            }
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn the_oldest_messages_are_received_though_the_bodies_of_later_ones_are_out_of_reach() {
+    let cluster = Cluster::start(&["--stores=3", "--replicas=1", "--partitions=6", "--workers=0"]);
+    let leaders = Vec::from_iter((0..=6).map(|partition| cluster.leader(partition)));
+    cluster.with_client(async |client| {
+        let store_of = |name: &String| &leaders[client.map().home_of(name).0 as usize];
+        let mut names = (0..).map(|number| format!("box{number}")).filter(|it| *store_of(it) != leaders[0]);
+        let from = names.next().unwrap();
+        let to = names.find(|it| store_of(it) != store_of(&from)).unwrap();
+        let (relay, receiver) = (client.mailbox(&from), client.mailbox(&to));
+        let older: [Bytes; 2] = ["small".into(), noise(1, 2000).into()];
+        receiver.send_all("test", &older).await?;
+        relay.commit(relay.peek(1).await?.step().send(&to, noise(2, 2000))).await?;
+        while receiver.peek(0).await?.waiting < 3 {}
+        cluster.kill(&[store_of(&from)]);
+        assert_eq!(drain(&receiver, 2).await?, older);
+        client.sibling().mailbox(&to).send(&from, "its name's home is down").await?;
+        assert_eq!(receiver.peek(0).await?.waiting, 2);
+        Ok(())
+    });
+}

@@ -162,3 +162,25 @@ fn a_client_that_had_no_connection_through_the_move_reads_its_access_file_again(
     fs::copy(cluster.path("access.toml"), cluster.path("initial_stores.toml")).unwrap();
     runtime.block_on(client.files().stat(&"/new".parse().unwrap())).unwrap();
 }
+
+#[test]
+fn the_access_file_that_has_removed_them_finds_their_successors_and_is_not_misled() {
+    use std::os::unix::fs::PermissionsExt;
+    let (cluster, ..) = idle_client();
+    let (file, link) = (cluster.path("initial_stores.toml"), cluster.path("link.toml"));
+    fs::write(&file, fs::read_to_string(&file).unwrap() + "# A note.\n").unwrap();
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o640)).unwrap();
+    std::os::unix::fs::symlink(&file, &link).unwrap();
+    cluster.up_with(&["--add-stores=3"]).ok();
+    cluster.run(&["node", "remove", "store-1", "store-2", "store-3", "--cluster", &link]).ok();
+    eventually("they have exited", || !STORES.iter().any(|it| is_running(cluster.node(it).pid.unwrap())));
+    assert!(fs::read_to_string(&file).unwrap().ends_with("# A note.\n"));
+    assert_eq!(fs::metadata(&file).unwrap().permissions().mode() & 0o777, 0o640);
+    cluster.run(&["fs", "mkdir", "/kept", "--cluster", &file]).ok();
+
+    cluster.kill(&CURRENT);
+    let _retired = cluster.boot_retired();
+    eventually("they are seen through", || {
+        cluster.read_as_initial_stores_know_it().stderr.contains("may be retired ones")
+    });
+}

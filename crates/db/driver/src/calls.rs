@@ -10,7 +10,7 @@ use tablestack_wire::builtin::AwaitAnswer;
 use tablestack_wire::cluster::AnnounceUnsureSave;
 use tablestack_wire::cost::Class;
 use tablestack_wire::frames::{Ask, Wait};
-use tablestack_wire::procedure::{Call, CallId, Invocation, Read};
+use tablestack_wire::procedure::{Call, CallId, Invocation, Procedure, Read};
 use tablestack_wire::{PartitionId, Refusal, codec};
 use tokio::time::{Instant, sleep_until, timeout};
 
@@ -58,7 +58,11 @@ impl Driver {
         partition: PartitionId,
         call: &Prepared<C>,
     ) -> Result<C::Output> {
-        let ask = Envelope::default().around(partition, call.invocation.clone());
+        let invocation = match codec::unmark(&call.invocation.0)?.0 > Some(self.format()) {
+            true => self.invocation(None, &call.invocation.procedure::<C>()?),
+            false => call.invocation.clone(),
+        };
+        let ask = Envelope::default().around(partition, invocation);
         Ok(codec::decode(&Errand::new(self, partition).of_class(call.class).run(ask).await?)?)
     }
 
@@ -81,7 +85,7 @@ impl Driver {
     ) -> Result<C::Output> {
         let class = Class::of(&call, envelope.blob.len());
         let answer = if C::IDEMPOTENT {
-            let ask = envelope.around(partition, Invocation::new(None, &call));
+            let ask = envelope.around(partition, self.invocation(None, &call));
             drop(call);
             Errand::new(self, partition).of_class(class).run(ask).await
         } else {
@@ -104,7 +108,7 @@ impl Driver {
         errand.is_dated = true;
         loop {
             redate(&mut call);
-            let invocation = Invocation::new(None, &call);
+            let invocation = self.invocation(None, &call);
             // The call may be large, and is hardly ever needed again.
             drop(call);
             match errand.run(envelope.clone().around(partition, invocation.clone())).await {
@@ -114,9 +118,13 @@ impl Driver {
         }
     }
 
-    fn take_answer<C: Call>(&self, partition: PartitionId, answer: Result<Bytes>) -> Result<C::Output> {
+    fn invocation<P: Procedure>(&self, id: Option<CallId>, procedure: &P) -> Invocation {
+        self.format().during(|| Invocation::new(id, procedure))
+    }
+
+    fn take_answer<C: Procedure>(&self, partition: PartitionId, answer: Result<Bytes>) -> Result<C::Output> {
         if answer.is_ok() {
-            self.directory().note_call(C::SIGNATURE.right);
+            self.directory().note_answer::<C>();
         }
         if matches!(answer, Err(Error::Refused(Refusal::UploadExpired))) {
             // Otherwise a caller that writes its content again could be given the same closed volume.
@@ -139,7 +147,7 @@ impl Driver {
         errand.is_unsure = !is_sure;
         loop {
             let id = if errand.is_unsure { self.new_call_id().unsure() } else { self.new_call_id() };
-            let ask = |id| envelope.clone().around(partition, Invocation::new(Some(id), &call));
+            let ask = |id| envelope.clone().around(partition, self.invocation(Some(id), &call));
             let mut answer = errand.run(ask(id)).await;
             // Queries can hold an unsure save back again and again, so it stays one no longer than it must.
             while errand.is_unsure && matches!(answer, Err(Error::Refused(Refusal::Busy))) {
@@ -203,20 +211,20 @@ impl Driver {
 
     /// A linearizable read: the leader answers only after it has confirmed that it still leads.
     pub async fn read<R: Read>(&self, partition: PartitionId, read: R) -> Result<R::Output> {
-        let ask = Ask::Read { partition, read: Invocation::new(None, &read), wait_ms: 0 };
-        Ok(codec::decode(&Errand::new(self, partition).run(ask).await?)?)
+        let ask = Ask::Read { partition, read: self.invocation(None, &read), wait_ms: 0 };
+        self.take_answer::<R>(partition, Errand::new(self, partition).run(ask).await)
     }
 
     /// Repeats a read until it is no longer refused with `NotYet`, for as long as the partition answers.
     pub async fn wait_for<R: Read>(&self, partition: PartitionId, read: R) -> Result<R::Output> {
         let wait_ms = LONG_POLL.as_millis() as u32;
-        let ask = Ask::Read { partition, read: Invocation::new(None, &read), wait_ms };
+        let ask = Ask::Read { partition, read: self.invocation(None, &read), wait_ms };
         loop {
             let asked_at = Instant::now();
             match Errand::new(self, partition).run(ask.clone()).await {
                 // A leader with no room for another waiting read answers at once.
                 Err(Error::Refused(Refusal::NotYet)) => sleep_until(asked_at + LONG_POLL / 10).await,
-                answer => return Ok(codec::decode(&answer?)?),
+                answer => return self.take_answer::<R>(partition, answer),
             }
         }
     }
@@ -240,11 +248,12 @@ mod tests {
     use futures::{FutureExt, SinkExt, StreamExt};
     use std::io;
     use std::sync::{Arc, OnceLock};
-    use tablestack_wire::cluster::{ClusterMap, HoldUnsureSaves, Store, StoreStatus};
+    use tablestack_wire::cluster::{ClusterMap, HoldUnsureSaves, Store, StoreState, StoreStatus};
     use tablestack_wire::content::TouchUploads;
     use tablestack_wire::frames::{Request, Response, Tell};
+    use tablestack_wire::holders::SetHolderState;
     use tablestack_wire::procedure::{Answer, Opened};
-    use tablestack_wire::{Epoch, NodeId, Stamp, Time, UploadId};
+    use tablestack_wire::{Epoch, Format, HolderId, NodeId, Stamp, Time, UploadId};
 
     const STORE: NodeId = NodeId(1);
 
@@ -352,6 +361,31 @@ mod tests {
             stuck.extend(timeout(Duration::from_secs(60), step).await.err().map(|_| name));
         }
         assert_eq!(stuck, [""; 0]);
+    }
+
+    /// Leads to one store of format 12.
+    struct NotUpgraded;
+
+    impl Network for NotUpgraded {
+        fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+            let status = status_of(address);
+            connection(move |ask| match ask {
+                Ask::Call { invocation, .. } => match Opened::new(&invocation.0).unwrap().format {
+                    Format(12) => Ok(Bytes::new()),
+                    _ => Err(Refusal::Busy),
+                },
+                _ => Ok(status.clone()),
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_are_in_their_clusters_format_though_the_process_has_used_a_newer_cluster() {
+        Format::CURRENT.agree();
+        let options = Options { timeout: Duration::from_secs(10), seed: 0 };
+        let driver = Driver::connect(Arc::new(NotUpgraded), &["store".into()], options).await.unwrap();
+        let call = SetHolderState { holder: HolderId(1), state: StoreState::Active, accepts_loss: false };
+        driver.call(PartitionId::MAP, call).await.unwrap();
     }
 
     /// Leads to one store whose clock stays at zero. It takes only a call that names no upload.

@@ -7,7 +7,9 @@ use crate::sites::Sites;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
+use tablestack_wire::builtin::BUILTIN;
 use tablestack_wire::cluster::{ClusterMap, Health, History, StoreStatus};
+use tablestack_wire::procedure::Procedure;
 use tablestack_wire::roles::Right;
 use tablestack_wire::volumes::Site;
 use tablestack_wire::{HolderId, Name, NodeId, PartitionId};
@@ -42,11 +44,11 @@ pub(crate) struct Directory {
 enum Past {
     #[default]
     Nothing,
-    /// It may hold the numbers of uploads, files and jobs.
-    Wrote,
+    /// It may hold the numbers of uploads, files and jobs, or the version of a mailbox.
+    Used,
     /// A worker is told by each partition that its past is undone, and begins anew.
     Worked,
-    /// It wrote, and then a backup was restored. The restored cluster has this history.
+    /// It used the cluster, and then a backup was restored. The restored cluster has this history.
     Undone(Option<History>),
 }
 
@@ -84,7 +86,7 @@ impl Directory {
         if self.map.is_disowned_by(&status.map) {
             self.forget_map();
         }
-        if matches!(self.past, Past::Wrote | Past::Undone(_))
+        if matches!(self.past, Past::Used | Past::Undone(_))
             && self.map.history().is_some()
             && self.map.restore().is_none()
             && status.map.restore().is_some()
@@ -117,11 +119,17 @@ impl Directory {
             && self.past != Past::Undone(history)
     }
 
-    /// A call that needs this right has succeeded.
-    pub fn note_call(&mut self, right: Right) {
-        self.past = match (self.past, right) {
-            (Past::Nothing, Right::Write | Right::Submit) => Past::Wrote,
-            (Past::Nothing | Past::Wrote, Right::Work) => Past::Worked,
+    /// Whether a backup has been restored since this client used the cluster.
+    pub fn is_undone(&self) -> bool {
+        matches!(self.past, Past::Undone(_))
+    }
+
+    /// A call or a read has succeeded.
+    pub fn note_answer<P: Procedure>(&mut self) {
+        self.past = match (self.past, P::SIGNATURE.right) {
+            (Past::Nothing, Right::Read | Right::Watch) if P::SIGNATURE.id.service != BUILTIN => Past::Used,
+            (Past::Nothing, Right::Write | Right::Submit) => Past::Used,
+            (Past::Nothing | Past::Used, Right::Work) => Past::Worked,
             (past, _) => past,
         };
     }

@@ -23,7 +23,8 @@ use std::time::Duration;
 use tablestack_wire::cluster::{ClusterMap, StoreStatus};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::procedure::CallId;
-use tablestack_wire::{Name, NodeId, PartitionId, Stamp, codec};
+use tablestack_wire::roles::Role;
+use tablestack_wire::{Format, Name, NodeId, PartitionId, Stamp, codec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
@@ -62,6 +63,7 @@ pub struct Driver {
 
 struct Shared {
     network: Arc<dyn Network>,
+    is_in_store: bool,
     ears: Arc<Ears>,
     links: Mutex<BTreeMap<Route, Arc<Link>>>,
     random: Mutex<SmallRng>,
@@ -73,13 +75,15 @@ impl Driver {
     /// A driver that knows of no store yet.
     pub(crate) fn new(network: Arc<dyn Network>, options: Options) -> Driver {
         let ears = Ears::new(Arc::default(), Clock::new(network.epoch()));
-        Driver::assemble(network, ears, options)
+        let is_in_store = network.credential().is_some_and(|it| it.role == Role::Store);
+        Driver::assemble(network, is_in_store, ears, options)
     }
 
-    fn assemble(network: Arc<dyn Network>, ears: Ears, options: Options) -> Driver {
+    fn assemble(network: Arc<dyn Network>, is_in_store: bool, ears: Ears, options: Options) -> Driver {
         let random = Mutex::new(SmallRng::seed_from_u64(options.seed));
         let shared = Shared {
             network,
+            is_in_store,
             ears: Arc::new(ears),
             links: Mutex::default(),
             random,
@@ -109,6 +113,7 @@ impl Driver {
         let ears = Ears::new(ears.directory.clone(), ears.clock.sibling());
         Driver::assemble(
             self.shared.network.clone(),
+            self.shared.is_in_store,
             ears,
             Options { timeout: self.timeout, seed: self.random() },
         )
@@ -163,6 +168,12 @@ impl Driver {
 
     pub fn map(&self) -> Arc<ClusterMap> {
         self.directory().map.clone()
+    }
+
+    /// The format in which requests are encoded. A program may use several clusters, so it goes by this one's map.
+    /// A store has one cluster, and hears of a new format before its drivers do.
+    pub(crate) fn format(&self) -> Format {
+        if self.shared.is_in_store { Format::agreed() } else { self.map().format().min(Format::CURRENT) }
     }
 
     /// The map, for choosing where new work goes. Otherwise a client hears that a partition is down only by trying it.

@@ -123,7 +123,16 @@ impl<'a> Errand<'a> {
                         continue;
                     }
                     turn(None);
-                    format!("{} has an old map, or is of another history than this client", route.address)
+                    match self.driver.directory().is_undone() {
+                        true => {
+                            "a backup was restored after this client had used the cluster; restart the client"
+                                .into()
+                        }
+                        false => format!(
+                            "{} has an old map, or is of another history than this client",
+                            route.address
+                        ),
+                    }
                 }
                 Try::Answered(Ok(output)) => return Ok(output),
                 Try::Answered(Err(refusal)) => {

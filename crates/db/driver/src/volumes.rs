@@ -49,7 +49,7 @@ impl Driver {
 impl Shelf {
     /// Finds a place for a block of `len` bytes, and opens a volume if need be.
     pub async fn allot(&self, driver: &Driver, len: usize) -> Result<Allotment> {
-        let started = Instant::now();
+        let (started, mut last_error) = (Instant::now(), None);
         loop {
             let (allotment, wants_more) = self.stock.allot(&driver.directory().sites, len);
             if let Some(allotment) = allotment {
@@ -65,15 +65,16 @@ impl Shelf {
                 Ok(Err(error)) => {
                     let may_pass =
                         error.is_unavailable() || matches!(*error, Error::Refused(Refusal::Full(_)));
-                    if !may_pass || started.elapsed() >= driver.timeout() / 2 || driver.is_impatient(started)
-                    {
+                    if !may_pass || started.elapsed() >= driver.timeout() || driver.is_impatient(started) {
                         return Err(error.duplicate());
                     }
+                    last_error = Some(error.duplicate());
                     sleep(TICK).await;
                 }
                 Err(_) => {
                     let cause = "it has opened no volume".into();
-                    return Err(Error::Unavailable { partition: self.stock.partition, cause });
+                    let partition = self.stock.partition;
+                    return Err(last_error.unwrap_or(Error::Unavailable { partition, cause }));
                 }
             }
         }

@@ -31,3 +31,8 @@ impl Share {
         files.map_or(most, |files| (files as usize / 16 * self.0).clamp(1, most))
     }
 }
+
+/// How many of its own files a store may keep open only to save opening them again.
+pub fn most_kept_files() -> usize {
+    Share(1).at_most(usize::MAX)
+}

@@ -24,6 +24,7 @@ mod tls;
 
 pub use access::{Access, AccessError};
 pub use authority::Authority;
+pub use descriptors::most_kept_files;
 pub use frames::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use gate::{Allowance, Budget, Gate, Pass, QueryFiles};
 pub use lobby::{Lobby, Seat};

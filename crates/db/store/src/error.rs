@@ -54,6 +54,10 @@ pub enum StoreError {
     FolderInUse(PathBuf),
     #[error("the data folder {path} belongs to {owner}; give each store a folder of its own")]
     ForeignFolder { path: PathBuf, owner: String },
+    #[error(
+        "the data folder {path} is no store's, and a store would replace {file}; give the store an empty folder"
+    )]
+    OthersFiles { path: PathBuf, file: PathBuf },
     #[error("the data folder {0} has been used; only an empty one can bootstrap a cluster")]
     AlreadyBootstrapped(PathBuf),
     #[error("{path} {found}")]

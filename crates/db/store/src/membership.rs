@@ -47,6 +47,7 @@ pub fn has_run_in(data: &Path) -> bool {
 
 /// Refuses to join at an address with the folder of a store that has another, as on a cloned machine.
 pub fn check_joining(data: &Path, address: &str, bootstrap: &ClusterMap) -> Result<()> {
+    Folder::check_is_a_stores(data)?;
     let (owner, map) = Folder::peek(data)?;
     match owner.and_then(|node| map.as_ref().unwrap_or(bootstrap).stores.get(&node)) {
         Some(store) if store.address != address => {

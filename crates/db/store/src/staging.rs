@@ -4,14 +4,13 @@
 //! decides: once it names that plan, the next start moves them into place. A crash at any point only repeats the rest.
 
 use crate::disk::Folder;
+use crate::disk::RESTORE;
 use crate::disk::listing::exists;
 use crate::error::{At, Result};
 use std::fs;
 use std::path::{Path, PathBuf};
 use tablestack_net::private;
 use tablestack_wire::cluster::ClusterMap;
-
-const RESTORE: &str = "restore";
 
 fn place_of(data: &Path, plan: u64) -> PathBuf {
     data.join(RESTORE).join(plan.to_string())

@@ -20,7 +20,7 @@ pub use tables::{Mail, Mailbox};
 
 use tablestack_engine::{Occasion, Service, Stored, System, Txn, check};
 use tablestack_protocol::delivery::{AwaitMark, MarkSent};
-use tablestack_protocol::mail::{Receive, RemoveMailbox, SendMail, Step};
+use tablestack_protocol::mail::{ConsumeMail, Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::MAIL;
 
@@ -29,6 +29,7 @@ impl Service for Mail {
     const PROCEDURES: &[Stored<Mail>] = &[
         Stored::call::<SendMail>(),
         Stored::call::<Step>(),
+        Stored::call::<ConsumeMail>(),
         Stored::call::<RemoveMailbox>(),
         Stored::read::<Receive>(),
         Stored::read::<MarkSent>(),

@@ -7,10 +7,10 @@ use tablestack_engine::{Query, Run, System, Txn};
 use tablestack_protocol::ids::require_name;
 use tablestack_protocol::limits::{MAILBOX_MESSAGES, MAX_STATE_BYTES};
 use tablestack_protocol::mail::{
-    Body, Inbox, MailMisuse, MailRefusal, Message, Receive, RemoveMailbox, SLURM_NUMBERS, SLURM_NUMBERS_LEAP,
-    SendMail, Step, next_slurm_number,
+    Body, ConsumeMail, Inbox, MailMisuse, MailRefusal, Message, Receive, RemoveMailbox, SLURM_NUMBERS,
+    SLURM_NUMBERS_LEAP, SendMail, Step, next_slurm_number,
 };
-use tablestack_protocol::{Name, Refusal, ensure};
+use tablestack_protocol::{Misuse, Name, Refusal, ensure};
 
 impl Run<Mail> for SendMail {
     fn run(self, mail: &mut Mail, txn: &mut Txn) -> Result<(), Refusal> {
@@ -69,6 +69,15 @@ impl Run<Mail> for Step {
         mail.consume(txn, &name, &mut mailbox, consume.into());
         mail.mailboxes.insert(name, Mailbox { version: version + 1, state, ..mailbox });
         Ok(version + 1)
+    }
+}
+
+impl Run<Mail> for ConsumeMail {
+    fn run(self, mail: &mut Mail, txn: &mut Txn) -> Result<u64, Refusal> {
+        ensure(txn.format().has::<13>(), Misuse::NoSuchProcedure)?;
+        let ConsumeMail { mailbox, version, consume } = self;
+        let state = mail.mailbox(txn, &mailbox)?.state;
+        Step { mailbox, version, consume, state, sends: Vec::new() }.run(mail, txn)
     }
 }
 

@@ -1,12 +1,14 @@
-//! How a client learns that the messages of its steps have arrived.
+//! How a client learns that the messages of steps have arrived.
 
-use crate::PartitionId;
+use crate::{Name, PartitionId};
 use serde::{Deserialize, Serialize};
 
 /// Answers with a mark for all that this partition has sent to another so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MarkSent {
     pub to: PartitionId,
+    /// If the steps of this mailbox have never sent anything, the mark is 0.
+    pub by: Option<Name>,
 }
 
 /// Is refused with [`NotYet`](crate::Refusal::NotYet) until all that is before another partition's mark has arrived here.

@@ -137,6 +137,14 @@ pub struct Step {
     pub sends: Vec<(Name, Body<NewContent>)>,
 }
 
+/// A [`Step`] that keeps the state and sends nothing, and so needs no room.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ConsumeMail {
+    pub mailbox: Name,
+    pub version: u64,
+    pub consume: u32,
+}
+
 /// Deletes a mailbox with its state and messages.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RemoveMailbox {

@@ -11,7 +11,7 @@ use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Exchange;
 use tablestack_protocol::frames::{Ask, Wait};
 use tablestack_protocol::holders::Finding;
-use tablestack_protocol::mail::{RemoveMailbox, SendMail, Step};
+use tablestack_protocol::mail::{ConsumeMail, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::procedure::{CallId, Invocation};
 use tablestack_protocol::roles::{Right, Role};
 use tablestack_protocol::{Inode, NodeId, PartitionId, Time};
@@ -107,6 +107,7 @@ impl Client {
             Call::Exchange(exchange) => self.aim_exchange(exchange, choices, work),
             Call::SendMail(SendMail { mailbox, .. })
             | Call::Step(Step { mailbox, .. })
+            | Call::ConsumeMail(ConsumeMail { mailbox, .. })
             | Call::RemoveMailbox(RemoveMailbox { mailbox }) => return work.map().home_of(mailbox),
             Call::Submit(_) | Call::Grow(_) | Call::Transact(_) | Call::TouchUploads(_) => {}
             Call::DrainWorker(_) | Call::BeginUpload(_) | Call::NoteBlocks(_) => {}

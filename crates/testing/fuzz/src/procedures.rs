@@ -25,7 +25,7 @@ use tablestack_protocol::jobs::{
 };
 use tablestack_protocol::locks::{FindConflict, SetLocks};
 use tablestack_protocol::logs::{ReadLog, SaveLog};
-use tablestack_protocol::mail::{ReadMail, Receive, RemoveMailbox, SendMail, Step};
+use tablestack_protocol::mail::{ConsumeMail, ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::membership::TendMap;
 use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
 use tablestack_protocol::sections::ReadSection;
@@ -71,7 +71,8 @@ any_of!(Call:
     HoldUnsureSaves, TouchJob, SetLocks, DateDirectory, SaveLog, CancelTask, OpenVolume, TouchVolumes,
     Heartbeat, ReportHoldings, SetHolderState,
     PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore, ReserveRoom,
-    RaiseFormat
+    RaiseFormat,
+    ConsumeMail
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,

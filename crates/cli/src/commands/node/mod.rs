@@ -3,6 +3,7 @@
 mod abandon;
 mod consent;
 pub(crate) mod holders;
+mod successors;
 mod waiting;
 
 use crate::survey::{Survey, explaining};
@@ -148,7 +149,14 @@ async fn remove(global: &Global, names: &[String], accepts_loss: bool) -> anyhow
     named.stores.retain(|&store| !map.is_removed(store));
     named.drop_removed(client).await?;
     drain(global, client, &named, if accepts_loss { Until::NothingCanMove } else { Until::Empty }).await?;
-    set(client, &named, StoreState::Removed, accepts_loss).await
+    set(client, &named, StoreState::Removed, accepts_loss).await?;
+    if let Err(error) = successors::list_in_access_file(global, &client.read(PartitionId::MAP, GetMap).await?)
+    {
+        output::remark(format!(
+            "The access file was not updated ({error}). See that its `stores` lists the remaining stores."
+        ));
+    }
+    Ok(())
 }
 
 async fn settle(global: &Global) -> anyhow::Result<()> {

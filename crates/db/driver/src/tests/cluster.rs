@@ -50,6 +50,8 @@ pub struct State {
     pub thin: Vec<u64>,
     /// Each of those connections stands still now and then, as TCP does after a loss.
     pub is_lossy: bool,
+    /// No call is answered.
+    pub is_leaderless: bool,
     moods: BTreeMap<u64, Mood>,
     /// The blocks that each holder has, by volume and offset.
     pub copies: BTreeSet<(u64, VolumeId, u32)>,
@@ -180,6 +182,7 @@ impl State {
     fn answer(&mut self, store: u64, ask: Ask) -> Option<Answer> {
         Some(match (ask, self.moods.get(&store).copied().unwrap_or(Mood::Sound)) {
             (Ask::Put { .. } | Ask::Get { .. }, Mood::Silent) => return None,
+            (Ask::Call { .. }, _) if self.is_leaderless => Err(Refusal::NotLeader { leader: None }),
             (Ask::Put { .. }, Mood::Full) => Err(Refusal::Full("no room".into())),
             (Ask::Put { volume, .. }, _) if self.closed.contains(&volume) => Err(Refusal::UploadExpired),
             (Ask::Put { volume, blocks, .. }, _) => {

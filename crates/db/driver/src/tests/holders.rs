@@ -120,3 +120,21 @@ async fn a_block_is_lost_only_once_every_holder_has_denied_it() {
     let read = read_all(&driver, &striped).await;
     assert!(matches!(read, Err(Error::Refused(Refusal::NoBytes))), "{read:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_for_its_whole_timeout_though_an_earlier_one_gives_up() {
+    let cluster = Cluster::of_three_stores();
+    let driver = cluster.driver().await;
+    cluster.state().is_leaderless = true;
+    let later = async {
+        sleep(TIMEOUT / 3).await;
+        write(&driver, 1).await
+    };
+    let recovery = async {
+        sleep(TIMEOUT * 7 / 6).await;
+        cluster.state().is_leaderless = false;
+    };
+    let (earlier, later, ()) = tokio::join!(write(&driver, 1), later, recovery);
+    assert!(earlier.unwrap_err().is_unavailable());
+    cluster.link(later.unwrap());
+}

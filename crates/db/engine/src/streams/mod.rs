@@ -67,6 +67,16 @@ impl Streams {
         append(self.unsent.entry(to).or_default(), message);
     }
 
+    /// The number of the first batch after all that has been sent to a partition, by this entry too.
+    pub fn mark(&self, to: PartitionId) -> u64 {
+        self.outboxes.get(&to).map_or(0, Outbox::end) + self.unsent.get(&to).map_or(0, Vec::len) as u64
+    }
+
+    /// Whether a partition is known to have handled all that was sent to it before a [`mark`](Self::mark).
+    pub fn has_delivered(&self, to: PartitionId, mark: u64) -> bool {
+        self.outboxes.get(&to).map_or(0, Outbox::first) >= mark
+    }
+
     /// Moves all that this entry has sent into the outboxes.
     pub(crate) fn pack(&mut self, at: Time) {
         for (to, batches) in std::mem::take(&mut self.unsent) {

@@ -280,11 +280,14 @@ impl Replica {
     fn compact_log(&mut self, cx: &Context) {
         let is_damaged = self.raft.raft_log.first_index() <= self.checkpoints.damaged;
         let kept_log_bytes = self.checkpoints.kept_log_bytes(cx);
+        // A follower whose disk hangs is alive, and never catches up.
+        let lacks_disk = cx.shortage.is_some_and(|it| it.is_of_disk());
         let Checkpoints { uncompacted, logged, .. } = &mut self.checkpoints;
         while let Some(taken) = uncompacted.pop_front_if(|taken| {
             is_damaged
                 || taken.index <= self.everywhere
-                || taken.index <= self.slowest_alive && cx.since(taken.at) > cx.config.keep_log
+                || (taken.index <= self.slowest_alive || lacks_disk)
+                    && cx.since(taken.at) > cx.config.keep_log
                 || *logged - taken.logged > kept_log_bytes
         }) {
             self.raft.mut_store().compact(taken.index);

@@ -1,5 +1,6 @@
 //! The data folder as a whole: one store at a time, and only ever the same store.
 
+use super::checkpoints::MANIFEST;
 use super::listing::{exists, list, list_if_any};
 use super::serial::SALT;
 use super::{atomic_file, formats};
@@ -23,6 +24,7 @@ const LOGS: &str = "logs";
 const LOG: &str = "store";
 const CHECKPOINTS: &str = "checkpoints";
 const BLOB_LOGS: &str = "blob_logs";
+pub const RESTORE: &str = "restore";
 const DAMAGED: &str = "damaged";
 
 /// Which replica thread runs each partition, whenever the store has a replica of it.
@@ -111,6 +113,7 @@ impl Folder {
         fresh: Layout,
         has_peers: bool,
     ) -> Result<Layout> {
+        Folder::check_is_a_stores(&self.path)?;
         Folder::check_formats(&self.path)?;
         let path = self.path.join(IDENTITY);
         let foreign = |owner| Err(StoreError::ForeignFolder { path: self.path.clone(), owner });
@@ -141,6 +144,33 @@ impl Folder {
             Identity { application: application.into(), cluster: cluster.into(), node, layout: fresh };
         atomic_file::write(&path, &identity)?;
         Ok(self.identity.lock().insert(identity).layout.clone())
+    }
+
+    /// Refuses a folder that has files where a store keeps its own, unless something shows that a store put them there.
+    pub fn check_is_a_stores(path: &Path) -> Result<()> {
+        let mut marks = vec![path.join(IDENTITY), path.join(MAP)];
+        for (part, mark) in [(LOGS, SALT), (CHECKPOINTS, MANIFEST)] {
+            if path.join(part).is_dir() {
+                marks.extend(list_if_any(&path.join(part))?.iter().map(|folder| folder.join(mark)));
+            }
+        }
+        for mark in marks.iter().filter(|mark| !mark.is_dir() && !mark.parent().is_some_and(Path::is_file)) {
+            match atomic_file::read::<()>(mark) {
+                Ok(Some(())) => return Ok(()),
+                Err(error) if !error.is_damage() => return Err(error),
+                _ => {}
+            }
+        }
+        // All of those may be damaged.
+        if exists(&path.join(BLOB_LOGS))? || path.join(LOGS).join(LOG).join(SALT).is_file() {
+            return Ok(());
+        }
+        for name in [LOGS, CHECKPOINTS, RESTORE] {
+            if let Some(file) = first_file_in(path.join(name))? {
+                return Err(StoreError::OthersFiles { path: path.into(), file });
+            }
+        }
+        Ok(())
     }
 
     /// Writes the identity and the map again, if they are damaged.
@@ -278,6 +308,15 @@ impl Folder {
         }
         Ok(place)
     }
+}
+
+fn first_file_in(path: PathBuf) -> Result<Option<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(exists(&path)?.then_some(path));
+    }
+    // An empty file system may be mounted there.
+    let mut entries = list_if_any(&path)?.into_iter().filter(|entry| !entry.ends_with("lost+found"));
+    entries.find_map(|entry| first_file_in(entry).transpose()).transpose()
 }
 
 /// An error is no proof of absence.

@@ -15,7 +15,8 @@ use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use tablestack_net::private;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use tablestack_net::{most_kept_files, private};
 use tablestack_wire::content::{Address, Extent, Segment};
 
 const SEGMENT: &str = "segment";
@@ -81,13 +82,32 @@ pub struct Segments {
 
 #[derive(Default)]
 struct State {
-    open: BTreeMap<Segment, Arc<File>>,
+    open: BTreeMap<Segment, Kept>,
     unsynced: BTreeMap<Segment, Arc<File>>,
     unsynced_bytes: u64,
     /// The segments in which all that earlier incarnations wrote is known to be on the disk.
     settled: BTreeSet<Segment>,
     /// Whether a file may have been made since the folder was last synced.
     new_names: bool,
+}
+
+/// How many files all the process's segments keep open for reading.
+static KEPT: AtomicUsize = AtomicUsize::new(0);
+
+/// One of those.
+struct Kept(Arc<File>);
+
+impl Kept {
+    fn new(file: File) -> Kept {
+        KEPT.fetch_add(1, Relaxed);
+        Kept(file.into())
+    }
+}
+
+impl Drop for Kept {
+    fn drop(&mut self) {
+        KEPT.fetch_sub(1, Relaxed);
+    }
 }
 
 impl Segments {
@@ -199,7 +219,7 @@ impl Segments {
 
     /// Reads only if that needs no wait for the disk.
     pub fn read_cached(&self, address: Address, bytes: &mut [u8]) -> Option<()> {
-        let file = self.state.lock().open.get(&address.segment)?.clone();
+        let file = self.state.lock().open.get(&address.segment)?.0.clone();
         let buffers = &mut [IoSliceMut::new(bytes)];
         let read = rustix::io::preadv2(file, buffers, address.offset.into(), ReadWriteFlags::NOWAIT).ok()?;
         (read == bytes.len()).then_some(())
@@ -271,7 +291,7 @@ impl Segments {
     }
 
     fn file(&self, segment: Segment, create: bool) -> io::Result<Arc<File>> {
-        if let Some(file) = self.state.lock().open.get(&segment) {
+        if let Some(Kept(file)) = self.state.lock().open.get(&segment) {
             return Ok(file.clone());
         }
         let (path, _naming) = (self.path(segment, SEGMENT), self.naming.read());
@@ -279,10 +299,10 @@ impl Segments {
         let mut state = self.state.lock();
         // Whoever made the file, another thread or a store that was killed, may not have synced its name.
         state.new_names = true;
-        if state.open.len() >= self.most_open {
+        if state.open.len() >= self.most_open || KEPT.load(Relaxed) >= most_kept_files() {
             state.open.pop_first();
         }
-        Ok(state.open.entry(segment).or_insert(file.into()).clone())
+        Ok(state.open.entry(segment).or_insert(Kept::new(file)).0.clone())
     }
 }
 

@@ -22,6 +22,7 @@ mod late_requests;
 mod lending_ahead;
 mod locks;
 mod losses;
+mod mail;
 mod opinions;
 mod outages;
 mod priorities;

@@ -1,7 +1,7 @@
 use super::MAIL;
 use crate::cost::{Class, ROW_WEIGHT, Tally};
 use crate::delivery::{AwaitMark, MarkSent};
-use crate::mail::{Inbox, Receive, RemoveMailbox, SendMail, Step};
+use crate::mail::{ConsumeMail, Inbox, Receive, RemoveMailbox, SendMail, Step};
 use crate::procedure::{Call, Read};
 use crate::{Refusal, limits};
 
@@ -11,8 +11,9 @@ tablestack_wire::procedures! {
     1: Step -> u64, needs Submit to "consume messages";
     2: RemoveMailbox -> (), needs Submit to "consume messages";
     3: Receive -> Inbox, needs Watch to "look at mailboxes";
-    4: MarkSent -> u64, needs Submit to "consume messages";
-    5: AwaitMark -> (), needs Submit to "consume messages";
+    4: MarkSent -> u64, needs Write to "send messages";
+    5: AwaitMark -> (), needs Write to "send messages";
+    6: ConsumeMail -> u64, needs Submit to "consume messages";
 }
 
 impl Call for SendMail {
@@ -38,6 +39,17 @@ impl Call for Step {
     }
 }
 
+impl Call for ConsumeMail {
+    fn class(&self) -> Class {
+        if self.consume > 0 { Class::Vital } else { Class::Growth }
+    }
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        limits::NAME.check(self.mailbox.len())?;
+        Ok(Tally::default())
+    }
+}
+
 impl Call for RemoveMailbox {
     fn class(&self) -> Class {
         Class::Vital
@@ -56,5 +68,11 @@ impl Read for Receive {
     }
 }
 
-impl Read for MarkSent {}
+impl Read for MarkSent {
+    fn weigh(&self) -> Result<usize, Refusal> {
+        limits::NAME.check(self.by.as_ref().map_or(0, |name| name.len()))?;
+        Ok(0)
+    }
+}
+
 impl Read for AwaitMark {}

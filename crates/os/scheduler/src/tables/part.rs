@@ -12,14 +12,15 @@ use super::task::{History, Pending, Task};
 use super::task_rows::TaskRows;
 use super::temporaries::Temporaries;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use tablestack_engine::{OrBroken, System};
-use tablestack_protocol::TaskNumber;
 use tablestack_protocol::command_line::command_line;
 use tablestack_protocol::jobs::{JobState, Owner, Progress};
 use tablestack_protocol::logs::AttemptLog;
 use tablestack_protocol::programs::Log;
 use tablestack_protocol::seals::Seal;
 use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::{PartitionId, TaskNumber};
 use tablestack_tables::{Fold, Row, Tables, Tree};
 
 /// Only a part with at most this many tasks is folded. In a larger one, the rows outweigh the tables that hold them.
@@ -126,6 +127,9 @@ pub struct Part {
     /// When the latest descent through its wide tasks began, and the number below which they lie.
     #[since(12)]
     pub(crate) descent: Descent,
+    /// The partitions to whose mailboxes its tasks' messages are on their way, and the batch before which those lie.
+    #[since(13)]
+    pub(crate) mail_marks: BTreeMap<PartitionId, u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

@@ -178,6 +178,11 @@ impl Scheduler {
         if !is_due && part.progress.ended() < part.progress.tasks && !part.is_halted() {
             return false;
         }
+        part.mail_marks.retain(|&home, mark| !txn.streams.has_delivered(home, *mark));
+        // This report could end the job, and whoever sees that must find its messages in their mailboxes.
+        if !part.mail_marks.is_empty() && part.progress.ended() == part.progress.tasks && part.is_open() {
+            return false;
+        }
         part.unreported = false;
         txn.send(PartitionId::MAP, &Progressed(job, part.standing()));
         if part.is_empty() {

@@ -56,8 +56,12 @@ impl PartMut<'_> {
                     cx.txn.send(to.partition, &TaskMail { job: self.job, task: to.number, message });
                 }
                 Receiver::Mailbox(name) => {
-                    remote += u64::from(cx.txn.map().home_of(&name) != cx.txn.here());
+                    let home = cx.txn.map().home_of(&name);
+                    remote += u64::from(home != cx.txn.here());
                     cx.mail.send(cx.txn, name, message);
+                    if cx.txn.format().has::<13>() {
+                        self.mail_marks.insert(home, cx.txn.streams.mark(home));
+                    }
                 }
             }
         }

@@ -3,7 +3,7 @@
 use crate::calls::short_of_disk;
 use crate::catching_up::{churn, cramped};
 use crate::cluster::{Cluster, seconds};
-use crate::{A, C, D, HOME};
+use crate::{A, B, C, D, HOME};
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_replica::Config;
 
@@ -65,5 +65,24 @@ fn deleting_gives_the_disk_back_while_a_checkpoint_is_being_sent() {
     for (from, to, checkpoint) in cluster.late_checkpoints.take().unwrap() {
         cluster.send_checkpoint(from, to, checkpoint);
     }
+    cluster.converge();
+}
+
+#[test]
+fn stores_that_are_short_of_disk_keep_no_log_for_a_follower_whose_disk_hangs() {
+    let mut cluster = Cluster::with(3, cramped());
+    cluster.store(C).stalled = true;
+    churn(&mut cluster);
+    cluster.run(seconds(4.0));
+    assert!(cluster.disk(A, HOME).entries.len() > 40);
+    for node in [A, B] {
+        cluster.replica_thread(node).set_shortage(Some(short_of_disk(node)));
+    }
+    cluster
+        .run_until(|cluster| [A, B].iter().all(|node| cluster.stores[node].disks[&HOME].entries.len() < 40));
+    for node in [A, B] {
+        cluster.replica_thread(node).set_shortage(None);
+    }
+    cluster.store(C).stalled = false;
     cluster.converge();
 }

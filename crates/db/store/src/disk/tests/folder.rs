@@ -85,3 +85,23 @@ fn nothing_that_was_set_aside_is_ever_replaced() {
     let kept = |name| fs::read_to_string(path.path().join("damaged").join(name).join("file")).unwrap();
     assert_eq!([kept("logs-store"), kept("logs-store.2")], ["first", "second"]);
 }
+
+#[test]
+fn a_folder_with_a_users_files_in_the_stores_places_is_refused_untouched() {
+    let files =
+        ["logs/0/rank.log", "logs/salt", "logs", "checkpoints/1/manifest", "restore/1/notes", "notes/today"];
+    for name in files {
+        let path = tempfile::tempdir().unwrap();
+        let file = path.path().join(name);
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(&file, "the user's").unwrap();
+        let folder = Folder::lock(path.path()).unwrap();
+        match folder.claim("bank", "ours", NodeId(1), Layout::new(&map(3, 4), 1), true) {
+            Ok(_) => assert_eq!(name, "notes/today"),
+            Err(error) => {
+                assert!(matches!(error, StoreError::OthersFiles { .. }) && name != "notes/today", "{error}")
+            }
+        }
+        assert!(file.exists());
+    }
+}
