@@ -8,7 +8,7 @@
 
 **Cause.** Each term adds a segment to each partition, and each partition kept up to 64 open.
 
-**Fix.** All partitions together keep a sixteenth of the limit open, and at most one more each. Beyond that, a partition closes one of its segments when it opens another.
+**Fix.** All partitions together keep a sixteenth of the limit open, and at most one more each. Beyond that, a partition closes one of its segments when it opens another, and syncs it if need be. A first version forgot the unsynced files, which a killed store writes again at each start, and failed the test.
 
 **Test.** `shortages::the_segments_of_many_terms_do_not_use_up_the_open_files`.
 

@@ -7,8 +7,14 @@ use tablestack_protocol::jobs::ListJobs;
 
 #[test]
 fn a_client_that_has_read_is_shut_out_and_one_that_only_waits_gets_the_restored_mail() {
-    let flags = ["--stores=1", "--workers=0", "--partitions=2"];
-    let (old, new) = (Cluster::start(&flags), Cluster::start(&[flags[0], flags[1], "--partitions=40"]));
+    let [new, lender] =
+        ["--partitions=64", "--partitions=1"].map(|it| Cluster::start(&["--stores=1", "--workers=0", it]));
+    // `init` spreads names over only some of its partitions.
+    let (old, address) = (Cluster::unstarted(), format!("127.0.0.1:{}", lender.node("store-1").ports[0]));
+    lender.kill_all();
+    old.run(&["init", "--dir", &old.path(""), "--store", &address]).ok();
+    assert!(old.store_on(1, "data").arg("--bootstrap").output().unwrap().status.success());
+    let _store = old.start_store_on(1, "data");
     let names = Vec::from_iter((0..6).map(|number| format!("box{number}")));
     names.iter().for_each(|name| drop(old.run(&["mail", "send", name, "saved"]).ok()));
     old.take_backup();

@@ -25,7 +25,7 @@ fn a_full_store_lets_a_mailbox_with_a_large_state_be_emptied() {
     });
     cluster.kill_all();
     let _store = start_store(&cluster, 1024, "1000000G");
-    eventually("the store is full", || cluster.run(&["status"]).text().contains("free disk"));
+    eventually("the store is full", || cluster.run(&["status"]).stderr.contains("short of disk"));
     assert_eq!(cluster.run(&["mail", "receive", "box"]).ok().text(), "letter\n");
     cluster.with_client(async |client| {
         let left = client.mailbox("box").peek(1).await?;
@@ -44,9 +44,12 @@ fn the_segments_of_many_terms_do_not_use_up_the_open_files() {
             let names = (0..200).map(|number| format!("box{number}"));
             let one_each =
                 std::collections::BTreeMap::from_iter(names.map(|it| (client.map().home_of(&it), it)));
-            for mailbox in one_each.values().map(|name| client.mailbox(name)) {
-                mailbox.send("test", noise(round, 2000)).await?;
-                assert_eq!(mailbox.peek(99).await?.letters.len() as u64, round);
+            let send_and_read = async |name: &String| {
+                client.mailbox(name).send("test", noise(round, 2000)).await?;
+                client.mailbox(name).peek(99).await
+            };
+            for delivery in futures::future::try_join_all(one_each.values().map(send_and_read)).await? {
+                assert_eq!(delivery.letters.len() as u64, round);
             }
             Ok(())
         });

@@ -133,7 +133,10 @@ impl Segments {
         let mut state = self.state.lock();
         state.unsynced.insert(address.segment, file);
         state.unsynced_bytes += bytes.len() as u64;
-        Ok(())
+        // A file that was closed to make room stays open until it is synced.
+        let has_too_many = state.unsynced.len() > state.open.len().max(1);
+        drop(state);
+        if has_too_many { self.sync() } else { Ok(()) }
     }
 
     /// Whether a read of this range fails as on a bad sector.
