@@ -27,12 +27,16 @@ const BLOCKS_A_FILE: u64 = 16;
 pub(super) struct Item {
     pub local: PathBuf,
     pub path: Path,
-    /// The source's size when it was listed.
+    /// How many bytes are to be copied: the source's size when it was listed.
     pub size: u64,
     /// What the cluster has at `path`.
     pub stored: Option<Content>,
-    /// The version and the time of that.
-    pub dated: Option<(VersionId, Time)>,
+    pub version: Option<VersionId>,
+    /// The source's time, and after the comparison the time that the target is to get.
+    pub time: Time,
+    /// The time of the file that the target has already.
+    pub target_time: Option<Time>,
+    pub is_unchanged: bool,
 }
 
 impl Item {
@@ -69,34 +73,39 @@ pub(super) async fn run(
     client: &Client,
     tally: &Arc<Tally>,
     items: Vec<Item>,
-    copy: impl AsyncFn(&Client, &Tally, &[Item]) -> anyhow::Result<()> + Copy + Send + 'static,
-) -> anyhow::Result<()> {
+    copy: impl AsyncFn(&Client, &Tally, &mut [Item]) -> anyhow::Result<()> + Copy + Send + 'static,
+) -> anyhow::Result<Vec<Item>> {
+    tally.bar.reset();
     tally.bar.set_length(items.iter().map(|item| item.size).sum());
-    let (mut running, (stop, stopped)) = (JoinSet::<anyhow::Result<u64>>::new(), watch::channel(()));
+    let (mut running, (stop, stopped)) =
+        (JoinSet::<anyhow::Result<(u64, Vec<Item>)>>::new(), watch::channel(()));
     let copy_all = async {
-        let mut in_flight = 0;
-        for batch in group(items) {
+        let (mut in_flight, mut done) = (0, Vec::new());
+        for mut batch in group(items) {
             let blocks = batch[0].size.div_ceil(BLOCK_BYTES as u64).clamp(1, BLOCKS_A_FILE);
             in_flight += blocks;
             while in_flight > BLOCKS_IN_FLIGHT
                 && let Some(ended) = running.join_next().await
             {
-                in_flight -= ended??;
+                let (blocks, batch) = ended??;
+                in_flight -= blocks;
+                done.extend(batch);
             }
             let (client, tally, mut stopped) = (client.clone(), tally.clone(), stopped.clone());
             running.spawn_blocking(move || {
-                Handle::current().block_on(async {
+                let copied = Handle::current().block_on(async {
                     tokio::select! {
-                        copied = copy(&client, &tally, &batch) => copied.map(|()| blocks),
-                        _ = stopped.changed() => Ok(blocks),
+                        copied = copy(&client, &tally, &mut batch) => copied,
+                        _ = stopped.changed() => Ok(()),
                     }
-                })
+                });
+                copied.map(|()| (blocks, batch))
             });
         }
         while let Some(ended) = running.join_next().await {
-            ended??;
+            done.extend(ended??.1);
         }
-        Ok(())
+        Ok(done)
     };
     let outcome = tokio::select! {
         biased;
@@ -109,7 +118,7 @@ pub(super) async fn run(
     outcome
 }
 
-async fn interruption() -> anyhow::Result<()> {
+async fn interruption<T>() -> anyhow::Result<T> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     tokio::select! {
         _ = terminate.recv() => {}

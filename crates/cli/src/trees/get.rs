@@ -1,6 +1,7 @@
 //! `fs get --recursive`
 
 use super::batches::{self, Item};
+use super::comparing::compare;
 use super::stored::{self, Stored};
 use super::tally::Tally;
 use anyhow::Context;
@@ -14,7 +15,6 @@ use std::time::{Duration, SystemTime};
 use tablestack_client::files::Unreadable;
 use tablestack_client::files::local_file::{MOST_LINKS, Target};
 use tablestack_client::{Client, Error};
-use tablestack_protocol::files::VersionId;
 use tablestack_protocol::{Inode, Path};
 
 /// Copies all that is in the directory `root` into `folder`.
@@ -34,21 +34,28 @@ pub async fn get(
     let local_of = |path: &Path| folder.join(path.as_str()[root.as_str().len()..].trim_start_matches('/'));
     let on_gone = |path: &Path, error| tally.failed(&local_of(path), error);
     for (path, node) in stored::list(client, (root.clone(), inode), |_| true, on_gone).await? {
-        let (local, dated) = (local_of(&path), Some((VersionId::of(&node), node.created_at)));
+        let local = local_of(&path);
         if let Err(error) = node.require_not_special(path.as_str()) {
             tally.failed(&local, error);
             continue;
         }
         match node.content {
-            Some(content) => {
-                items.push(Item { local, path, size: content.size(), stored: Some(content), dated })
-            }
+            Some(content) => items.push(Item {
+                target_time: local.metadata().and_then(|it| it.modified()).ok().map(stored::time_of),
+                local,
+                path,
+                size: content.size(),
+                stored: Some(content),
+                version: None,
+                time: node.created_at,
+                is_unchanged: false,
+            }),
             None => make_folder(&local).unwrap_or_else(|error| tally.failed(&local, error)),
         }
     }
     let (items, aliases) = split_off_aliases(folder, items);
+    let items = compare(client, &tally, items, || stored::time_of(SystemTime::now())).await?;
     batches::run(client, &tally, items, get_batch).await?;
-    tally.bar.reset();
     batches::run(client, &tally, aliases, compare_aliases).await?;
     // This saves the new folders.
     let synced = file_systems.values().try_for_each(rustix::fs::syncfs);
@@ -81,7 +88,7 @@ fn resolve(local: &std::path::Path, folders: &mut HashMap<PathBuf, Option<PathBu
     Some(folder.as_ref()?.join(end.file_name()?))
 }
 
-async fn compare_aliases(client: &Client, tally: &Tally, batch: &[Item]) -> anyhow::Result<()> {
+async fn compare_aliases(client: &Client, tally: &Tally, batch: &mut [Item]) -> anyhow::Result<()> {
     for file in Stored::of_batch(client, batch).await? {
         if !file.is_unchanged(tally).await? {
             let why =
@@ -92,9 +99,9 @@ async fn compare_aliases(client: &Client, tally: &Tally, batch: &[Item]) -> anyh
     Ok(())
 }
 
-async fn get_batch(client: &Client, tally: &Tally, batch: &[Item]) -> anyhow::Result<()> {
+async fn get_batch(client: &Client, tally: &Tally, batch: &mut [Item]) -> anyhow::Result<()> {
     for file in Stored::of_batch(client, batch).await? {
-        if file.is_unchanged(tally).await? {
+        if file.item.is_unchanged {
             if let Err(error) = File::open(&file.item.local).and_then(|local| copy_time(file.item, &local)) {
                 tally.failed(&file.item.local, format!("its time cannot be set: {error}"));
             }
@@ -129,11 +136,6 @@ async fn download(file: &Stored<'_>, tally: &Tally) -> Result<(), Error> {
     Ok(replacement.finish()?)
 }
 
-/// `make` and its like tell by the times which files are stale.
 fn copy_time(item: &Item, local: &File) -> io::Result<()> {
-    let Some((_, time)) = item.dated else { return Ok(()) };
-    if stored::time_of(local.metadata()?.modified()?) == time {
-        return Ok(());
-    }
-    local.set_modified(SystemTime::UNIX_EPOCH + Duration::from_micros(time.0))
+    local.set_modified(SystemTime::UNIX_EPOCH + Duration::from_micros(item.time.0))
 }

@@ -1,7 +1,8 @@
 //! `fs put --recursive`
 
 use super::batches::{self, Item};
-use super::stored::{self, DIRECTORIES_AT_ONCE, Stored};
+use super::comparing::compare;
+use super::stored::{self, DIRECTORIES_AT_ONCE};
 use super::tally::Tally;
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -32,9 +33,9 @@ pub async fn put(client: &Client, folder: &std::path::Path, root: &Path) -> anyh
                 "{} is a directory in the cluster and a file here; nothing was copied",
                 item.path
             );
+            (item.version, item.target_time) = (Some(VersionId::of(&node)), Some(node.created_at));
             // A link or a pipe has no bytes to compare, and is replaced.
             if node.special().is_none() {
-                item.dated = Some((VersionId::of(&node), node.created_at));
                 item.stored = node.content;
             }
         }
@@ -47,6 +48,7 @@ pub async fn put(client: &Client, folder: &std::path::Path, root: &Path) -> anyh
     let made = stream::iter(&directories).map(|empty| client.files().make_directory(empty, true));
     made.buffer_unordered(DIRECTORIES_AT_ONCE).try_collect::<()>().await?;
 
+    let items = compare(client, &tally, items, || client.stamp().date()).await?;
     batches::run(client, &tally, items, put_batch).await?;
     Ok(tally)
 }
@@ -66,7 +68,10 @@ fn walk(folder: &std::path::Path, root: &Path, tally: &Tally) -> (Vec<Path>, Vec
                 path,
                 size: found.len(),
                 stored: None,
-                dated: None,
+                version: None,
+                time: stored::time_of(found.modified()?),
+                target_time: None,
+                is_unchanged: false,
             }),
             _ => bail!("it is neither a regular file nor a folder"),
         }
@@ -106,24 +111,20 @@ async fn list_existing(
     Ok(below.into_iter().chain([(root.clone(), top)]).map(|(path, node)| (path.to_string(), node)).collect())
 }
 
-/// Each file gets its source's time, since `make` and its like tell by the times which files are stale.
-async fn put_batch(client: &Client, tally: &Tally, batch: &[Item]) -> anyhow::Result<()> {
+async fn put_batch(client: &Client, tally: &Tally, batch: &mut [Item]) -> anyhow::Result<()> {
     let (together, mut sizes, mut has_steps) = (client.files().begin(&batch[0].path), Vec::new(), false);
-    for file in Stored::of_batch(client, batch).await? {
-        let item = file.item;
+    for item in &*batch {
         let set_time = |at| together.add(FileOp::SetTime { path: item.path.clone(), at });
-        let time = item.local.metadata().and_then(|it| it.modified()).ok().map(stored::time_of);
-        if file.is_unchanged(tally).await? {
-            if let Some((version, _)) = item.dated.filter(|(_, stored)| Some(*stored) != time) {
-                together.add(FileOp::ExpectVersion { path: item.path.clone(), version });
-                set_time(time);
-                has_steps = true;
-            }
+        if let Some(version) = item.version.filter(|_| item.is_unchanged) {
+            together.add(FileOp::ExpectVersion { path: item.path.clone(), version });
+            set_time(Some(item.time));
+            has_steps = true;
             continue;
         }
         let write = async {
             let source = SteadyFile::new(File::open(&item.local)?)?;
-            let time = source.modified().map(stored::time_of);
+            // The file may have been edited since it was listed.
+            let time = source.modified().map(stored::time_of).max(Some(item.time));
             if item.is_small() {
                 let bytes = source.read_all()?;
                 together.write(item.path.clone(), &bytes[..], bytes.len() as u64, true).await?;

@@ -79,7 +79,7 @@ fn files_keep_their_times_in_both_directions() {
     let files = [("empty", 0), ("small", 100), ("large", 3_000_000)];
     files.iter().for_each(|&(name, size)| write(source, name, &noise(1, size)));
     // The second round changes only the times.
-    for (start, expected) in [(1_000_000_000, [3, 0]), (900_000_000, [0, 3])] {
+    for (start, expected) in [(900_000_000, [3, 0]), (1_000_000_000, [0, 3])] {
         let time = |size| UNIX_EPOCH + Duration::new(start - size as u64, 123_456_000);
         for (name, size) in files {
             File::open(format!("{source}/{name}")).unwrap().set_modified(time(size)).unwrap();
@@ -92,6 +92,38 @@ fn files_keep_their_times_in_both_directions() {
                 time(size),
                 "{name}"
             );
+        }
+    }
+}
+
+#[test]
+fn no_copy_makes_a_stale_file_look_fresh() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let (source, back) = (&cluster.path("source"), &cluster.path("back"));
+    let names = ["older", "edited", "newer"];
+    let date = |name: &str, bytes: &[u8], seconds| {
+        write(source, name, bytes);
+        let time = UNIX_EPOCH + Duration::from_secs(seconds);
+        File::open(format!("{source}/{name}")).unwrap().set_modified(time).unwrap();
+    };
+    let time = |path: String| fs::metadata(path).unwrap().modified().unwrap();
+    names.iter().zip([10, 20, 30]).for_each(|(name, seconds)| date(name, b"v1", seconds));
+    copy(&cluster, "put", source, "/tree/in");
+    copy(&cluster, "get", "/tree/in", back);
+    date("edited", b"v2", 25);
+    copy(&cluster, "put", source, "/second");
+    cluster.put("/tree/result", b"of v1");
+    write(back, "result", b"of v1");
+    // The second round finds the same bytes, and must not take the times back.
+    for (round, expected) in [("first", [1, 2]), ("second", [0, 3])] {
+        let seen = &cluster.path(round);
+        assert_eq!(copy(&cluster, "put", source, "/tree/in"), expected);
+        assert_eq!(copy(&cluster, "get", "/second", back), expected);
+        copy(&cluster, "get", "/tree", seen);
+        for (inputs, results) in [(&format!("{seen}/in"), seen), (back, back)] {
+            let [older, edited, newer] = names.map(|name| time(format!("{inputs}/{name}")));
+            assert_eq!(older, UNIX_EPOCH + Duration::from_secs(10));
+            assert!(time(format!("{results}/result")) < edited && edited < newer, "{inputs}");
         }
     }
 }
