@@ -60,8 +60,7 @@ which is the likely cause; the calls were not traced.
 
 ## What is left
 
-- **A file that another machine moves out of its directory** cannot be found by its writer. A search of the directory [serves renames](bugs/mount-loses-the-save-of-a-renamed-file.md);
-  one of the whole tree has no bound. A fix needs an index from inodes to names, which each rename would have to keep.
+- **A file that another machine moves** is [searched for](bugs/mount-loses-a-file-moved-away.md) only so far.
 - **A lock on a directory** cannot cover what its holder does outside the mount. Linux grants it without a request, so the mount has nothing to delay.
 - **An observer's lock** holds no writer back. A real lock would let a credential that may change nothing stop every writer, and to refuse it would keep observers from SQLite and HDF5 files.
 - **An append in doubt** is refused if the file is edited before the mount can look. Its bytes are kept, and its script is stopped.

@@ -60,7 +60,7 @@ def test_a_function_that_drops_the_error_of_a_close_fails(mounted, tmp_path):
     with cluster.executor() as executor:
         future = executor.submit(write)
         with open(gate, "w"):
-            subprocess.run([*fs, "mv", "/out", "/away/out"], check=True)
+            subprocess.run([*fs, "rm", "/out"], check=True)
         with pytest.raises(tablestack.TaskFailed, match="could not save"):
             future.result()
 

@@ -24,6 +24,7 @@ mod errors;
 mod file;
 mod lease;
 mod locks;
+mod moves;
 mod names;
 mod permissions;
 mod process;

@@ -13,8 +13,6 @@ use crate::file::{File, Locked, Occasion, STALL};
 use crate::process::Thread;
 use fuser::{Errno, FileType};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::future::ready;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Instant;
 use tablestack_client::Error;
@@ -116,18 +114,6 @@ impl Volume {
             Some(node) if !files.is_deleted(directory).await? => Ok(node),
             _ => Err(Errno::ESTALE.into()),
         }
-    }
-
-    /// Looks for the file under the other names of its directory, and returns whether it has moved the entry there. There is
-    /// no index from inodes to names, so a file that has left its directory cannot be found.
-    pub async fn follow_rename(&self, entry: &Entry) -> Result<bool> {
-        let Some(from) = entry.place() else { return Ok(false) };
-        let listing = self.client.files().list_directory(from.parent.identity);
-        let mut found = pin!(listing.try_filter(|it| ready(it.node.first_version() == entry.identity)));
-        let Some(found) = found.try_next().await?.filter(|it| it.name != from.name) else { return Ok(false) };
-        let _paths = self.paths.write().await;
-        self.entries.lock().rename(&from, &ChildName { name: found.name, ..from.clone() }, entry.identity);
-        Ok(true)
     }
 
     /// Fails with `ESTALE` if another machine has moved or removed the directory. Refreshes its mode and owner.

@@ -193,5 +193,40 @@ def emptied_during_a_stalled_write():
     assert (THERE / "log").read_bytes() == b""
 
 
+def moved_log():
+    for top, opening in ("appended", ">>"), ("rewritten", ">"):
+        shell(f"mkdir -p {top}/run/old {top}-archive/2027/01", THERE)
+        logger = Script(
+            HERE, f"exec {opening} {top}/run/log; for n in 1 2 3 4; do pause; env echo $n; done; pause"
+        )
+        places = [
+            f"{top}/run/log",
+            f"{top}/run/old/log",
+            f"{top}/log.1",
+            f"{top}-archive/2027/01/log",
+            f"{top}.log",
+        ]
+        for source, target in zip(places, places[1:]):
+            shell(f"mv {source} {target}; echo other > {source}", THERE)
+            if target == places[-1]:
+                shell(f"rm -r {top}-archive", THERE)
+            logger.go_on()
+            logger.await_pause()
+        logger.finish()
+        for root in HERE, THERE:
+            assert (root / places[-1]).read_text() == "1\n2\n3\n4\n"
+            assert [(root / it).read_text() for it in places[:3]] == ["other\n"] * 3
+
+
+def moved_before_a_lock():
+    shell("mkdir new done; printf 1 > new/count", THERE)
+    counter = Remote(HERE, "file = os.open('new/count', O_RDWR); os.read(file, 1)")
+    shell("mv new/count done; printf 2 1<> done/count", THERE)
+    counter.do(
+        "flock(file, LOCK_EX); os.pwrite(file, b'%d' % (int(os.pread(file, 1, 0)) + 1), 0); os.close(file)"
+    )
+    assert (THERE / "done/count").read_text() == "3"
+
+
 if __name__ == "__main__":
     globals()[sys.argv[1]]()

@@ -66,3 +66,13 @@ fn emptying_a_log_tears_no_append() {
 fn emptying_a_log_waits_for_an_append_that_stalls() {
     play_from("appending.py", "emptied_during_a_stalled_write", &[]);
 }
+
+#[test]
+fn a_save_follows_a_file_that_another_machine_has_moved_to_another_directory() {
+    play_from("appending.py", "moved_log", &[]);
+}
+
+#[test]
+fn a_lock_follows_a_file_that_another_machine_has_moved_to_another_directory() {
+    play_from("appending.py", "moved_before_a_lock", &[]);
+}

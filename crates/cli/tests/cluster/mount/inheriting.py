@@ -66,8 +66,10 @@ def moved_file():
     look = "flock(file, LOCK_SH); found = os.pread(file, 9, 0); flock(file, LOCK_UN); found"
     assert reader.ask(look) == b"old"
     shell("mkdir away; mv state away; flock away/state sh -c 'printf new 1<> away/state'", THERE)
-    assert reader.ask(look) == "ESTALE"
+    assert reader.ask(look) == b"new"
     assert (HERE / "away/state").read_text() == "new"
+    shell("flock away/state sh -c 'printf end 1<> away/state'; rm away/state", THERE)
+    assert reader.ask(look) == "ESTALE"
 
 
 def writes_before_the_lock():

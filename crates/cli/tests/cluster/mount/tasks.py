@@ -46,14 +46,9 @@ def save_in_an_outage():
     assert (THERE / "out").read_text() == "result\n"
 
 
-def move_out_of_reach():
-    (THERE / "away").mkdir()
-    (THERE / "out").rename(THERE / "away/out")
-
-
 def refused_at_exit():
     task = start_task()
-    move_out_of_reach()
+    (THERE / "out").unlink()
     GO.touch()
     assert task.wait() == 0
     assert (THERE / "out").read_text() == "result\n"
@@ -61,7 +56,7 @@ def refused_at_exit():
 
 def refusal_ignored():
     task = start_task(then="exec >&-; true")
-    move_out_of_reach()
+    (THERE / "out").unlink()
     GO.touch()
     assert task.wait() == 0
     assert (THERE / "out").read_text() == "result\n"

@@ -5,13 +5,14 @@
 //! all the bytes of the old one, so readers can go on in it, as `tail -f` does.
 
 use super::appends::YIELD;
-use super::status::Standing;
+use super::status::{Standing, Status};
 use super::{File, Locked, Occasion};
 use crate::Volume;
 use crate::cache::Version;
 use crate::draft::Draft;
 use crate::entries::Entry;
 use crate::errors::{Failure, Result};
+use crate::moves::Reach;
 use crate::process::Thread;
 use fuser::Errno;
 use std::sync::Arc;
@@ -26,12 +27,15 @@ impl Volume {
     pub async fn catch_up(&self, thread: Thread, entry: &Entry) -> Result<()> {
         let Ok(File { status, dropping_pages, .. }) = entry.file() else { return Ok(()) };
         entry.require_not_failed()?;
+        // Lock files are deleted all the time, and have no bytes that would be worth a long search.
+        let Status { size, nameless_at, .. } = *status.lock();
+        let reach = if size > 0 && nameless_at.is_none() { Reach::Tree } else { Reach::OwnDirectory };
         let newest = loop {
             let found = {
                 let _paths = self.paths.read().await;
                 self.newest_version(entry).await
             };
-            if !found.as_ref().is_err_and(Failure::is_stale) || !self.follow_rename(entry).await? {
+            if !found.as_ref().is_err_and(Failure::is_stale) || !self.follow_move(entry, reach).await? {
                 break found;
             }
         };

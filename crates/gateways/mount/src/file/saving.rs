@@ -13,6 +13,7 @@ use super::{Locked, appends};
 use crate::cache::{BLOCK, Version};
 use crate::entries::Setting;
 use crate::errors::{Failure, Result};
+use crate::moves::Reach;
 use crate::process::Thread;
 use fuser::Errno;
 use futures::StreamExt;
@@ -281,7 +282,7 @@ impl Locked<'_> {
         Ok(())
     }
 
-    /// Another machine may have renamed the file, as in the rotation of a log.
+    /// Another machine may have moved the file, as in the rotation of a log.
     async fn newest_to_save(&mut self) -> Result<Arc<Version>> {
         // A lock that could not find the file has shown old bytes, and what was written after that must not be merged.
         if self.status.lock().nameless_at.is_some() {
@@ -289,7 +290,8 @@ impl Locked<'_> {
         }
         loop {
             match self.newest().await {
-                Err(failure) if failure.is_stale() && self.volume.follow_rename(self.entry).await? => {}
+                Err(failure)
+                    if failure.is_stale() && self.volume.follow_move(self.entry, Reach::Tree).await? => {}
                 found => return found,
             }
         }
