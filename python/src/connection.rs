@@ -66,7 +66,14 @@ impl Connection {
         let submission =
             self.home.wait(python, Submission::open(&self.client, name, Pace::default(), reuse))?;
         let had_ended = submission.job().finished_at.is_some();
-        let job = self.home.wait(python, submission.send(file))?;
+        // The job exists by now, and whichever of its tasks are saved will run.
+        let halfway = |error| match error {
+            Error::Unavailable { .. } | Error::OutOfReach { .. } if !had_ended => {
+                Error::Halfway(error.into())
+            }
+            other => other,
+        };
+        let job = self.home.wait(python, async { submission.send(file).await.map_err(halfway) })?;
         if had_ended {
             let advice = "remove it or choose another name to run it anew";
             let warning = format!("nothing ran: job {name} had already ended; {advice}");

@@ -23,7 +23,7 @@ mod _native {
         job::{Follower, Job, LargeValue, Needs, constant_id},
         local_files::{LocalSource, LocalTarget},
         mail::{Delivery, Mailbox},
-        worker::{Worker, empty_folder},
+        worker::{Worker, empty_folder, hash_of_none},
     };
 
     #[pymodule_export]

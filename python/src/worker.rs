@@ -231,3 +231,12 @@ impl Worker {
 pub fn empty_folder(folder: PathBuf) -> bool {
     tablestack_sandbox::empty_folder(&folder)
 }
+
+/// The address of a function for `tp_hash`, which gives what `None` has from Python 3.12 on.
+#[pyfunction]
+pub fn hash_of_none() -> usize {
+    extern "C" fn hash(_: *mut pyo3::ffi::PyObject) -> pyo3::ffi::Py_hash_t {
+        0xFCA8_6420
+    }
+    hash as *const () as usize
+}

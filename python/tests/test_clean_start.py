@@ -267,3 +267,31 @@ def test_a_function_sees_a_mount_that_is_newer_than_its_interpreter(lone, execut
     assert not executor.submit(os.path.ismount, tmp_path).result()
     subprocess.run(["nsenter", "-m", "-t", str(worker), "mount", "-t", "tmpfs", "new", tmp_path], check=True)
     assert executor.submit(os.path.ismount, tmp_path).result()
+
+
+def test_interpreters_agree_on_the_hash_of_none(cluster):
+    def look():
+        import gc
+
+        tables = [it for it in gc.get_objects() if type(it) in (dict, set, frozenset)]
+        lost = [it for it in tables if any(key is None for key in it) and None not in it]
+        return os.getpid(), (hash(None), hash(("chr1", None)), hash(frozenset([1, None])), len(lost))
+
+    seen = {}
+    for _ in range(3):
+        with cluster.executor() as executor:
+            seen.update([executor.submit(look).result()])
+    assert len(seen) == 3 and len(set(seen.values())) == 1 and seen.popitem()[1][-1] == 0
+
+
+@pytest.mark.parametrize("kind", ["dict.fromkeys", "set", "frozenset", "collections.OrderedDict.fromkeys"])
+def test_what_was_filed_under_none_before_an_interpreter_began_is_found(kind):
+    source = f"""
+import collections, gc, tablestack.hashes
+keys = None, (1, (None,))
+table = ({{"inner": {kind}(keys)}},)
+gc.collect()
+tablestack.hashes.settle_hash_of_none()
+assert all(key in table[0]["inner"] for key in keys) and len(list(table[0]["inner"])) == 2
+"""
+    subprocess.run([sys.executable, "-c", source], check=True)

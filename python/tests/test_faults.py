@@ -243,3 +243,23 @@ def test_a_function_whose_input_is_lost_runs_once_and_fails_though_a_store_is_de
             cluster.revive()
             assert "no replica has the bytes of an input" in str(future.exception())
             assert runs.read_text() == "x"
+
+
+def test_a_file_that_an_outage_has_cut_short_is_not_said_to_have_changed_nothing(tmp_path):
+    def write(owner, store):
+        with open(tmp_path / "job", "w") as file:
+            file.writelines(json.dumps({"id": f"t{n}", "sim": {}}) + "\n" for n in range(300))
+            file.flush()
+            until(lambda: scalar(owner, "select count(*) from tasks where state = 'done'"))
+            # A store that is only stopped would leave the next call in doubt.
+            os.kill(store, signal.SIGKILL)
+            until(lambda: not is_alive(store))
+
+    os.mkfifo(tmp_path / "job")
+    with tablestack.LocalCluster(stores=1) as cluster, concurrent.futures.ThreadPoolExecutor() as pool:
+        (store,) = [node["pid"] for node in cluster.nodes() if node["role"] == "store"]
+        client = tablestack.Client(cluster.access_file, timeout=10)
+        writer = pool.submit(write, cluster, store)
+        with pytest.raises(tablestack.OutcomeUnknown):
+            client.submit_file(tmp_path / "job", "half")
+        writer.result()

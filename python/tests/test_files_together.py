@@ -9,11 +9,13 @@ import gzip
 import os
 import pickle
 import runpy
+import threading
 import time
 from pathlib import PurePath
 
 import fsspec
 import pandas
+import pyarrow.dataset
 import pytest
 
 import tablestack
@@ -730,3 +732,32 @@ def test_a_get_reaches_whoever_holds_the_local_file(files, name, tmp_path):
     os.link(tmp_path / "open", tmp_path / "link")
     files.get(name, tmp_path / "open")
     assert (tmp_path / "link").read_bytes() == files.cat(name)
+
+
+@pytest.mark.parametrize("commits", [True, False])
+def test_arrows_threads_tell_a_transactions_call_from_another_threads(files, name, commits):
+    table, both = pyarrow.table({"k": [1, 2]}), threading.Barrier(2)
+
+    def write(folder):
+        def visit(_):
+            both.wait(120)
+
+        def batches():
+            both.wait(120)
+            yield from table.to_batches()
+
+        options = {"schema": table.schema, "filesystem": files, "format": "parquet", "file_visitor": visit}
+        try:
+            pyarrow.dataset.write_dataset(batches(), f"/{name}/{folder}", **options)
+        except BaseException:
+            both.abort()
+            raise
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        other = pool.submit(write, "other")
+        with contextlib.suppress(ZeroDivisionError), files.transaction:
+            write("own")
+            other.result()
+            assert files.find(f"/{name}") == [f"/{name}/other/part-0.parquet"]
+            assert 1 / commits
+    assert len(files.find(f"/{name}")) == 1 + commits

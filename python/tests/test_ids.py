@@ -148,13 +148,72 @@ def test_a_call_with_another_global_is_different(executor):
         once.submit(function)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Made-up ids count only within one caller")
-def test_a_call_with_another_future_is_different_in_another_function(cluster, name):
+@pytest.mark.parametrize(("numbers", "state"), [((1, 1), "done"), ((1, 2), "failed")])
+def test_a_call_with_another_future_is_different_in_another_function(cluster, name, numbers, state):
     def parent(number):
         task = tablestack.current_task()
-        task.options(id="child").spawn(str, task.spawn(abs, number))
+        task.options(id="child").spawn(str, task.spawn(sum, [task.spawn(abs, number)]))
 
     job = cluster.executor(name)
-    for number in (1, 2):
-        job.submit(parent, number)
-    assert job.wait().state == "failed"
+    for length, number in enumerate(numbers, 1):
+        job.options(id="p" * length).submit(parent, number)
+    assert job.wait().state == state
+
+
+VARIES = """
+import abc, collections, dataclasses, enum, logging, pathlib, random, sys, typing, tablestack
+
+IN_FUNCTION, IN_METHOD, IN_CLASS, IN_FUTURE, IN_ITS_FUNCTION = map(int, sys.argv[2])
+log, ROOT, rng = logging.getLogger("it"), pathlib.Path("/data"), random.Random(1)
+Kind, Pair = enum.Enum("Kind", "A B"), collections.namedtuple("Pair", "left right")
+
+@dataclasses.dataclass
+class Sample(abc.ABC, typing.Generic[typing.AnyStr]):
+    pair: Pair
+    tags: list[str] = dataclasses.field(default_factory=list)
+    weight = IN_CLASS
+
+    @property
+    def score(self):
+        return IN_METHOD + self.weight
+
+@dataclasses.dataclass
+class Box:
+    number: int
+
+def early(box):
+    return Box(box.number + IN_ITS_FUNCTION)
+
+def total(sample, box):
+    log.debug("%s %s", ROOT, rng.random())
+    return IN_FUNCTION + sample.score + box.number
+
+with tablestack.Client() as client:
+    job = client.attach(sys.argv[1])
+    box = job.submit(lambda it: it, job.submit(early, Box(IN_FUTURE)))
+    print(job.options(id="total").submit(total, Sample(Pair(Kind.A, {"x", "y"})), box).result())
+"""
+
+
+def test_globals_and_futures_count_between_programs(cluster, name):
+    def submit(numbers):
+        return subprocess.run([sys.executable, "-c", VARIES, name, numbers], capture_output=True, text=True)
+
+    job = cluster.executor(name)
+    assert [submit("11111").stdout for _ in range(3)] == ["5\n"] * 3
+    for numbers in "21111", "12111", "11211", "11121", "11112":
+        assert 'different task with the id "total"' in submit(numbers).stderr, numbers
+    assert (job.wait().state, job.future("total").result()) == ("failed", 5)
+
+
+def test_a_function_may_repeat_a_call_of_its_program(cluster, name):
+    source = VARIES.replace(
+        "    job = client.attach(sys.argv[1])",
+        """    job = client.attach(sys.argv[1])
+    rng, call = random, (total, Sample(Pair(Kind.A, {"x", "y"})), Box(1))
+    job.options(id="both").submit(*call)
+    job.submit(lambda: tablestack.current_task().options(id="both").spawn(*call)).result()""",
+    )
+    job = cluster.executor(name)
+    subprocess.run([sys.executable, "-c", source, name, "11111"], check=True)
+    assert job.wait().state == "done"

@@ -12,6 +12,7 @@ import shutil
 import signal
 import sys
 import threading
+import tracemalloc
 from pathlib import Path
 
 import fsspec
@@ -166,7 +167,8 @@ def test_joblibs_calls_write_to_the_memmap_that_they_are_passed(cluster, tmp_pat
         joblib.Parallel(2)(joblib.delayed(fill)(part, n) for n, part in enumerate(parts, 1))
         assert output.tolist() == [[1, 1, 1], [2, 2, 2], [3, 3, 4], [3, 3, 4]]
         (tmp_path / "output").unlink()
-        with pytest.raises(ValueError, match="cannot be shared"):
+        assert joblib.Parallel(2)(joblib.delayed(numpy.sum)(part) for part in parts) == [3, 6, 12, 8]
+        with pytest.raises(ValueError, match="read-only"):
             joblib.Parallel(2)([joblib.delayed(fill)(output, 0)])
 
 
@@ -405,3 +407,18 @@ def test_a_map_sends_a_part_of_a_methods_object_as_it_is_at_each_call(executor):
     assert list(executor.map(functools.partial(lambda own, it: (it["n"], it is own), settings), sweep)) == [
         (n, True) for n in range(3)
     ]
+
+
+def test_the_calls_of_a_map_do_not_pay_for_a_large_global(executor):
+    scope = notebook("TABLE = {str(n): n for n in range(100_000)}\ndef look(keys): return TABLE[keys[0]]")
+    peaks = []
+
+    def arguments():
+        yield ["0"]
+        tracemalloc.start()
+        yield ["1"]
+        peaks.append(tracemalloc.get_traced_memory()[1])
+        tracemalloc.stop()
+
+    assert list(executor.map(scope["look"], arguments())) == [0, 1]
+    assert peaks[0] < 500_000

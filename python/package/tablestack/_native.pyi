@@ -17,6 +17,7 @@ __all__ = [
     "Mailbox",
     "Worker",
     "empty_folder",
+    "hash_of_none",
     "VERSION",
     "MAX_ID_BYTES",
     "LEFTOVER_SECONDS",
@@ -32,6 +33,7 @@ _Ending: TypeAlias = tuple[str, str, str | None, bytes | LargeValue | None]
 
 def constant_id(bytes: bytes) -> bytes: ...
 def empty_folder(folder: str) -> bool: ...
+def hash_of_none() -> int: ...
 
 @final
 class Connection:

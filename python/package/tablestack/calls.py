@@ -22,6 +22,7 @@ if TYPE_CHECKING:
 
 # Rows are kept in memory, and constants on disk.
 _ROW_BYTES = 4096
+_REFERENCES_BYTES = 128
 # Arguments of this size are worth cutting into pieces.
 _SHARED_BYTES = 16 << 10
 # How many constants are remembered as sent. To send one again is only a waste.
@@ -29,6 +30,8 @@ _REMEMBERED = 65536
 _MADE_UP_END = re.compile(r"//[0-9]+\Z")
 
 Leftovers = Literal["wait", "kill"]
+# The tasks among a call's arguments, each with its position here and its origin.
+_Used = dict[str, tuple[int, bytes]]
 
 
 def made_up_id(stem: str, number: int) -> str:
@@ -43,10 +46,18 @@ class TaskId:
     id: str
     # Whether `spawn` gave it, so that the task is on its way once its parent is done.
     _was_spawned: bool = field(default=False, compare=False, repr=False)
+    _origin: bytes | None = field(default=None, compare=False, repr=False)
+
+
+def origin_of(task: Future[Any] | TaskId) -> bytes:
+    """What tells a task from others in any program: its chosen id, or else a digest of the bytes of its call."""
+    return task._origin if task._origin and _MADE_UP_END.search(task.id) else task.id.encode()
 
 
 class Function(NamedTuple):
     constant: bytes
+    # A digest that is the same in each run of a program.
+    origin: bytes
     generators: list[object]
     modules: bytes
     # What the arguments refer to, instead of bringing a second copy.
@@ -70,8 +81,8 @@ class Call(NamedTuple):
     modules: bytes = b""
     # Whether the arguments are a pickled list of pieces, each as its bytes or as a tuple of a constant's id.
     is_in_pieces: bool = False
-    # Whether the arguments' pickle goes on from the function's, and so needs the same unpickler.
-    goes_on: bool = False
+    # See `pickling.Contents.references`. It comes as its bytes, or as a tuple of a constant's id.
+    references: bytes | tuple[bytes] = b""
 
 
 class Options:
@@ -115,6 +126,10 @@ class Options:
 DEFAULTS = Options()
 
 
+def _digest(*parts: object) -> bytes:
+    return _native.constant_id(repr(parts).encode())
+
+
 class Destination(Protocol):
     def add(self, id: str, what: bytes | str, after: list[str], needs: _native.Needs) -> None: ...
     def add_constant(self, id: bytes, bytes: bytes) -> None: ...
@@ -126,7 +141,7 @@ class Caller:
     def __init__(self, destination: Destination, task_of: Callable[[object], str | None]) -> None:
         self._destination, self._task_of = destination, task_of
         self._sent: set[bytes] = set()
-        # By chosen id, for the calls that use globals or tasks without one.
+        # By chosen id, for the calls that use tasks without one.
         self.exact_digests: dict[str, bytes] = {}
         self._packer = own_modules.Packer()
         # Gives a reduction for each object among the arguments that must not be sent as a copy.
@@ -147,16 +162,18 @@ class Caller:
         sent, modules = self._modules
         if (bundle := self._packer.bundle(function)) is not sent:
             self._modules = bundle, (modules := bundle and own_modules.store(bundle, self._constant))
-        return Function(self._constant(pickled), generators, modules, contents)
+        constant, steady = self._constant(pickled), pickling.without_ids_of_classes(pickled)
+        origin = constant if steady is pickled else _native.constant_id(steady)
+        return Function(constant, origin, generators, modules, contents)
 
     def call(
         self, id: str, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any], options: Options
-    ) -> None:
-        used: dict[str, None] = {}
+    ) -> Callable[[], bytes]:
+        """Returns what computes the task's origin."""
+        used: _Used = {}
         generators: list[object] = []
         contents = function.contents
         pieces = self._in_pieces(args, kwargs, used, contents) if self._last_large else None
-        goes_on = contents is not None
         if not pieces:
             if is_plain := not kwargs and pickling.PLAIN.issuperset(map(type, args)):
                 arguments = pickle.dumps((args, kwargs), 5)
@@ -165,23 +182,31 @@ class Caller:
                     (args, kwargs), lambda item: self._stand_in(item, used), contents
                 )
             pieces = self._in_pieces(args, kwargs, used, contents) if len(arguments) > _SHARED_BYTES else None
-            goes_on &= bool(pieces) or not is_plain
+            contents = None if is_plain and not pieces else contents
         arguments = pieces or arguments
         is_large = len(arguments) > _ROW_BYTES
         if is_large:
             arguments = self._constant(arguments)
         call: tuple[object, ...] = (function.constant, is_large, arguments, (*used,), options.reads)
         kills = options.leftovers == "kill"
-        if kills or function.generators or generators or function.modules or pieces or goes_on:
-            call += (kills, randomness.next_labels(function.generators), randomness.next_labels(generators))
-            call += (function.modules, bool(pieces), goes_on)
+        labels: tuple[list[bytes], list[bytes]] = [], []
+        if kills or function.generators or generators or function.modules or pieces or contents:
+            references = self._inline(contents.references, _REFERENCES_BYTES) if contents else b""
+            labels = randomness.next_labels(function.generators), randomness.next_labels(generators)
+            call += (kills, *labels, function.modules, bool(pieces), references)
         self._destination.add(id, pickle.dumps(call, 5), [*used, *self._after(options)], options.needs)
+        return lambda: _digest(
+            function.origin, pickling.without_ids_of_classes(arguments), options.reads, labels, *used.values()
+        )
+
+    def _inline(self, pickled: bytes, most: int) -> bytes | tuple[bytes]:
+        return (self._constant(pickled),) if len(pickled) > most else pickled
 
     def _in_pieces(
         self,
         args: tuple[Any, ...],
         kwargs: dict[str, Any],
-        used: dict[str, None],
+        used: _Used,
         contents: pickling.Contents | None,
     ) -> bytes | None:
         """An argument's bytes depend on those before it. So the ones that the last call had too go first."""
@@ -193,7 +218,7 @@ class Caller:
         self._last_large = {id(value) for _, value in named} if is_large else set()
         if not pieces or not is_large:
             return None
-        return pickle.dumps([(self._constant(it),) if len(it) > _ROW_BYTES else it for it in pieces], 5)
+        return pickle.dumps([self._inline(it, _ROW_BYTES) for it in pieces], 5)
 
     def program(
         self,
@@ -206,7 +231,7 @@ class Caller:
         leftovers: Leftovers | None,
         deletes: Iterable[str],
         options: Options,
-    ) -> None:
+    ) -> Callable[[], bytes]:
         if isinstance(argv, str):
             raise TypeError('`argv` is a list of words; for a shell, use ["sh", "-c", command]')
         if isinstance(deletes, str):
@@ -218,7 +243,8 @@ class Caller:
         if (leftovers := leftovers or options.leftovers) != "wait":
             exec["leftovers"] = leftovers
         exec["deletes"] = list(deletes)
-        self._destination.add(id, json.dumps(exec), self._after(options), options.needs)
+        self._destination.add(id, text := json.dumps(exec), self._after(options), options.needs)
+        return lambda: _digest(text)
 
     def _after(self, options: Options) -> list[str]:
         return [self._require_task(earlier) for earlier in options.after] if options.after else []
@@ -228,10 +254,9 @@ class Caller:
             raise TypeError(f"`after` takes futures and task ids, and not {item!r}")
         return id
 
-    def _stand_in(self, item: object, used: dict[str, None]) -> Any:
+    def _stand_in(self, item: Any, used: _Used) -> Any:
         if (id := self._task_of(item)) is not None:
-            used[id] = None
-            return pickling.stand_in_for_task(id)
+            return pickling.stand_in_for_task(used.setdefault(id, (len(used), origin_of(item)))[0])
         return self.by_reference(item) if self.by_reference else None
 
     def _constant(self, pickled: bytes) -> bytes:

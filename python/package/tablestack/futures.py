@@ -52,6 +52,7 @@ class Future(concurrent.futures.Future[T]):
         super().__init__()
         self.id, self._job = id, job
         self._was_submitted = self._was_spawned = False
+        self._origin: bytes | None = None
 
     def result(self, timeout: float | None = None) -> T:
         value: Any = super().result(timeout)

@@ -1,8 +1,8 @@
 """Telling a repeat of a call from a different call with the same id.
 
 The pickles of equal calls differ from one process to the next: in the order of sets and dicts, in which equal objects
-are one object, and in the ids of classes and tasks. The digest leaves all that out, and a function's globals too.
-Those, and the ids that are made up, count only among the calls of one caller, which keeps an exact digest for that.
+are one object, and in the ids of classes and tasks. The digest leaves all that out, and knows a task with a made-up id
+by its call. Two such tasks of equal calls differ only for one caller, which keeps an exact digest for that.
 Each object is described once, without its parts, and its digest is made from that and from theirs.
 """
 
@@ -21,13 +21,15 @@ from typing import Any
 
 import cloudpickle
 
-from .calls import _MADE_UP_END, Caller, Options
+from .calls import Caller, Options, origin_of
 
 _DIGEST_BYTES = 8
 # A text up to this length is described as a piece of what holds it.
 _SHORT = 256
 # Ends the walk through an object that makes up new parts for ever.
 _MAX_DEPTH = 100_000
+# The flag of a class that was made while the program ran.
+_HEAP_TYPE = 1 << 9
 
 
 def _hash(*pieces: bytes) -> bytes:
@@ -92,32 +94,46 @@ class _Describer(cloudpickle.Pickler):  # type: ignore[misc]
         if isinstance(item, CodeType):
             return b"code", (item.co_code, item.co_consts, item.co_names)
         if isinstance(item, FunctionType):
-            return b"function", self._function(item)
+            return b"function", _name(item) if _is_importable(item) else _definition(item)
         if isinstance(item, type):
-            return b"class", (item.__module__, item.__qualname__)
+            return b"class", _name(item) if _is_importable(item) else (item.__name__, _members(item))
         if isinstance(item, ModuleType):
             return b"module", item.__name__
         if (id := self._task_of(item)) is not None:
-            return b"task", self._if_exact(id) if _MADE_UP_END.search(id) else id
+            self.is_complete &= origin_of(item) == id.encode()
+            return b"task", id if self._is_exact else origin_of(item)
         return b"", item
 
-    def _function(self, function: FunctionType) -> object:
-        name = function.__module__, function.__qualname__
-        found: object = sys.modules.get(name[0])
-        for step in name[1].split("."):
-            found = getattr(found, step, None)
-        if name[0] != "__main__" and found is function:
-            return name
-        cells = [cell.cell_contents for cell in function.__closure__ or () if _is_filled(cell)]
-        code, scope = function.__code__, function.__globals__
-        used = {key: scope[key] for key in _global_names(code) if key in scope}
-        return name, code, function.__defaults__, function.__kwdefaults__, cells, self._if_exact(used or None)
 
-    def _if_exact(self, part: object) -> object:
-        if self._is_exact:
-            return part
-        self.is_complete &= part is None
+def _name(item: FunctionType | type) -> tuple[str, str]:
+    return item.__module__, item.__qualname__
+
+
+def _is_importable(item: FunctionType | type) -> bool:
+    found: object = sys.modules.get(item.__module__)
+    for step in item.__qualname__.split("."):
+        found = getattr(found, step, None)
+    return item.__module__ != "__main__" and found is item
+
+
+def _definition(function: FunctionType) -> object:
+    cells = [cell.cell_contents for cell in function.__closure__ or () if _is_filled(cell)]
+    code, scope = function.__code__, function.__globals__
+    used = {key: scope[key] for key in _global_names(code) if key in scope}
+    return _name(function), code, function.__defaults__, function.__kwdefaults__, cells, used
+
+
+def _members(kind: type) -> object:
+    """Leaves out what Python and its libraries keep in a class, which need not survive a journey."""
+    if not kind.__flags__ & _HEAP_TYPE:
         return None
+    members = {
+        name: value
+        for name, value in vars(kind).items()
+        if isinstance(value, FunctionType)
+        or not (name.endswith("_") and name.startswith("_") or name == "_abc_impl")
+    }
+    return kind.__bases__, members
 
 
 def _global_names(code: CodeType) -> Iterator[str]:

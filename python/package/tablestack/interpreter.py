@@ -22,6 +22,7 @@ from typing import Any
 from . import _native, client, exit_hooks, exits, forks, leftovers, own_modules, pickling, randomness, task
 from .calls import Call
 from .errors import Error
+from .hashes import settle_hash_of_none
 
 # How many functions' pickles are kept. Each may hold much data.
 _FUNCTIONS = 32
@@ -239,10 +240,15 @@ class _Interpreter:
         values = worker.values(list(call.used)) if call.used else []
         arguments = worker.constant(call.arguments) if call.is_large else call.arguments
         arguments = self._shared.join(pickle.loads(arguments) if call.is_in_pieces else [arguments])
+        references = call.references
+        if isinstance(references, tuple):
+            references = self._pickled_function(*references)
         self._generators.reseed()
         # A module may use the cluster's files as it is imported.
         task.begin((worker, id, attempt, slots, call.reads, sizes))
-        self._in_use = function, args, kwargs = pickling.load_call(call, pickled, arguments, values)
+        self._in_use = function, args, kwargs = pickling.load_call(
+            call, pickled, references, arguments, values
+        )
         del arguments
         self._hooks.adopt_package_of(function)
         self._threads.watch()
@@ -286,6 +292,7 @@ def main() -> None:
     with open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), 0)
     log.open()
+    settle_hash_of_none()
     forks.watch()
     own_modules.importer.install()
     task.prepare_for_children()

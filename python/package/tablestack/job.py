@@ -122,14 +122,14 @@ class Submitter:
             None, self._job._open_caller().program, argv, inputs, outputs, env, timeout, leftovers, deletes
         )
 
-    def _add(self, fn: object, add: Callable[..., None], *what: Any) -> Future[Any]:
+    def _add(self, fn: object, add: Callable[..., Callable[[], bytes]], *what: Any) -> Future[Any]:
         job, id = self._job, self._options.id
         if id is None:
             id = made_up_id(job._stem(fn), next(job._numbers))
         future: Future[Any] = Future(id, job._native)
         is_first = job._resolver.expect(id, future) is future
         try:
-            add(id, *what, self._options)
+            future._origin = add(id, *what, self._options)()
         except BaseException:
             if is_first:
                 job._resolver.forget(id)
@@ -193,7 +193,9 @@ class Job(Submitter, concurrent.futures.Executor):
     def future(self, id: str | TaskId) -> Future[Any]:
         """The future of any of the job's tasks, whoever added it or is yet to."""
         future = self._resolver.find(id if isinstance(id, str) else id.id)
-        future._was_spawned |= isinstance(id, TaskId) and id._was_spawned
+        if isinstance(id, TaskId):
+            future._was_spawned |= id._was_spawned
+            future._origin = future._origin or id._origin
         return future
 
     def completed(self) -> Iterator[Future[Any]]:

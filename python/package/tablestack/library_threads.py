@@ -22,6 +22,15 @@ def _is_a_librarys(thread: threading.Thread, stack: list[FrameType]) -> bool:
     return isinstance(thread, threading._DummyThread) or packages[-1:] == ["dask"]
 
 
+def _arrows_handlers(stack: list[FrameType]) -> set[int]:
+    """Arrow wraps a file system in a handler for each call, and its threads write through that."""
+    if not (arrow := sys.modules.get("pyarrow.fs")):
+        return set()
+    held = [it for frame in stack if package_of(frame) == "pyarrow" for it in list(frame.f_locals.values())]
+    held = [it.handler if type(it) is arrow.PyFileSystem else it for it in held]
+    return {id(it) for it in held if type(it) is arrow.FSSpecHandler}
+
+
 def acting_for(owners: Set[threading.Thread]) -> threading.Thread | None:
     """Which of these threads the current one is, or works for. It raises if that cannot be told."""
     if (own := threading.current_thread()) in owners:
@@ -42,6 +51,8 @@ def acting_for(owners: Set[threading.Thread]) -> threading.Thread | None:
         for thread, its in stacks.items()
         if not _is_a_librarys(thread, its) and not libraries.isdisjoint(map(package_of, its))
     ]
+    if len(callers) > 1 and (handlers := _arrows_handlers(stack)):
+        callers = [it for it in callers if handlers & _arrows_handlers(stacks[it])] or callers
     if owners.isdisjoint(callers):
         return None
     if is_known and len(callers) == 1:

@@ -31,9 +31,15 @@ def by_name(item: Any) -> Any:
     if not isinstance(whole, numpy.memmap) or whole.mode not in ("r+", "w+") or not item.size:
         return None
     if whole.filename is None or (identity := _identity(file := str(whole.filename))) is None:
-        raise ValueError(f"a writable memmap whose file has no name cannot be shared; {_ADVICE}")
+        return _read_only, (numpy.array(item),)
     view = item.shape, item.dtype, item.ctypes.data - whole.ctypes.data, item.strides
     return _open, (file, identity, whole.offset, whole.nbytes, view, type(item) is numpy.memmap)
+
+
+def _read_only(copy: Any) -> Any:
+    """A file without a name cannot be shared, so a write must fail."""
+    copy.flags.writeable = False
+    return copy
 
 
 def _open(file: str, identity: object, start: int, size: int, view: tuple[Any, ...], is_memmap: bool) -> Any:

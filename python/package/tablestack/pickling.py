@@ -15,6 +15,7 @@ import functools
 import inspect
 import io
 import pickle
+import re
 import sys
 import threading
 from collections.abc import Callable
@@ -40,6 +41,7 @@ _MOST_PIECES = 128
 # The function with which cloudpickle fills in a class that has travelled by value.
 _FILL_CLASS = "_class_setstate"
 _MAKE_FUNCTION = "_make_function"
+_ID_OF_CLASS = re.compile(pickle.SHORT_BINUNICODE + rb"\x20([0-9a-f]{32})")
 # What an exception's constructor may assign, and `args` then lacks.
 _FIELDS = {
     OSError: ("errno", "strerror", "filename", "filename2"),
@@ -52,7 +54,7 @@ StandIn = Callable[[object], Any]
 # Held while a value's classes are being made, so that no other value takes half of one for whole.
 _making_classes = threading.RLock()
 # Those of the arguments that are being loaded. An interpreter runs one task at a time.
-_values: dict[str, Any] = {}
+_values: dict[str | int, Any] = {}
 # The labels for the random generators of the function, or the arguments, that are being loaded.
 _labels: list[bytes] = []
 
@@ -64,24 +66,42 @@ class Contents:
     """
 
     def __init__(self, function: object, pickler: Any) -> None:
-        self._function, self._whole, self.spaces = function, pickler.memo, pickler.globals_ref
+        self._function, self._pickler, self.spaces = function, pickler, pickler.globals_ref
+
+    @functools.cached_property
+    def _shared(self) -> list[object]:
+        (pools := _PoolsPickler()).dump(self._function)
+        shared = {id(it): it for it in (*self.spaces.values(), *self._pickler.definitions)}
+        if copied := pools.memo.copy():
+            whole = self._pickler.memo.copy()
+            shared |= {id(it): it for _, it in sorted(whole[key] for key in copied.keys() & whole.keys())}
+        return list(shared.values())
+
+    @functools.cached_property
+    def references(self) -> bytes:
+        """A pickle that goes on from the function's, and loads as the list of the shared objects."""
+        return self._pickler.dumps(self._shared)
 
     @functools.cached_property
     def memo(self) -> Any:
-        (pools := _PoolsPickler()).dump(self._function)
-        shared = {*pools.memo.copy(), *map(id, self.spaces.values())}
-        entries = self._whole.copy()
-        for key, (place, item) in list(entries.items()):
-            if key not in shared and not issubclass(type(item), (FunctionType, type, ModuleType)):
-                # An object's place follows from the memo's size, so no entry may go.
-                entries[key] = place, object()
+        """It has only those, since it is copied for each call."""
         holder = pickle.Pickler(io.BytesIO())
-        holder.memo = entries  # type: ignore[assignment,unused-ignore]
+        holder.memo = {id(it): (place, it) for place, it in enumerate(self._shared)}  # type: ignore[assignment,unused-ignore]
         return holder.memo
 
 
+def _unpickler_with(shared: list[Any], file: _Parts) -> pickle.Unpickler:
+    """The counterpart of `Contents.memo`. An unpickler's memo cannot be assigned, but any object can pass for a buffer."""
+    unpickler = pickle.Unpickler(file, buffers=shared)
+    file.go_to(
+        (pickle.NEXT_BUFFER + pickle.MEMOIZE + pickle.POP) * len(shared) + pickle.NONE + pickle.STOP, 0
+    )
+    unpickler.load()
+    return unpickler
+
+
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """With `after`, it goes on as the pickler of that function would."""
+    """With `after`, it refers to the objects that it shares with that function."""
 
     def __init__(
         self, stand_in: StandIn | None = None, file: Any = None, after: Contents | None = None
@@ -93,15 +113,20 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._stand_in, self._generator_types = stand_in, randomness.generator_types()
         # The outermost generator of each random stream that has been met.
         self.generators: dict[object, object] = {}
+        self.definitions: list[object] = []
 
     def dumps(self, item: object) -> bytes:
         self.dump(item)
-        return self._file.getvalue()
+        pickled = self._file.getvalue()
+        self._file.truncate(self._file.seek(0))
+        return pickled
 
     def reducer_override(self, item: object) -> Any:
         if self._stand_in and (reduced := self._stand_in(item)):
             return reduced
-        if issubclass(type(item), self._generator_types):
+        if issubclass(type(item), (FunctionType, type, ModuleType)):
+            self.definitions.append(item)
+        elif issubclass(type(item), self._generator_types):
             if reference := randomness.reference_to(item):
                 return reference
             self.generators.setdefault(randomness.stream_of(item), item)
@@ -320,7 +345,9 @@ def forget_classes() -> None:
         _DYNAMIC_CLASS_TRACKER_BY_ID.clear()
 
 
-def load_call(call: Call, function: bytes, arguments: bytes, values: list[bytes]) -> tuple[Any, Any, Any]:
+def load_call(
+    call: Call, function: bytes, references: bytes, arguments: bytes, values: list[bytes]
+) -> tuple[Any, Any, Any]:
     """Returns the function, and its arguments by position and by name. It empties `values`, which are those of `call.used`."""
     if function[:2] != _VERSION:
         versions = (*function[:2], *_VERSION, sys.executable)
@@ -332,13 +359,15 @@ def load_call(call: Call, function: bytes, arguments: bytes, values: list[bytes]
     file.go_to(function, len(_VERSION))
     _labels[:] = call.function_labels
     loaded = unpickler.load()
+    file.go_to(references, 0)
+    unpickler = _unpickler_with(unpickler.load(), file) if references else pickle.Unpickler(file)
     try:
-        _values.update((id, load_value(value, spaces)) for id, value in zip(call.used, values))
+        _values.update(enumerate(load_value(value, spaces) for value in values))
+        # The rows of 0.2 name them by id.
+        _values.update(zip(call.used, list(_values.values())))
         values.clear()
         _labels[:] = call.argument_labels
         file.go_to(arguments, 0)
-        if not call.goes_on:
-            unpickler = pickle.Unpickler(file)
         if not call.is_in_pieces:
             return loaded, *unpickler.load()
         found = []
@@ -359,9 +388,19 @@ class _Parts(io.BytesIO):
         self.seek(start)
 
 
-def stand_in_for_task(id: str) -> Any:
-    return _value_of, (id,)
+def stand_in_for_task(position: int) -> Any:
+    """It names a place in `Call.used`, so that the arguments' bytes do not depend on made-up ids."""
+    return _value_of, (position,)
 
 
-def _value_of(id: str) -> Any:
-    return _values[id]
+def _value_of(task: str | int) -> Any:
+    return _values[task]
+
+
+def without_ids_of_classes(pickled: bytes) -> bytes:
+    """cloudpickle draws an id for each class that travels by value, anew in each program."""
+    if not _DYNAMIC_CLASS_TRACKER_BY_ID or _FILL_CLASS.encode() not in pickled:
+        return pickled
+    return _ID_OF_CLASS.sub(
+        lambda it: b"" if it[1].decode() in _DYNAMIC_CLASS_TRACKER_BY_ID else it[0], pickled
+    )

@@ -137,8 +137,8 @@ class Spawner:
         with self._task._line():
             id, caller = self._next_id(), self._task._caller
             with identified(self._options, caller, fn, args, kwargs) as options:
-                caller.call(id, caller.function(fn), args, kwargs, options)
-        return TaskId(id, _was_spawned=True)
+                origin = caller.call(id, caller.function(fn), args, kwargs, options)
+        return TaskId(id, _was_spawned=True, _origin=origin())
 
     def run(
         self,
@@ -155,8 +155,8 @@ class Spawner:
         with self._task._line():
             id = self._next_id()
             what = (argv, inputs, outputs, env, timeout, leftovers, deletes)
-            self._task._caller.program(id, *what, self._options)
-        return TaskId(id, _was_spawned=True)
+            origin = self._task._caller.program(id, *what, self._options)
+        return TaskId(id, _was_spawned=True, _origin=origin())
 
     def _next_id(self) -> str:
         if self._options.id is not None:
