@@ -4,7 +4,7 @@
 
 **How it showed.** Four tasks chose the shards 456, 482, 955 and 947 for the key `("chr1", None)`.
 
-**Cause.** Before Python 3.12, the hash of `None` is its address, and `PYTHONHASHSEED` does not reach it.
+**Cause.** Before Python 3.12, the hash of `None` is its address, and `PYTHONHASHSEED` does not reach it. A process pool that spawns has the same flaw.
 
 **Fix.** An interpreter of those versions replaces the type's hash function as it starts, by one that gives 3.12's number (`hashes.py`). It then files anew the few dicts and sets that had such a key.
 Fixed addresses would have weakened every task, and would still differ between builds of Python.

@@ -1,7 +1,9 @@
 import os
 import shlex
 import subprocess
+import sys
 import uuid
+from pathlib import Path
 
 import pytest
 
@@ -35,7 +37,12 @@ def lone(tmp_path_factory):
     if subprocess.run(["unshare", "--mount", "true"], capture_output=True).returncode == 0:
         wrapper = tmp_path_factory.mktemp("lone") / "tablestack"
         # The namespace drops its copies of other tests' mounts, which would vanish in the middle of a test.
-        inside = 'findmnt -rn -S tablestack -o TARGET | xargs -r umount -cinl; exec "$0" "$@"'
+        needed = [
+            Path(it).resolve() for it in (wrapper, program, sys.executable, __file__, tablestack.__file__)
+        ]
+        kept = shlex.quote("\n".join(str(it) for path in needed for it in path.parents))
+        others = f"findmnt -rn -o TARGET | grep -E '^/(tmp|dev/shm|run/netns)/' | grep -vxF {kept}"
+        inside = f'(findmnt -rn -S tablestack -o TARGET; {others}) | xargs -r umount -cinlq; exec "$0" "$@"'
         command = shlex.join(["unshare", "--mount", "sh", "-c", inside, str(program)])
         wrapper.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
         (program := wrapper).chmod(0o755)

@@ -136,7 +136,7 @@ def test_a_task_saves_the_files_that_it_keeps_open_or_fails(lone, name, tmp_path
 
     def record_locally(line):
         if not hasattr(sys, "local"):
-            sys.local = open(tmp_path / "local", "w")
+            sys.local = open(tmp_path / "local", "a")
         sys.local.write(line)
 
     (access_file := tmp_path / "access.toml").write_bytes(lone.access_file.read_bytes())

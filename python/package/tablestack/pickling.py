@@ -80,7 +80,7 @@ class Contents:
     @functools.cached_property
     def references(self) -> bytes:
         """A pickle that goes on from the function's, and loads as the list of the shared objects."""
-        return self._pickler.dumps(self._shared)
+        return bytes(self._pickler.dumps(self._shared))
 
     @functools.cached_property
     def memo(self) -> Any:
