@@ -11,3 +11,4 @@ While a partition is down, queries of `workers` and `messages`, and some of `tas
 **Likely cause.** Those views ask every work partition, whatever the filter.
 
 **Not fixed.** No fix was tried.
+From reading the views, the filter alone cannot mend it. A message or a new task that is in the outbox of the partition that is down is a row of another partition, and a worker's row depends on every partition at which it has stayed. Not asking that partition would leave such rows out, or make them wrong, also on a healthy cluster.
