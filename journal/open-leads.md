@@ -103,7 +103,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `moves-make-paths-too-long` | A move can make a path longer than 4,096 bytes, and no task can then name the file. |
 | `computed-import-does-not-travel` | A module that a function imports by a computed name does not reach the workers. |
 | `growing-jobs-dead-submitter-unnoticed` | A Python job whose program has died stays open, and is never marked. |
-| `restored-read-fails-as-damaged` | After the stores' folders go back without the holders', a file whose volume has moved since can fail as damaged until its new holder offers it (3 of 4 tries). The rows do not name that holder, so a reader cannot wait for it. |
 | `interrupted-array-stays-pending` | The elements of an interrupted `sbatch` stay pending until `scancel`. |
 | `old-snakemake-guesses-memory` | Snakemake before 9.16.3 gives every rule a guessed memory, for which it can be killed. |
 | `appender-that-reads-gets-estale` | A logger with `a+` that has read its own line gets `ESTALE` once that line is saved after another machine's. |
