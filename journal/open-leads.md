@@ -22,7 +22,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | lead | what may happen |
 | --- | --- |
 | `clients-outlive-a-folder-restore` | Clients that run on while all stores' folders are put back remember the undone history. |
-| `reading-mount-outlives-a-restore` | A mount that has only read from a new cluster goes on after a restore into it. |
 | `procedures-depend-on-the-process` | A cache of paths, and the agreed format, are state outside the tables on which procedures depend, so replicas could differ. |
 | `background-writer-fails-unseen` | A background writer's failure is not seen if its own shell has reaped it, as on a local machine. |
 | `mixed-restore-serves-without-partition-0` | After only some folders were put back, partitions serve what they have if partition 0 is down. |
@@ -41,10 +40,10 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `fsspec-append-doubles-byte-order-mark` | Two text appends to a missing file at once both write a byte order mark. |
 | `seed-sequence-differs-from-a-pool` | A global `SeedSequence` spawns other numbers in a task than in a process pool. |
 | `mount-old-version-after-writers-exit` | After a program has exited during an outage, another machine opens the old version until its save lands. |
-| `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that is asynchronous, or stalls for 2 s. |
+| `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that lasts over 2 s, if it is asynchronous or Linux hides its system call from the mount. |
 | `cat-sees-no-prefix-of-a-shared-log` | Up to 9 of 587 reads of a log to which two mounts appended were no prefix of its final lines. That was not traced. |
 | `mount-times-miss-some-changes` | A task's rename does not move `ctime`, and a short-lived name leaves its directory's time alone. |
-| `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. A subquery in `HAVING` that repeats an expression of a `ROLLUP` differs. |
+| `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. |
 | `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error. |
 | `clock-lead-over-a-day-stays` | If a majority's clocks were once over a day ahead, the cluster's times stay in the future. |
 | `task-times-off-after-clock-step` | A worker's clock that is set back a little shortens a task's recorded length. |
@@ -53,13 +52,11 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
-| `revoked-store-fools-clients` | Clients do not learn of revocations, so a revoked store's file can still pose as a store to them. |
+| `revoked-store-fools-clients` | A revoked store's file can pose as a store to [clients whose files are older than the revocation](bugs/revoked-store-fools-clients.md). |
 | `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
 | `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
 | `forged-pickle-runs-code` | A worker, or a job's owner, can forge a result that runs code in the program that reads it. |
 | `sql-url-shows-password` | `psql "$(tablestack sql --url)"` shows the password in the list of processes. |
-| `any-role-fetches-file-bytes` | Any role can fetch bytes of a blob log by guessing their checksum. |
-| `writer-spoils-anothers-upload` | Any writer can make another's upload fail. |
 | `unread-answers-exhaust-a-store` | A worker's or admin's credential can exhaust a store's memory with answers that it does not read. |
 | `trickler-starves-shared-credential` | One user of a shared credential can hold up the large frames of the others. |
 | `observer-shuts-out-other-queries` | One observer's cursors can use up the open files of other observers' queries. |
@@ -114,6 +111,5 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 All come from reading.
 
 - A store with a lost blob keeps its unclaimed shared bytes until that blob is deleted, since they may contain it.
-- An exported `OMP_NUM_THREADS` removes a Slurm job's other thread limits. An `srun` of several ranks may drop what a rank's `>(tee)` writes late.
 - A named job's check of its inputs misses deleted ones, and those that were replaced while it ran.
 - Tests that have become narrower: hardly any kernel scenario runs at format 12; `reuse_at_random.rs` accepts any failure where it means "would delete".
