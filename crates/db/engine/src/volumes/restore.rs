@@ -12,6 +12,8 @@ use tablestack_wire::volumes::VolumeId;
 /// Where a restore puts each volume. The command sends the blocks there, and each replica writes the same into its rows.
 pub struct Destinations {
     pub(crate) holders: Holders,
+    /// The same, with their hosts counted. That would change the placement, on which all releases must agree.
+    counted: Holders,
     copies: usize,
     full_from: Vec<(HolderId, VolumeId)>,
 }
@@ -20,7 +22,9 @@ impl Destinations {
     pub fn of(plan: &Plan) -> Destinations {
         let mut holders = Holders::default();
         plan.holders.iter().for_each(|(holder, row)| holders.set(*holder, row.clone()));
-        Destinations { holders, copies: plan.map.copies.into(), full_from: plan.full_from.clone() }
+        let (mut counted, copies) = (holders.clone(), plan.map.copies.into());
+        counted.count_domains(&plan.map, copies, plan.map.format());
+        Destinations { holders, counted, copies, full_from: plan.full_from.clone() }
     }
 
     pub fn holders_of(&self, volume: VolumeId) -> Vec<HolderId> {
@@ -31,13 +35,18 @@ impl Destinations {
     }
 
     /// Takes the next volume's size from the `room` of its holders. One that lacks it is full from here on. Returns
-    /// whether enough holders are left.
+    /// whether enough holders are left, on as many hosts as a write needs.
     pub fn fit(&mut self, volume: VolumeId, bytes: u64, room: &mut BTreeMap<HolderId, u64>) -> bool {
         loop {
             let holders = self.holders_of(volume);
             match holders.iter().find(|holder| room[holder] < bytes) {
                 Some(full) if self.full_from.iter().any(|(holder, _)| holder == full) => return false,
                 Some(&full) => self.full_from.push((full, volume)),
+                None if !self.full_from.is_empty()
+                    && self.counted.sole_host(&holders, self.copies).is_some() =>
+                {
+                    return false;
+                }
                 None => {
                     holders.iter().for_each(|&holder| _ = room.insert(holder, room[&holder] - bytes));
                     return !holders.is_empty();
