@@ -63,6 +63,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
 | `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
 | `forged-pickle-runs-code` | A worker, or a job's owner, can forge a result that runs code in the program that reads it. |
+| `old-linux-lets-programs-signal` | Without Landlock of Linux 6.12, or `--run-as`, a program [can signal its worker and the stores](bugs/program-can-signal-the-stores.md). |
 | `sql-url-shows-password` | `psql "$(tablestack sql --url)"` shows the password in the list of processes. |
 | `unread-answers-exhaust-a-store` | A worker's or admin's credential can exhaust a store's memory with answers that it does not read. |
 | `trickler-starves-shared-credential` | One user of a shared credential can hold up the large frames of the others. |
@@ -109,6 +110,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `computed-import-does-not-travel` | A module that a function imports by a computed name does not reach the workers. |
 | `growing-jobs-dead-submitter-unnoticed` | A Python job whose program has died stays open, and is never marked. |
 | `restored-read-fails-as-damaged` | After the stores' folders go back without the holders', a read can fail as damaged until a holder offers its copy. |
+| `landlock-hides-new-files` | Without user namespaces, a program that goes into a folder above the credentials [cannot read the files that it makes there](bugs/landlock-job-cannot-read-its-own-files.md). |
 | `interrupted-array-stays-pending` | The elements of an interrupted `sbatch` stay pending until `scancel`. |
 | `old-snakemake-guesses-memory` | Snakemake before 9.16.3 gives every rule a guessed memory, for which it can be killed. |
 | `appender-that-reads-gets-estale` | A logger with `a+` that has read its own line gets `ESTALE` once that line is saved after another machine's. |
