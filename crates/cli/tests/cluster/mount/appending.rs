@@ -61,3 +61,18 @@ fn an_append_that_was_put_off_follows_a_later_edit() {
 fn emptying_a_log_tears_no_append() {
     play_from("appending.py", "emptied_during_a_write", &[]);
 }
+
+#[test]
+fn emptying_a_log_waits_for_an_append_that_stalls() {
+    play_from("appending.py", "emptied_during_a_stalled_write", &[]);
+}
+
+#[test]
+fn a_save_follows_a_file_that_another_machine_has_moved_to_another_directory() {
+    play_from("appending.py", "moved_log", &[]);
+}
+
+#[test]
+fn a_lock_follows_a_file_that_another_machine_has_moved_to_another_directory() {
+    play_from("appending.py", "moved_before_a_lock", &[]);
+}
