@@ -4,6 +4,7 @@ import random
 import re
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -219,7 +220,9 @@ def test_what_an_entrys_sender_lacked_is_refilled(unstarted):
     contents = {f"/many/{n}": random.randbytes(60_000) for n in range(1100)}
     starts = [content[:64] for content in list(contents.values())[::18]]
     with cluster.network.cut([victim], [keeper, sender, None]):
-        files.pipe(contents)
+        # After ten seconds the follower would be excused, and could not stand in for the keeper.
+        with ThreadPoolExecutor(32) as writers:
+            list(writers.map(files.pipe_file, contents, contents.values()))
         keeper.kill()
         for start in starts:
             zero(sender, start)

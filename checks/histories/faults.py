@@ -425,6 +425,12 @@ class Fault:
             twin.kill()
             sh(f"ip route replace {ip(first.host)} dev v{first.host}")
             time.sleep(3)
+            # A store that learns of its replacement must give way. Any other end is unasked.
+            with open(f"{cluster.folder}/logs/{first.name}.log") as log:
+                has_ended = first.child.poll() == 1
+                last_run = log.read().rpartition(" listening ")[2]
+                if has_ended and "\nerror: another process acts as holder" in last_run:
+                    first.child = None
             first.kill()
             if self.random.random() < 0.5:
                 first.put_back("twin")

@@ -30,7 +30,7 @@ const LAG_OF_LAST_RESORT: Duration = Duration::from_secs(3);
 const SLOWER: u32 = 5;
 /// A request that has stood still for this long is taken for lost, and repeated.
 const LOST: Duration = Duration::from_secs(5);
-/// The pause before another try, if no better holders are to be had.
+/// The least time from one try to the next, if no better holders are to be had.
 const REST: Duration = Duration::from_secs(1);
 
 /// A block that all its holders have synced. Its volume stays open until this is dropped.
@@ -85,7 +85,12 @@ impl Driver {
                 return Err(error);
             }
             lag = LAG_OF_LAST_RESORT.min(2 * lag);
-            sleep(if has_no_choice { REST } else { backoff.next(self.random()) }).await;
+            sleep(if has_no_choice {
+                REST.saturating_sub(began.elapsed())
+            } else {
+                backoff.next(self.random())
+            })
+            .await;
         }
     }
 
@@ -155,7 +160,10 @@ impl Driver {
         let failure = |error, is_final| Failure { is_final, ..Failure::new(vec![site.holder], error) };
         let (route, len) = (Route::to_holder(site), block.bytes.len());
         let (started, mut silent_for, mut has_broken) = (Instant::now(), Duration::ZERO, false);
-        let may_tunnel = site.holder.store().is_some() && volume.last_resorts.contains(&site.holder);
+        let may_tunnel = || {
+            volume.last_resorts.contains(&site.holder)
+                && site.holder.store().is_some_and(|store| !self.directory().has_ended(store))
+        };
         loop {
             let (link, blocks) = (self.link(&route), vec![block.clone()]);
             let was_connected = link.heard_at().is_some();
@@ -172,7 +180,7 @@ impl Driver {
                     continue;
                 }
                 // A firewall refuses at once, and a tunnel opens only after some time of trying.
-                Err(Unanswered::Broken(_)) if may_tunnel && started.elapsed() < LAG_OF_LAST_RESORT => {
+                Err(Unanswered::Broken(_)) if may_tunnel() && started.elapsed() < LAG_OF_LAST_RESORT => {
                     sleep(LAG).await;
                     continue;
                 }

@@ -142,3 +142,9 @@ fn a_seed_repeats_exactly() {
         assert_ne!(first.history, 0);
     }
 }
+
+/// One store had just restarted, so a new volume could not do without another that had just been killed.
+#[test]
+fn a_large_write_does_not_wait_for_a_tunnel_to_a_dead_store() {
+    assert_eq!(run(&Scenario::draw(46_006_553), false).violation, None);
+}
