@@ -51,6 +51,7 @@ mod saved_files;
 mod shortages;
 mod slow_links;
 mod slurm;
+mod small_holders;
 mod sql;
 mod steering;
 mod submitting;
