@@ -2,13 +2,12 @@
 
 Models that read the code, the manual and this journal listed these flaws. Some were seen once in a long run, and most are known only from reading.
 None has a script, and none is fixed. Each is to end as a fix, as a real try that shows that it does not happen, or as [a known issue](../README.md#known-issues).
-[The check for 0.2](runs/release-check.md) has a few smaller findings.
+[The check for 0.2](runs/release-check.md) has a few smaller findings. [Some leads about old disks](leads-about-old-disks.md) lie outside what the promises assume.
 
 ## Data may be lost
 
 | lead | what may happen |
 | --- | --- |
-| `moved-replicas-serve-again` | Stores whose replicas were rebuilt elsewhere serve their old ones, if they start cut off from the cluster. |
 | `old-copy-ends-the-wait` | When most replicas have come back empty, starting one on an old copy loses the newer writes, and nobody is asked. |
 | `reset-stores-begin-empty` | First-start images of all stores begin an empty cluster under the same credentials. |
 | `log-end-damage-passes-for-torn-tail` | After a crash, damage to the very last batch of a log still passes for a torn write. With one replica, or a second harmed one, its writes are lost. |
@@ -22,7 +21,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | lead | what may happen |
 | --- | --- |
 | `clients-outlive-a-folder-restore` | Clients that run on while all stores' folders are put back remember the undone history. |
-| `procedures-depend-on-the-process` | A cache of paths, and the agreed format, are state outside the tables on which procedures depend, so replicas could differ. |
+| `procedures-depend-on-the-process` | A cache of paths is state outside the tables on which procedures depend, so replicas could differ. |
 | `background-writer-fails-unseen` | A background writer's failure is not seen if its own shell has reaped it, as on a local machine. |
 | `mixed-restore-serves-without-partition-0` | After only some folders were put back, partitions serve what they have if partition 0 is down. |
 | `wrong-row-served-until-audited` | A row that bad memory has changed is served, and can spread, until the audit comes to it. |
@@ -83,7 +82,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `starved-store-reruns-tasks` | With one store almost without CPU, programs ran again in one run of seven. That was never traced. |
 | `drain-reruns-tasks` | Draining stores over a weak link made 23,306 tasks of live workers run again. |
 | `reassignment-took-28-seconds` | On overloaded machines a dead worker's task waited for 10 to 28 s. That was never traced. |
-| `failover-request-takes-4-s` | In the simulator's seed 46006553, a request takes 4.05 s after a kill, where 3 s are allowed. |
 | `queries-fail-under-load` | With no fault, on an overloaded machine or a thin link, some queries go unanswered. |
 | `down-partition-holds-others-names` | While a partition is down, nobody can use the names that it had borrowed. |
 | `timed-out-command-takes-effect-later` | A command that has timed out can take effect for five more minutes, if it saves a large file. |

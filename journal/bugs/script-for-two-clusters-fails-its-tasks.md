@@ -10,6 +10,6 @@
 
 **Fix.** A driver encodes in the format of its own cluster's map. Python encodes work in the same fixed format as job files.
 
-**Test.** `calls_are_in_their_clusters_format_though_the_process_has_used_a_newer_cluster` in `crates/db/driver`. The encoding of the work was checked only by the script, which needs a build of 0.2.
+**Test.** `calls_are_in_their_clusters_format_though_the_process_has_used_a_newer_cluster` in `crates/db/driver`. The encoding of the work was checked once, on a cluster of format 12 that this release ran. The script's own workers of 0.2 refuse this release's Python package, in its control too.
 
 **Cost, and what is left.** Nodes and commands still keep one format for the process, since each has one cluster.
