@@ -26,7 +26,7 @@ impl Volume {
         let mut has_saved_appends = false;
         loop {
             let (paths, asked_at) = (self.paths.read().await, Instant::now());
-            let (path, node) = (place.path()?, self.find(place).await?);
+            let (path, node) = (place.path()?, self.find(thread, place).await?);
             let behind = {
                 let mut entries = self.entries.lock();
                 let mut known = entries.at(place);
@@ -70,7 +70,7 @@ impl Volume {
     }
 
     /// What the cluster has at this place. It takes only the right to read.
-    async fn find(&self, place: &ChildName) -> Result<Node> {
+    async fn find(&self, thread: Thread, place: &ChildName) -> Result<Node> {
         let (parent, directory) = (place.parent.path()?, place.parent.identity);
         let (path, peek) = (place.path()?, FileOp::Peek { directory, name: place.name.clone() });
         let ask = async |ops| self.client.files().transact_for_all(&path, ops).await.map_err(Error::harmless);
@@ -84,6 +84,8 @@ impl Volume {
         {
             *place.parent.saved_attributes.lock() = parent.attributes();
         }
+        let changed_at = |node: &Node| node.moved_at().unwrap_or(node.stamped_at());
+        self.require_names_as_locked(thread, found.last().and_then(Option::as_ref).map(changed_at)).await?;
         match &found[..] {
             [.., None] => Err(Errno::ENOENT.into()),
             [Some(parent), Some(node)] if parent.inode == directory => Ok(node.clone()),

@@ -15,7 +15,7 @@ pub use tables::{LockLease, Locks};
 use tablestack_engine::{Occasion, Query, Run, Service, Stored, System, Txn, check};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::limits::{LOCK_LEASE, MAX_LOCK_LEASES, MAX_LOCK_ROWS, TICK};
-use tablestack_protocol::locks::{FileLock, FindConflict, LockRefusal, SetLocks};
+use tablestack_protocol::locks::{FileLock, FindConflict, HasHadWriter, LockLeaseId, LockRefusal, SetLocks};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::LOCKS;
 use tablestack_protocol::repair::Phase;
@@ -26,7 +26,8 @@ const LEASE_TICKS: u64 = (LOCK_LEASE.as_millis() / TICK.as_millis()) as u64;
 
 impl Service for Locks {
     const ID: ServiceId = LOCKS;
-    const PROCEDURES: &[Stored<Locks>] = &[Stored::call::<SetLocks>(), Stored::read::<FindConflict>()];
+    const PROCEDURES: &[Stored<Locks>] =
+        &[Stored::call::<SetLocks>(), Stored::read::<FindConflict>(), Stored::read::<HasHadWriter>()];
     type Context<'a> = &'a mut Txn;
 
     fn on(&mut self, txn: &mut Txn, occasion: Occasion) {
@@ -34,7 +35,9 @@ impl Service for Locks {
             Occasion::Tick if txn.is_time_for(EXPIRE_EVERY_TICKS) => self.expire(txn),
             // Any lease may have passed on in the lost time, to a holder who is forgotten and not yet fenced.
             Occasion::Repair(Phase::Serve) if txn.repair.follows_loss() => {
-                *self = Locks { closed_until: txn.now().after(LOCK_LEASE), ..Locks::default() }
+                let closed_until = txn.now().after(LOCK_LEASE);
+                let forgotten_until = if txn.format().has::<13>() { closed_until } else { Time::default() };
+                *self = Locks { closed_until, forgotten_until, ..Locks::default() }
             }
             _ => {}
         }
@@ -52,10 +55,18 @@ impl Service for Locks {
 }
 
 impl Locks {
+    /// Removes a lease's rows. The caller puts back the locks that are `kept`.
+    fn let_go(&mut self, id: LockLeaseId, kept: &[FileLock], txn: &Txn) {
+        if txn.format().has::<13>() {
+            self.note_ends(id, kept, txn.now());
+        }
+        self.end(id);
+    }
+
     fn expire(&mut self, txn: &mut Txn) {
         let is_over = |lease: &LockLease| txn.ticks() > lease.last_tick && txn.now() >= lease.expires_at;
         for (id, lease) in Vec::from_iter(self.leases.iter().filter(|(_, lease)| is_over(lease)).cloned()) {
-            self.end(id);
+            self.let_go(id, &[], txn);
             txn.log_event("lock_expired", lease.path, format!("{} did not renew its lease", lease.host));
         }
     }
@@ -81,7 +92,7 @@ impl Run<Locks> for SetLocks {
 
         let began_at = known.map_or(txn.now(), |lease| lease.began_at);
         let (expires_at, last_tick) = (txn.now().after(LOCK_LEASE), txn.ticks() + LEASE_TICKS);
-        tables.end(id);
+        tables.let_go(id, &locks, txn);
         if !locks.is_empty() {
             let lease = LockLease { credential, host, path, serial, began_at, expires_at, last_tick };
             tables.leases.insert(id, lease);
@@ -98,5 +109,13 @@ impl Query<Locks> for FindConflict {
         let conflict = tables.rivals(self.id).find(|rival| rival.conflicts_with(&self.lock));
         ensure(conflict.is_none() || !self.waits, Refusal::NotYet)?;
         Ok(conflict.copied())
+    }
+}
+
+impl Query<Locks> for HasHadWriter {
+    fn answer(&self, tables: &Locks, _: &System) -> Result<bool, Refusal> {
+        let past = tables.past.get(&self.file).filter(|it| it.ended_at > self.since).map(|it| &it.cover);
+        let mut locks = tables.rivals(LockLeaseId { file: self.file, lease: 0 }).chain(past);
+        Ok(tables.forgotten_until > self.since || locks.any(|it| it.conflicts_with(&self.lock)))
     }
 }

@@ -3,7 +3,7 @@
 //! A file is named by its [first version](crate::files::Node::first_version), and the partition that made that inode
 //! keeps the file's locks.
 
-use crate::{Inode, Name};
+use crate::{Inode, Name, Time};
 use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
 use tablestack_wire::refusals;
@@ -83,6 +83,14 @@ pub struct FindConflict {
     pub lock: FileLock,
     /// Whether to wait until there is none.
     pub waits: bool,
+}
+
+/// Whether a write lock that conflicts with `lock` may have been held after this time. It needs format 13.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasHadWriter {
+    pub file: Inode,
+    pub lock: FileLock,
+    pub since: Time,
 }
 
 refusals! {

@@ -23,7 +23,7 @@ use tablestack_protocol::holders::{
 use tablestack_protocol::jobs::{
     AwaitRound, GetJob, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
 };
-use tablestack_protocol::locks::{FindConflict, SetLocks};
+use tablestack_protocol::locks::{FindConflict, HasHadWriter, SetLocks};
 use tablestack_protocol::logs::{ReadLog, SaveLog};
 use tablestack_protocol::mail::{ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::membership::TendMap;
@@ -76,7 +76,7 @@ any_of!(Call:
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,
     LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
-    ListDemanding, IsLive, FindConflict, GetDirectoryTimes, GetSites, Review, ListHolders, GetProtection,
+    ListDemanding, IsLive, FindConflict, HasHadWriter, GetDirectoryTimes, GetSites, Review, ListHolders, GetProtection,
     LocatePlace, MarkSent, AwaitMark
 );
 

@@ -118,6 +118,23 @@ fn an_observer_waits_for_a_writer_and_holds_nobody_back() {
 }
 
 #[test]
+fn an_observer_whom_a_writer_has_overtaken_gets_no_changed_names() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=2"]);
+    cluster.run(&["credentials", "issue", "observer", "guest"]).ok();
+    let Some(here) = Mount::new(&cluster, "here", &[]) else { return };
+    let Some(guest) = Mount::new(&cluster, "guest", &["--cluster", &cluster.path("guest.toml")]) else {
+        return;
+    };
+    for look in ["ls", "cat part", "cat moved"] {
+        here.shell("rm -f moved; touch lock other part").ok();
+        let steps = format!("flock ../here/lock mv ../here/part ../here/moved; {look} || exit 9");
+        guest.shell(&format!("flock -s lock sh -c '{steps}'")).fails(9, "No locks available");
+    }
+    let steps = "flock ../here/other rm ../here/moved; flock -s ../here/lock true; ls";
+    assert_eq!(guest.shell(&format!("flock -s lock sh -c '{steps}'")).ok().text().trim(), "lock\nother");
+}
+
+#[test]
 fn a_lock_on_a_directory_holds_across_machines() {
     play_from("locking.py", "locked_directory", &[]);
 }

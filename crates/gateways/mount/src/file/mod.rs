@@ -226,7 +226,7 @@ impl Locked<'_> {
             // The program was killed while it waited for the name, and its successor may have written the file since.
             return Err(Errno::EINTR.into());
         }
-        self.volume.require_no_writer_since_lock(thread, self.entry, &self.state.draft.base)?;
+        self.volume.require_no_writer_since_lock(thread, &self.state.draft.base)?;
         let handle =
             FileHandle(2 * self.volume.files_opened.fetch_add(1, Ordering::Relaxed) + u64::from(writes));
         if !writes {

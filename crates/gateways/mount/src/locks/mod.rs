@@ -9,6 +9,7 @@
 
 mod directories;
 mod holders;
+mod observers;
 mod showing;
 mod table;
 
@@ -17,7 +18,6 @@ pub use showing::Openers;
 pub use table::{Lock, Locks};
 
 use crate::Volume;
-use crate::cache::Version;
 use crate::entries::Entry;
 use crate::errors::Result;
 use crate::file::{Occasion, RETRY};
@@ -55,27 +55,6 @@ impl Volume {
         }
         // Another machine's process number means nothing here, and a program might send it a signal.
         Ok(self.ask_for_conflict(entry, wanted, false).await?.map(|lock| FileLock { pid: 0, ..lock }))
-    }
-
-    /// An observer's shared lock keeps no writer out. So its holder may not open what a holder of a write lock has saved
-    /// since, which might not fit the files that it has read before.
-    pub fn require_no_writer_since_lock(
-        &self,
-        thread: Thread,
-        entry: &Entry,
-        version: &Version,
-    ) -> Result<()> {
-        if !self.may_write
-            && version.was_saved_under_lock
-            && self.locks_of(thread).iter().any(|(_, lock)| lock.taken_at < version.stamped_at)
-        {
-            let path = entry.last_path();
-            tracing::warn!(
-                "an observer's lock could not keep a writer from {path}; release the lock, and take it again"
-            );
-            return Err(Errno::ENOLCK.into());
-        }
-        Ok(())
     }
 
     /// Takes or changes a lock. A request that may block is named.
@@ -193,7 +172,7 @@ impl Volume {
         if mapped.is_some_and(|number| number != entry.number) || wanted.range.exclusive && !self.may_write {
             return Err(Errno::ENOLCK.into());
         }
-        // An observer waits for writers, but has no right to hold them back. See `require_no_writer_since_lock`.
+        // An observer waits for writers, but has no right to hold them back. See `observers`.
         if !self.may_write && self.ask_for_conflict(entry, wanted, false).await?.is_some() {
             return Ok(Some(Obstacle::Elsewhere));
         }

@@ -391,7 +391,7 @@ impl Filesystem for Requests {
             self,
             request,
             reply,
-            |volume, _| {
+            |volume, thread| {
                 if was_read && offset > 0 {
                     return Ok(());
                 }
@@ -400,6 +400,7 @@ impl Filesystem for Requests {
                     volume.require_in_place(&entry).await?;
                 }
                 let listing = volume.list(&entry).await?;
+                volume.require_names_as_locked(thread, None).await?;
                 listings.lock().insert(handle, listing);
                 Ok(())
             },

@@ -101,3 +101,20 @@ fn an_unsafe_recovery_gives_no_lock_back_that_another_has_held_since() {
     scenario.recover(1, earlier, 1);
     assert!(scenario.call(1, set(1, 1, 2, 1)).unwrap_err().is(LockRefusal::LeaseLost));
 }
+
+#[test]
+fn past_write_locks_are_remembered_within_a_bound() {
+    let mut scenario = Scenario::new(1);
+    pass(&mut scenario, Time(1000), 1);
+    scenario.call(1, set(0, 1, 1, 1)).unwrap();
+    scenario.call(1, set(0, 1, 2, 1)).unwrap();
+    assert!(scenario.databases[1].os().locks.past.is_empty());
+    for file in 1..=8193 {
+        scenario.call(1, set(file, 1, 1, 1)).unwrap();
+        scenario.call(1, set(file, 1, 2, 0)).unwrap();
+    }
+    let locks = &scenario.databases[1].os().locks;
+    assert!((4097..4100).contains(&locks.past.len()));
+    assert!(locks.forgotten_until > Time(0));
+    assert!(locks.past.iter().all(|(_, it)| it.ended_at >= locks.forgotten_until));
+}

@@ -1,6 +1,6 @@
 use super::LOCKS;
 use crate::cost::{Class, Tally};
-use crate::locks::{FileLock, FindConflict, SetLocks};
+use crate::locks::{FileLock, FindConflict, HasHadWriter, SetLocks};
 use crate::procedure::{Call, Read};
 use crate::{Refusal, Time, limits};
 
@@ -8,6 +8,7 @@ tablestack_wire::procedures! {
     service LOCKS;
     0: SetLocks -> Time, needs Write to "lock files";
     1: FindConflict -> Option<FileLock>, needs Read to "read files";
+    2: HasHadWriter -> bool, needs Read to "read files";
 }
 
 impl Call for SetLocks {
@@ -26,3 +27,4 @@ impl Call for SetLocks {
 }
 
 impl Read for FindConflict {}
+impl Read for HasHadWriter {}
