@@ -162,7 +162,7 @@ impl Connection {
             return Err(sql::Error::Unreachable(why.into()));
         }
         client.send(statements).await?;
-        let mut columns: Vec<Column> = Vec::new();
+        let (mut columns, mut last) = (Vec::<Column>::new(), String::new());
         let silent =
             |_| sql::Error::Unreachable("nothing came in time; a long query needs a longer timeout".into());
         while let Some(piece) =
@@ -174,8 +174,14 @@ impl Connection {
                         all.into_iter().map(|column| (column.name, column.type_name, Vec::new())).collect()
                 }
                 Piece::Row(row) => columns.iter_mut().zip(row).for_each(|(column, cell)| column.2.push(cell)),
-                Piece::Complete(_) => {}
+                Piece::Complete(tag) => last = tag,
             }
+        }
+        if ["BEGIN", "START TRANSACTION", "SET"].contains(&last.as_str()) {
+            let message = format!(
+                "{last} would have no effect, since each `query` has a session of its own; put the statements in one string"
+            );
+            return Err(sql::Error::Statement { state: "0A000".into(), message });
         }
         Ok(columns)
     }

@@ -422,3 +422,55 @@ def test_the_calls_of_a_map_do_not_pay_for_a_large_global(executor):
 
     assert list(executor.map(scope["look"], arguments())) == [0, 1]
     assert peaks[0] < 500_000
+
+
+ONE_MODULE = """
+import random
+MISSING, CONFIG, RNG = object(), {"model": {"n": 1}}, random.Random(1)
+MODEL = CONFIG["model"]
+def read(limit=MISSING): return limit is MISSING and MODEL["n"]
+class Reader:
+    def __call__(self, limit=MISSING): return limit is MISSING and MODEL["n"]
+def run(reader, n, copy, limit=MISSING):
+    CONFIG["model"]["n"] = n
+    return limit is MISSING and copy["n"] == 1 and reader()
+READERS = read, Reader(), lambda: MISSING and MODEL["n"]
+def draw(): return RNG.random()
+DRAWERS = draw, lambda: RNG.random()
+"""
+
+
+@pytest.mark.parametrize("padding", [0, 100_000])
+def test_the_code_among_the_arguments_shares_its_modules_objects_with_the_function(executor, padding):
+    scope = notebook(ONE_MODULE)
+    scope["MODEL"]["padding"] = "x" * padding
+    assert list(executor.map(scope["run"], scope["READERS"], [5, 6, 7], [scope["MODEL"]] * 3)) == [5, 6, 7]
+    assert len(set(executor.map(lambda it: it(), scope["DRAWERS"] * 3))) == 6
+    data = [padding]
+    assert executor.submit(lambda it, get: it is get(), data, lambda: data).result()
+
+
+def test_a_map_under_a_progress_bar_sends_each_argument_as_it_is(executor):
+    class Bar:
+        def __len__(self):
+            return 3
+
+        def __iter__(self):
+            return (settings for settings["n"] in range(3))
+
+    settings = {"n": 9}
+    assert list(executor.map(functools.partial(lambda _, it: it["n"], settings), Bar())) == [0, 1, 2]
+
+
+def test_an_import_leaves_a_generator_alone_that_the_function_has_made(executor, tmp_path, monkeypatch):
+    write_modules(tmp_path, monkeypatch, {"holder": "rng = None", "taker": "from holder import rng"})
+
+    def draw():
+        import holder
+
+        holder.rng = numpy.random.default_rng(7)
+        import taker
+
+        return taker.rng.random()
+
+    assert executor.submit(draw).result() == numpy.random.default_rng(7).random()

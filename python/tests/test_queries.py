@@ -32,3 +32,12 @@ def test_a_decimal_loses_no_digit(cluster):
     table = cluster.query("select * from (values (12345678901234567.89, 0.25), (null, null))")
     assert table[0].to_pylist() == [Decimal("12345678901234567.89"), None]
     assert table[1].type == pyarrow.float64()
+
+
+@pytest.mark.parametrize(
+    "statement", ["begin read only", "start transaction", "set statement_timeout = '99s'"]
+)
+def test_a_statement_that_the_next_query_would_not_know_of_is_refused(cluster, statement):
+    with pytest.raises(tablestack.QueryError, match="session of its own"):
+        cluster.query(statement)
+    assert cluster.query(f"{statement}; select 1")[0][0].as_py() == 1

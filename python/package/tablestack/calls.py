@@ -7,6 +7,7 @@ stands for another task makes this one wait for it, and is replaced by its value
 
 from __future__ import annotations
 
+import functools
 import json
 import operator
 import pickle
@@ -83,6 +84,9 @@ class Call(NamedTuple):
     is_in_pieces: bool = False
     # See `pickling.Contents.references`. It comes as its bytes, or as a tuple of a constant's id.
     references: bytes | tuple[bytes] = b""
+    # See `pickling.ModuleState`. It comes likewise.
+    state: bytes | tuple[bytes] = b""
+    state_labels: Sequence[bytes] = ()
 
 
 class Options:
@@ -172,32 +176,31 @@ class Caller:
         """Returns what computes the task's origin."""
         used: _Used = {}
         generators: list[object] = []
-        contents = function.contents
-        pieces = self._in_pieces(args, kwargs, used, contents) if self._last_large else None
+        state = pickling.ModuleState(function.contents) if function.contents else None
+        stand_in = functools.partial(self._stand_in, used=used)
+        pieces = self._in_pieces(args, kwargs, used, state) if self._last_large else None
         if not pieces:
-            if is_plain := not kwargs and pickling.PLAIN.issuperset(map(type, args)):
-                arguments = pickle.dumps((args, kwargs), 5)
+            if not kwargs and pickling.PLAIN.issuperset(map(type, args)):
+                arguments, state = pickle.dumps((args, kwargs), 5), None
             else:
-                arguments, generators = pickling.dump_arguments(
-                    (args, kwargs), lambda item: self._stand_in(item, used), contents
-                )
-            pieces = self._in_pieces(args, kwargs, used, contents) if len(arguments) > _SHARED_BYTES else None
-            contents = None if is_plain and not pieces else contents
+                arguments, generators = pickling.dump_arguments((args, kwargs), stand_in, state)
+            pieces = self._in_pieces(args, kwargs, used, state) if len(arguments) > _SHARED_BYTES else None
         arguments = pieces or arguments
         is_large = len(arguments) > _ROW_BYTES
         if is_large:
             arguments = self._constant(arguments)
+        brought, its_generators = state.dump(stand_in) if state else (b"", [])
         call: tuple[object, ...] = (function.constant, is_large, arguments, (*used,), options.reads)
-        kills = options.leftovers == "kill"
-        labels: tuple[list[bytes], list[bytes]] = [], []
-        if kills or function.generators or generators or function.modules or pieces or contents:
-            references = self._inline(contents.references, _REFERENCES_BYTES) if contents else b""
-            labels = randomness.next_labels(function.generators), randomness.next_labels(generators)
-            call += (kills, *labels, function.modules, bool(pieces), references)
+        kills, labels = options.leftovers == "kill", []
+        if kills or function.generators or generators or function.modules or pieces or state:
+            labels = [randomness.next_labels(it) for it in (function.generators, generators, its_generators)]
+            call += (kills, *labels[:2], function.modules, bool(pieces))
+        if state:
+            call += (self._inline(state.contents.references, _REFERENCES_BYTES),)
+            call += (self._inline(brought, _ROW_BYTES - len(arguments)), labels[2])
         self._destination.add(id, pickle.dumps(call, 5), [*used, *self._after(options)], options.needs)
-        return lambda: _digest(
-            function.origin, pickling.without_ids_of_classes(arguments), options.reads, labels, *used.values()
-        )
+        steady = map(pickling.without_ids_of_classes, (arguments, brought))
+        return lambda: _digest(function.origin, *steady, options.reads, labels, *used.values())
 
     def _inline(self, pickled: bytes, most: int) -> bytes | tuple[bytes]:
         return (self._constant(pickled),) if len(pickled) > most else pickled
@@ -207,13 +210,13 @@ class Caller:
         args: tuple[Any, ...],
         kwargs: dict[str, Any],
         used: _Used,
-        contents: pickling.Contents | None,
+        state: pickling.ModuleState | None,
     ) -> bytes | None:
         """An argument's bytes depend on those before it. So the ones that the last call had too go first."""
         named = [*((None, value) for value in args), *kwargs.items()]
         arguments = [(position, name, value) for position, (name, value) in enumerate(named)]
         arguments.sort(key=lambda it: (type(it[2]) in pickling.PLAIN, id(it[2]) not in self._last_large))
-        pieces = pickling.dump_in_pieces(arguments, lambda item: self._stand_in(item, used), contents)
+        pieces = pickling.dump_in_pieces(arguments, lambda item: self._stand_in(item, used), state)
         is_large = pieces and sum(map(len, pieces)) > _SHARED_BYTES
         self._last_large = {id(value) for _, value in named} if is_large else set()
         if not pieces or not is_large:

@@ -240,14 +240,15 @@ class _Interpreter:
         values = worker.values(list(call.used)) if call.used else []
         arguments = worker.constant(call.arguments) if call.is_large else call.arguments
         arguments = self._shared.join(pickle.loads(arguments) if call.is_in_pieces else [arguments])
-        references = call.references
-        if isinstance(references, tuple):
-            references = self._pickled_function(*references)
+        references, state = (
+            self._pickled_function(*it) if isinstance(it, tuple) else it
+            for it in (call.references, call.state)
+        )
         self._generators.reseed()
         # A module may use the cluster's files as it is imported.
         task.begin((worker, id, attempt, slots, call.reads, sizes))
         self._in_use = function, args, kwargs = pickling.load_call(
-            call, pickled, references, arguments, values
+            call, pickled, references, state, arguments, values
         )
         del arguments
         self._hooks.adopt_package_of(function)

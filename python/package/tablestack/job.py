@@ -27,6 +27,7 @@ from .futures import Batch, Future, Resolver
 from .identity import identified
 
 T = TypeVar("T")
+_OF_CONTAINERS = {"builtins", "collections", "numpy", "pandas"}
 
 
 @dataclass(frozen=True)
@@ -56,6 +57,11 @@ class InUse(set["Job"]):
     """The jobs that a client must see to when it closes. After that, nobody does."""
 
     is_attended = True
+
+
+def _runs_no_code(iterable: object) -> bool:
+    """A length proves nothing, since a progress bar around a generator has one."""
+    return isinstance(iterable, Sized) and type(iterable).__module__.partition(".")[0] in _OF_CONTAINERS
 
 
 class Submitter:
@@ -92,7 +98,7 @@ class Submitter:
         job, batch, caller = self._job, Batch(), self._job._open_caller()
         function, stem = caller.function(fn), job._stem(fn)
         # The arguments may be parts of the function's own object, which a generator can change between two calls.
-        may_change = not inspect.isfunction(fn) and not all(isinstance(it, Sized) for it in iterables)
+        may_change = not inspect.isfunction(fn) and not all(map(_runs_no_code, iterables))
         for args in zip(*iterables):
             if may_change and not pickling.PLAIN.issuperset(map(type, args)):
                 function = caller.function(fn)

@@ -14,11 +14,13 @@ import copyreg
 import functools
 import inspect
 import io
+import operator
 import pickle
 import re
 import sys
 import threading
 from collections.abc import Callable
+from dataclasses import dataclass
 from types import CodeType, FunctionType, ModuleType
 from typing import TYPE_CHECKING, Any
 
@@ -55,23 +57,24 @@ StandIn = Callable[[object], Any]
 _making_classes = threading.RLock()
 # Those of the arguments that are being loaded. An interpreter runs one task at a time.
 _values: dict[str | int, Any] = {}
+_state: list[Any] = []
 # The labels for the random generators of the function, or the arguments, that are being loaded.
 _labels: list[bytes] = []
 
 
 class Contents:
-    """What a function's pickle shares with its arguments: code, each module's globals, and what a pool would copy with it.
+    """What a function's pickle shares with its arguments: code, and what a pool would copy with it.
 
     A pool does not send the values of globals, so an argument is a copy even if it is one of those.
     """
 
     def __init__(self, function: object, pickler: Any) -> None:
-        self._function, self._pickler, self.spaces = function, pickler, pickler.globals_ref
+        self._function, self._pickler = function, pickler
 
     @functools.cached_property
     def _shared(self) -> list[object]:
         (pools := _PoolsPickler()).dump(self._function)
-        shared = {id(it): it for it in (*self.spaces.values(), *self._pickler.definitions)}
+        shared = {id(it): it for it in self._pickler.definitions}
         if copied := pools.memo.copy():
             whole = self._pickler.memo.copy()
             shared |= {id(it): it for _, it in sorted(whole[key] for key in copied.keys() & whole.keys())}
@@ -89,6 +92,66 @@ class Contents:
         holder.memo = {id(it): (place, it) for place, it in enumerate(self._shared)}  # type: ignore[assignment,unused-ignore]
         return holder.memo
 
+    def sequel(self, stand_in: StandIn) -> _Pickler:
+        """A pickler that goes on from `references`, and so knows every object of the function's."""
+        pickler, _ = _Pickler(stand_in), self.references
+        pickler.memo, pickler.globals_ref = self._pickler.memo, dict(self._pickler.globals_ref)
+        return pickler
+
+
+class ModuleState:
+    """What one call's arguments bring of the program's modules: the code that a pool would send by name, and globals.
+
+    That is pickled with the function's own globals and not with the arguments, so a module has each of its objects once.
+    """
+
+    def __init__(self, contents: Contents) -> None:
+        self.contents = contents
+        self._parts: dict[int, tuple[_StatePart, object]] = {}
+
+    def part(self, item: object, key: object) -> _StatePart:
+        """The arguments may be pickled more than once, and a `key` then gives the same part."""
+        return self._parts.setdefault(id(key), (_StatePart(len(self._parts), item), key))[0]
+
+    def dump(self, stand_in: StandIn) -> tuple[bytes, list[object]]:
+        """Also returns the generators that need labels."""
+        if not self._parts:
+            return b"", []
+        pickler = self.contents.sequel(stand_in)
+        items = [part.item for part, _ in self._parts.values()]
+        pickled = pickler.dumps([pickler.scope_of(it.function) if type(it) is _Scope else it for it in items])
+        generators = randomness.bundled(list(pickler.generators.values()))
+        return pickled + pickler.dumps(generators), generators
+
+
+@dataclass
+class _StatePart:
+    position: int
+    item: Any
+
+    def __reduce__(self) -> Any:
+        return _part_of_state, (self.position,)
+
+
+@dataclass
+class _Scope:
+    """Stands for a function's module, and the globals that it uses."""
+
+    function: FunctionType
+
+
+@dataclass
+class _Item:
+    whole: object
+    position: int
+
+    def __reduce__(self) -> Any:
+        return operator.getitem, (self.whole, self.position)
+
+
+def _part_of_state(position: int) -> Any:
+    return _state[position]
+
 
 def _unpickler_with(shared: list[Any], file: _Parts) -> pickle.Unpickler:
     """The counterpart of `Contents.memo`. An unpickler's memo cannot be assigned, but any object can pass for a buffer."""
@@ -101,15 +164,16 @@ def _unpickler_with(shared: list[Any], file: _Parts) -> pickle.Unpickler:
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    """With `after`, it refers to the objects that it shares with that function."""
+    """With `after`, it pickles arguments, which refer to what they share with their function."""
 
     def __init__(
-        self, stand_in: StandIn | None = None, file: Any = None, after: Contents | None = None
+        self, stand_in: StandIn | None = None, file: Any = None, after: ModuleState | None = None
     ) -> None:
         self._file: io.BytesIO = file or io.BytesIO()
         super().__init__(self._file, _PROTOCOL)
         if after:
-            self.memo, self.globals_ref = after.memo, dict(after.spaces)
+            self.memo = after.contents.memo
+        self._after = after
         self._stand_in, self._generator_types = stand_in, randomness.generator_types()
         # The outermost generator of each random stream that has been met.
         self.generators: dict[object, object] = {}
@@ -126,6 +190,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         if issubclass(type(item), (FunctionType, type, ModuleType)):
             self.definitions.append(item)
+            if self._after:
+                return self._reduce_definition(item, self._after)
         elif issubclass(type(item), self._generator_types):
             if reference := randomness.reference_to(item):
                 return reference
@@ -133,6 +199,27 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         elif issubclass(type(item), BaseException) and (reduced := _reduce_exception(item)):
             return reduced
         return super().reducer_override(item)
+
+    def _reduce_definition(self, item: Any, state: ModuleState) -> Any:
+        if (reduced := super().reducer_override(item)) is NotImplemented or item.__module__ == "builtins":
+            return reduced
+        if "<" not in item.__qualname__:
+            return state.part(item, item).__reduce__()
+        if not isinstance(item, FunctionType):
+            return reduced
+        # The closure of a lambda or an inner function is data, which other arguments may share.
+        make, (code, _, *rest), (attributes, slots), *setting = reduced
+        scope = state.part(_Scope(item), item)
+        return (
+            make,
+            (code, _Item(scope, 0), *rest),
+            (attributes, slots | {"__globals__": _Item(scope, 1)}),
+            *setting,
+        )
+
+    def scope_of(self, function: FunctionType) -> tuple[object, object]:
+        _, (_, space, *_), (_, slots), *_ = super().reducer_override(function)
+        return space, slots["__globals__"]
 
 
 class _PoolsPickler(_Pickler):
@@ -152,14 +239,14 @@ class _Carrier:
         return _branched, self._parts
 
 
-def _branched(item: object, generators: list[object]) -> object:
+def _branched(item: object, generators: list[object]) -> Any:
     for generator, label in zip(generators, _labels, strict=True):
         randomness.branch(generator, label)
     return item
 
 
 def _dump_part(
-    item: object, passed: object, stand_in: StandIn, after: Contents | None
+    item: object, passed: object, stand_in: StandIn, after: ModuleState | None
 ) -> tuple[bytes, list[object], _Pickler]:
     """Pickles a call's function or arguments. Also returns the generators that need labels: see `randomness`."""
     pickled = (pickler := _Pickler(stand_in, after=after)).dumps(item)
@@ -187,7 +274,7 @@ def dump_function(
 
 
 def dump_arguments(
-    arguments: object, stand_in: StandIn, after: Contents | None
+    arguments: object, stand_in: StandIn, after: ModuleState | None
 ) -> tuple[bytes, list[object]]:
     return _dump_part(arguments, arguments, stand_in, after)[:2]
 
@@ -211,7 +298,7 @@ class _Pieces:
 
 
 def dump_in_pieces(
-    arguments: list[tuple[int, str | None, object]], stand_in: StandIn, after: Contents | None
+    arguments: list[tuple[int, str | None, object]], stand_in: StandIn, after: ModuleState | None
 ) -> list[bytes] | None:
     """Pickles arguments, with their positions and names, so that what calls have in common gives equal pieces.
 
@@ -346,7 +433,7 @@ def forget_classes() -> None:
 
 
 def load_call(
-    call: Call, function: bytes, references: bytes, arguments: bytes, values: list[bytes]
+    call: Call, function: bytes, references: bytes, state: bytes, arguments: bytes, values: list[bytes]
 ) -> tuple[Any, Any, Any]:
     """Returns the function, and its arguments by position and by name. It empties `values`, which are those of `call.used`."""
     if function[:2] != _VERSION:
@@ -360,12 +447,17 @@ def load_call(
     _labels[:] = call.function_labels
     loaded = unpickler.load()
     file.go_to(references, 0)
-    unpickler = _unpickler_with(unpickler.load(), file) if references else pickle.Unpickler(file)
+    shared = unpickler.load() if references else []
     try:
         _values.update(enumerate(load_value(value, spaces) for value in values))
         # The rows of 0.2 name them by id.
         _values.update(zip(call.used, list(_values.values())))
         values.clear()
+        if state:
+            file.go_to(state, 0)
+            _labels[:] = call.state_labels
+            _state[:] = _branched(unpickler.load(), unpickler.load())
+        unpickler = _unpickler_with(shared, file)
         _labels[:] = call.argument_labels
         file.go_to(arguments, 0)
         if not call.is_in_pieces:
@@ -375,6 +467,7 @@ def load_call(
             found.append(unpickler.load())
     finally:
         _values.clear()
+        _state.clear()
     found.sort(key=lambda argument: argument[0])
     named = {name: value for _, name, value in found if name is not None}
     return loaded, [value for _, name, value in found if name is None], named

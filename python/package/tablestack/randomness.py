@@ -70,6 +70,7 @@ class Residents:
         self._left: dict[object, Any] = {}
         # The seed that each of the shared generators was last given, by its module's name.
         self._seeds: dict[str, Any] = {}
+        self._imported: set[str] = set()
         self._thread = threading.local()
         # Python calls this for each module that it has yet to import.
         bootstrap: Any = sys.modules["importlib._bootstrap"]
@@ -117,8 +118,12 @@ class Residents:
             _put_back(generator, self._left[key])
         try:
             module = self._load(name, *rest)
-            for generator in _generators_of(names):
-                if (stream := stream_of(generator)) not in self._left:
+            new = [it for it in _generators_of(names) if stream_of(it) not in self._left]
+            # What an earlier module has, and did not get by its import, was put there by a function.
+            given = set(map(stream_of, _generators_of(list(self._imported - {*names})))) if new else set()
+            self._imported.update(names)
+            for generator in new:
+                if (stream := stream_of(generator)) not in self._left and stream not in given:
                     self._left[stream], self._found[stream] = _state_of(generator), generator
                     branch(generator, os.urandom(_SEED_BYTES))
             return module
