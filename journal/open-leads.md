@@ -20,7 +20,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `repair-misses-format-11-moves` | The repair after an unsafe recovery can free directories that were moved under format 11. |
 | `unsafe-recovery-leaves-false-done` | After an unsafe recovery, a job that had just ended can be `done` and lack results. |
 | `backups-on-nfs-do-not-exclude-each-other` | A folder's lock is local on NFS, so two machines that back up into one folder delete each other's packs. |
-| `mount-drops-an-append-in-doubt` | An append whose outcome an outage has hidden is refused if the file is edited meanwhile. Its bytes stay in `--scratch`. |
 | `killed-python-drops-unflushed-tasks` | A Python process that ends by `os._exit` or a kill drops the tasks that it had not flushed. |
 
 ## An answer may be wrong
@@ -39,17 +38,10 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `named-job-repeats-old-success` | Running a done job's name again runs nothing and exits with 0, if only something other than its declared inputs has changed. |
 | `listing-is-no-snapshot` | A listing can miss a file that is renamed while it runs. |
 | `unanswered-send-arrives-late` | A send that got no answer can arrive after later ones. |
-| `put-saves-a-half-changed-file` | `fs put` saves a half-made change if the file's writer rests during both readings. |
 | `spawned-task-is-said-not-to-exist` | Asked by a plain string or from the command line, a task that was just spawned can be "not found" (1 of 75). |
 | `module-state-passes-between-tasks` | A module keeps its globals from one task of a job to the next, as in a process pool. |
-| `import-after-a-draw-differs` | If a function imports a module after it has drawn from `random`, or while another thread runs, what that module draws on import differs between tasks. |
-| `python-library-hooks-never-run` | Exit hooks that an installed package registers on import may never run. |
-| `fsspec-append-doubles-byte-order-mark` | Two text appends to a missing file at once both write a byte order mark. |
-| `seed-sequence-differs-from-a-pool` | A global `SeedSequence` spawns other numbers in a task than in a process pool. |
 | `mount-old-version-after-writers-exit` | After a program has exited during an outage, another machine opens the old version until its save lands. |
 | `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that lasts over 2 s, if it is asynchronous or Linux hides its system call from the mount. |
-| `cat-sees-no-prefix-of-a-shared-log` | Up to 9 of 587 reads of a log to which two mounts appended were no prefix of its final lines. That was not traced. |
-| `mount-times-miss-some-changes` | A task's rename does not move `ctime`, and a short-lived name leaves its directory's time alone. |
 | `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. A subquery in `HAVING` that repeats an expression of a `ROLLUP` differs. |
 | `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error. |
 | `clock-lead-over-a-day-stays` | If a majority's clocks were once over a day ahead, the cluster's times stay in the future. |
@@ -108,12 +100,10 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `run-holds-back-while-slots-idle` | `run` holds back behind tasks that fit few workers, though later lines would fit the idle ones. |
 | `large-function-output-reruns-or-fails` | A function that finds the holders full runs again, and fails the second time. |
 | `moves-make-paths-too-long` | A move can make a path longer than 4,096 bytes, and no task can then name the file. |
-| `computed-import-does-not-travel` | A module that a function imports by a computed name does not reach the workers. |
 | `growing-jobs-dead-submitter-unnoticed` | A Python job whose program has died stays open, and is never marked. |
 | `restored-read-fails-as-damaged` | After the stores' folders go back without the holders', a read can fail as damaged until a holder offers its copy. |
 | `interrupted-array-stays-pending` | The elements of an interrupted `sbatch` stay pending until `scancel`. |
 | `old-snakemake-guesses-memory` | Snakemake before 9.16.3 gives every rule a guessed memory, for which it can be killed. |
-| `appender-that-reads-gets-estale` | A logger with `a+` that has read its own line gets `ESTALE` once that line is saved after another machine's. |
 | `killed-mount-may-hang-dropping-pages` | A mount that is killed while it drops changed pages may never end. That has not been seen. |
 | `half-fixed-waits` | A second outage can keep a worker's spare buffer, and a mended input's reader can wait 15 s behind stranded ones. |
 

@@ -7,6 +7,7 @@ import functools
 import importlib
 import operator
 import os
+import random
 import resource
 import shutil
 import signal
@@ -474,3 +475,25 @@ def test_an_import_leaves_a_generator_alone_that_the_function_has_made(executor,
         return taker.rng.random()
 
     assert executor.submit(draw).result() == numpy.random.default_rng(7).random()
+
+
+@pytest.mark.parametrize("seed", [None, 7])
+def test_a_functions_draws_do_not_change_what_a_later_import_draws(executor, tmp_path, monkeypatch, seed):
+    both = "import numpy, random\nBOTH = random, numpy.random\n"
+    sources = {
+        "sows": both + "for it in BOTH: it.seed(1)",
+        "reaps": both + "DRAWN = [it.random() for it in BOTH]",
+    }
+    write_modules(tmp_path, monkeypatch, sources)
+
+    def load():
+        import sows
+
+        for it in sows.BOTH:
+            it.seed(seed) if seed else [it.random() for _ in range(1000)]
+        import reaps
+
+        return reaps.DRAWN
+
+    kinds = random.Random, numpy.random.RandomState
+    assert executor.submit(load).result() == [kind(seed or 1).random() for kind in kinds]

@@ -11,3 +11,4 @@ Linux grants a `flock` on a mount's directory at once, so holders on two machine
 **Likely cause.** Linux does not ask the mount about such a lock.
 
 **Not fixed.** What the holder does inside the mount is covered. [For the rest, the mount has no request to delay](../../mount-one-state.md#what-is-left).
+In Linux's source, `fuse_dir_operations` has no `flock`. The second holder therefore sends only a lookup and an `opendir`, as `ls` does. To delay those would stop every reader of a locked directory, and still miss a program that had opened it earlier.

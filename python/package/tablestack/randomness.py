@@ -33,6 +33,8 @@ _SEED_BYTES = 16
 _DEPTH = 6
 # The place of `spawn_key` in the pickled state of a `SeedSequence`.
 _SPAWN_KEY = 4
+# The Mersenne Twister makes its numbers in blocks. A function that has drawn more than so many passes for one that has seeded it.
+_BLOCK_BYTES, _MOST_BLOCKS = 4 * 624, 64
 
 # For each stream, the label with which it came to this process, and the count of the calls that have taken it along.
 _uses: weakref.WeakKeyDictionary[object, tuple[bytes, Iterator[int]]] = weakref.WeakKeyDictionary()
@@ -90,16 +92,17 @@ class Residents:
             self._seeds[module] = int.from_bytes(noise, "big") if module == "random" else words.tolist()
             seed(self._seeds[module])
 
-    def _is_untouched(self, module: str, name: str) -> bool:
-        """Whether the function has neither seeded a shared generator nor drawn from it."""
+    def _is_unseeded(self, module: str, name: str) -> bool:
+        """Whether a shared generator is still on the stream that the function was given."""
         if module not in self._seeds or module not in sys.modules:
             return True
         shared = getattr(sys.modules[module], name)
-        fresh = type(shared)(self._seeds[module])
-        if module == "random":
-            return bool(shared.getstate() == fresh.getstate())
-        keys = [it.get_state(legacy=False)["state"].get("key") for it in (shared, fresh)]
-        return bool(sys.modules["numpy"].array_equal(*keys))
+        fresh, block = type(shared)(self._seeds[module]), _block_of(shared)
+        for _ in range(_MOST_BLOCKS):
+            if _block_of(fresh) == block:
+                return True
+            (fresh.randbytes if module == "random" else fresh.bytes)(_BLOCK_BYTES)
+        return False
 
     def _import(self, name: str, *rest: Any) -> Any:
         """A function may import a module after `reseed`, so each outermost import reseeds what it has brought."""
@@ -109,10 +112,10 @@ class Residents:
             names.append(name)
             return self._load(name, *rest)
         names = self._thread.names = [name]
-        untouched = [shared for shared in _SHARED if self._is_untouched(*shared)]
+        unseeded = [shared for shared in _SHARED if self._is_unseeded(*shared)]
         # Another thread would draw the seeded numbers meanwhile.
         lends = _thread._count() == 0
-        lent = self._found | {it: _shared(*it) for it in untouched if it in self._left} if lends else {}
+        lent = self._found | {it: _shared(*it) for it in unseeded if it in self._left} if lends else {}
         own = {key: _state_of(generator) for key, generator in lent.items()}
         for key, generator in lent.items():
             _put_back(generator, self._left[key])
@@ -132,10 +135,16 @@ class Residents:
             for key, generator in lent.items():
                 self._left[key] = _state_of(generator)
                 _put_back(generator, own[key])
-            for shared in untouched:
+            for shared in unseeded:
                 if shared not in lent and (generator := getattr(sys.modules.get(shared[0]), shared[1], None)):
                     self._left[shared] = _state_of(generator)
                     self._reseed_shared(shared[0])
+
+
+def _block_of(generator: Any) -> object:
+    if isinstance(generator, random.Random):
+        return generator.getstate()[1][:-1]
+    return bytes(generator.get_state(legacy=False)["state"].get("key", b""))
 
 
 def _state_of(generator: Any) -> Any:

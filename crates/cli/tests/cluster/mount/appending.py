@@ -8,7 +8,7 @@ import time
 
 from remote import Remote, Script, log_of
 from saving import paused_mount, shell
-from scenarios import HERE, THERE, fails
+from scenarios import HERE, THERE, fails, outcome
 from sharing import APPEND, STALL, append, outage, patiently, until
 
 STOP = HERE.parent / "stop"
@@ -226,6 +226,25 @@ def moved_before_a_lock():
         "flock(file, LOCK_EX); os.pwrite(file, b'%d' % (int(os.pread(file, 1, 0)) + 1), 0); os.close(file)"
     )
     assert (THERE / "done/count").read_text() == "3"
+
+
+def append_in_doubt_under_an_edit():
+    patiently(append, HERE / "log", b"old\n")
+    logger = Script(HERE.parent, "patiently 'exec >> here/log'; pause; exec echo line")
+    with contextlib.ExitStack() as afterwards:
+        with outage(spared=1):
+            logger.finish()
+            afterwards.enter_context(paused_mount())
+        until(lambda: outcome(edit, THERE / "log") is None)
+    until(lambda: "are lost" in log_of(HERE) or not os.listdir(HERE.parent / "scratch"))
+    count, log = (THERE / "log").read_text().count("line"), log_of(HERE)
+    assert count in ([0, 1] if "so check the file" in log else [0] if "are lost" in log else [1])
+    assert "are lost" not in log or "so check the file" in log
+
+
+def edit(path):
+    with open(path, "r+b") as file:
+        file.write(b"new")
 
 
 if __name__ == "__main__":

@@ -76,3 +76,8 @@ fn a_save_follows_a_file_that_another_machine_has_moved_to_another_directory() {
 fn a_lock_follows_a_file_that_another_machine_has_moved_to_another_directory() {
     play_from("appending.py", "moved_before_a_lock", &[]);
 }
+
+#[test]
+fn an_append_that_may_lie_under_an_edit_is_not_simply_called_lost() {
+    play_from("appending.py", "append_in_doubt_under_an_edit", &["--timeout=2"]);
+}

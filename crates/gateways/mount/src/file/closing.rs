@@ -87,7 +87,10 @@ impl Volume {
             && file.has_changes(handle)
             && is_last
         {
-            self.report_loss(entry, &std::io::Error::from_raw_os_error(errno.code()).to_string());
+            self.report_loss(
+                entry,
+                &format!("{}{}", std::io::Error::from_raw_os_error(errno.code()), file.doubt()),
+            );
         }
         file.forget(handle);
         Ok(())
@@ -198,9 +201,18 @@ impl Locked<'_> {
                 Errno::ESTALE => "another machine has changed its name or its bytes".into(),
                 _ => std::io::Error::from_raw_os_error(errno.code()).to_string(),
             };
-            tracing::warn!("{path} was not saved: {why}; {kept}");
+            tracing::warn!("{path} was not saved: {why}{}; {kept}", self.doubt());
         }
         errno
+    }
+
+    /// Whoever adds the kept bytes by hand might add them twice.
+    fn doubt(&self) -> &'static str {
+        if self.state.in_doubt.is_empty() {
+            ""
+        } else {
+            "; but an unanswered save may have taken effect, so check the file"
+        }
     }
 
     pub(super) fn note_all_saved(&mut self) {
