@@ -11,4 +11,5 @@ What a module draws from `random` as it is imported can differ between tasks, th
 **Cause.** An import gets [the state that earlier imports left](../seeded-module-constant-differs-between-tasks.md), unless the function has seeded the generator. A generator does not say whether it was seeded or drawn from.
 
 **Fixed in part.** One draw used to be enough. The interpreter now replays the first 64 blocks of the function's stream, and finds the state among them. Test: `a_functions_draws_do_not_change_what_a_later_import_draws`.
-A longer replay would slow each import of a function that has seeded. To lend the state always would overrule a function's own seed, and to lend it beside a thread gave that thread the seeded numbers.
+
+**Not fixed.** A longer replay would slow each import of a function that has seeded. To lend the state always would overrule a function's own seed, and to lend it beside a thread gave that thread the seeded numbers.

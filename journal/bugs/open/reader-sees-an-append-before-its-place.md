@@ -14,4 +14,4 @@ While two machines append to one file, a reader on one of them can see that mach
 The likely cause is that Linux copies a `write` into the shared page before it tells the mount, so an append can come between the mount's answer to a reader and the reader's copy. The attempt was undone, since a mixture is worse than an early line.
 It also made each read after an append cost a save.
 
-**Not tried.** Readers without Linux's pages could not map the file on older kernels. Pages of their own would need a lookup to know whether a reader or a writer asks.
+**Not fixed.** Two other ways were not tried. Readers without Linux's pages could not map the file on older kernels. Pages of their own would need a lookup to know whether a reader or a writer asks.
