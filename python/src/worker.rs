@@ -153,6 +153,10 @@ impl Worker {
         Ok(self.ask_about(python, at, if within { Look::Within } else { Look::At })?.1)
     }
 
+    fn look_to_ensure(&mut self, python: Python<'_>, at: &str) -> PyResult<Stat> {
+        self.ask_about(python, at, Look::ToEnsure).map(|(_, found)| found[0].1)
+    }
+
     fn open(&mut self, python: Python<'_>, at: &str) -> PyResult<(u32, Stat)> {
         self.ask_about(python, at, Look::Open).map(|(number, found)| (number, found[0].1))
     }

@@ -2,6 +2,7 @@
 
 import fsspec
 import pytest
+from helpers import scalar, until
 
 import tablestack
 
@@ -73,3 +74,23 @@ def test_a_function_cannot_pass_off_another_jobs_output_as_its_temporary(cluster
             lambda: tablestack.current_task().rename(f"/{name}/result", f"/{name}/scratch")
         ).result()
     assert cluster.files.cat(f"/{name}/result") == b"kept"
+
+
+def test_a_temporary_file_stays_for_a_reader_outside_its_jobs_partitions(tmp_path):
+    paths = [f"/wanted/{number}" for number in range(8)]
+
+    def write():
+        for path in [*paths, "/unwanted"]:
+            tablestack.current_task().write(path, b"x")
+
+    with tablestack.LocalCluster(stores=1, partitions=32) as cluster:
+        writer, reader = cluster.executor(), cluster.executor()
+        writer.options(temporary=[*paths, "/unwanted"]).submit(write).result()
+        gate = reader.run(["sh", "-c", f"until test -e {tmp_path}/gate; do sleep 0.1; done"])
+        for path in paths:
+            reader.options(after=[gate]).run(["cat", "in"], inputs={"in": path})
+        until(lambda: scalar(cluster, "select count(*) from tasks") == len(paths) + 2)
+        assert writer.wait().state == "done"
+        (tmp_path / "gate").touch()
+        assert cluster.files.find("/") == paths
+        assert reader.wait().state == "done"

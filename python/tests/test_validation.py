@@ -1,9 +1,11 @@
 """A commit checks all that its function has seen by URL."""
 
+import contextlib
 import time
 
 import fsspec
 import pytest
+from helpers import scalar, until
 
 import tablestack
 
@@ -87,3 +89,69 @@ def test_a_listing_is_outdated_only_by_its_own_names(cluster, name, race, path, 
 
     cluster.files.mkdir(f"/{name}/below")
     assert race(list_names, lambda: cluster.files.pipe_file(f"/{name}/{path}", b"")) == (attempts, attempts)
+
+
+@pytest.mark.parametrize(("exist_ok", "attempts"), [(True, 1), (False, 2)])
+def test_a_rival_that_makes_the_folder_matters_only_if_that_is_an_error(cluster, name, race, exist_ok, attempts):
+    def make(files, pause):
+        with contextlib.suppress(FileExistsError):
+            files.makedirs(f"/{name}/new", exist_ok=exist_ok)
+        with fsspec.open(f"tablestack:///{name}/new/mine", "wb"):
+            pause()
+        return tablestack.current_task().attempt
+
+    assert race(make, lambda: cluster.files.pipe_file(f"/{name}/new/rivals", b"")) == attempts
+    assert len(cluster.files.ls(f"/{name}/new")) == 2
+
+
+@pytest.mark.parametrize(
+    ("old", "path", "new", "answer"),
+    [
+        ("a/b", "a", "a", "found"),
+        ("a", "a/b", "a/b", "found"),
+        ("a/c", "a/b", "a", "NotADirectoryError"),
+    ],
+)
+def test_a_refusal_is_validated(cluster, name, race, old, path, new, answer):
+    def look(files, pause):
+        try:
+            files.cat_file(f"/{name}/{path}")
+            return "found"
+        except OSError as error:
+            return type(error).__name__
+        finally:
+            pause()
+
+    def replace():
+        cluster.files.rm(f"/{name}/a", recursive=True)
+        cluster.files.pipe_file(f"/{name}/{new}", b"")
+
+    cluster.files.pipe_file(f"/{name}/{old}", b"")
+    assert race(look, replace) == answer
+
+
+def test_functions_that_race_for_a_url_take_turns(cluster, name, tmp_path):
+    def add(is_slow):
+        files, attempt = fsspec.filesystem("tablestack"), 1 + len(list(tmp_path.glob("read*")))
+        count = int(files.cat_file(f"/{name}"))
+        if is_slow:
+            (tmp_path / f"read{attempt}").touch()
+            while not (tmp_path / f"go{attempt}").exists():
+                time.sleep(0.01)
+        files.pipe_file(f"/{name}", b"%d" % (count + 1))
+
+    def race_attempt(attempt):
+        until(lambda: slow.done() or (tmp_path / f"read{attempt}").exists())
+        job.options(id=f"rival{attempt}").submit(add, False)
+        has_tried = f"job = '{name}' and id = 'rival{attempt}' and attempts > 0 and state in ('done', 'ready')"
+        until(lambda: scalar(cluster, f"select count(*) from tasks where {has_tried}"))
+        (tmp_path / f"go{attempt}").touch()
+
+    cluster.files.pipe_file(f"/{name}", b"0")
+    with cluster.executor(name) as job:
+        slow = job.submit(add, True)
+        for attempt in range(1, 9):
+            race_attempt(attempt)
+        (tmp_path / "go9").touch()
+    assert cluster.files.cat_file(f"/{name}") == b"9"
+    assert not (tmp_path / "read9").exists()

@@ -66,7 +66,7 @@ class Connection:
 
     cluster = "that of the task"
 
-    def stat(self, at: str) -> _Stat:
+    def stat(self, at: str, to_ensure: bool = False) -> _Stat:
         changes = current_task()._changes
         if at in changes.made:
             return changes.made[at], 0, time.time()
@@ -75,7 +75,7 @@ class Connection:
         if not changes.removed.isdisjoint(_upwards(at)):
             raise _error(errno.ENOENT, at)
         with current_task()._line() as worker:
-            return worker.look(at, False)[0][1]
+            return worker.look_to_ensure(at) if to_ensure else worker.look(at, False)[0][1]
 
     def entries(self, at: str) -> list[tuple[str, _Stat]]:
         changes, found = current_task()._changes, {}
@@ -112,7 +112,7 @@ class Connection:
 
     def make_directory(self, at: str, existing_ok: bool) -> None:
         try:
-            is_directory = self.stat(at)[0] is None
+            is_directory = self.stat(at, to_ensure=existing_ok)[0] is None
         except FileNotFoundError:
             with current_task()._line() as worker:
                 worker.make_directory(at)

@@ -46,7 +46,8 @@ pub enum Unapplied {
     /// The task's read at this position names another file than it did at the start.
     InputChanged(usize),
     /// Something else that the attempt has [seen](FileOp::is_observation) is no longer so.
-    Outdated,
+    /// The path is given if a function had opened or looked at what it named.
+    Outdated(Option<tablestack_protocol::Name>),
     /// The program reads this output of its own earlier run's job, and its present job has neither made nor reused that.
     Remnant(String),
     /// The program reads this file, which a later job has put in the place of its own job's.
@@ -162,8 +163,14 @@ impl Namespace<'_> {
                 false => invalid = find_changed_input(plan, reads(), inputs).map(Unapplied::InputChanged),
             }
             if validates_all && invalid.is_none() {
-                ops.clone().filter(is_observation).for_each(|op| plan.add(op));
-                invalid = plan.is_refused().then_some(Unapplied::Outdated);
+                let refused = ops.clone().filter(is_observation).find(|op| {
+                    plan.add(op);
+                    plan.is_refused()
+                });
+                invalid = plan.is_refused().then(|| match refused {
+                    Some(FileOp::Expect { path, .. }) => Unapplied::Outdated(Some(path.as_str().into())),
+                    _ => Unapplied::Outdated(None),
+                });
             }
             if validates_all && is_program && invalid.is_none() {
                 invalid = find_foreign_input(plan, job, has_lineage, reads(), ops.clone());

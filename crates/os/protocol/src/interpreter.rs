@@ -108,6 +108,8 @@ pub enum Look {
     Within,
     /// Also lets the file be [read](ToWorker::Read).
     Open,
+    /// Like `At`, for a directory that will be made if it is missing. The function does not learn whether it was.
+    ToEnsure,
 }
 
 /// The number by which an opened file is read, and what was found.

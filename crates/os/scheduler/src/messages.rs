@@ -123,6 +123,9 @@ pub enum SweepMessage {
     Step(JobId),
     /// The sender has no reader of these outputs. The `ring` is the job's partitions, unless the job grows.
     Tickets { job: JobId, ring: Vec<PartitionId>, tickets: Vec<Ticket> },
+    /// Tickets that pass a partition outside the job's, for other jobs' readers. They go on along the `route`, whose
+    /// last partition is the job's again. It needs format 13.
+    Detour { job: JobId, ring: Vec<PartitionId>, tickets: Vec<Ticket>, route: Vec<PartitionId> },
 }
 
 impl engine::Message for SweepMessage {

@@ -61,9 +61,9 @@ impl Attempt {
         self.node_from(FileOp::Watch { path }).await
     }
 
-    /// Likewise, for a [watch on its own names](FileOp::WatchNames). Returns the watch's number.
-    pub async fn watch_names(&self, path: Path) -> Result<Option<u64>> {
-        Ok(self.node_from(FileOp::WatchNames { path }).await?.and_then(|node| node.names_watch()))
+    /// Likewise, for a [watch on its own names](FileOp::WatchNames).
+    pub async fn watch_names(&self, path: Path) -> Result<Option<Node>> {
+        self.node_from(FileOp::WatchNames { path }).await
     }
 
     async fn node_from(&self, step: FileOp) -> Result<Option<Node>> {

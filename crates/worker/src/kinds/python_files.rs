@@ -7,7 +7,7 @@
 use super::remnants::ListedRemnants;
 use crate::attempt::{Attempt, AttemptError};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use tablestack_client::Error;
 use tablestack_protocol::exchange::Input;
@@ -82,23 +82,17 @@ impl Opened {
     }
 
     /// Ends the attempt if an earlier look has found something else.
-    fn remember(
-        &mut self,
-        path: Path,
-        listing: Option<Listing>,
-        answer: &Looked,
-    ) -> Result<(), AttemptError> {
-        let agrees = match (listing, answer) {
-            (Some(listing), _) => {
-                *self.listed.entry(path.clone()).or_insert_with(|| listing.clone()) == listing
-            }
-            (None, Ok(_) | Err(FileError::NotFound(_))) => {
-                let inode = answer.as_ref().ok().and_then(|(_, all)| Some(all.first()?.inode));
-                *self.seen.entry(path.clone()).or_insert(inode) == inode
-            }
-            (None, Err(_)) => true,
-        };
-        if agrees { Ok(()) } else { Err(changed(&path)) }
+    fn remember(&mut self, path: &Path, inode: Option<Inode>) -> Result<(), AttemptError> {
+        if *self.seen.entry(path.clone()).or_insert(inode) == inode { Ok(()) } else { Err(changed(path)) }
+    }
+
+    /// A look has met something at `path` that is no directory.
+    async fn remember_obstacle(&mut self, attempt: &Attempt, path: &Path) -> Result<(), AttemptError> {
+        match attempt.client().files().stat(path).await {
+            Ok(node) if !node.is_directory() => self.remember(path, Some(node.inode)),
+            Err(outage) if outage.named::<FileError>().is_none() => Err(outage.into()),
+            _ => Err(changed(path)),
+        }
     }
 
     /// Returns the encoded answer. An outage ends the attempt, since a function might take an error for a missing file.
@@ -113,20 +107,24 @@ impl Opened {
         if let Look::Open = look {
             self.remnants.require_not_among(&path)?;
         }
-        let mut listing = None;
+        let (mut listing, mut inode) = (None, None);
         let found = async {
             let mut all = Vec::new();
             if let Look::Within = look {
-                let watch = match Format::agreed().has::<13>() && path != Path::root() {
+                let watched = match Format::agreed().has::<13>() && path != Path::root() {
                     true => {
                         let missing = || Error::refused(FileError::NotFound(path.to_string()));
                         Some(attempt.watch_names(path.clone()).await?.ok_or_else(missing)?)
                     }
                     false => None,
                 };
-                listing = watch.map(Listing::Watched);
+                listing = watched.as_ref().and_then(Node::names_watch).map(Listing::Watched);
                 let mut nodes = Vec::new();
-                let mut entries = std::pin::pin!(client.files().list(&path).await?);
+                let mut entries = std::pin::pin!(match watched {
+                    // The path may lead to another directory by now.
+                    Some(directory) => client.files().list_found(&path, directory.inode).left_stream(),
+                    None => client.files().list(&path).await?.right_stream(),
+                });
                 while let Some(entry) = entries.try_next().await?.filter(|_| all.len() <= MOST_NAMES) {
                     nodes.extend(attempt.assignment.reuses.then(|| (entry.name.clone(), entry.node.clone())));
                     all.push(seen(entry.name, &entry.node));
@@ -138,6 +136,7 @@ impl Opened {
                 return Ok(all);
             }
             let node = client.files().stat(&path).await?;
+            inode = Some(node.inode);
             all.push(seen(Name::default(), &node));
             if let Look::Open = look {
                 let content = node.into_bytes(path.as_str()).map_err(Error::refused)?;
@@ -153,7 +152,21 @@ impl Opened {
             Ok(all) => Ok((number as u32, all)),
             Err(error) => Err(error.named().ok_or(error)?),
         };
-        self.remember(path, listing, &answer)?;
+        match (listing, &answer) {
+            (Some(listing), _) => {
+                if *self.listed.entry(path.clone()).or_insert_with(|| listing.clone()) != listing {
+                    return Err(changed(&path));
+                }
+            }
+            (None, _) if inode.is_some() => self.remember(&path, inode)?,
+            (None, Err(FileError::NotFound(_))) if !matches!(look, Look::ToEnsure) => {
+                self.remember(&path, None)?
+            }
+            (None, Err(FileError::NotADirectory(obstacle))) => {
+                self.remember_obstacle(attempt, &obstacle.parse().unwrap_or(path)).await?
+            }
+            (None, _) => {}
+        }
         Ok(codec::encode(&answer))
     }
 }

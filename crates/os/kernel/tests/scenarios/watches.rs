@@ -156,3 +156,16 @@ fn a_write_that_names_its_directory_ends_a_watch_too() {
         assert_eq!(scenario.directory().unwrap().watch(), None);
     }
 }
+
+#[test]
+fn making_a_directory_ends_a_watch_only_if_it_is_new() {
+    let make = || FileOp::MakeDirectory { path: path("/d/made/below"), existing_ok: true };
+    for at in ALL {
+        let mut scenario = Scenario::with_directory();
+        for exists in [false, true] {
+            scenario.run(1, [watch()]);
+            scenario.run(at, [make()]);
+            assert_eq!(scenario.directory().unwrap().watch().is_some(), exists);
+        }
+    }
+}

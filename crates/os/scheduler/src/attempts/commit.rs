@@ -13,7 +13,7 @@ use tablestack_files::{Attempt, Committed, Unapplied};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome, Worked};
 use tablestack_protocol::mail::Body;
-use tablestack_protocol::{LeaseId, SessionId};
+use tablestack_protocol::{LeaseId, Name, SessionId};
 
 /// Whether an attempt's changes to files have been made.
 type Applied = Result<Committed, Unapplied>;
@@ -93,10 +93,9 @@ impl Scheduler {
         // A failure too may have come of what has changed since.
         let validates_all = cx.txn.format().has::<13>();
         let ops = ops.filter(|op| has_succeeded || validates_all && op.is_observation());
-        let changes = ops.clone().filter(|op| !(validates_all && op.is_observation()));
-        if let Some(position) = self.file_turns.out_of_turn(cx.txn, part, (lease.job, lease.task), changes) {
+        if let Some(lost) = self.file_turns.out_of_turn(cx.txn, part, (lease.job, lease.task), ops.clone()) {
             cx.files.unpark(cx.txn, finished.parked);
-            return Some(Err(Unapplied::InputChanged(position)));
+            return Some(Err(lost));
         }
         Some(cx.files.commit(cx.txn, attempt, || part.reads(lease.task, pending), ops))
     }
@@ -143,7 +142,7 @@ impl PartMut<'_> {
         }
         let value = effects.yields.as_mut().and_then(|yields| yields.value.take());
         let value_counts = applied.is_ok() && !matches!(outcome, Some(Outcome::Stepped { .. }));
-        if !matches!(applied, Err(Unapplied::InputChanged(_))) {
+        if !matches!(applied, Err(Unapplied::InputChanged(_) | Unapplied::Outdated(_))) {
             self.file_turns.end(cx.txn, self.job, number);
         }
         let outcome = match outcome {
@@ -169,9 +168,11 @@ impl PartMut<'_> {
             }
             (Ok(_), Some(Outcome::Failed { error, blame })) => self.on_failure(cx.txn, number, &error, blame),
             (Err(Unapplied::InputChanged(position)), _) => {
-                self.lose_race(cx.txn, number, position, &effects.files)
+                let read = self.unfinished(number).and_then(|(_, it)| self.reads(number, it).nth(position));
+                let read = read.map(Name::new);
+                self.lose_race(cx.txn, number, read, &effects.files)
             }
-            (Err(Unapplied::Outdated), _) => self.repeat_attempt(cx.txn, number, super::races::LOST),
+            (Err(Unapplied::Outdated(read)), _) => self.lose_race(cx.txn, number, read, &effects.files),
             (Err(Unapplied::Overtaken(path)), _) => {
                 self.fail_attempt(cx.txn, number, &format!("it reads {path}, which a later job has replaced"))
             }

@@ -14,6 +14,7 @@ use crate::tables::{Contender, FileTurns, Part, PartMut, Scheduler, Turn};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tablestack_engine::{System, Txn};
+use tablestack_files::Unapplied;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileOp;
@@ -22,7 +23,7 @@ use tablestack_protocol::{JobId, Name, PartitionId, Path, TaskNumber};
 
 /// A task that has found no slot for this many ticks gives its turn up.
 const UNUSED_TURN_TICKS: u64 = 100;
-pub(super) const LOST: &str = "a file that it read has changed";
+const LOST: &str = "a file that it read has changed";
 /// A partition seems down when it has confirmed nothing for this long, which outlasts an election.
 const DOWN_AFTER: Duration = Duration::from_secs(5);
 const PROBE_EVERY_TICKS: u64 = 10;
@@ -35,19 +36,24 @@ fn has_queue_in_reach(system: &System, path: &str) -> bool {
     !seems_down(system, system.map().home_of(path))
 }
 
+fn changed_paths<'a>(
+    system: &System,
+    ops: impl Iterator<Item = &'a FileOp<Content>>,
+) -> impl Iterator<Item = &'a Path> {
+    ops.filter(|op| !(system.format().has::<13>() && op.is_observation())).flat_map(FileOp::paths)
+}
+
 impl PartMut<'_> {
-    /// The attempt's read at `position` no longer names what it did. `ops` are the changes that it would have made.
+    /// The attempt's `read` no longer names what it did. `ops` are the changes that it would have made.
     pub(super) fn lose_race(
         &mut self,
         txn: &mut Txn,
         number: TaskNumber,
-        position: usize,
+        read: Option<Name>,
         ops: &[FileOp<Content>],
     ) {
-        let read = self.unfinished(number).and_then(|(_, pending)| self.reads(number, pending).nth(position));
-        let is_changed =
-            |path: &&str| ops.iter().flat_map(FileOp::paths).any(|changed| changed.as_str() == *path);
-        let contested = read.filter(is_changed).map(Name::new);
+        let contested =
+            read.filter(|read| changed_paths(txn, ops.iter()).any(|it| it.as_str() == read.as_str()));
         let Some(path) = contested.filter(|path| self.is_open() && has_queue_in_reach(txn, path)) else {
             self.file_turns.end(txn, self.job, number);
             return self.repeat_attempt(txn, number, LOST);
@@ -60,23 +66,28 @@ impl PartMut<'_> {
 
 /// The side of the task's partition.
 impl FileTurns {
-    /// Where among a task's reads it has a guarded path that it is about to change out of turn.
+    /// A task loses if it has read a guarded path, and is about to change it out of turn.
     pub(super) fn out_of_turn<'a>(
         &self,
         system: &System,
         part: &Part,
         (job, number): (JobId, TaskNumber),
-        ops: impl Iterator<Item = &'a FileOp<Content>>,
-    ) -> Option<usize> {
+        ops: impl Iterator<Item = &'a FileOp<Content>> + Clone,
+    ) -> Option<Unapplied> {
         if self.guarded.is_empty() || self.held.contains(&(job, number)) {
             return None;
         }
         let is_guarded = |path: &&Path| {
             self.guarded.contains(&Name::new(path.as_str())) && has_queue_in_reach(system, path.as_str())
         };
-        let guarded = ops.flat_map(FileOp::paths).find(is_guarded)?;
+        let guarded = changed_paths(system, ops.clone()).find(is_guarded)?;
+        if system.format().has::<13>()
+            && ops.into_iter().any(|op| matches!(op, FileOp::Expect { path, .. } if path == guarded))
+        {
+            return Some(Unapplied::Outdated(Some(guarded.as_str().into())));
+        }
         let (_, pending) = part.unfinished(number)?;
-        part.reads(number, pending).position(|path| path == guarded.as_str())
+        part.reads(number, pending).position(|path| path == guarded.as_str()).map(Unapplied::InputChanged)
     }
 
     /// A task that has lost during its turn on this path keeps its place.

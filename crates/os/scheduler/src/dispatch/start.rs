@@ -190,7 +190,7 @@ impl PartMut<'_> {
             }
             Err(
                 Unapplied::InputChanged(_)
-                | Unapplied::Outdated
+                | Unapplied::Outdated(_)
                 | Unapplied::Remnant(_)
                 | Unapplied::Overtaken(_),
             ) => None.or_broken("only a commit finds an input changed"),

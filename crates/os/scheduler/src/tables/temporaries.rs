@@ -76,6 +76,10 @@ impl Ticket {
             is_wanted: false,
         }
     }
+
+    pub(crate) fn note_readers<'a>(&mut self, mut other_jobs: impl Iterator<Item = &'a Temporaries>) {
+        self.is_wanted |= other_jobs.any(|other| other.declared_read_of(self.output.path.as_str()).is_some());
+    }
 }
 
 impl Temporaries {

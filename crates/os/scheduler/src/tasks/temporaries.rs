@@ -14,7 +14,8 @@
 //! A function may open or move any file, or spawn a reader of it. So it counts as a reader of everything.
 //!
 //! An output that another running job has yet to read stays for good, since a job's end must not wait for another job.
-//! Only a lap in which the ticket was never held can tell that nobody wants it.
+//! Only a lap in which the ticket was never held can tell that nobody wants it. Other jobs have other partitions, so each
+//! lap makes a *detour* through those, on which nothing holds a ticket.
 //!
 //! A part counts its tasks' reads only once its partition has a ticket, so without temporary outputs nobody pays.
 
@@ -24,6 +25,7 @@ use crate::tables::{ANYTHING, Part, PartMut, Read, Scheduler, Temporaries, Ticke
 use std::mem;
 use tablestack_engine::{Handle, Sender, Txn};
 use tablestack_files::{Removal, Temporary, TxnTimestamp};
+use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::limits::MAX_PARTITION_MESSAGE_BYTES;
 use tablestack_protocol::tasks::Work;
@@ -45,6 +47,33 @@ impl Handle<Scheduler> for SweepMessage {
                 tickets.into_iter().for_each(|ticket| part.temporaries.queue(ticket));
                 part.allow_sweep(cx.txn, ring);
             }
+            SweepMessage::Detour { job, ring, mut tickets, route } => {
+                let others = scheduler.others_with_readers(cx.txn, job);
+                if scheduler.count_more_reads(cx.txn, others.iter().copied()) {
+                    return cx.txn.send(cx.txn.here(), &SweepMessage::Detour { job, ring, tickets, route });
+                }
+                cx.txn.spend(tickets.len() * (1 + others.len()));
+                for ticket in &mut tickets {
+                    ticket.note_readers(others.iter().map(|job| &scheduler.parts[job].temporaries));
+                }
+                send_along(cx.txn, &route, job, ring, tickets);
+            }
+        }
+    }
+}
+
+fn send_along(
+    txn: &mut Txn,
+    route: &[PartitionId],
+    job: JobId,
+    ring: Vec<PartitionId>,
+    tickets: Vec<Ticket>,
+) {
+    match route {
+        [] => {}
+        [last] => txn.send(*last, &SweepMessage::Tickets { job, ring, tickets }),
+        [next, rest @ ..] => {
+            txn.send(*next, &SweepMessage::Detour { job, ring, tickets, route: rest.into() })
         }
     }
 }
@@ -53,7 +82,8 @@ impl Scheduler {
     /// One bounded step: counts some tasks' reads, or else passes some tickets on.
     fn sweep(&mut self, cx: &mut Context, job: JobId) {
         let Some(mut part) = self.part_if_open(job) else { return };
-        let Some(next) = part.next_in_ring(cx.txn.here()) else { return };
+        let route = part.route(cx.txn);
+        let Some(&next) = route.first() else { return };
         if cx.txn.repair.is_under_way()
             || cx.txn.streams.is_congested(next)
             || cx.files.parked() >= MAX_PARKED
@@ -63,14 +93,17 @@ impl Scheduler {
         }
         part.temporaries.is_step_due = false;
         let others = self.others_with_readers(cx.txn, job);
-        let is_uncounted = |job: &JobId| self.parts[job].temporaries.counted_below < TaskNumber::MAX;
-        if let Some(uncounted) = [job].into_iter().chain(others.iter().copied()).find(is_uncounted) {
-            self.edit_part(uncounted).into_iter().for_each(|mut part| part.count_more_reads(cx.txn));
-        } else {
+        if !self.count_more_reads(cx.txn, [job].into_iter().chain(others.iter().copied())) {
             let others = Vec::from_iter(others.iter().map(|job| self.parts[job].temporaries.clone()));
-            self.edit_part(job).into_iter().for_each(|mut part| part.pass_tickets(cx, next, &others));
+            self.edit_part(job).into_iter().for_each(|mut part| part.pass_tickets(cx, &route, &others));
         }
         self.edit_part(job).into_iter().for_each(|mut part| part.wake_sweep(cx.txn));
+    }
+
+    /// One step of counting. Returns false if the reads of these jobs had all been counted.
+    fn count_more_reads(&mut self, txn: &mut Txn, mut jobs: impl Iterator<Item = JobId>) -> bool {
+        let uncounted = jobs.find(|job| self.parts[job].temporaries.counted_below < TaskNumber::MAX);
+        uncounted.and_then(|job| self.edit_part(job)).map(|mut part| part.count_more_reads(txn)).is_some()
     }
 
     /// The other jobs that have tasks here which may still run.
@@ -180,7 +213,7 @@ impl PartMut<'_> {
         reads.into_iter().for_each(|read| self.temporaries.count_read(read));
     }
 
-    fn pass_tickets(&mut self, cx: &mut Context, next: PartitionId, others: &[Temporaries]) {
+    fn pass_tickets(&mut self, cx: &mut Context, route: &[PartitionId], others: &[Temporaries]) {
         let (here, job) = (cx.txn.here(), self.job);
         let (sent, received) = (self.growth.tally.sent.values().sum::<u64>(), self.growth.tally.received);
         let (mut tickets, mut bytes) = (Vec::new(), 0);
@@ -190,8 +223,7 @@ impl PartMut<'_> {
             }
             cx.txn.spend(1 + others.len());
             let Some(mut ticket) = self.temporaries.take_unless_read(cx.txn.format()) else { continue };
-            let path = ticket.output.path.as_str();
-            ticket.is_wanted |= others.iter().any(|other| other.declared_read_of(path).is_some());
+            ticket.note_readers(others.iter());
             if ticket.has_left && ticket.origin == here {
                 if ticket.sent == ticket.received_before && !ticket.was_held {
                     let removal = match ticket.is_wanted {
@@ -210,7 +242,7 @@ impl PartMut<'_> {
             tickets.push(ticket);
         }
         if !tickets.is_empty() {
-            cx.txn.send(next, &SweepMessage::Tickets { job, ring: self.temporaries.ring.clone(), tickets });
+            send_along(cx.txn, route, job, self.temporaries.ring.clone(), tickets);
         }
     }
 }
@@ -228,6 +260,18 @@ impl Part {
     fn next_in_ring(&self, here: PartitionId) -> Option<PartitionId> {
         let ring = self.ring();
         ring.iter().position(|&it| it == here).map(|position| ring[(position + 1) % ring.len()])
+    }
+
+    /// The way to the job's next partition. From its last to its first, that leads through all others that are up.
+    fn route(&self, txn: &Txn) -> Vec<PartitionId> {
+        let Some(next) = self.next_in_ring(txn.here()) else { return Vec::new() };
+        let mut route = Vec::new();
+        if self.ring().first() == Some(&next) && txn.format().has::<13>() {
+            route = txn.map().fit_for_new_work(PartitionKind::Work);
+            route.retain(|it| !self.ring().contains(it));
+        }
+        route.push(next);
+        route
     }
 
     /// A task that is done or not yet defined has none.

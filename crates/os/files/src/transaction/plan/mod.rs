@@ -312,6 +312,15 @@ impl<'a, 'p> Plan<'a, 'p> {
         if *path == Path::root() {
             return if existing_ok { Ok(()) } else { Err(exists()) };
         }
+        // The way to a new name ends watches, so it is not taken to a directory that exists.
+        if existing_ok && self.system.format().has::<13>() {
+            let key = self.locate(path.as_str(), (Need::Read, Need::Create));
+            match key.and_then(|key| self.get_last(&key, Need::Create)) {
+                Ok(Some(found)) if found.node.is_directory() => return Ok(()),
+                Ok(_) | Err(Halt::Refused(_)) => {}
+                Err(Halt::Missing) => return Err(Halt::Missing),
+            }
+        }
         let key = self.locate(path.as_str(), (Need::Create, Need::Create))?;
         if !existing_ok && self.has_stale(&key, true)? {
             self.delete(path, true)?;
@@ -373,7 +382,7 @@ impl<'a, 'p> Plan<'a, 'p> {
 
     fn expect_nothing(&mut self, path: &'p Path) -> Result<(), Halt> {
         match self.existing(path.as_str(), Need::Read) {
-            Err(Halt::Refused(FileError::NotFound(_) | FileError::NotADirectory(_))) => Ok(()),
+            Err(Halt::Refused(FileError::NotFound(_))) => Ok(()),
             Err(halt) => Err(halt),
             Ok(_) => Err(FileError::Exists(path.to_string()).into()),
         }
