@@ -155,3 +155,26 @@ def test_functions_that_race_for_a_url_take_turns(cluster, name, tmp_path):
         (tmp_path / "go9").touch()
     assert cluster.files.cat_file(f"/{name}") == b"9"
     assert not (tmp_path / "read9").exists()
+
+
+def test_a_listing_is_that_of_the_watched_directory(cluster, name, tmp_path):
+    def look(number):
+        files, has_listed = fsspec.filesystem("tablestack"), tmp_path / str(number)
+        if not has_listed.exists():
+            first = files.ls(f"/{name}/a/data", detail=False)
+            has_listed.touch()
+            while files.ls(f"/{name}/a/data", detail=False) == first:
+                pass
+            (tmp_path / "saw both").touch()
+
+    def swap():
+        for source, target in ["ac", "ba", "cb"]:
+            tablestack.current_task().rename(f"/{name}/{source}", f"/{name}/{target}")
+
+    cluster.files.pipe({f"/{name}/a/data/1": b"", f"/{name}/b/data/2": b""})
+    with cluster.executor() as job:
+        for number in range(30):
+            job.submit(look, number)
+            until((tmp_path / str(number)).exists)
+            job.submit(swap).result()
+    assert not (tmp_path / "saw both").exists()
