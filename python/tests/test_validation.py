@@ -92,7 +92,9 @@ def test_a_listing_is_outdated_only_by_its_own_names(cluster, name, race, path, 
 
 
 @pytest.mark.parametrize(("exist_ok", "attempts"), [(True, 1), (False, 2)])
-def test_a_rival_that_makes_the_folder_matters_only_if_that_is_an_error(cluster, name, race, exist_ok, attempts):
+def test_a_rival_that_makes_the_folder_matters_only_if_that_is_an_error(
+    cluster, name, race, exist_ok, attempts
+):
     def make(files, pause):
         with contextlib.suppress(FileExistsError):
             files.makedirs(f"/{name}/new", exist_ok=exist_ok)
@@ -143,7 +145,9 @@ def test_functions_that_race_for_a_url_take_turns(cluster, name, tmp_path):
     def race_attempt(attempt):
         until(lambda: slow.done() or (tmp_path / f"read{attempt}").exists())
         job.options(id=f"rival{attempt}").submit(add, False)
-        has_tried = f"job = '{name}' and id = 'rival{attempt}' and attempts > 0 and state in ('done', 'ready')"
+        has_tried = (
+            f"job = '{name}' and id = 'rival{attempt}' and attempts > 0 and state in ('done', 'ready')"
+        )
         until(lambda: scalar(cluster, f"select count(*) from tasks where {has_tried}"))
         (tmp_path / f"go{attempt}").touch()
 
