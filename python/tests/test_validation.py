@@ -178,7 +178,8 @@ def test_a_listing_is_that_of_the_watched_directory(cluster, name, tmp_path):
     cluster.files.pipe({f"/{name}/a/data/1": b"", f"/{name}/b/data/2": b""})
     with cluster.executor() as job:
         for number in range(30):
-            job.submit(look, number)
+            looker = job.submit(look, number)
             until((tmp_path / str(number)).exists)
             job.submit(swap).result()
+            looker.result()
     assert not (tmp_path / "saw both").exists()
