@@ -26,3 +26,6 @@ Another model, which had not written the watchers either, found eight more cases
 | `shopt -s extglob` came too late. | The command is parsed as one group. | Bash starts with that option if the command names it. |
 
 Rewriting a shell command has now been wrong three times. The rule is that a command which could notice its watchers is refused.
+
+A third model then found that the refusal missed the bodies of `if` and `case`, and a loop before a pipeline of three stages, whose `&&`
+the parser puts inside the pipeline. Both are refused now.

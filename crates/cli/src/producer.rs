@@ -12,7 +12,7 @@ const STRICT: [&str; 6] = ["-o", "errexit", "-o", "pipefail", "-O", "inherit_err
 /// A watcher is a subshell around a part of the command. It empties the witness if that part fails. With an argument, it
 /// excuses SIGPIPE once its own reader has gone. The helpers are exported, since the command's functions may be.
 /// After an error in an expansion bash goes on with the next command, so the braces make it all one.
-const SCRIPT: &str = r#"declare -rx tablestack_witness=$1; readonly tablestack_command=$2; set --
+const SCRIPT: &str = r#"export tablestack_witness=$1; readonly tablestack_command=$2; set --
 tablestack_watch() {
     trap 'case $? in 0) ;; '"${1-0}"') read -t 0 <&1 ;; *) false ;; esac || : >| "$tablestack_witness"' EXIT
 }
@@ -175,26 +175,46 @@ fn is_arithmetic(operator: Node) -> bool {
 
 /// Before `&&` or `||`, bash goes on after a failure, so only the last of several commands would count.
 fn has_unchecked_steps(node: Node, command: &str) -> bool {
+    let is_step = |it: &Node| {
+        it.is_named()
+            && !["comment", "file_redirect", "elif_clause", "else_clause"].contains(&it.kind())
+            && it.next_sibling().is_none_or(|it| it.kind() != "&")
+    };
+    let parts = Vec::from_iter(node.children(&mut node.walk()));
+    let steps_after = |mark| parts.iter().copied().skip_while(|it| it.kind() != mark).filter(is_step).count();
     let has_steps = match node.kind() {
         "do_group" => true,
-        "subshell" | "compound_statement" | "command_substitution" | "process_substitution" => {
-            let is_step = |it: &Node| {
-                !["comment", "file_redirect"].contains(&it.kind())
-                    && it.next_sibling().is_none_or(|it| it.kind() != "&")
-            };
-            !command[node.byte_range()].starts_with("((")
-                && node.named_children(&mut node.walk()).filter(is_step).count() > 1
+        "if_statement" | "elif_clause" => steps_after("then") > 1,
+        "case_item" => steps_after(")") > 1,
+        "subshell"
+        | "compound_statement"
+        | "command_substitution"
+        | "process_substitution"
+        | "else_clause" => {
+            !command[node.byte_range()].starts_with("((") && parts.iter().copied().filter(is_step).count() > 1
         }
         _ => false,
     };
-    let around = std::iter::successors(Some(node), Node::parent);
-    let mut operators =
-        around.filter_map(|it| it.next_sibling()).filter(|it| ["&&", "||"].contains(&it.kind()));
-    let excuses = |it: Node| {
+    if !has_steps {
+        return false;
+    }
+    // The parser can nest a list within the pipeline or redirection that begins it, so the operators are found by position.
+    let is_joint = |it: &Node| ["list", "pipeline", "redirected_statement"].contains(&it.kind());
+    let mut joints = Vec::from_iter(std::iter::successors(Some(node), Node::parent).filter(is_joint));
+    let mut operators = Vec::new();
+    while let Some(joint) = joints.pop() {
+        for part in joint.children(&mut joint.walk()).filter(|it| it.start_byte() >= node.end_byte()) {
+            match part.kind() {
+                "&&" | "||" => operators.push(part),
+                _ => joints.extend(Some(part).filter(is_joint)),
+            }
+        }
+    }
+    let excuses = |it: &Node| {
         it.kind() == "||"
             && it.next_sibling().is_some_and(|it| ["true", ":"].contains(&&command[it.byte_range()]))
     };
-    has_steps && operators.clone().next().is_some() && !operators.any(excuses)
+    !operators.is_empty() && !operators.iter().any(excuses)
 }
 
 #[cfg(test)]
@@ -266,6 +286,12 @@ mod tests {
             "sort <(for a in false true; do $a; done) || exit 1",
             "for a in false true; do $a; done | sort && echo b",
             "{ false; true; } && echo b",
+            "for a in false true; do $a; done | sort | uniq | cat && echo b",
+            "for a in false true; do $a; done | sort | uniq && echo b",
+            "for a in false true; do $a; done | sort | uniq 2> /dev/null || exit 1",
+            "if true; then false; true; fi && echo b",
+            "if false; then :; else false; true; fi && echo b",
+            "case a in a) false; true ;; esac || exit 1",
         ] {
             assert!(run(command).expect_err(command).to_string().contains("write `;`"), "{command}");
         }
@@ -277,6 +303,8 @@ mod tests {
             ("for a in 1 2; do echo $a | cat > /dev/null & done; echo a | cat & wait; wait", "a\n"),
             ("exec 2> >(cat >&2); exec > >(tr a b); echo a", "b\n"),
             ("head -n 1 <(yes)", "y\n"),
+            ("if true; then echo a; else echo b; fi && case a in a | b) echo c ;; esac && :", "a\nc\n"),
+            ("for a in 1; do echo $a; done | sort | uniq; true && echo b", "1\nb\n"),
             (
                 "cd / && for a in 1; do echo $a; done; (false; echo b) || true; (cd / && pwd) && :",
                 "1\nb\n/\n",
