@@ -37,6 +37,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `root-as-input-is-not-serial` | A listing of `/`, or `/` as an input folder, is checked only by the worker, and not in the commit. |
 | `reuse-shows-a-function-old-outputs` | Under `--reuse`, a function that counts names, or opens a known path, can see a dropped task's output. |
 | `named-job-repeats-old-success` | Running a done job's name again runs nothing and exits with 0, if only something other than its declared inputs has changed. |
+| `plain-job-misses-a-second-replacement` | A job without `--reuse` reads a later job's file if two later jobs have replaced its output in turn. |
 | `listing-is-no-snapshot` | A listing can miss a file that is renamed while it runs. |
 | `unanswered-send-arrives-late` | A send that got no answer can arrive after later ones. |
 | `put-saves-a-half-changed-file` | `fs put` saves a half-made change if the file's writer rests during both readings. |
@@ -97,7 +98,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `queries-fail-under-load` | With no fault, on an overloaded machine or a thin link, some queries go unanswered. |
 | `down-partition-holds-others-names` | While a partition is down, nobody can use the names that it had borrowed. |
 | `timed-out-command-takes-effect-later` | A command that has timed out can take effect for five more minutes, if it saves a large file. |
-| `reader-starved-by-writers` | A slow task runs again for as long as others keep replacing its input. |
+| `reader-starved-by-writers` | A slow task runs again for as long as others keep replacing its input, or tasks keep adding to its input folder. |
 | `hung-mount-outlasts-time-limit` | A task that has written through a mount that hangs outlasts its `timeout_s`. |
 | `sqlite-errors-across-mounts` | Crowds of SQLite's users on several mounts met `SQLITE_IOERR_READ` once, and `SQLITE_PROTOCOL` twice. |
 | `program-outlives-its-lease` | Processes can run beside the next attempt if their keeper and worker are killed at once. |
@@ -124,5 +125,5 @@ All come from reading.
 - `backup --quick` reads back every small file, though its help says otherwise. On NFS, a backup and a restore may lock different things.
 - In format 12, a holder's `held` leaves out volumes with lost blocks. A store with one lost blob never frees its unclaimed shared bytes.
 - An exported `OMP_NUM_THREADS` removes a Slurm job's other thread limits. An `srun` of several ranks may drop what a rank's `>(tee)` writes late.
-- A named job's check of its inputs misses deleted ones, and those that were replaced while it ran.
-- Tests that have become narrower: no kernel scenario runs at format 12; the simulator's operator removes no store that still holds volumes; `nodes.rs` does not demand the warning about too few replicas at once; `reuse_at_random.rs` accepts any failure where it means "would delete".
+- A named job's check of its inputs misses deleted ones, and those that were replaced or added while it ran.
+- Tests that have become narrower: no kernel scenario runs at format 12; the simulator's operator removes no store that still holds volumes; `nodes.rs` does not demand the warning about too few replicas at once.

@@ -73,3 +73,27 @@ def test_a_function_does_not_merge_the_part_of_a_dropped_task(cluster, name):
         run("a")
     cluster.files.rm(f"/{name}/b")
     assert run("a") == [b"a"]
+
+
+@pytest.mark.parametrize("walks", [True, False])
+def test_a_function_does_not_merge_a_dropped_part_in_a_subfolder(cluster, name, walks):
+    top, reference = f"/{name}/parts", f"/{name}/reference/genome"
+
+    def merge():
+        files = fsspec.filesystem("tablestack")
+        files.ls(f"/{name}")
+        paths = files.find(top) if walks else [f"{it}/out" for it in files.ls(top, detail=False)]
+        return b"".join(map(files.cat_file, [reference, *paths]))
+
+    def run(words):
+        with cluster.executor(reuse=True) as job:
+            parts = [job.run(["sh", "-c", f"printf {it} > o"], outputs={"o": f"{top}/{it}/out"}) for it in words]
+            return job.options(after=parts).submit(merge).result()
+
+    with cluster.executor() as job:
+        job.run(["sh", "-c", "printf : > o"], outputs={"o": reference})
+    assert run("ab") == run("ab") == b":ab"
+    with pytest.raises(tablestack.TaskFailed, match=f"also {top}/a/out, which an earlier job left"):
+        run("b")
+    cluster.files.rm(f"{top}/a", recursive=True)
+    assert run("b") == b":b"

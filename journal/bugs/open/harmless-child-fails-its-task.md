@@ -10,4 +10,5 @@ A harmless child's exit code, as in `cat <(grep none file)`, fails its task. Add
 
 **Likely cause.** The keeper counts the failure of every orphan, and cannot tell which matter. It came with the fix for failed children.
 
-**Not fixed.** No fix was tried.
+**Not fixed.** The keeper learns the same of `cat <(grep none file)` and of `cat <(zcat cut.gz)`: a child that nobody waited for has exited with 1. To pass the first would save the second's cut output as whole, so both get the error.
+To count only children that outlive the program was considered, and not built. A child closes its pipe just before it exits, so that would be a race.

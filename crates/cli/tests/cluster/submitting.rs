@@ -97,6 +97,24 @@ fn an_ended_job_is_no_success_once_its_input_folder_has_a_new_file() {
 }
 
 #[test]
+fn an_ended_job_is_no_success_once_a_folder_of_its_input_is_swapped() {
+    let cluster = Cluster::start(&LONE);
+    for (name, swapped, rest) in [("a", "", "/in/sub"), ("b", "/in", "/sub"), ("c", "/in/sub", "")] {
+        cluster.put(&format!("/{name}/in/sub/day"), b"monday");
+        cluster.put(&format!("/staged{rest}/day"), b"tuesday");
+        cluster.put(&format!("/{name}/beside/day"), b"");
+        let nightly = ["exec", "--name", name, &format!("--input=i/=/{name}/in"), "true"];
+        cluster.run(&nightly).ok();
+        cluster.run(&["fs", "mv", &format!("/{name}/beside"), &format!("/{name}/aside")]).ok();
+        cluster.run(&nightly).fails(0, "nothing ran");
+        let swapped = format!("/{name}{swapped}");
+        cluster.run(&["fs", "rm", "--recursive", &swapped]).ok();
+        cluster.run(&["fs", "mv", "/staged", &swapped]).ok();
+        cluster.run(&nightly).fails(1, &format!("its input {swapped} has changed"));
+    }
+}
+
+#[test]
 fn run_outlasts_a_shortage_of_memory() {
     let cluster = Cluster::start(&["--partitions=1", "--workers=1"]);
     let tasks = |ids: std::ops::Range<u32>| {

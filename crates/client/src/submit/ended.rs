@@ -11,12 +11,13 @@ use tablestack_jobfile::plan::Placed;
 use tablestack_protocol::Path;
 use tablestack_protocol::files::{FileError, Node};
 use tablestack_protocol::jobs::{Job, JobState};
+use tablestack_protocol::path::ancestors;
 use tablestack_protocol::tasks::{Kind, Work};
 
 /// How many inputs are looked up at a time.
 const WINDOW: usize = 64;
 
-/// An input of one of the block's programs that has been written since the job was done.
+/// An input of one of the block's programs that has been written, or moved into place, since the job was done.
 pub(super) async fn find_newer_input(client: &Client, job: &Job, block: Placed) -> Result<Option<String>> {
     let Some(ended_at) = job.finished_at.filter(|_| job.state == JobState::Done) else { return Ok(None) };
     let mut paths = BTreeSet::new();
@@ -29,9 +30,11 @@ pub(super) async fn find_newer_input(client: &Client, job: &Job, block: Placed) 
     }
     let is_newer = move |node: &Node| {
         let is_own = !node.is_users() && node.last_job() == Some(job.id);
-        !node.is_directory() && !is_own && node.stamped_at() > ended_at
+        !node.is_directory() && !is_own && node.stamped_at() > ended_at || node.moved_at() > Some(ended_at)
     };
-    let searches = Vec::from_iter(paths.into_iter().map(|path| search(client, path, is_newer)));
+    let above = BTreeSet::from_iter(paths.iter().flat_map(|path| ancestors(path.as_str())));
+    let all = above.into_iter().filter_map(|path| Path::of_any_length(path).ok());
+    let searches = Vec::from_iter(all.map(|path| search(client, paths.contains(&path), path, is_newer)));
     let mut found = stream::iter(searches).buffered(WINDOW);
     while let Some(newer) = found.next().await {
         match newer {
@@ -44,13 +47,15 @@ pub(super) async fn find_newer_input(client: &Client, job: &Job, block: Placed) 
     Ok(None)
 }
 
+/// Of a directory that only leads to an input, the contents do not count.
 async fn search(
     client: &Client,
+    is_input: bool,
     top: Path,
     is_newer: impl Fn(&Node) -> bool,
 ) -> Result<Option<String>, Error> {
     let node = client.files().stat(&top).await?;
-    if !node.is_directory() {
+    if !node.is_directory() || !is_input || is_newer(&node) {
         return Ok(is_newer(&node).then(|| top.to_string()));
     }
     let mut directories = vec![top];

@@ -68,8 +68,8 @@ pub struct Starter<'a> {
     pub parked: Option<TxnTimestamp>,
     /// What its walks have brought back so far.
     pub trails: &'a [Trail],
-    /// Whether it wants the times of its inputs.
-    pub with_times: bool,
+    /// A program is told its inputs' times, and does not read what has replaced an output of its job.
+    pub is_program: bool,
     /// It is refused if one of these exists.
     pub outputs: &'a [Path],
 }
@@ -104,27 +104,36 @@ impl Namespace<'_> {
     pub fn find_inputs<'p, R: Iterator<Item = &'p str>>(
         &mut self,
         txn: &mut Txn,
-        Starter { job, task, parked, trails, with_times, outputs }: Starter<'p>,
+        Starter { job, task, parked, trails, is_program, outputs }: Starter<'p>,
         reads: impl Fn() -> R,
         consumed: impl FnOnce() -> Vec<Path>,
     ) -> Result<Inputs, Unapplied> {
         let (mut found, mut times) = (SmallVec::<[_; 8]>::new(), Vec::new());
+        let mut overtaken = None;
         let mut planned = self.0.plan(txn, parked, None, Some(trails), |plan| {
             found.clear();
             times.clear();
-            for (inode, content, time) in reads().filter_map(|path| plan.read(path)) {
+            for path in reads() {
+                let Some((inode, content, time)) = plan.read(path) else { continue };
+                if is_program && plan.displaced == Some(job) {
+                    overtaken = Some(path);
+                }
                 found.push((inode, content));
-                times.extend(with_times.then_some(time));
+                times.extend(is_program.then_some(time));
             }
             outputs.iter().for_each(|path| plan.require_vacant(path.as_str()));
         });
+        if let Some(path) = overtaken {
+            self.0.unpark(txn, parked);
+            return Err(Unapplied::Overtaken(path.into()));
+        }
         if let Err(Stop::Missing(missing)) = &mut planned {
             missing.take(consumed);
         }
         let changes = self.settle(txn, planned, parked, Purpose::Start { job, task })?;
         let read_set = self.0.apply(txn, changes).read_set;
         self.0.unpark(txn, parked);
-        Ok(Inputs { files: Arc::from(&found[..]), times: with_times.then(|| times.into()), read_set })
+        Ok(Inputs { files: Arc::from(&found[..]), times: is_program.then(|| times.into()), read_set })
     }
 
     /// Adds the trails with which a task was [woken](Woken::Start) to those in its row, and drops the expired ones.

@@ -49,7 +49,7 @@ pub struct DirectoryMarks {
     moved_at: Option<Time>,
     watch: Option<u64>,
     unix: Option<Box<Unix>>,
-    /// The task that made it, unless it has been moved.
+    /// The task that made it, unless a client has moved it.
     #[serde(with = "Since::<13>")]
     writer: Option<(JobId, TaskRef)>,
     /// See [`FileOp::WatchNames`].
@@ -183,6 +183,11 @@ impl Node {
         if let Mark::Sealed(sealed) = &self.mark { Some(sealed) } else { None }
     }
 
+    /// See [`Imprint::displaced`].
+    pub fn displaced(&self) -> Option<JobId> {
+        self.sealed()?.imprint.displaced
+    }
+
     /// The latest job that has made or reused it.
     pub fn last_job(&self) -> Option<JobId> {
         self.sealed().map(|sealed| sealed.job).or(self.writer().map(|(job, _)| job))
@@ -310,10 +315,10 @@ impl Node {
         Node { mark: marks.into(), ..self }
     }
 
-    /// The same directory after a move, which ends its watch and its seal.
-    pub fn moved(self, at: Time) -> Node {
+    /// The same directory after a move, which ends its watch and its seal. Without a `writer`, it is then a user's.
+    pub fn moved(self, at: Time, writer: Option<(JobId, TaskRef)>) -> Node {
         let unix = self.directory_marks().unix;
-        let marks = DirectoryMarks { moved_at: Some(at), unix, watch: None, writer: None, names_watch: None };
+        let marks = DirectoryMarks { moved_at: Some(at), unix, watch: None, writer, names_watch: None };
         Node { mark: marks.into(), ..self }
     }
 

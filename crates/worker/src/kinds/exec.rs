@@ -11,10 +11,10 @@ use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
 use std::mem;
 use std::time::Duration;
-use tablestack_protocol::Path;
 use tablestack_protocol::exchange::Outcome;
 use tablestack_protocol::programs::{Command, Program, is_local_name};
 use tablestack_protocol::seals::Imprint;
+use tablestack_protocol::{Format, Path};
 
 const SIGKILL: u8 = 9;
 /// How much of the last line of standard error an error quotes.
@@ -22,7 +22,7 @@ const QUOTED_BYTES: usize = 200;
 
 pub async fn run(attempt: &mut Attempt, mut program: Program) -> Result<Outcome, AttemptError> {
     program.require_outputs_kept().map_err(AttemptError::Failed)?;
-    let (temporary, deletes) = (mem::take(&mut program.temporary), mem::take(&mut program.deletes));
+    let (temporary, deletes) = (mem::take(&mut program.temporary), program.deletes.clone());
     let outcome = run_or_reuse(attempt, program).await?;
     declare_temporary(attempt, temporary).await?;
     for path in deletes {
@@ -32,7 +32,7 @@ pub async fn run(attempt: &mut Attempt, mut program: Program) -> Result<Outcome,
 }
 
 async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome, AttemptError> {
-    let Program { command, inputs, outputs, input_folders, .. } = program;
+    let Program { command, inputs, outputs, input_folders, deletes, .. } = program;
     let mut names = inputs.iter().chain(outputs.iter().chain(&input_folders).map(|(name, _)| name));
     if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
         return Err(AttemptError::Failed("it was submitted without a good name for each file".into()));
@@ -44,14 +44,15 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     };
     let mut folders = Vec::new();
     for (name, path) in input_folders {
-        folders.push(InputFolder::list(attempt, name, path).await?);
+        let is_consumed = deletes.iter().any(|it| *it == path || it.contains(&path) || path.contains(it));
+        folders.push(InputFolder::list(attempt, name, path, is_consumed).await?);
     }
     let old_outputs = OldOutputs::find(attempt, &outputs).await?;
     let remnants = Remnants::new(&attempt.assignment, &old_outputs, maker);
     let mut inputs = program_inputs::files(attempt, inputs);
     let files = inputs.len();
+    folders.iter().try_for_each(|folder| remnants.require_not_overtaken(folder))?;
     if attempt.assignment.reuses {
-        folders.iter().try_for_each(|folder| remnants.require_not_overtaken(folder))?;
         // The seal tells whether the earlier run saw the folders in one of these ways.
         for hides_later in [false, true].into_iter().take(1 + folders.len()) {
             let as_before = folders.iter().map(|folder| remnants.as_before(folder, hides_later));
@@ -104,10 +105,16 @@ async fn run_in_sandbox(
     let mut sandbox = attempt.open_sandbox().await?;
     program_inputs::give(attempt, &mut *sandbox, inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;
-    for folder in folders {
-        folder.expect(attempt).await?;
+    // An earlier format checks steps in their order. Otherwise the later a folder is looked at, the less can arrive unseen.
+    let (early, late) = folders.split_at(if Format::agreed().has::<13>() { 0 } else { folders.len() });
+    for folder in early {
+        folder.expect_with_arrivals(attempt).await?;
     }
-    program_outputs::save(attempt, &mut *sandbox, outputs).await
+    let products = program_outputs::save(attempt, &mut *sandbox, outputs).await?;
+    for folder in late {
+        folder.expect_with_arrivals(attempt).await?;
+    }
+    Ok(products)
 }
 
 async fn execute(

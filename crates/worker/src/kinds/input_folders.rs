@@ -3,6 +3,9 @@
 //! A directory's names may lie on many partitions, so no transaction can list them all. The worker lists a folder under
 //! a [watch](FileOp::Watch), which any new name in the tree ends. The commit then expects that watch, and each node that
 //! was listed. Together they show that the folder holds just what the program was given.
+//!
+//! Files that clients add while the program runs are let pass: the task counts as having come before them. A task's
+//! addition is not, since that task may in turn have missed this one's outputs.
 
 use super::program_inputs::{Input, Item};
 use crate::attempt::{Attempt, AttemptError};
@@ -14,7 +17,7 @@ use std::mem;
 use tablestack_client::files::Entry;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::files::{FileError, FileOp, Node, VersionId};
-use tablestack_protocol::{Format, Inode, Path, exchange};
+use tablestack_protocol::{Format, Inode, Path, Time, exchange};
 
 /// How many directories are listed at a time.
 const WINDOW: usize = 16;
@@ -27,10 +30,17 @@ pub struct InputFolder {
     pub path: Path,
     /// The folder itself has the empty suffix.
     pub tree: Tree,
+    /// From when on clients may add files. A task that deletes in the folder must see them all.
+    open_since: Option<Time>,
 }
 
 impl InputFolder {
-    pub async fn list(attempt: &Attempt, name: String, path: Path) -> Result<InputFolder, AttemptError> {
+    pub async fn list(
+        attempt: &Attempt,
+        name: String,
+        path: Path,
+        is_consumed: bool,
+    ) -> Result<InputFolder, AttemptError> {
         let client = attempt.client().hasty();
         loop {
             let mut top = find(&client, &name, &path).await?;
@@ -41,8 +51,9 @@ impl InputFolder {
                 top = watched;
             }
             let tree = list(&client, &name, &path, top.clone()).await?;
+            let open_since = (!is_consumed).then(|| client.stamp().time);
             if VersionId::of(&find(&client, &name, &path).await?) == VersionId::of(&top) {
-                return Ok(InputFolder { name, path, tree });
+                return Ok(InputFolder { name, path, tree, open_since });
             }
         }
     }
@@ -65,14 +76,33 @@ impl InputFolder {
     pub async fn expect(&self, attempt: &mut Attempt) -> Result<(), AttemptError> {
         // Before format 13, a commit that finds a change fails the attempt. And no watch guards the root.
         if !Format::agreed().has::<13>() || self.path == Path::root() {
-            self.require_unchanged(attempt.client()).await?;
+            self.require(attempt.client(), |tree| inodes(&self.tree).eq(inodes(tree))).await?;
         }
         expect_tree(attempt, &self.path, &self.tree).await
     }
 
+    /// Like [`expect`](Self::expect), for a program that has run. The commit expects clients' new files too.
+    pub async fn expect_with_arrivals(&self, attempt: &mut Attempt) -> Result<(), AttemptError> {
+        let InputFolder { name, path, tree, open_since } = self;
+        let has_grown = |top: Node| VersionId::of(&top) != VersionId::of(&tree[""]) || *path == Path::root();
+        // If these looks fail, the commit decides by the first listing.
+        if open_since.is_some()
+            && find(&attempt.client().hasty(), name, path).await.is_ok_and(has_grown)
+            && let Ok(now) = InputFolder::list(attempt, name.clone(), path.clone(), true).await
+            && self.stands_in(&now.tree)
+        {
+            return now.expect(attempt).await;
+        }
+        self.expect(attempt).await
+    }
+
     /// Has the task run again if the folder has changed. It is for an attempt whose commit cannot see to that.
     pub async fn require_unchanged(&self, client: &Client) -> Result<(), AttemptError> {
-        let InputFolder { name, path, tree: given } = self;
+        self.require(client, |tree| self.stands_in(tree)).await
+    }
+
+    async fn require(&self, client: &Client, holds: impl Fn(&Tree) -> bool) -> Result<(), AttemptError> {
+        let InputFolder { name, path, .. } = self;
         let tree = loop {
             match async { list(client, name, path, find(client, name, path).await?).await }.await {
                 // The work is done, and is worth waiting for.
@@ -81,10 +111,23 @@ impl InputFolder {
                 tree => break tree?,
             }
         };
-        match inodes(given).eq(inodes(&tree)) {
+        match holds(&tree) {
             true => Ok(()),
             false => Err(AttemptError::Hindered(format!("its input {path} has changed"))),
         }
+    }
+
+    /// Whether a later listing differs only by what clients may add.
+    fn stands_in(&self, later: &Tree) -> bool {
+        let has_arrived = |node: &Node| {
+            let is_new = |since| {
+                if node.is_directory() { node.moved_at().is_none() } else { node.stamped_at() >= since }
+            };
+            node.is_users() && self.open_since.is_some_and(is_new)
+        };
+        let rest =
+            later.iter().filter(|(suffix, node)| self.tree.contains_key(*suffix) || !has_arrived(node));
+        inodes(&self.tree).eq(inodes(rest))
     }
 }
 
@@ -109,8 +152,10 @@ pub fn path_within(top: &Path, suffix: &str) -> Result<Path, AttemptError> {
     Path::of_any_length(&path).map_err(|error| AttemptError::Failed(format!("{path}: {error}")))
 }
 
-fn inodes(tree: &Tree) -> impl Iterator<Item = (&String, Inode)> {
-    tree.iter().map(|(suffix, node)| (suffix, node.inode))
+fn inodes<'a>(
+    tree: impl IntoIterator<Item = (&'a String, &'a Node)>,
+) -> impl Iterator<Item = (&'a String, Inode)> {
+    tree.into_iter().map(|(suffix, node)| (suffix, node.inode))
 }
 
 fn flaw(name: &str, what: impl Display) -> AttemptError {

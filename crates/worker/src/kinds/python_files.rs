@@ -59,6 +59,7 @@ impl Opened {
 
     /// Has the task run again if what the function has seen is no longer so at its commit.
     pub async fn expect(self, attempt: &mut Attempt) -> Result<(), AttemptError> {
+        self.remnants.require_none(self.files.iter().map(|(path, _)| path))?;
         for (path, listing) in self.listed {
             match listing {
                 Listing::Watched(watch) => attempt.add_step(FileOp::ExpectNames { path, watch }).await?,
@@ -110,9 +111,6 @@ impl Opened {
             inode: node.inode,
             time: node.created_at,
         };
-        if let Look::Open = look {
-            self.remnants.require_not_among(&path)?;
-        }
         let mut listing = None;
         let found = async {
             let mut all = Vec::new();
@@ -131,7 +129,7 @@ impl Opened {
                     nodes.extend(attempt.assignment.reuses.then(|| (entry.name.clone(), entry.node.clone())));
                     all.push(seen(entry.name, &entry.node));
                 }
-                self.remnants.note(attempt.assignment.job, &path, &nodes);
+                self.remnants.note_listing(attempt.assignment.job, &path, &nodes);
                 listing.get_or_insert_with(|| {
                     Listing::Unwatched(all.iter().map(|it| it.name.clone()).collect())
                 });
@@ -140,6 +138,9 @@ impl Opened {
             let node = client.files().stat(&path).await?;
             all.push(seen(Name::default(), &node));
             if let Look::Open = look {
+                if attempt.assignment.reuses {
+                    self.remnants.note(attempt.assignment.job, path.to_string(), &node);
+                }
                 let content = node.into_bytes(path.as_str()).map_err(Error::refused)?;
                 self.files.push((path.clone(), Input { content, bytes: None }));
             }

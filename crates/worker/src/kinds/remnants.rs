@@ -55,7 +55,10 @@ impl<'a> Remnants<'a> {
     /// no input.
     pub fn require_not_overtaken(&self, folder: &InputFolder) -> Result<(), AttemptError> {
         let own = self.own_nodes(|_| true);
-        let is_overtaken = |node: &Node| node.sealed().is_some_and(|it| it.imprint.has_overtaken(self.job));
+        let is_overtaken = |node: &Node| match self.reuses {
+            true => node.sealed().is_some_and(|it| it.imprint.has_overtaken(self.job)),
+            false => node.displaced() == Some(self.job),
+        };
         let found = folder.tree.iter().find(|(_, node)| is_overtaken(node) && !own.contains(&node.inode));
         let Some((suffix, _)) = found else { return Ok(()) };
         let path = path_within(&folder.path, suffix)?;
@@ -100,25 +103,51 @@ impl<'a> Remnants<'a> {
     }
 }
 
-/// The outputs of earlier jobs that a function has listed beside those of its own job. Libraries list the directories
-/// that they write into, so only opening such a file fails the task.
+/// The outputs that a function has come upon by listing directories. Libraries list the directories that they write into,
+/// so an earlier job's output fails the task only if it was opened.
 #[derive(Default)]
-pub struct ListedRemnants(BTreeSet<String>);
+pub struct ListedRemnants {
+    directories: BTreeSet<String>,
+    own: BTreeSet<String>,
+    earlier: BTreeSet<String>,
+}
 
 impl ListedRemnants {
-    pub fn note(&mut self, job: JobId, directory: &Path, entries: &[(Name, Node)]) {
-        let is_output = |node: &Node| !node.is_users() && (!node.is_directory() || node.sealed().is_some());
-        let outputs = entries.iter().filter(|(_, node)| is_output(node));
-        if outputs.clone().any(|(_, node)| node.last_job() == Some(job)) {
-            let earlier = outputs.filter(|(_, node)| node.last_job() < Some(job));
-            self.0.extend(
-                earlier.map(|(name, _)| format!("{}/{name}", directory.as_str().trim_end_matches('/'))),
-            );
+    pub fn note_listing(&mut self, job: JobId, directory: &Path, entries: &[(Name, Node)]) {
+        let directory = directory.as_str().trim_end_matches('/');
+        self.directories.insert(directory.into());
+        entries.iter().for_each(|(name, node)| self.note(job, format!("{directory}/{name}"), node));
+    }
+
+    pub fn note(&mut self, job: JobId, path: String, node: &Node) {
+        let is_output = !node.is_users() && (!node.is_directory() || node.sealed().is_some());
+        match node.last_job().filter(|_| is_output) {
+            Some(last) if last == job => _ = self.own.insert(path),
+            Some(last) if last < job => _ = self.earlier.insert(path),
+            _ => {}
         }
     }
 
-    pub fn require_not_among(&self, path: &Path) -> Result<(), AttemptError> {
-        ancestors(path.as_str()).find(|it| self.0.contains(*it)).map_or(Ok(()), |it| Err(left_over(it)))
+    /// Fails if one search has led both to outputs of this job and to an earlier job's that was opened.
+    pub fn require_none<'a>(&self, opened: impl Iterator<Item = &'a Path>) -> Result<(), AttemptError> {
+        let fruitful = BTreeSet::from_iter(self.own.iter().flat_map(|path| self.searches(path)));
+        let mut earlier =
+            opened.flat_map(|path| ancestors(path.as_str())).filter(|it| self.earlier.contains(*it));
+        let remnant = earlier.find(|path| self.searches(path).iter().any(|it| fruitful.contains(it)));
+        remnant.map_or(Ok(()), |path| Err(left_over(path)))
+    }
+
+    /// The searches that lead to `path`: a listed directory, and what follows the names that listings have given.
+    /// So `/parts/*/out` is `("/parts", "/out")`, and a walk through `/parts` is `("/parts", "")`.
+    fn searches<'p>(&self, path: &'p str) -> Vec<(&'p str, &'p str)> {
+        let (mut searches, mut listed_to) = (Vec::new(), path.len());
+        for (slash, _) in path.rmatch_indices('/') {
+            match self.directories.contains(&path[..slash]) {
+                true => searches.push((&path[..slash], &path[listed_to..])),
+                false => listed_to = slash,
+            }
+        }
+        searches
     }
 }
 

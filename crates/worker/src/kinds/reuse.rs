@@ -174,7 +174,7 @@ impl OldOutput {
         &self.tree[""]
     }
 
-    /// A file is a user's too if its directory has been moved. Empty directories are nobody's.
+    /// A file is a user's too if a client has moved its directory. Empty directories are nobody's.
     fn require_no_users_file(&self) -> Result<(), AttemptError> {
         let holds_file = |directory: &String| {
             let mut within =
@@ -182,7 +182,7 @@ impl OldOutput {
             within.any(|(_, node)| !node.is_directory())
         };
         let is_users = |(suffix, node): &(&String, &Node)| match node.is_directory() {
-            true => node.moved_at().is_some() && holds_file(suffix),
+            true => node.moved_at().is_some() && node.is_users() && holds_file(suffix),
             false => node.is_users(),
         };
         let Some((suffix, _)) = self.tree.iter().rfind(is_users) else { return Ok(()) };

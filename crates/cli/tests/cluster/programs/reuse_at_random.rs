@@ -86,6 +86,15 @@ impl Pipeline {
                 replace_stealthily(cluster, &output, &edited);
                 reusing(cluster, "run", "edited", &self.tasks(cluster, "/resumed", None)).fails(1, "failed");
                 assert_eq!(cluster.get(&output), edited);
+                let failed = super::query(
+                    cluster,
+                    "select error from tasks where job = 'edited' and state = 'failed'",
+                );
+                let [only] = &failed.as_array().unwrap()[..] else { panic!("{failed}") };
+                assert!(
+                    only["error"].as_str().unwrap().contains(&format!("would delete {output},")),
+                    "{only}"
+                );
                 cluster.run(&["job", "rm", "edited"]).ok();
                 cluster.run(&["fs", "rm", &output]).ok();
             }

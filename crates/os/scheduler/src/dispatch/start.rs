@@ -175,7 +175,7 @@ impl PartMut<'_> {
             task: number,
             parked,
             trails: &pending.trails,
-            with_times: is_program,
+            is_program,
             outputs: &outputs,
         };
         match cx.files.find_inputs(cx.txn, starter, reads, || consumed_paths(&pending.spec)) {
@@ -188,12 +188,18 @@ impl PartMut<'_> {
                 self.fail_attempt(cx.txn, number, &format!("{error}{hint}"));
                 Some(Found::Refused)
             }
-            Err(
-                Unapplied::InputChanged(_)
-                | Unapplied::Outdated
-                | Unapplied::Remnant(_)
-                | Unapplied::Overtaken(_),
-            ) => None.or_broken("only a commit finds an input changed"),
+            Err(Unapplied::Overtaken(path)) => {
+                self.count_attempt(number);
+                self.fail_attempt(
+                    cx.txn,
+                    number,
+                    &format!("it reads {path}, which a later job has replaced"),
+                );
+                Some(Found::Refused)
+            }
+            Err(Unapplied::InputChanged(_) | Unapplied::Outdated | Unapplied::Remnant(_)) => {
+                None.or_broken("only a commit finds an input changed")
+            }
         }
     }
 

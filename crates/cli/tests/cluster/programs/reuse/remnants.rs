@@ -2,7 +2,7 @@
 
 use super::super::error;
 use super::{Gate, copies, refusal, resume, reusing, step};
-use crate::harness::Cluster;
+use crate::harness::{Cluster, Outcome};
 use serde_json::{Value, json};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
@@ -134,6 +134,15 @@ fn a_changed_executable_reruns_its_tasks() {
 
 #[test]
 fn a_job_does_not_read_what_a_later_job_has_put_in_the_place_of_its_output() {
+    overtake(|cluster, tasks| reusing(cluster, "submit", "earlier", tasks));
+}
+
+#[test]
+fn nor_does_a_job_without_the_flag() {
+    overtake(|cluster, tasks| cluster.with_job("submit", "earlier", tasks.to_vec()));
+}
+
+fn overtake(submit: fn(&Cluster, &[Value]) -> Outcome) {
     let cluster = &Cluster::start(&[]);
     let gate = Gate::new(cluster, "gate");
     let earlier = [
@@ -142,7 +151,7 @@ fn a_job_does_not_read_what_a_later_job_has_put_in_the_place_of_its_output() {
         step(cluster, "file", &["wait"], "cp in out", copies("/data/made", "/of-file")),
         step(cluster, "folder", &["wait"], "cp in/made out", gathers("/data", "/of-folder")),
     ];
-    reusing(cluster, "submit", "earlier", &earlier).ok();
+    submit(cluster, &earlier).ok();
     gate.await_program();
     resume(cluster, &[says(cluster, "make", "late", "/data/made")]);
     gate.open();
@@ -155,4 +164,19 @@ fn a_job_does_not_read_what_a_later_job_has_put_in_the_place_of_its_output() {
     }
     resume(cluster, &earlier);
     assert_eq!([cluster.get("/of-file"), cluster.get("/of-folder")], [b"early"; 2]);
+}
+
+#[test]
+fn a_folder_that_a_task_has_moved_is_no_users() {
+    let cluster = &Cluster::start(&[]);
+    let make =
+        step(cluster, "make", &[], "mkdir -p d/sub; echo a > d/sub/x", json!({"outputs": {"d/": "/out"}}));
+    let renames = json!([{"from": "/out/sub", "to": "/out/final"}]);
+    let job = [make, json!({"id": "publish", "after": ["make"], "sim": {"renames": renames}})];
+    assert_eq!([resume(cluster, &job), resume(cluster, &job)], ["make"; 2]);
+    cluster.run(&["fs", "mv", "/out/final", "/out/mine"]).ok();
+    let renames = json!([{"from": "/out/mine", "to": "/out/kept"}]);
+    resume(cluster, &[json!({"id": "tidy", "sim": {"renames": renames}})]);
+    assert!(refusal(cluster, &job, "make").contains("would delete /out/kept"));
+    assert_eq!(cluster.get("/out/kept/x"), b"a\n");
 }

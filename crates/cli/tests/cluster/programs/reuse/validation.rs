@@ -41,3 +41,34 @@ fn of_two_tasks_that_delete_each_others_input_folder_only_one_is_done() {
     let report = cluster.run(&["job", "wait", "job", "--json"]).json();
     assert_eq!([&report["done"], &report["failed"]], [&json!(PAIRS); 2]);
 }
+
+#[test]
+fn a_folders_reader_runs_again_for_any_change_but_a_clients_new_file() {
+    let cluster = &Cluster::start(&[]);
+    let sim = |name, work| _ = cluster.with_job("run", name, [json!({"id": "1", "sim": work})]).ok();
+    cluster.put("/spare", b"2");
+    let changes: [(&str, &dyn Fn(), &str); 4] = [
+        ("arrives", &|| cluster.put("/arrives/new/2", b"2"), "1"),
+        (
+            "edited",
+            &|| _ = cluster.run_with_input(&["fs", "put", "--force", "-", "/edited/d/1"], b"2").ok(),
+            "2",
+        ),
+        ("written", &|| sim("w", json!({"writes": [{"path": "/written/d/2", "bytes": 0}]})), "1"),
+        ("moved", &|| sim("m", json!({"renames": [{"from": "/spare", "to": "/moved/d/2"}]})), "12"),
+    ];
+    for (name, change, sum) in changes {
+        let (gate, runs) = (Gate::new(cluster, name), cluster.path(&format!("{name}.runs")));
+        cluster.put(&format!("/{name}/d/1"), b"1");
+        let files =
+            json!({"inputs": {"in/": format!("/{name}")}, "outputs": {"out": format!("/{name}/sum")}});
+        let command = format!("cat in/*/* > out; echo >> {runs}; {}", gate.command());
+        cluster.with_job("submit", name, [step(cluster, "sum", &[], &command, files)]).ok();
+        gate.await_program();
+        change();
+        gate.open();
+        cluster.run(&["job", "wait", name]).ok();
+        assert_eq!(cluster.get(&format!("/{name}/sum")), sum.as_bytes(), "{name}");
+        assert!(name == "arrives" || std::fs::read(runs).unwrap().len() > 1, "{name}");
+    }
+}

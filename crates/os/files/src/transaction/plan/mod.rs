@@ -84,6 +84,8 @@ pub(crate) struct Plan<'a, 'p> {
     may_walk: bool,
     /// Whether the present step reads a task's input.
     is_reading: bool,
+    /// The job whose output was replaced by the input that was read last.
+    pub displaced: Option<JobId>,
     changes: Changes,
     missing: Missing,
     /// How many steps the plan has been given, and how many of the first it skips because it is looking ahead.
@@ -126,6 +128,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             trails: Trails::default(),
             may_walk: false,
             is_reading: false,
+            displaced: None,
             steps: 0,
             left_out: 0,
             files,
@@ -188,7 +191,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     /// Reads the file at `path`, which is a task's input. A task's inputs must be the plan's first steps. If this
     /// returns `None`, [`run`](Plan::run) says why. The file's time is returned too.
     pub fn read(&mut self, path: &'p str) -> Option<(Inode, Content, Time)> {
-        self.is_reading = true;
+        (self.is_reading, self.displaced) = (true, None);
         let file = self.step(|plan| {
             let key = plan.locate(path, (Need::Read, Need::Read))?;
             if let Some((inode, step)) = plan.follow_trail(key.directory, &key.name)
@@ -202,6 +205,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             })?;
             let found = found.ok_or_else(|| FileError::NotFound(path.into()))?;
             plan.changes.read_set.rely_on(&key, found.fresh_until);
+            plan.displaced = found.node.displaced();
             let Node { inode, created_at, .. } = found.node;
             Ok((inode, found.node.into_bytes(path)?, created_at))
         });
@@ -341,7 +345,8 @@ impl<'a, 'p> Plan<'a, 'p> {
         if node.is_directory() {
             // Of two names that an unsafe recovery leaves, the later has the later time, whatever the clocks say.
             let before = node.moved_at().unwrap_or_default();
-            node = node.moved(self.system.now().max(Time(before.0 + 1)));
+            let writer = node.writer().filter(|_| self.writer.is_some() && self.system.format().has::<13>());
+            node = node.moved(self.system.now().max(Time(before.0 + 1)), writer);
         }
         if self.writer.is_none() {
             // A task's move is not dated, since that would enlarge the row of every file that a task publishes.
