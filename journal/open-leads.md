@@ -13,13 +13,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `reset-stores-begin-empty` | First-start images of all stores begin an empty cluster under the same credentials. |
 | `log-end-damage-passes-for-torn-tail` | After a crash, damage to the very last batch of a log still passes for a torn write. With one replica, or a second harmed one, its writes are lost. |
 | `removal-procedure-drops-last-copy` | Only `node remove`, and not the procedure beneath it, guards a small file's last copy. |
-| `holders-do-not-check-a-writers-cluster` | Holders do not check from which start of the cluster a writer comes. |
-| `replaced-holder-still-takes-blocks` | A holder that a clone has replaced takes blocks until its next heartbeat. They are a copy short until the clone has fetched them. |
-| `copies-stay-short-unnoticed` | Rot is unknown to `status` until the scrub comes to it, and an open volume is mended only once it has closed. |
-| `short-voter-leaves-one-copy` | A returning store that is short of disk takes only the rows, so some files have one copy that is up. |
-| `repair-misses-format-11-moves` | The repair after an unsafe recovery can free directories that were moved under format 11. |
-| `unsafe-recovery-leaves-false-done` | After an unsafe recovery, a job that had just ended can be `done` and lack results. |
-| `backups-on-nfs-do-not-exclude-each-other` | A folder's lock is local on NFS, so two machines that back up into one folder delete each other's packs. |
+| `repair-misses-format-11-moves` | The repair after an unsafe recovery can free directories that were moved into each other under format 11, if the lost time reaches back to those moves. |
 | `mount-drops-an-append-in-doubt` | An append whose outcome an outage has hidden is refused if the file is edited meanwhile. Its bytes stay in `--scratch`. |
 | `killed-python-drops-unflushed-tasks` | A Python process that ends by `os._exit` or a kill drops the tasks that it had not flushed. |
 
@@ -28,7 +22,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | lead | what may happen |
 | --- | --- |
 | `clients-outlive-a-folder-restore` | Clients that run on while all stores' folders are put back remember the undone history. |
-| `reading-mount-outlives-a-restore` | A mount that has only read from a new cluster goes on after a restore into it. |
 | `procedures-depend-on-the-process` | A cache of paths, and the agreed format, are state outside the tables on which procedures depend, so replicas could differ. |
 | `background-writer-fails-unseen` | A background writer's failure is not seen if its own shell has reaped it, as on a local machine. |
 | `mixed-restore-serves-without-partition-0` | After only some folders were put back, partitions serve what they have if partition 0 is down. |
@@ -48,10 +41,10 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `fsspec-append-doubles-byte-order-mark` | Two text appends to a missing file at once both write a byte order mark. |
 | `seed-sequence-differs-from-a-pool` | A global `SeedSequence` spawns other numbers in a task than in a process pool. |
 | `mount-old-version-after-writers-exit` | After a program has exited during an outage, another machine opens the old version until its save lands. |
-| `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that is asynchronous, or stalls for 2 s. |
+| `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that lasts over 2 s, if it is asynchronous or Linux hides its system call from the mount. |
 | `cat-sees-no-prefix-of-a-shared-log` | Up to 9 of 587 reads of a log to which two mounts appended were no prefix of its final lines. That was not traced. |
 | `mount-times-miss-some-changes` | A task's rename does not move `ctime`, and a short-lived name leaves its directory's time alone. |
-| `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. A subquery in `HAVING` that repeats an expression of a `ROLLUP` differs. |
+| `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. |
 | `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error. |
 | `clock-lead-over-a-day-stays` | If a majority's clocks were once over a day ahead, the cluster's times stay in the future. |
 | `task-times-off-after-clock-step` | A worker's clock that is set back a little shortens a task's recorded length. |
@@ -60,13 +53,11 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
-| `revoked-store-fools-clients` | Clients do not learn of revocations, so a revoked store's file can still pose as a store to them. |
+| `revoked-store-fools-clients` | A revoked store's file can pose as a store to [clients whose files are older than the revocation](bugs/revoked-store-fools-clients.md). |
 | `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
 | `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
 | `forged-pickle-runs-code` | A worker, or a job's owner, can forge a result that runs code in the program that reads it. |
 | `sql-url-shows-password` | `psql "$(tablestack sql --url)"` shows the password in the list of processes. |
-| `any-role-fetches-file-bytes` | Any role can fetch bytes of a blob log by guessing their checksum. |
-| `writer-spoils-anothers-upload` | Any writer can make another's upload fail. |
 | `unread-answers-exhaust-a-store` | A worker's or admin's credential can exhaust a store's memory with answers that it does not read. |
 | `trickler-starves-shared-credential` | One user of a shared credential can hold up the large frames of the others. |
 | `observer-shuts-out-other-queries` | One observer's cursors can use up the open files of other observers' queries. |
@@ -88,7 +79,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `bad-sector-costs-idle-store-all-logs` | One bad sector can make an idle store give up the logs of all its partitions. |
 | `last-entrys-damage-stops-partition` | Damage to the last entry's blob on all replicas needs an unsafe recovery. |
 | `damaged-message-blocks-mailbox` | A message that is damaged on every store holds up its mailbox. |
-| `failed-repair-keeps-cluster-closed` | If the check after an unsafe recovery fails, the cluster serves nothing. |
 | `woken-twin-store-exits` | A frozen store that wakes beside its replacement exits. |
 | `leaders-change-with-no-fault` | The night on 256 machines had 143 changes of leader with no fault. |
 | `starved-store-reruns-tasks` | With one store almost without CPU, programs ran again in one run of seven. That was never traced. |
@@ -111,7 +101,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `moves-make-paths-too-long` | A move can make a path longer than 4,096 bytes, and no task can then name the file. |
 | `computed-import-does-not-travel` | A module that a function imports by a computed name does not reach the workers. |
 | `growing-jobs-dead-submitter-unnoticed` | A Python job whose program has died stays open, and is never marked. |
-| `restored-read-fails-as-damaged` | After the stores' folders go back without the holders', a read can fail as damaged until a holder offers its copy. |
+| `restored-read-fails-as-damaged` | After the stores' folders go back without the holders', a file whose volume has moved since can fail as damaged until its new holder offers it (3 of 4 tries). The rows do not name that holder, so a reader cannot wait for it. |
 | `interrupted-array-stays-pending` | The elements of an interrupted `sbatch` stay pending until `scancel`. |
 | `old-snakemake-guesses-memory` | Snakemake before 9.16.3 gives every rule a guessed memory, for which it can be killed. |
 | `appender-that-reads-gets-estale` | A logger with `a+` that has read its own line gets `ESTALE` once that line is saved after another machine's. |
@@ -122,8 +112,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 All come from reading.
 
-- `backup --quick` reads back every small file, though its help says otherwise. On NFS, a backup and a restore may lock different things.
-- In format 12, a holder's `held` leaves out volumes with lost blocks. A store with one lost blob never frees its unclaimed shared bytes.
-- An exported `OMP_NUM_THREADS` removes a Slurm job's other thread limits. An `srun` of several ranks may drop what a rank's `>(tee)` writes late.
+- A store with a lost blob keeps its unclaimed shared bytes until that blob is deleted, since they may contain it.
 - A named job's check of its inputs misses deleted ones, and those that were replaced or added while it ran.
-- Tests that have become narrower: no kernel scenario runs at format 12; the simulator's operator removes no store that still holds volumes; `nodes.rs` does not demand the warning about too few replicas at once.
+- Tests that have become narrower: hardly any kernel scenario runs at format 12.

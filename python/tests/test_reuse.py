@@ -87,7 +87,9 @@ def test_a_function_does_not_merge_a_dropped_part_in_a_subfolder(cluster, name, 
 
     def run(words):
         with cluster.executor(reuse=True) as job:
-            parts = [job.run(["sh", "-c", f"printf {it} > o"], outputs={"o": f"{top}/{it}/out"}) for it in words]
+            parts = [
+                job.run(["sh", "-c", f"printf {it} > o"], outputs={"o": f"{top}/{it}/out"}) for it in words
+            ]
             return job.options(after=parts).submit(merge).result()
 
     with cluster.executor() as job:
