@@ -14,3 +14,5 @@ A task's addition or move still runs the reader again, since J3 needs that. So d
 **Test.** `programs::reuse::validation::a_folders_reader_runs_again_for_any_change_but_a_clients_new_file`.
 
 **Cost.** One more lookup for each input folder, and one more listing if it has grown.
+
+A test in `programs::folders` had been changed to demand the rerun after a client's new file. It demands one attempt again, as in 0.2.
