@@ -12,3 +12,5 @@ So every file that is newer at the source is moved after it. And an unchanged fi
 **Test.** `trees::no_copy_makes_a_stale_file_look_fresh`. The second round of `files_keep_their_times_in_both_directions` now moves the times forward, and not back.
 
 **Cost.** No file is copied until all are compared. An unchanged file can get a later time, so `make` may remake more than it must. A file that the target lacks still gets its source's time, as with `rsync -a`: a copy that is resumed could not keep the order otherwise.
+
+**Later.** To move unchanged files [was wrong](copy-freshens-an-unchanged-stale-result.md), and is undone.

@@ -1,11 +1,12 @@
 //! Deciding which of a tree's files are copied, and which time each gets.
 //!
-//! `make` and its like tell by the times which files are stale, and a copy must never make a stale file look fresh. So a
-//! file keeps its source's time, unless one of these rules needs a later one:
+//! `make` and its like tell by the times which files are stale. So a file keeps its source's time, unless one of these
+//! rules needs a later one:
 //!
-//! - A file that replaces other bytes is newer than all that was made of those.
+//! - A file that replaces other bytes is newer than all that was made of those. That does not hold if an unchanged file is
+//!   newer at the source: it may be this one's input, and cannot be moved along, since it may also be a stale result.
 //! - An unchanged file does not get older, which would undo the first rule.
-//! - A file that is newer than another at the source is so at the target.
+//! - A copied file that is newer than another at the source is so at the target.
 
 use super::batches::{self, Item};
 use super::stored::Stored;
@@ -42,12 +43,16 @@ async fn compare_batch(client: &Client, tally: &Tally, batch: &mut [Item]) -> an
 
 fn choose_times(items: &mut [Item], now: Time) {
     items.sort_by_key(|it| it.time);
+    let last_unchanged = items.iter().rfind(|it| it.is_unchanged).map_or(Time(0), |it| it.time);
     let mut next = Time(0);
     for alike in items.chunk_by_mut(|one, other| one.time == other.time) {
         let earliest = next;
         for item in alike {
-            let floor = item.target_time.map(|had| if item.is_unchanged { had.min(now) } else { now });
-            item.time = item.time.max(earliest).max(floor.unwrap_or_default());
+            item.time = item.time.max(match item.target_time {
+                Some(had) if item.is_unchanged => had.min(now),
+                Some(_) if item.time >= last_unchanged => earliest.max(now),
+                _ => earliest,
+            });
             next = next.max(Time(item.time.0.saturating_add(1)));
         }
     }

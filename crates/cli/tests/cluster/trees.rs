@@ -111,11 +111,12 @@ fn no_copy_makes_a_stale_file_look_fresh() {
     copy(&cluster, "put", source, "/tree/in");
     copy(&cluster, "get", "/tree/in", back);
     date("edited", b"v2", 25);
+    date("newer", b"v2", 30);
     copy(&cluster, "put", source, "/second");
     cluster.put("/tree/result", b"of v1");
     write(back, "result", b"of v1");
     // The second round finds the same bytes, and must not take the times back.
-    for (round, expected) in [("first", [1, 2]), ("second", [0, 3])] {
+    for (round, expected) in [("first", [2, 1]), ("second", [0, 3])] {
         let seen = &cluster.path(round);
         assert_eq!(copy(&cluster, "put", source, "/tree/in"), expected);
         assert_eq!(copy(&cluster, "get", "/second", back), expected);
@@ -124,6 +125,30 @@ fn no_copy_makes_a_stale_file_look_fresh() {
             let [older, edited, newer] = names.map(|name| time(format!("{inputs}/{name}")));
             assert_eq!(older, UNIX_EPOCH + Duration::from_secs(10));
             assert!(time(format!("{results}/result")) < edited && edited < newer, "{inputs}");
+        }
+    }
+}
+
+#[test]
+fn a_restored_file_neither_moves_nor_overtakes_an_unchanged_one() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let [source, back, seen] = &["source", "back", "seen"].map(|name| cluster.path(name));
+    let files =
+        [("restored", 10), ("unchanged", 20)].map(|(name, it)| (name, UNIX_EPOCH + Duration::from_secs(it)));
+    for (name, time) in files {
+        write(source, name, b"v1");
+        File::open(format!("{source}/{name}")).unwrap().set_modified(time).unwrap();
+    }
+    copy(&cluster, "put", source, "/tree");
+    copy(&cluster, "get", "/tree", back);
+    write(back, "restored", b"v2");
+    copy(&cluster, "put", back, "/second");
+    assert_eq!(copy(&cluster, "get", "/tree", back), [1, 1]);
+    assert_eq!(copy(&cluster, "put", source, "/second"), [1, 1]);
+    copy(&cluster, "get", "/second", seen);
+    for (name, time) in files {
+        for path in [back, seen].map(|tree| format!("{tree}/{name}")) {
+            assert_eq!(fs::metadata(&path).unwrap().modified().unwrap(), time, "{path}");
         }
     }
 }
