@@ -217,3 +217,49 @@ def test_a_function_may_repeat_a_call_of_its_program(cluster, name):
     job = cluster.executor(name)
     subprocess.run([sys.executable, "-c", source, name, "11111"], check=True)
     assert job.wait().state == "done"
+
+
+def submit_from_a_script(name, definitions, number=1):
+    source = f"""
+import dataclasses, typing, tablestack
+NUMBER, job = {number}, tablestack.Client().attach({name!r})
+{definitions}
+print(job.options(id="it").submit(*call).result())
+"""
+    return subprocess.run([sys.executable, "-c", source], capture_output=True, text=True)
+
+
+BOXES = """
+@dataclasses.dataclass
+class Box: number: int
+call = abs, job.submit(lambda it: it[0].number, [Box(NUMBER) for _ in range({})])
+"""
+MODEL = """
+import pydantic
+class Model(pydantic.BaseModel):
+    tags: list[str] | None = pydantic.Field(default_factory=list, max_length=3)
+    {0}: int = NUMBER
+call = [lambda: Model().{0}]
+"""
+SCRIPTS = {
+    "field": MODEL.format("number"),
+    "private-field": MODEL.format("_number"),
+    "new": "class It(int):\n def __new__(kind): return NUMBER\ncall = [lambda: It()]",
+    "random": "from random import shuffle; call = [lambda: shuffle([]) or NUMBER]",
+    "numpy": "from numpy.random import rand; call = [lambda: len(rand(NUMBER))]",
+    "large": BOXES.format(1000),
+    "pieces": BOXES.format(10_000),
+    "variable": "T = typing.TypeVar('T'); call = [lambda: typing.cast(T, NUMBER)]",
+    "early-variable": "T = typing.TypeVar('T'); call = abs, job.submit(lambda: typing.cast(T, NUMBER))",
+}
+
+
+@pytest.mark.parametrize("case", SCRIPTS)
+def test_a_script_repeats_its_call_until_it_is_changed(cluster, name, case):
+    if "pydantic" in SCRIPTS[case]:
+        pytest.importorskip("pydantic")
+    job = cluster.executor(name)
+    for _ in range(2):
+        assert (same := submit_from_a_script(name, SCRIPTS[case])).stdout == "1\n", same.stderr
+    assert "different task" in submit_from_a_script(name, SCRIPTS[case], 2).stderr
+    assert job.wait().state == "failed"

@@ -17,11 +17,12 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from types import CellType, CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import Any, TypeVar
 
 import cloudpickle
 
 from .calls import Caller, Options, origin_of
+from .randomness import reference_to
 
 _DIGEST_BYTES = 8
 # A text up to this length is described as a piece of what holds it.
@@ -30,6 +31,8 @@ _SHORT = 256
 _MAX_DEPTH = 100_000
 # The flag of a class that was made while the program ran.
 _HEAP_TYPE = 1 << 9
+# Where pydantic moves the attributes that a class declares.
+_DECLARATIONS = "__pydantic_fields__", "__private_attributes__"
 
 
 def _hash(*pieces: bytes) -> bytes:
@@ -99,6 +102,10 @@ class _Describer(cloudpickle.Pickler):  # type: ignore[misc]
             return b"class", _name(item) if _is_importable(item) else (item.__name__, _members(item))
         if isinstance(item, ModuleType):
             return b"module", item.__name__
+        if isinstance(item, TypeVar):
+            return b"type variable", (item.__name__, item.__bound__, item.__constraints__)
+        if item is not None and (reference := reference_to(item)):
+            return b"generator", reference
         if (id := self._task_of(item)) is not None:
             self.is_complete &= origin_of(item) == id.encode()
             return b"task", id if self._is_exact else origin_of(item)
@@ -130,7 +137,10 @@ def _members(kind: type) -> object:
     members = {
         name: value
         for name, value in vars(kind).items()
-        if isinstance(value, FunctionType)
+        if isinstance(
+            value.__func__ if isinstance(value, (staticmethod, classmethod)) else value, FunctionType
+        )
+        or name in _DECLARATIONS
         or not (name.endswith("_") and name.startswith("_") or name == "_abc_impl")
     }
     return kind.__bases__, members

@@ -42,6 +42,7 @@ _FRAME_BYTES = 64 << 10
 _MOST_PIECES = 128
 # The function with which cloudpickle fills in a class that has travelled by value.
 _FILL_CLASS = "_class_setstate"
+_MAKE_TYPE_VARIABLE = b"_make_typevar"
 _MAKE_FUNCTION = "_make_function"
 _ID_OF_CLASS = re.compile(pickle.SHORT_BINUNICODE + rb"\x20([0-9a-f]{32})")
 # What an exception's constructor may assign, and `args` then lacks.
@@ -491,8 +492,10 @@ def _value_of(task: str | int) -> Any:
 
 
 def without_ids_of_classes(pickled: bytes) -> bytes:
-    """cloudpickle draws an id for each class that travels by value, anew in each program."""
-    if not _DYNAMIC_CLASS_TRACKER_BY_ID or _FILL_CLASS.encode() not in pickled:
+    """cloudpickle draws an id for each class or type variable that travels by value, anew in each program."""
+    if not _DYNAMIC_CLASS_TRACKER_BY_ID or (
+        _FILL_CLASS.encode() not in pickled and _MAKE_TYPE_VARIABLE not in pickled
+    ):
         return pickled
     return _ID_OF_CLASS.sub(
         lambda it: b"" if it[1].decode() in _DYNAMIC_CLASS_TRACKER_BY_ID else it[0], pickled
