@@ -9,8 +9,8 @@ import tablestack
 SOURCE = """
 import tablestack
 job = tablestack.Client().attach("job")
-job.options(id="it").submit(abs, job.submit(lambda it: it in %s, "a")).result()
-""" % repr((tuple if lab.CONTROL else set)("abcdefgh"))
+job.options(id="it").submit(abs, job.submit(lambda it: it in LETTERS, "a")).result()
+""".replace("LETTERS", repr((tuple if lab.CONTROL else set)("abcdefgh")))
 
 
 def test(it):
