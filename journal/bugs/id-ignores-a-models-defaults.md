@@ -11,5 +11,3 @@
 **Test.** `test_ids.py`: `test_a_script_repeats_its_call_until_it_is_changed`.
 
 **Lead.** In one try, a task that had made an instance of a model with many kinds of field, and then repeated its program's call, was refused. The cause is not known, nor whether this fix brought it.
-
-**Lead.** In one run of `test_globals_and_futures_count_between_programs`, a different call got the first one's result, and the test failed in one more. From reading: `Submitter._add` expects a task before its digest is recorded, so the follower can pass on the old ending unchecked.

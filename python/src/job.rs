@@ -274,7 +274,11 @@ impl Job {
 
     fn follow(this: Py<Job>) -> Follower {
         let Job { home, client, job, .. } = this.get();
-        Follower { follower: home.enter(|| growing::Follower::new(client, job)), job: this }
+        Follower {
+            follower: home.enter(|| growing::Follower::new(client, job)),
+            job: this,
+            identities: Default::default(),
+        }
     }
 
     fn ending(&self, python: Python<'_>, id: &str) -> PyResult<Option<Ending>> {
@@ -342,6 +346,8 @@ impl Job {
 #[pyclass(module = "tablestack._native")]
 pub struct Follower {
     follower: growing::Follower,
+    /// Those of the tasks that were told last.
+    identities: HashMap<Name, u64>,
     job: Py<Job>,
 }
 
@@ -356,7 +362,16 @@ impl Follower {
                 failure = job.feeder_failure() => Err(failure),
             }
         })?;
+        self.identities =
+            page.iter().flatten().filter_map(|it| Some((it.id.clone(), it.identity?))).collect();
         page.map(|page| page.into_iter().map(|ended| job.convert(python, ended)).collect()).transpose()
+    }
+
+    /// The error for a task that was just told, if this program has since added another under its id.
+    fn objection(&self, id: &str) -> Option<String> {
+        let (id, first) = self.identities.get_key_value(id)?;
+        let own = self.job.get().identities.lock().unwrap_or_else(PoisonError::into_inner);
+        (own.get(id)? != first).then(|| taken_id(id))
     }
 }
 

@@ -206,6 +206,25 @@ def test_globals_and_futures_count_between_programs(cluster, name):
     assert (job.wait().state, job.future("total").result()) == ("failed", 5)
 
 
+SLOW_TO_PICKLE = """
+import sys, time, tablestack
+job = tablestack.Client().attach(sys.argv[1])
+class Two:
+    def __reduce__(self):
+        while "it" in job._resolver._pending:
+            time.sleep(0.01)
+        return int, (2,)
+print(job.options(id="it").submit(abs, Two()).result())
+"""
+
+
+def test_an_ending_that_comes_while_a_call_is_pickled_is_compared_with_it(cluster, name):
+    assert cluster.executor(name).options(id="it").submit(abs, 1).result() == 1
+    second = subprocess.run([sys.executable, "-c", SLOW_TO_PICKLE, name], capture_output=True, text=True)
+    assert second.stdout == ""
+    assert 'different task with the id "it"' in second.stderr
+
+
 def test_a_function_may_repeat_a_call_of_its_program(cluster, name):
     source = VARIES.replace(
         "    job = client.attach(sys.argv[1])",

@@ -124,6 +124,7 @@ class Job:
 @final
 class Follower:
     def next(self) -> list[_Ending] | None: ...
+    def objection(self, id: str) -> str | None: ...
 
 @final
 class LargeValue:

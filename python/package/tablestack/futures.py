@@ -146,6 +146,8 @@ class Resolver:
         self._job = job
         self._pending: dict[str, Future[Any] | Batch] = {}
         self._withdrawn: set[str] = set()
+        # The futures whose calls are still being described, and so cannot yet be compared with an earlier call.
+        self.adding: dict[Future[Any], threading.Event] = {}
         # The tasks that did not succeed, and of which the program knows: by a future or a map, or since it has stopped them.
         self.shown: set[str] = set()
         self._large: weakref.WeakSet[_Unfetched] = weakref.WeakSet()
@@ -219,10 +221,15 @@ class Resolver:
         for value in list(self._large):
             value.fetch()
 
-    def _resolve(self, endings: list[_Ending]) -> None:
+    def _resolve(self, endings: list[_Ending], follower: _native.Follower | None = None) -> None:
         for ending in endings:
-            if waiter := self._pending.pop(ending[0], None):
-                self._settle(waiter, ending)
+            if waiter := self._pending.pop(id := ending[0], None):
+                error = None
+                if follower and isinstance(waiter, Future):
+                    if is_added := self.adding.get(waiter):
+                        is_added.wait()
+                    error = follower.objection(id)
+                self._settle(waiter, (id, "failed", error, None) if error else ending)
         with self._progress:
             self._progress.notify_all()
 
@@ -263,7 +270,7 @@ class Resolver:
                 while True:
                     follower = self._job.follow()
                     while (endings := follower.next()) is not None:
-                        self._resolve(endings)
+                        self._resolve(endings, follower)
                     giving_up.enter_context(self._lookup)
                     if self._job.report()[0] == "cancelled":
                         failure = _CANCELLED

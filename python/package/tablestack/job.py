@@ -133,13 +133,19 @@ class Submitter:
         if id is None:
             id = made_up_id(job._stem(fn), next(job._numbers))
         future: Future[Any] = Future(id, job._native)
-        is_first = job._resolver.expect(id, future) is future
+        is_first = False
         try:
+            if self._options.id is not None:
+                job._resolver.adding[future] = threading.Event()
+            is_first = job._resolver.expect(id, future) is future
             future._origin = add(id, *what, self._options)()
         except BaseException:
             if is_first:
                 job._resolver.forget(id)
             raise
+        finally:
+            if is_added := job._resolver.adding.pop(future, None):
+                is_added.set()
         if not is_first:
             future = job._resolver.find(id)
         future._was_submitted = True
