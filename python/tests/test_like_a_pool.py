@@ -497,3 +497,73 @@ def test_a_functions_draws_do_not_change_what_a_later_import_draws(executor, tmp
 
     kinds = random.Random, numpy.random.RandomState
     assert executor.submit(load).result() == [kind(seed or 1).random() for kind in kinds]
+
+
+@pytest.mark.parametrize("has_thread", [False, True])
+@pytest.mark.parametrize("module", ["random", "numpy.random"])
+def test_a_saved_state_repeats_what_was_drawn_after_an_import(
+    executor, tmp_path, monkeypatch, module, has_thread
+):
+    write_modules(tmp_path, monkeypatch, {"idle": ""})
+
+    def compare():
+        shared, done = importlib.import_module(module), threading.Event()
+        if has_thread:
+            threading.Thread(target=done.wait).start()
+        shared.random()
+        state = shared.getstate() if module == "random" else shared.get_state()
+        import idle  # noqa: F401
+
+        done.set()
+        first = shared.random()
+        (shared.setstate if module == "random" else shared.set_state)(state)
+        return first, shared.random()
+
+    first, second = executor.submit(compare).result()
+    assert first == second
+
+
+CALLBACKS = """
+import functools
+class Model:
+    weight = 0
+    def loss(self): return self.weight
+MISSING, model = object(), Model()
+models = [model]
+def train(model, report, weight):
+    model.weight = weight
+    return report()
+def loss(it): return it.loss()
+def bound(it): return functools.wraps(loss)(lambda: loss(it))
+REPORTS = (
+    lambda: model.loss(),
+    lambda: loss(model),
+    lambda: models[0] is model and model.loss(),
+    lambda it=model, limit=MISSING: limit is MISSING and it.loss(),
+    bound(model),
+)
+"""
+
+
+@pytest.mark.parametrize("padding", [0, 100_000])
+def test_a_callback_sees_the_global_that_is_its_calls_argument(executor, padding):
+    scope, weights = notebook(CALLBACKS), [1, 2, 3, 4, 5]
+    scope["model"].padding = "x" * padding
+    assert list(executor.map(scope["train"], [scope["model"]] * 5, scope["REPORTS"], weights)) == weights
+
+
+DEFAULTS = """
+import functools
+MISSING = object()
+def lacks(limit=MISSING): return limit is MISSING
+def wrapped(it): return functools.wraps(it)(lambda *, limit=MISSING: limit is MISSING and it())
+CALLS = (
+    (lambda it: MISSING and it(), lambda limit=MISSING: limit is MISSING),
+    (lambda it: MISSING and it(), wrapped(lacks)),
+    (lambda _, it: it(), MISSING, lambda: lacks(MISSING) and lacks()),
+)
+"""
+
+
+def test_a_callbacks_default_is_still_its_global(executor):
+    assert [executor.submit(*call).result() for call in notebook(DEFAULTS)["CALLS"]] == [True] * 3

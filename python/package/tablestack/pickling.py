@@ -108,6 +108,36 @@ class ModuleState:
     def __init__(self, contents: Contents) -> None:
         self.contents = contents
         self._parts: dict[int, tuple[_StatePart, object]] = {}
+        # The data among the globals of lambdas and inner functions, by `id`, and which of it goes with the arguments.
+        self.globals: dict[int, object] = {}
+        self.passed: set[int] = set()
+        # The functions, classes and modules among those globals.
+        self.helpers: list[object] = []
+
+    def cede_to(self, arguments: _Pickler, stand_in: StandIn) -> bool:
+        """Gives up the globals that the arguments hold too, unless the function or named code does.
+
+        Returns whether there were any, so that the arguments must be pickled again.
+        """
+        if (
+            self.passed
+            or not self.globals
+            or not (both := self.globals.keys() & arguments.memo.copy().keys())
+        ):
+            return False
+        named = self.contents.sequel(stand_in)
+        named.dump([part.item for part, _ in self._parts.values() if type(part.item) is not _Scope])
+        named.dump(self.helpers)
+        kept = named.memo.copy()
+        if not (both := both - kept.keys()):
+            return False
+        for key, value in self.globals.items():
+            if key not in both and key not in kept:
+                (pools := _PoolsPickler(stand_in)).dump(value)
+                if not both.isdisjoint(pools.memo.copy()):
+                    self.passed.add(key)
+        self.passed |= both
+        return True
 
     def part(self, item: object, key: object) -> _StatePart:
         """The arguments may be pickled more than once, and a `key` then gives the same part."""
@@ -119,7 +149,9 @@ class ModuleState:
             return b"", []
         pickler = self.contents.sequel(stand_in)
         items = [part.item for part, _ in self._parts.values()]
-        pickled = pickler.dumps([pickler.scope_of(it.function) if type(it) is _Scope else it for it in items])
+        pickled = pickler.dumps(
+            [pickler.scope_of(it.function, self.passed) if type(it) is _Scope else it for it in items]
+        )
         generators = randomness.bundled(list(pickler.generators.values()))
         return pickled + pickler.dumps(generators), generators
 
@@ -143,10 +175,26 @@ class _Scope:
 @dataclass
 class _Item:
     whole: object
-    position: int
+    position: int | str
 
     def __reduce__(self) -> Any:
         return operator.getitem, (self.whole, self.position)
+
+
+@dataclass
+class _Union:
+    left: object
+    right: object
+
+    def __reduce__(self) -> Any:
+        return operator.or_, (self.left, self.right)
+
+
+def _borrows_its_name(item: object) -> bool:
+    """Whether it is a closure that `functools.wraps` has named after a global which is something else."""
+    if not isinstance(item, FunctionType) or not item.__closure__ or not hasattr(item, "__wrapped__"):
+        return False
+    return getattr(inspect.unwrap(item), "__globals__", {}).get(item.__qualname__, item) is not item
 
 
 def _part_of_state(position: int) -> Any:
@@ -203,23 +251,40 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     def _reduce_definition(self, item: Any, state: ModuleState) -> Any:
         if (reduced := super().reducer_override(item)) is NotImplemented or item.__module__ == "builtins":
             return reduced
-        if "<" not in item.__qualname__:
+        if "<" not in item.__qualname__ and not _borrows_its_name(item):
             return state.part(item, item).__reduce__()
         if not isinstance(item, FunctionType):
             return reduced
         # The closure of a lambda or an inner function is data, which other arguments may share.
         make, (code, _, *rest), (attributes, slots), *setting = reduced
         scope = state.part(_Scope(item), item)
+        used = slots["__globals__"]
+        for value in used.values():
+            if issubclass(type(value), (FunctionType, type, ModuleType)):
+                state.helpers.append(value)
+            elif type(value) not in PLAIN:
+                state.globals[id(value)] = value
+        passed = {name: value for name, value in used.items() if id(value) in state.passed}
+        # A default that is one of those globals stays that object.
+        kept = {
+            id(value): _Item(_Item(scope, 1), name)
+            for name, value in used.items()
+            if id(value) in state.globals and name not in passed
+        }
+        if defaults := slots["__defaults__"]:
+            slots["__defaults__"] = tuple(kept.get(id(it), it) for it in defaults)
+        if defaults := slots["__kwdefaults__"]:
+            slots["__kwdefaults__"] = {name: kept.get(id(it), it) for name, it in defaults.items()}
         return (
             make,
             (code, _Item(scope, 0), *rest),
-            (attributes, slots | {"__globals__": _Item(scope, 1)}),
+            (attributes, slots | {"__globals__": _Union(_Item(scope, 1), passed)}),
             *setting,
         )
 
-    def scope_of(self, function: FunctionType) -> tuple[object, object]:
+    def scope_of(self, function: FunctionType, passed: set[int]) -> tuple[object, object]:
         _, (_, space, *_), (_, slots), *_ = super().reducer_override(function)
-        return space, slots["__globals__"]
+        return space, {name: value for name, value in slots["__globals__"].items() if id(value) not in passed}
 
 
 class _PoolsPickler(_Pickler):
@@ -250,6 +315,8 @@ def _dump_part(
 ) -> tuple[bytes, list[object], _Pickler]:
     """Pickles a call's function or arguments. Also returns the generators that need labels: see `randomness`."""
     pickled = (pickler := _Pickler(stand_in, after=after)).dumps(item)
+    if after and after.cede_to(pickler, stand_in):
+        pickled = (pickler := _Pickler(stand_in, after=after)).dumps(item)
     if not pickler.generators:
         return pickled, [], pickler
     (pools := _PoolsPickler(stand_in)).dump(passed)
@@ -310,6 +377,8 @@ def dump_in_pieces(
         if len(file.pieces) < _MOST_PIECES:
             file.pieces.append([])
         pickler.dump(argument)
+    if after and after.cede_to(pickler, stand_in):
+        return dump_in_pieces(arguments, stand_in, after)
     if pickler.generators:
         (pools := _PoolsPickler(stand_in)).dump(arguments)
         if pickler.generators.keys() - pools.generators.keys():

@@ -136,7 +136,10 @@ class Residents:
                 self._left[key] = _state_of(generator)
                 _put_back(generator, own[key])
             for shared in unseeded:
-                if shared not in lent and (generator := getattr(sys.modules.get(shared[0]), shared[1], None)):
+                # The function keeps its stream, unless the import has brought the generator or seeded it.
+                if shared in lent or (shared[0] in self._seeds and self._is_unseeded(*shared)):
+                    continue
+                if generator := getattr(sys.modules.get(shared[0]), shared[1], None):
                     self._left[shared] = _state_of(generator)
                     self._reseed_shared(shared[0])
 
