@@ -157,6 +157,15 @@ impl Connection {
     }
 
     async fn query_in(&self, client: &mut sql::Client, statements: &str) -> Result<Vec<Column>, sql::Error> {
+        // A map from before the cluster had formed cannot tell it from a later one.
+        let formed = async {
+            while self.client.map().history().is_none() && self.client.recent_map().await.history().is_none()
+            {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let unformed = |_| sql::Error::Unreachable("the cluster has not formed; start all its stores".into());
+        tokio::time::timeout(self.client.timeout(), formed).await.map_err(unformed)?;
         if self.client.map().is_foreign_to(client.history) {
             let why = "another cluster has taken its place, as after a restore; connect again";
             return Err(sql::Error::Unreachable(why.into()));
