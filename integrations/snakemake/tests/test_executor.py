@@ -13,13 +13,15 @@ ALIGN = Path(__file__).parents[3] / "examples" / "align"
 def test_the_alignments_equal_the_serial_runs_though_a_worker_and_a_store_are_killed(lab):
     lab.run(ALIGN / "make-data", "data")
     lab.run(ALIGN / "serial", "data")
-    snakemake = lab.start(ALIGN / "Snakefile", "--directory", "data")
-    running = []
-    eventually(
-        lambda: running.extend(lab.query("select worker from leases where task like 'align/%'")) or running
-    )
-    lab.kill(running[0][0].split("/")[0])
+    # An alignment takes a moment, so each is held back once it has written its output.
+    aligning = "-ax sr -o {output} {input}"
+    held = f"{aligning}; touch held; until [ -e go ]; do sleep 0.1; done"
+    snakemake = lab.start((ALIGN / "Snakefile").read_text().replace(aligning, held), "--directory", "data")
+    eventually((lab.work / "data/held").exists)
+    [(worker,), *_] = lab.query("select worker from leases where task like 'align/%'")
+    lab.kill(worker.split("/")[0])
     lab.kill("store-1")
+    (lab.work / "data/go").touch()
     assert snakemake.wait(DEADLINE) == 0
     assert "the same" in lab.run(ALIGN / "compare", "data/serial.bam", "data/aligned.bam")
     assert lab.query("select state, count(*) from tasks group by state") == [("done", 18)]
