@@ -88,6 +88,9 @@ pub struct Revision {
     pub lead_micros: u64,
     #[serde(with = "Since::<12>")]
     pub unix: Option<Box<Unix>>,
+    /// See [`Node::renamed_at`].
+    #[serde(with = "Since::<14>")]
+    pub renamed_at: Option<Time>,
 }
 
 /// The run of appends that has led to a version.
@@ -252,8 +255,45 @@ impl Node {
             appends: Some(Box::new(self.appends())),
             lead_micros: now.lead_micros,
             unix: self.unix().cloned().map(Box::new),
+            renamed_at: None,
         };
         Node { mark: Mark::Revision(Box::new(revision)), ..self }
+    }
+
+    /// The date at which a task last moved this file. Unlike a [client's move](Node::changed_at), that leaves it the task's.
+    pub fn renamed_at(&self) -> Option<Time> {
+        match &self.mark {
+            Mark::Revision(revision) => revision.renamed_at,
+            Mark::Sealed(sealed) => sealed.renamed_at,
+            _ => None,
+        }
+    }
+
+    /// What `stat` calls the time of change: the date of the last change or move, by anybody.
+    pub fn ctime(&self) -> Time {
+        self.changed_at().max(self.renamed_at().unwrap_or_default())
+    }
+
+    /// The same file, which a task has moved at this date. It needs format 14.
+    pub fn renamed(mut self, at: Time) -> Node {
+        match &mut self.mark {
+            Mark::Revision(revision) => revision.renamed_at = Some(at),
+            Mark::Sealed(sealed) => sealed.renamed_at = Some(at),
+            _ => {
+                let revision = Revision {
+                    first: self.inode,
+                    writer: self.writer(),
+                    signature: None,
+                    changed_at: None,
+                    appends: None,
+                    lead_micros: 0,
+                    unix: None,
+                    renamed_at: Some(at),
+                };
+                self.mark = Mark::Revision(Box::new(revision));
+            }
+        }
+        self
     }
 
     pub fn watch(&self) -> Option<u64> {

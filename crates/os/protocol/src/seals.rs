@@ -3,7 +3,7 @@
 //! The record is part of each output's node. So it outlives its job, and goes with the version that it describes.
 
 use crate::unix::Unix;
-use crate::{Inode, JobId, Since, TaskRef};
+use crate::{Inode, JobId, Since, TaskRef, Time};
 use serde::{Deserialize, Serialize};
 use tablestack_schema::masked;
 
@@ -77,6 +77,9 @@ pub struct Sealed {
     /// See [`FileOp::WatchNames`](crate::files::FileOp::WatchNames).
     #[serde(with = "Since::<13>")]
     pub names_watch: Option<u64>,
+    /// See [`Node::renamed_at`](crate::files::Node::renamed_at).
+    #[serde(with = "Since::<14>")]
+    pub renamed_at: Option<Time>,
 }
 
 /// How a program's task has come to be done.

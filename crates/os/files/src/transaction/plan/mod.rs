@@ -304,6 +304,7 @@ impl<'a, 'p> Plan<'a, 'p> {
                 appends,
                 lead_micros,
                 unix,
+                renamed_at: None,
             };
             node.mark = Mark::Revision(Box::new(revision));
         }
@@ -358,8 +359,13 @@ impl<'a, 'p> Plan<'a, 'p> {
             node = node.moved(self.system.now().max(Time(before.0 + 1)), writer);
         }
         if self.writer.is_none() {
-            // A task's move is not dated, since that would enlarge the row of every file that a task publishes.
             node = node.changed(self.system.stamp());
+        } else if self.system.format().has::<14>() && !node.is_directory() {
+            // A file that this very commit has made has the right date, and keeps its small row.
+            let now = self.system.stamp().date();
+            if node.ctime() != now {
+                node = node.renamed(now);
+            }
         }
         self.note_name(&source);
         self.note_name(&target);
@@ -442,6 +448,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             appends,
             lead_micros: node.lead_micros(),
             unix: node.unix().cloned().map(Box::new),
+            renamed_at: node.renamed_at(),
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Revision(Box::new(revision)), ..node }));
         Ok(())

@@ -94,6 +94,7 @@ impl<'p> Plan<'_, 'p> {
             unix,
             read_by: None,
             names_watch: None,
+            renamed_at: node.renamed_at(),
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(Box::new(sealed)), ..node }));
         Ok(())
