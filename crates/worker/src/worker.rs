@@ -218,6 +218,7 @@ impl Worker {
     }
 
     fn on_assignments(&mut self, mut assignments: Assignments, now: Instant) {
+        self.client.adopt_format(assignments.format);
         let waits = |&lease_id: &_| !self.workshop.watchdogs.has_begun(assignments.session, lease_id);
         assignments.cancelled.extend(assignments.withdrawn.drain(..).filter(waits));
         self.ledger.on_assignments(assignments, now);

@@ -1,11 +1,11 @@
-"""Records the clusters that `tests/cluster/format11.rs` and `format12.rs` open.
+"""Records the clusters that `tests/cluster/format11.rs` and `format12_and_later.rs` open.
 
 They stand for users' data, so they are never recorded again. These scripts show what they hold.
 
     python record.py BINARY ../formatNUMBER NAME
 
-That needs the binary and the Python package of the format's release: 0.2.0 for format 12, commit 4637c3a for format 11,
-and the parent of d8cbcff7 for `format8`.
+That needs the binary and the Python package of the format's release: commit ddf19c2d for format 13, 0.2.0 for format
+12, commit 4637c3a for format 11, and the parent of d8cbcff7 for `format8`.
 
 NAME.tar.xz is a folder of `tablestack up`. Its credentials are public, and only for tests.
 NAME.json says what the folder holds, and how its jobs ended when that release itself went on.

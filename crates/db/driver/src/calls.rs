@@ -388,6 +388,15 @@ mod tests {
         driver.call(PartitionId::MAP, call).await.unwrap();
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn calls_are_in_a_format_that_a_leader_has_named_before_the_map_has_it() {
+        let options = Options { timeout: Duration::from_secs(10), seed: 0 };
+        let driver = Driver::connect(Arc::new(NotUpgraded), &["store".into()], options).await.unwrap();
+        [Format::CURRENT, Format::FIRST_ROLLING].into_iter().for_each(|it| driver.adopt_format(it));
+        let call = SetHolderState { holder: HolderId(1), state: StoreState::Active, accepts_loss: false };
+        assert_eq!(Opened::new(&driver.invocation(None, &call).0).unwrap().format, Format::CURRENT);
+    }
+
     /// Leads to one store whose clock stays at zero. It takes only a call that names no upload.
     struct StaysBehind;
 

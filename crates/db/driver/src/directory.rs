@@ -12,7 +12,7 @@ use tablestack_wire::cluster::{ClusterMap, Health, History, StoreStatus};
 use tablestack_wire::procedure::Procedure;
 use tablestack_wire::roles::Right;
 use tablestack_wire::volumes::Site;
-use tablestack_wire::{HolderId, Name, NodeId, PartitionId};
+use tablestack_wire::{Format, HolderId, Name, NodeId, PartitionId};
 use tokio::time::Instant;
 
 /// However many requests are overdue, one store is asked for its status no more often than this.
@@ -23,6 +23,8 @@ const OUTSIDER_GAP: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(crate) struct Directory {
     pub map: Arc<ClusterMap>,
+    /// A format that a leader has named. The map may not have it yet.
+    named_format: Option<Format>,
     pub sightings: Sightings,
     pub sites: Sites,
     hints: BTreeMap<PartitionId, Hint>,
@@ -135,7 +137,16 @@ impl Directory {
     }
 
     pub fn forget_map(&mut self) {
-        (self.map, self.hints) = Default::default();
+        (self.map, self.hints, self.named_format) = Default::default();
+    }
+
+    pub fn format(&self) -> Format {
+        self.map.format().max(self.named_format.unwrap_or(Format::FIRST_ROLLING)).min(Format::CURRENT)
+    }
+
+    pub fn adopt_format(&mut self, format: Format) {
+        self.named_format = self.named_format.max(Some(format));
+        format.agree();
     }
 
     pub fn replicas(&self, partition: PartitionId) -> &[NodeId] {

@@ -172,8 +172,13 @@ impl Driver {
 
     /// The format in which requests are encoded. A program may use several clusters, so it goes by this one's map.
     /// A store has one cluster, and hears of a new format before its drivers do.
-    pub(crate) fn format(&self) -> Format {
-        if self.shared.is_in_store { Format::agreed() } else { self.map().format().min(Format::CURRENT) }
+    pub fn format(&self) -> Format {
+        if self.shared.is_in_store { Format::agreed() } else { self.directory().format() }
+    }
+
+    /// Encodes later requests in a format that a leader has named, unless a newer one is known.
+    pub fn adopt_format(&self, format: Format) {
+        self.directory().adopt_format(format);
     }
 
     /// The map, for choosing where new work goes. Otherwise a client hears that a partition is down only by trying it.

@@ -165,10 +165,11 @@ pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
     }
 }
 
-/// Whether a client that missed this change might later find no store, or only retired ones.
+/// Whether a client that missed this change might later find no store, or only retired ones, or stay in an old format.
 fn is_landmark(old: &ClusterMap, new: &ClusterMap, here: NodeId) -> bool {
     let is_drained = |map: &ClusterMap| map.held_by(here).next().is_none();
     new.is_far_ahead_of(old.version)
+        || new.format() != old.format()
         || new.stores.len() != old.stores.len()
         || is_drained(new) && !is_drained(old)
 }

@@ -23,7 +23,7 @@ use crate::programs::Log;
 use crate::resources::{Amounts, Needs, Usage};
 use crate::seals::{Seal, SealedResult};
 use crate::tasks::{TaskRefs, Work};
-use crate::{JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, Time, WorkerId};
+use crate::{Format, JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_wire::refusals;
@@ -197,6 +197,10 @@ pub struct Assignments {
     pub withdrawn: Vec<LeaseId>,
     /// An operator wants the worker to finish its tasks and leave the cluster.
     pub dismissed: bool,
+    /// The cluster's format. The worker adopts it before it starts these tasks, so its reports leave out nothing that
+    /// the format has.
+    #[serde(with = "Since::<14>")]
+    pub format: Format,
 }
 
 /// Tells a worker, in its assignments, to finish its tasks and leave. It does nothing on a partition where

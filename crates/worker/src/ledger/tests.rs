@@ -150,6 +150,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         withdrawn: Vec::new(),
         dismissed: false,
         released_amounts: Default::default(),
+        format: Default::default(),
     }
 }
 

@@ -8,7 +8,7 @@ use tablestack_engine::Recall;
 use tablestack_protocol::exchange::{Assignment, Assignments, Input, Particulars, StepInput};
 use tablestack_protocol::limits::{ASSIGNMENTS_BYTES, CALL_BYTES};
 use tablestack_protocol::tasks::TaskRefs;
-use tablestack_protocol::{LeaseId, SessionId, codec};
+use tablestack_protocol::{Format, LeaseId, SessionId, codec};
 
 /// About what an assignment, a receiver or an input adds to a frame, apart from its bytes.
 const ROW_BYTES: usize = 64;
@@ -26,7 +26,7 @@ impl Scheduler {
             let enclosed = enclose_inputs(&mut group, recall, &mut room);
             let listed: usize = group.assignments.iter().map(size_of_assignment).sum();
             let mut push = Vec::with_capacity(ROW_BYTES + listed + enclosed);
-            codec::encode_into(&group, &mut push);
+            codec::encode_whole_into(&group, &mut push);
             push.into()
         };
         self.assignments(id, from).into_iter().map(encode).collect()
@@ -117,6 +117,7 @@ fn empty_group(id: SessionId, session: &Session, from: LeaseId) -> Assignments {
         cancelled: session.cancelled.clone(),
         withdrawn: session.withdrawn.clone(),
         released_amounts: session.released_amounts(),
+        format: Format::in_force(),
     }
 }
 

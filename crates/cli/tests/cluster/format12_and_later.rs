@@ -1,4 +1,4 @@
-//! [Real clusters](crate::recordings) of format 12 are opened whole, and so is a backup of one.
+//! [Real clusters](crate::recordings) of formats 12 and 13 are opened whole, and so are their backups.
 
 use crate::harness::{Cluster, STORES};
 use crate::recordings::*;
@@ -48,20 +48,19 @@ fn goes_on(cluster: &Cluster, expected: &Expected, keepers: &[&str]) {
     assert_sound(cluster);
 }
 
-#[test]
-fn a_cluster_that_was_stopped_goes_on() {
-    goes_on(&Cluster::recorded("format12/stopped"), &expected("format12/stopped"), &["holder-1"]);
-}
-
-#[test]
-fn a_cluster_that_was_killed_goes_on() {
-    goes_on(&Cluster::recorded("format12/killed"), &expected("format12/killed"), &["holder-1"]);
+/// `name` is that of a recording. Its jobs began in its own format, and end in the current one if it `is_raised`.
+fn folders_go_on(name: &str, is_raised: bool) {
+    let cluster = Cluster::recorded(name);
+    if is_raised {
+        cluster.heal();
+        assert_eq!(cluster.run(&["upgrade", "--json"]).ok().json()["raised"], true);
+    }
+    goes_on(&cluster, &expected(name), &["holder-1"]);
 }
 
 /// The recording has the cluster's credentials, and no node's folder.
-#[test]
-fn a_backup_goes_on() {
-    let cluster = Cluster::recorded("format12/backup");
+fn backup_goes_on(name: &str) {
+    let cluster = Cluster::recorded(name);
     for (node, store) in ["1", "2", "3"].into_iter().zip(STORES) {
         let (config, data) = (cluster.path("store.toml"), cluster.path(store));
         let store = ["store", "--config", &config, "--node", node, "--data", &data];
@@ -72,5 +71,36 @@ fn a_backup_goes_on() {
     // A restore draws the holders of each volume anew, so any one node may get little.
     let nodes = cluster.nodes();
     let keepers = nodes.iter().map(|node| &*node.name).filter(|name| !name.starts_with("worker"));
-    goes_on(&cluster, &expected("format12/backup"), &Vec::from_iter(keepers));
+    goes_on(&cluster, &expected(name), &Vec::from_iter(keepers));
 }
+
+macro_rules! tests_of {
+    ($format:ident) => {
+        mod $format {
+            use super::*;
+
+            #[test]
+            fn a_cluster_that_was_stopped_goes_on() {
+                folders_go_on(concat!(stringify!($format), "/stopped"), false);
+            }
+
+            #[test]
+            fn a_cluster_that_was_killed_goes_on() {
+                folders_go_on(concat!(stringify!($format), "/killed"), false);
+            }
+
+            #[test]
+            fn a_cluster_that_was_killed_goes_on_after_an_upgrade() {
+                folders_go_on(concat!(stringify!($format), "/killed"), true);
+            }
+
+            #[test]
+            fn a_backup_goes_on() {
+                backup_goes_on(concat!(stringify!($format), "/backup"));
+            }
+        }
+    };
+}
+
+tests_of!(format12);
+tests_of!(format13);
