@@ -7,9 +7,9 @@
 //! call must come after, and a leader refuses the call until it has heard that time and epoch from a store. So a client
 //! that lies harms only itself.
 //!
-//! Stores tell each other what their wall clocks say, and the clock moves up to the second highest. So one
-//! machine whose clock is wrong changes nothing. A store that hears no other goes on from the end of its log, and so is
-//! behind until it does. Only a cluster's sole store believes its own wall clock.
+//! Stores tell each other what their wall clocks say, and the clock moves up to the time that a majority of them have
+//! reached. So wrong clocks on a minority of the stores change nothing. A store that hears no majority goes on from the
+//! end of its log, and so is behind until it does. Stores that the map calls dead are not counted.
 //!
 //! The clock never goes back, so it would keep whatever it gained from the fastest monotonic clock, and NTP speeds
 //! those up to correct a wall clock. So each store [brakes](brake) its clock while that is ahead of the wall clocks.
@@ -32,14 +32,16 @@ use calendar::{Calendar, Comparison};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tablestack_wire::cluster::{Alert, ClusterMap};
+use tablestack_wire::cluster::{Alert, ClusterMap, Health};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::{NodeId, PartitionId, Refusal, Stamp, Time};
 
 /// No client works on for longer than this without a store.
 const OUTAGE: Duration = Duration::from_secs(15);
-/// A wall clock that has not been heard for this long seconds no other. Its machine may be that other's by now.
+/// A wall clock that has not been heard for this long cannot move the clock up. Its machine may be another store's by now.
 const STALE_AFTER: Duration = Duration::from_secs(1);
+/// A wall clock that is asked for this often does not become stale.
+const BETWEEN_POLLS: Duration = STALE_AFTER.checked_div(3).unwrap();
 /// A replica thread asks others for their clocks no more often than this.
 const BETWEEN_QUESTIONS: Duration = Duration::from_millis(10);
 
@@ -64,6 +66,7 @@ pub(crate) struct Clock {
     stopped_at: Time,
     /// Whether this clock, or one that it has heard, has run for longer than an [`OUTAGE`].
     has_kept_time: bool,
+    polled_at: Option<Duration>,
     asked_at: Option<Duration>,
     /// The last partition whose replicas were asked beside the map's.
     asked: PartitionId,
@@ -138,14 +141,9 @@ impl Clock {
         if wall <= self.stamp(now).time {
             return;
         }
-        let is_current =
-            |other, heard_at| other == here || now < heard_at + STALE_AFTER && !map.is_removed(other);
-        let others =
-            self.wall_origins.iter().filter(|&(&other, &(_, at))| other != store && is_current(other, at));
-        let seconded = others.map(|(_, (origin, _))| origin.after(now).min(wall)).max();
-        let is_alone = map.members().nth(1).is_none();
-        if let Some(time) = seconded.or(is_alone.then_some(wall)) {
-            self.hear(Stamp { time, ..Stamp::default() }, now);
+        let reached = self.origins(map, here, STALE_AFTER, now).into_iter().nth_back(majority(map) - 1);
+        if let Some(origin) = reached {
+            self.hear(Stamp { time: origin.after(now), ..Stamp::default() }, now);
         }
     }
 
@@ -157,30 +155,45 @@ impl Clock {
             agreed.map(|wall| time.since(wall)).filter(|&lead| lead <= LARGEST_BRAKED).unwrap_or_default();
         self.brake.set(lead.saturating_sub(TOLERATED), now);
         // Of wall clocks that are close together all stores take the highest, so that their dates agree.
-        let walls = self.known_origins(map, here, now).map(|origin| origin.after(now));
+        let walls = self.origins(map, here, FORGOTTEN_AFTER, now).into_iter().map(|origin| origin.after(now));
         if let Some(wall) = agreed.and_then(|agreed| walls.filter(|&it| it <= agreed.after(LATENESS)).max()) {
             self.calendar.review(Comparison { time, wall, own_wall }, now);
         }
     }
 
-    fn known_origins(&self, map: &ClusterMap, here: NodeId, now: Duration) -> impl Iterator<Item = Time> {
-        let counts =
-            move |node, heard_at| node == here || now < heard_at + FORGOTTEN_AFTER && !map.is_removed(node);
-        let known = self.wall_origins.iter().filter(move |&(&node, &(_, at))| counts(node, at));
-        known.map(|(_, &(origin, _))| origin)
+    /// The origins of the wall clocks that count and have been heard `within` this long, in ascending order.
+    fn origins(&self, map: &ClusterMap, here: NodeId, within: Duration, now: Duration) -> Vec<Time> {
+        let is_known = |node, heard_at| (node == here || now < heard_at + within) && counts(map, node);
+        let known = self.wall_origins.iter().filter(|&(&node, &(_, at))| is_known(node, at));
+        let mut origins: Vec<_> = known.map(|(_, &(origin, _))| origin).collect();
+        origins.sort_unstable();
+        origins
     }
 
-    /// The latest time that the wall clocks support if any one of them is wrong: the second highest, or the higher of two.
+    /// The earliest time that a majority of the wall clocks have not passed. A minority cannot make it too early.
     fn agreed_wall(&self, map: &ClusterMap, here: NodeId, now: Duration) -> Option<Time> {
         let &(own, _) = self.wall_origins.get(&here)?;
-        let mut origins: Vec<_> = self.known_origins(map, here, now).collect();
-        origins.sort_unstable();
-        let agreed = match origins[..] {
-            [_] if map.members().nth(1).is_none() => own,
-            [] | [_] => return None,
-            [_, agreed] | [.., agreed, _] => agreed,
-        };
+        let &agreed = self.origins(map, here, FORGOTTEN_AFTER, now).get(majority(map) - 1)?;
         Some(own.clamp(agreed, agreed.after(LATENESS)).after(now))
+    }
+
+    /// The stores to ask for their wall clocks. A replica thread hears only the stores of its own partitions, and those
+    /// may be a minority. So while any wall clock differs from the clock, it asks those that it has not heard lately.
+    pub fn take_unheard(&mut self, map: &ClusterMap, here: NodeId, now: Duration) -> Vec<NodeId> {
+        let time = self.stamp(now).time;
+        let differs =
+            |origin: Time| time.since(origin.after(now)).max(origin.after(now).since(time)) > TOLERATED;
+        if self.polled_at.is_some_and(|at| now < at + BETWEEN_POLLS)
+            || !self.origins(map, here, STALE_AFTER, now).into_iter().any(differs)
+        {
+            return Vec::new();
+        }
+        self.polled_at = Some(now);
+        let is_unheard = |node| self.wall_origins.get(&node).is_none_or(|&(_, at)| now >= at + BETWEEN_POLLS);
+        map.members()
+            .map(|(node, _)| node)
+            .filter(|&node| node != here && counts(map, node) && is_unheard(node))
+            .collect()
     }
 
     /// Warns if the clock differs from this store's wall clock, and says which of the two is wrong.
@@ -242,4 +255,15 @@ impl Clock {
             self.move_up(Stamp { time: claimed.min(latest), ..Stamp::default() }, now);
         }
     }
+}
+
+/// Whether a store's wall clock has a say.
+fn counts(map: &ClusterMap, node: NodeId) -> bool {
+    !map.is_removed(node) && map.stores.get(&node).is_none_or(|store| store.health != Health::Dead)
+}
+
+/// How many wall clocks must agree. Only a cluster's sole store believes its own.
+fn majority(map: &ClusterMap) -> usize {
+    let counted = map.members().filter(|&(node, _)| counts(map, node)).count();
+    (counted / 2 + 1).max(map.members().take(2).count())
 }

@@ -28,8 +28,61 @@ fn one_wrong_wall_clock_changes_nothing() {
     }
 }
 
+fn nine_stores() -> ClusterMap {
+    let stores = (1..=9).map(NodeId).map(|node| Store::new(node, &node.to_string(), ""));
+    ClusterMap::bootstrap(stores.collect(), 3, 1, 1)
+}
+
+fn hear_wall(clock: &mut Clock, map: &ClusterMap, from: NodeId, wall: Time, now: Duration) {
+    let reading = Reading { stamp: Stamp::default(), wall: wall.after(now), has_kept_time: false };
+    clock.on_reading(map, NODES[0], from, reading, now);
+}
+
+/// Four of nine are wrong, and they are the only ones that this replica thread hears unasked.
 #[test]
-fn nor_does_it_where_each_partition_has_one_replica() {
+fn a_minority_of_wrong_wall_clocks_moves_neither_the_time_nor_the_date() {
+    for wrong in [TODAY.after(YEAR), TODAY.before(YEAR)] {
+        let (map, mut clock) = (nine_stores(), Clock::default());
+        clock.start(&map, NODES[0], wrong, START);
+        clock.hear(Stamp { time: TODAY, ..Stamp::default() }, START);
+        for now in (0..100).map(|beats| beats * BEAT) {
+            (2..=4).for_each(|from| hear_wall(&mut clock, &map, NodeId(from), wrong, now));
+            clock.regulate(&map, NODES[0], now);
+            let stamp = clock.stamp(now);
+            assert_eq!([stamp.time, stamp.date()], [TODAY.after(now); 2]);
+            if now >= 5 * SECOND {
+                let asked = clock.take_unheard(&map, NODES[0], now);
+                asked.into_iter().for_each(|from| hear_wall(&mut clock, &map, from, TODAY, now));
+            }
+        }
+        assert_eq!(clock.alert(&map, NODES[0], 10 * SECOND).unwrap().kind, "clock_skew");
+    }
+}
+
+#[test]
+fn a_replica_thread_asks_for_a_majority_only_while_a_wall_clock_differs() {
+    let (map, mut clock) = (nine_stores(), Clock::default());
+    clock.start(&map, NODES[0], TODAY, START);
+    (2..=4).for_each(|from| hear_wall(&mut clock, &map, NodeId(from), TODAY, START));
+    assert_eq!(clock.stamp(START).time, Time::default());
+    assert_eq!(clock.take_unheard(&map, NODES[0], START), Vec::from_iter((5..=9).map(NodeId)));
+    hear_wall(&mut clock, &map, NodeId(9), TODAY, START);
+    assert_eq!(clock.stamp(START).time, TODAY);
+    assert_eq!(clock.take_unheard(&map, NODES[0], 5 * SECOND), []);
+}
+
+#[test]
+fn dead_stores_are_not_waited_for_and_have_no_say_when_they_return() {
+    let (mut map, mut clock) = (nine_stores(), Clock::default());
+    (5..=9).for_each(|node| map.stores.get_mut(&NodeId(node)).unwrap().health = Health::Dead);
+    clock.start(&map, NODES[0], TODAY, START);
+    (5..=8).for_each(|from| hear_wall(&mut clock, &map, NodeId(from), TODAY.after(YEAR), START));
+    (2..=3).for_each(|from| hear_wall(&mut clock, &map, NodeId(from), TODAY, START));
+    assert_eq!(clock.stamp(START).time, TODAY);
+}
+
+#[test]
+fn one_wrong_wall_clock_changes_nothing_where_each_partition_has_one_replica() {
     let map = ClusterMap { copies: 1, ..map() };
     let mut clock = Clock::default();
     clock.start(&map, NODES[0], TODAY.after(YEAR), START);

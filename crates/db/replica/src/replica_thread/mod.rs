@@ -343,6 +343,11 @@ impl ReplicaThread {
             self.next_beat = self.ticker.next.min(now + cx.config.beat);
             cx.pace.review(now);
             cx.clock.regulate(&cx.map, cx.node, now);
+            if let Some(&asker) = self.replicas.keys().next() {
+                for to in cx.clock.take_unheard(&cx.map, cx.node, now) {
+                    cx.send(to, asker, Says::ClockRequest { asker });
+                }
+            }
             cx.cadence.review();
         }
         if cx.beat && (!cx.has_greeted || cx.lacks_answers) {
