@@ -234,7 +234,7 @@ def test_a_function_whose_input_is_lost_runs_once_and_fails_though_a_store_is_de
         until(lambda: len(segments()) == 3)
         for path in segments():
             path.write_bytes(path.read_bytes().replace(data, bytes(len(data))))
-        with pytest.raises(Exception, match="is damaged"):
+        with pytest.raises(Exception, match="damaged or missing"):
             cluster.files.cat("/input")
         kill(cluster, "store-3")
         with cluster.executor("job") as executor:

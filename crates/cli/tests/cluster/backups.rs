@@ -235,7 +235,7 @@ fn a_stores_folder_that_goes_back_without_the_holders_gives_errors_and_no_wrong_
     cluster.put("/new", &noise(5, MIB));
     assert!(cluster.get("/new") == noise(5, MIB));
     assert_has_files(&cluster);
-    assert!(cluster.run(&["fs", "get", "/deleted", "-"]).fails(1, "is damaged").stdout.is_empty());
+    assert!(cluster.run(&["fs", "get", "/deleted", "-"]).fails(1, "damaged or missing").stdout.is_empty());
 }
 
 #[test]
@@ -249,7 +249,7 @@ fn bytes_that_the_cluster_has_lost_are_reported_and_keep_nothing_else_out_of_a_b
     new.run(&["restore", &old.path("backup")]).fails(0, "lacks 2 pieces");
     assert_has_files(&new);
     for path in ["/lost-small", "/lost-large"] {
-        assert!(new.run(&["fs", "get", path, "-"]).fails(1, "is damaged").stdout.is_empty());
+        assert!(new.run(&["fs", "get", path, "-"]).fails(1, "damaged or missing").stdout.is_empty());
     }
 }
 

@@ -121,7 +121,7 @@ fn with_lost_block(flags: &[&str]) -> (Cluster, Vec<u8>) {
     holders.iter().for_each(|holder| cluster.pause(holder));
     holders.iter().for_each(|holder| cluster.rot(holder, &lost));
     holders.iter().for_each(|holder| cluster.resume(holder));
-    cluster.run(&["fs", "get", "/lost", "-"]).fails(1, "is damaged");
+    cluster.run(&["fs", "get", "/lost", "-"]).fails(1, "damaged or missing");
     eventually("it is known to be lost", || cluster.csv("select path from blocks where lost") == ["/lost"]);
     cluster.await_health();
     (cluster, sound)

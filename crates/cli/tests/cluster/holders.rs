@@ -151,7 +151,7 @@ fn a_holder_that_may_have_the_last_good_copy_is_removed_only_once_that_is_saved_
         } else {
             cluster.run(&["node", "remove", &had[0], "--accept-data-loss"]).ok();
             eventually("it is named", || cluster.run(&["status"]).stderr.contains("the bytes of /file;"));
-            cluster.run(&["fs", "get", "/file", "-"]).fails(1, "is damaged");
+            cluster.run(&["fs", "get", "/file", "-"]).fails(1, "damaged or missing");
         }
     }
 }

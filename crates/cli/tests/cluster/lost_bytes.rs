@@ -29,7 +29,7 @@ fn a_file_that_is_lost_everywhere_takes_no_other_with_it() {
     cluster.wipe("store-1");
     cluster.heal();
     assert!(cluster.get("/0") == files[0] && cluster.get("/2") == files[2]);
-    cluster.run(&["fs", "get", "/1", "-"]).fails(1, "is damaged");
+    cluster.run(&["fs", "get", "/1", "-"]).fails(1, "damaged or missing");
 }
 
 #[test]
@@ -40,12 +40,12 @@ fn a_file_that_is_lost_everywhere_fails_its_readers_though_a_store_is_dead() {
         cluster.put(path, bytes);
         let spots = STORES.map(|store| Spot::find(&cluster, store, CONTENT, &bytes[..64]));
         assert!(spots.iter().all(Spot::damage));
-        cluster.run(&["fs", "get", path, "-"]).fails(1, "is damaged");
+        cluster.run(&["fs", "get", path, "-"]).fails(1, "damaged or missing");
     }
     eventually("the holders know", || cluster.run(&["status"]).stderr.contains("bytes of /large, /small;"));
     cluster.kill(&[&cluster.leader(WORK)]);
     for (path, _) in files {
-        cluster.run(&["fs", "get", path, "-"]).fails(1, "is damaged");
+        cluster.run(&["fs", "get", path, "-"]).fails(1, "damaged or missing");
         let task = json!({"id": "t", "exec": {"argv": ["true"], "inputs": {"in": path}}});
         cluster.with_job("run", &path[1..], [task]).fails(1, "failed");
         let explained = cluster.run(&["task", "explain", &path[1..], "t"]).text();
@@ -209,7 +209,7 @@ fn a_new_file_that_is_lost_everywhere_in_a_power_cut_stops_nothing_else() {
     assert!(spots[0].iter().all(Spot::damage));
     cluster.heal();
     assert!(cluster.get("/1") == files[1] && cluster.get("/2") == files[2]);
-    cluster.run(&["fs", "get", "/0", "-"]).fails(1, "is damaged");
+    cluster.run(&["fs", "get", "/0", "-"]).fails(1, "damaged or missing");
     cluster.wipe("store-1");
     cluster.heal();
 }

@@ -2,10 +2,11 @@
 
 use crate::damage::{SCRUB_NEVER, Spot};
 use crate::driving::Background;
-use crate::harness::{Cluster, DEADLINE, eventually};
+use crate::harness::{Cluster, DEADLINE, eventually, files_under, noise};
 use crate::sql::Session;
 use std::fs;
 use std::process::{Command, Stdio};
+use tablestack::local::choose_ports;
 use tablestack_client::Error;
 use tablestack_client::mail::LostMail;
 use tablestack_protocol::mail::MailRefusal;
@@ -335,4 +336,28 @@ fn no_client_sees_two_names_though_sql_does_not_work_and_the_recovery_is_interru
     assert_eq!(cluster.status()["repair"]["names_dropped"], 1);
     // A cluster that has had a recovery can be repaired again.
     assert!(cluster.abandon(&[]).ok().text().contains("second names taken from directories: 0"));
+}
+
+/// The old rows name only the holders that the file has left.
+#[test]
+fn a_file_that_has_moved_since_the_copy_is_missing_until_its_new_holder_starts() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", "--stores=1", "--holders=1"]);
+    let bytes = noise(1, 900_000);
+    cluster.put("/file", &bytes);
+    cluster.run(&["credentials", "issue", "holder", "later"]).ok();
+    let address = choose_ports(1, cluster.path("").as_ref()).unwrap().remove(0);
+    let (access, data) = (cluster.path("later.toml"), cluster.path("later"));
+    let words = ["holder", "--name=later", "--cluster", &access, "--data", &data, "--address", &address];
+    let later = Background::start(&mut cluster.command(&words));
+    cluster.session().await_rows("select count(*) from holders", "3");
+    cluster.back_up(&["store-1"]);
+    cluster.run(&["node", "drain", "holder-1"]).ok();
+    eventually("the file has left", || files_under(cluster.path("holder-1/volumes").as_ref()).is_empty());
+    drop(later);
+
+    cluster.put_back(&["store-1"]);
+    cluster.up_with(&[]);
+    cluster.run(&["fs", "get", "/file", "-"]).fails(1, "missing on every node that is known to keep them");
+    let _later = Background::start(&mut cluster.command(&words));
+    eventually("the file is back", || cluster.run(&["fs", "get", "/file", "-"]).stdout == bytes);
 }

@@ -219,7 +219,7 @@ fn a_backup_keeps_the_earlier_one_if_an_unsafe_recovery_has_left_files_without_t
         old.wipe(&old.leader(2));
         old.up_with(&["--timeout=1"]);
         eventually("the loss is accepted", || old.abandon(&[]).code == Some(0));
-        old.run(&["fs", "get", &target, "-"]).fails(1, "is damaged");
+        old.run(&["fs", "get", &target, "-"]).fails(1, "damaged or missing");
         old.run(&["backup", &old.path("backup")]).fails(1, "keeps its earlier backup");
         let new = Cluster::start(&["--stores=1", "--partitions=2", "--workers=0"]);
         new.restore_from(&old).ok();

@@ -24,7 +24,10 @@ refusals! {
     pub enum Unreadable as Declined {
         #[error("{0} was deleted or replaced while it was being read")]
         Changed(#[serde(deserialize_with = "any_length")] Path),
-        #[error("{0} is damaged: no copy of some of its bytes is intact")]
+        #[error(
+            "{0} cannot be read: some of its bytes are damaged or missing on every node that is known to keep them; \
+             see `tablestack status`"
+        )]
         Damaged(#[serde(deserialize_with = "any_length")] Path),
     }
 }
