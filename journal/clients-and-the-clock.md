@@ -1,6 +1,6 @@
 # Stores believe no client's stamp
 
-A clock that is ahead is now [braked](bugs/clock-stays-ahead.md).
+A clock that is ahead is now [braked](bugs/clock-stays-ahead.md), and it follows [a majority of the wall clocks](bugs/two-wrong-clocks-move-the-cluster.md).
 Saves are now [in order also while partition 0 does not answer](bugs/snapshot-of-two-programs-out-of-order.md).
 
 **Problem.** [The cut](snapshots.md) is consistent because every frame carries its sender's epoch, clients' frames too. That was wrong in two ways.

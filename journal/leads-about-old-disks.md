@@ -9,7 +9,7 @@ By reasoning, it takes old copies of the folders, and is then the known issue `r
 **`retired-stores-revive` is narrower.** `node remove` adds the remaining stores to the access file that it uses, and a client refuses a map that has never heard of a listed store.
 The test is `retired::the_access_file_that_has_removed_them_finds_their_successors_and_is_not_misled`. A file that has other names for the stores is left alone.
 
-The rest were not fixed, and stay among [the open leads](open-leads.md).
+The rest were not fixed then, and were [settled later](leads-settled.md).
 
 | lead | why it was left |
 | --- | --- |

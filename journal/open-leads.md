@@ -8,22 +8,13 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
-| `old-copy-ends-the-wait` | When most replicas have come back empty, starting one on an old copy loses the newer writes, and nobody is asked. |
-| `reset-stores-begin-empty` | First-start images of all stores begin an empty cluster under the same credentials. |
-| `log-end-damage-passes-for-torn-tail` | After a crash, damage to the very last batch of a log still passes for a torn write. With one replica, or a second harmed one, its writes are lost. |
-| `removal-procedure-drops-last-copy` | Only `node remove`, and not the procedure beneath it, guards a small file's last copy. |
-| `repair-misses-format-11-moves` | The repair after an unsafe recovery can free directories that were moved into each other under format 11, if the lost time reaches back to those moves. |
 | `killed-python-drops-unflushed-tasks` | A Python process that ends by `os._exit` or a kill drops the tasks that it had not flushed. |
 
 ## An answer may be wrong
 
 | lead | what may happen |
 | --- | --- |
-| `clients-outlive-a-folder-restore` | Clients that run on while all stores' folders are put back remember the undone history. |
-| `procedures-depend-on-the-process` | A cache of paths is state outside the tables on which procedures depend, so replicas could differ. |
 | `background-writer-fails-unseen` | A background writer's failure is not seen if its own shell has reaped it, as on a local machine. |
-| `mixed-restore-serves-without-partition-0` | After only some folders were put back, partitions serve what they have if partition 0 is down. |
-| `wrong-row-served-until-audited` | A row that bad memory has changed is served, and can spread, until the audit comes to it. |
 | `reuse-keeps-stale-results` | `--reuse` does not see that a library, or a file outside a task's inputs, has changed. |
 | `root-as-input-is-not-serial` | A listing of `/`, or `/` as an input folder, is checked only by the worker, and not in the commit. |
 | `reuse-shows-a-function-old-outputs` | Under `--reuse`, a function that counts names, or opens a known path, can see a dropped task's output. |
@@ -38,8 +29,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that lasts over 2 s, if it is asynchronous or Linux hides its system call from the mount. |
 | `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. |
 | `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error. |
-| `clock-lead-over-a-day-stays` | If a majority's clocks were once over a day ahead, the cluster's times stay in the future. |
-| `task-times-off-after-clock-step` | A worker's clock that is set back a little shortens a task's recorded length. |
 
 ## Somebody may get in
 
