@@ -17,7 +17,7 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - `sync`, `limits` and `error` are used by all, and `dialect` has the expressions.
+//! - `sync`, `limits`, `error`, `visiting` and `mapping` are used by all, and `dialect` has the expressions.
 //! - `snapshot` takes global snapshots, `view` says how rows are read from one, and `catalog` lists the views.
 //! - `plan` is the query engine, and `holder` runs its fragments for other stores.
 //! - `session` runs statements, `alarm` stops them, and `wire` speaks the protocol.
@@ -29,6 +29,7 @@ mod dialect;
 mod error;
 mod holder;
 mod limits;
+mod mapping;
 mod plan;
 mod port;
 mod runner;
@@ -37,6 +38,7 @@ mod session;
 mod snapshot;
 mod sync;
 pub mod view;
+mod visiting;
 mod wire;
 
 pub use catalog::{AllHolders, Catalog, Procedure, Stores};

@@ -2,6 +2,7 @@
 //!
 //! DataFusion also refuses two columns of one name. So a repeat gets a suffix, which its client never sees.
 
+use crate::visiting::visit_expressions_mut;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;

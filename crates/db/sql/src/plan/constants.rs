@@ -1,6 +1,7 @@
 //! Works out the expressions that name no column, so that they can be keys and limits. Beyond that,
 //! it only drops the branches that a constant rules out, and writes a few comparisons as the plain ones that they mean.
 
+use crate::mapping::map_expressions;
 use datafusion::arrow::array::{RecordBatch, RecordBatchOptions};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
@@ -21,7 +22,7 @@ impl OptimizerRule for Fold {
             let name = names.save(&expression);
             Ok(expression.transform_up(fold)?.update_data(|folded| name.restore(folded)))
         };
-        let mut folded = operator.map_expressions(|expression| match expression {
+        let mut folded = map_expressions(operator, |expression| match expression {
             Expr::GroupingSet(_) => expression.map_children(fold_all),
             _ => fold_all(expression),
         })?;

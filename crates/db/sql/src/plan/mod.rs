@@ -33,6 +33,7 @@ use crate::dialect::{self, DATABASE};
 use crate::error::Result;
 use crate::snapshot::GlobalSnapshot;
 use crate::view::{PUBLIC, SYS};
+use crate::visiting::visit_relations;
 use datafusion::catalog::{CatalogProvider, MemoryCatalogProvider, MemorySchemaProvider, SchemaProvider};
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
@@ -62,7 +63,7 @@ impl Engine {
         analysis.insert(0, Arc::new(dependent::Unnest));
         analysis.insert(1, Arc::new(subqueries::Prepare));
         let state = SessionStateBuilder::new_with_default_features()
-            .with_config(configuration())
+            .with_config(configuration()?)
             .with_runtime_env(runtime.build_arc()?)
             .with_query_planner(Arc::new(dependent::Planner))
             .with_analyzer_rules(analysis)
@@ -90,7 +91,7 @@ impl Engine {
 
     async fn tables_in(&self, query: &ast::Statement) -> dialect::Tables {
         let mut tables = dialect::Tables::new();
-        let _ = ast::visit_relations(query, |name| {
+        let _ = visit_relations(query, |name| {
             tables.insert(name.clone(), Vec::new());
             ControlFlow::<()>::Continue(())
         });
@@ -135,12 +136,12 @@ fn provide(catalog: &'static Catalog) -> Result<Arc<dyn CatalogProvider>> {
     Ok(Arc::new(schemas))
 }
 
-fn configuration() -> SessionConfig {
+fn configuration() -> Result<SessionConfig> {
     // The cluster's partitions are all the parallelism that a query gets.
     let mut config =
         SessionConfig::new().with_target_partitions(1).with_default_catalog_and_schema(DATABASE, PUBLIC);
     let options = config.options_mut();
-    options.execution.time_zone = Some("+00:00".into());
+    options.execution.time_zone = Some("+00:00".parse()?);
     // It fails a plan whose operators are less sure than the planner was that a `CASE` is never null.
     options.execution.skip_physical_aggregate_schema_check = true;
     options.sql_parser.map_string_types_to_utf8view = false;
@@ -153,5 +154,5 @@ fn configuration() -> SessionConfig {
     optimizer.enable_join_dynamic_filter_pushdown = false;
     optimizer.enable_aggregate_dynamic_filter_pushdown = false;
     optimizer.max_passes = 1;
-    config
+    Ok(config)
 }

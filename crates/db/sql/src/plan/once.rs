@@ -101,7 +101,7 @@ impl TableProvider for Once {
     async fn scan(
         &self,
         session: &dyn Session,
-        projection: Option<&Vec<usize>>,
+        projection: Option<&[usize]>,
         _: &[Expr],
         _: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
@@ -109,6 +109,10 @@ impl TableProvider for Once {
         let kept = kept.ok_or_else(|| internal_datafusion_err!("a query can keep no rows"))?;
         let rows = lock(&kept.0).entry(self.0.clone()).or_default().clone();
         let rows = rows.get_or_try_init(|| self.run(session)).await?;
-        Ok(MemorySourceConfig::try_new_exec(std::slice::from_ref(rows), self.schema(), projection.cloned())?)
+        Ok(MemorySourceConfig::try_new_exec(
+            std::slice::from_ref(rows),
+            self.schema(),
+            projection.map(Vec::from),
+        )?)
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! They decide nothing, but DataFusion would count them in one place and not in another.
 
+use crate::mapping::map_expressions;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -18,7 +19,7 @@ impl OptimizerRule for DropRepeatedKeys {
             return Ok(Transformed::no(operator));
         }
         let names = NamePreserver::new(&operator);
-        operator.map_expressions(|expression| {
+        map_expressions(operator, |expression| {
             let name = names.save(&expression);
             let shorter = expression.transform_up(|part| Ok(drop_repeats(part)))?;
             Ok(if shorter.transformed { shorter.update_data(|it| name.restore(it)) } else { shorter })

@@ -51,7 +51,7 @@ impl TableProvider for Provider {
     async fn scan(
         &self,
         session: &dyn Session,
-        projection: Option<&Vec<usize>>,
+        projection: Option<&[usize]>,
         filters: &[Expr],
         limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
@@ -61,7 +61,7 @@ impl TableProvider for Provider {
             shape,
             listed: self.catalog.shapes(),
             snapshot: snapshot.ok_or_else(|| internal_datafusion_err!("a query has no snapshot"))?,
-            columns: projection.cloned().unwrap_or_else(|| shape.all_columns()),
+            columns: projection.map_or_else(|| shape.all_columns(), Vec::from),
             keys: Keys::of(filters),
             memory: MemoryConsumer::new(shape.name).register(&session.runtime_env().memory_pool),
         };

@@ -4,6 +4,7 @@
 //! [depend on the row](super::dependent) are gone by then.
 
 use super::once;
+use crate::mapping::map_expressions;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -98,7 +99,7 @@ fn rewrite(
         let new = if let Expr::ScalarSubquery(subquery) = &expression { replace(subquery)? } else { None };
         Ok(new.map_or(Transformed::no(expression), Transformed::yes))
     };
-    plan.map_expressions(|expression| {
+    map_expressions(plan, |expression| {
         let name = names.save(&expression);
         Ok(expression.transform_up(&mut visit)?.update_data(|rewritten| name.restore(rewritten)))
     })

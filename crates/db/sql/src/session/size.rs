@@ -6,7 +6,8 @@
 
 use super::words;
 use crate::error::{Error, Result};
-use datafusion::sql::sqlparser::ast::{Expr, Query, Select, Statement, TableFactor, Visit, Visitor};
+use crate::visiting::visit;
+use datafusion::sql::sqlparser::ast::{Expr, Query, Select, Statement, TableFactor, Visitor};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::ParserError;
@@ -58,7 +59,7 @@ pub fn check_text(text: &str) -> Result<()> {
 }
 
 pub fn check_statement(statement: &Statement) -> Result<()> {
-    require(statement.visit(&mut Size::default()).is_continue())
+    require(visit(statement, &mut Size::default()).is_continue())
 }
 
 fn require(fits: bool) -> Result<()> {

@@ -119,6 +119,7 @@ fn classify(mut statement: ast::Statement) -> Result<Statement> {
         Parsed::Close { cursor: CloseCursor::All } => Statement::Close(None),
         Parsed::Reset(ast::ResetStatement { reset }) => Statement::Reset(match reset {
             ast::Reset::ALL => None,
+            ast::Reset::SessionAuthorization => return Err(Error::Unsupported),
             ast::Reset::ConfigurationParameter(name) => Some(name.to_string().to_lowercase()),
         }),
         Parsed::StartTransaction { modes, begin, .. } => {

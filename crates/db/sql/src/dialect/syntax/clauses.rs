@@ -3,6 +3,7 @@
 use super::build::{in_parentheses, quoted, refuse, select_all_from, string};
 use crate::dialect::headings::folded;
 use crate::error::Result;
+use crate::visiting::{visit_expressions, visit_relations};
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
 
@@ -82,7 +83,9 @@ pub fn mark_shared(query: &mut Query, marked: &mut usize) -> Result<()> {
     let tables = query.with.iter().flat_map(|with| &with.cte_tables);
     let uses: Vec<_> = tables.map(|table| count_uses(query, &table.alias.name)).collect();
     let Some(With { recursive, cte_tables, .. }) = &mut query.with else { return Ok(()) };
-    for (Cte { alias, query, .. }, uses) in cte_tables.iter_mut().zip(uses) {
+    for (Cte { alias, query, materialized, .. }, uses) in cte_tables.iter_mut().zip(uses) {
+        // DataFusion would share the rows in a way of its own, which our rules do not know.
+        *materialized = None;
         // DataFusion would take `"public.jobs"` for `public.jobs`.
         if alias.name.value.contains('.') {
             return Err(refuse("dot in the name of a WITH query", "leave it out"));

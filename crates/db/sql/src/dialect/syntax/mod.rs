@@ -20,6 +20,7 @@ pub use clauses::{EXTRA_KEY, SHARED_MARK};
 pub use using::Tables;
 
 use crate::error::{Error, Result};
+use crate::visiting::{visit_expressions_mut, visit_mut};
 use build::{arguments, call, give_type, refuse, signed_number, take};
 use chrono::{DateTime, Utc};
 use datafusion::sql::sqlparser::ast::*;
@@ -35,7 +36,7 @@ pub fn translate(query: &mut Statement, tables: &Tables, now: DateTime<Utc>) -> 
     parentheses::remove(query)?;
     windows::write_out(query);
     using::write_out(query, tables)?;
-    VisitMut::visit(query, &mut Translator { now, shared: 0, drawing: Vec::new() })
+    visit_mut(query, &mut Translator { now, shared: 0, drawing: Vec::new() })
         .break_value()
         .map_or(Ok(()), Err)
 }

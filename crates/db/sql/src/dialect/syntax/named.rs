@@ -94,7 +94,7 @@ fn name_of(name: &ObjectName) -> Result<String> {
 fn order_as_argument(function: &mut Function) -> Result<()> {
     match (&mut function.args, &mut std::mem::take(&mut function.within_group)[..]) {
         (FunctionArguments::List(list), [order])
-            if list.args.len() == 1 && order.options.asc != Some(false) =>
+            if list.args.len() == 1 && matches!(order.options.sort, None | Some(OrderBySort::Asc)) =>
         {
             list.args.insert(0, FunctionArg::Unnamed(take(&mut order.expr).into()));
             Ok(())

@@ -25,7 +25,7 @@ pub fn translate(mut expression: Expr) -> Result<Expr> {
             not_if(negated, binary(above, BinaryOperator::And, below)?)
         }
         Expr::Like { negated, any: false, expr, pattern, escape_char } => {
-            not_if(negated, call("like", [*expr, *pattern].into_iter().chain(escape_char.map(Expr::Value))))
+            not_if(negated, call("like", [*expr, *pattern].into_iter().chain(escape_char.map(|it| *it))))
         }
         Expr::ILike { negated, any: false, expr, pattern, escape_char: None } => {
             not_if(negated, call("ilike", [*expr, *pattern]))
@@ -33,13 +33,9 @@ pub fn translate(mut expression: Expr) -> Result<Expr> {
         Expr::SimilarTo { .. } => {
             return Err(refuse("SIMILAR TO", "use LIKE, or ~ with a regular expression"));
         }
-        Expr::Cast {
-            kind: CastKind::Cast | CastKind::DoubleColon,
-            expr,
-            data_type,
-            array: false,
-            format: None,
-        } => cast(*expr, &data_type)?,
+        Expr::Cast { kind: CastKind::Cast | CastKind::DoubleColon, expr, data_type, format: None } => {
+            cast(*expr, &data_type)?
+        }
         Expr::TypedString(TypedString { data_type, value, .. }) => cast(literal(value)?, &data_type)?,
         Expr::Interval(interval) => interval_literal(interval)?,
         Expr::Case { ref mut operand, ref mut conditions, ref mut else_result, .. } => {

@@ -6,6 +6,7 @@
 use super::build::{refuse, signed_number};
 use crate::dialect::headings::{folded, name_of, with_suffix};
 use crate::error::Result;
+use crate::visiting::{visit_expressions, visit_expressions_mut};
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
 

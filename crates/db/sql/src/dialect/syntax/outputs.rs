@@ -9,6 +9,7 @@ use super::scope::{Column, Scope};
 use crate::dialect::forms::MATCHES;
 use crate::dialect::headings::{UNKNOWN_NAME, folded, heading, name_of, with_suffix};
 use crate::error::{Error, Result};
+use crate::visiting::visit_expressions;
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
 

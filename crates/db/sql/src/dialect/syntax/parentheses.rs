@@ -4,11 +4,12 @@
 //! apply the outer clauses to the result of the inner ones.
 
 use crate::error::{Error, Result};
+use crate::visiting::visit_mut;
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
 
 pub fn remove(statement: &mut Statement) -> Result<()> {
-    VisitMut::visit(statement, &mut Remover).break_value().map_or(Ok(()), Err)
+    visit_mut(statement, &mut Remover).break_value().map_or(Ok(()), Err)
 }
 
 struct Remover;

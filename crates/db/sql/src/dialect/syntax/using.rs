@@ -11,6 +11,7 @@ use super::scope::{self, Scope, Shown, Table};
 use crate::dialect::headings::{folded, heading, name_of, with_suffix};
 use crate::error::{Error, Result};
 use crate::view::PUBLIC;
+use crate::visiting::visit_mut;
 use datafusion::sql::sqlparser::ast::*;
 use std::collections::HashMap;
 use std::mem::take;
@@ -70,7 +71,7 @@ impl VisitorMut for Walk<'_> {
 
 impl Walk<'_> {
     fn visit(&mut self, part: &mut impl VisitMut) -> Result<()> {
-        part.visit(self).break_value().map_or(Ok(()), Err)
+        visit_mut(part, self).break_value().map_or(Ok(()), Err)
     }
 
     fn within<T>(&mut self, scope: &Scope, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {

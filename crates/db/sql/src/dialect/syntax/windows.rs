@@ -4,13 +4,14 @@
 //! their own. In `ORDER BY` it would take the call for a plain aggregate.
 
 use crate::dialect::headings::folded;
+use crate::visiting::visit_mut;
 use datafusion::sql::sqlparser::ast::*;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 
 /// A name that its own `SELECT` does not define is left as it is.
 pub fn write_out(statement: &mut Statement) {
-    let ControlFlow::Continue(()) = VisitMut::visit(statement, &mut Scopes(Vec::new()));
+    let ControlFlow::Continue(()) = visit_mut(statement, &mut Scopes(Vec::new()));
 }
 
 /// The windows of each query and `SELECT` that has been entered.

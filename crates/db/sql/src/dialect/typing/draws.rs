@@ -1,5 +1,6 @@
 //! `random()`, which DataFusion would draw for other rows than PostgreSQL does.
 
+use crate::mapping::map_expressions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result, not_impl_err};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -69,7 +70,7 @@ pub fn draw_keys_first(operator: LogicalPlan) -> Result<LogicalPlan> {
         });
         Ok(whole?.update_data(|whole| name.restore(whole)))
     };
-    let operator = operator.map_expressions(with_columns).data()?;
+    let operator = map_expressions(operator, with_columns).data()?;
     let keys = drawn.into_iter().enumerate().map(|(at, key)| key.alias(name(at)));
     let all: Vec<_> = input.schema().columns().into_iter().map(Expr::from).chain(keys).collect();
     let input = LogicalPlan::Projection(Projection::try_new(all, input.into())?);

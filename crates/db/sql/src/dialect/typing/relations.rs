@@ -5,6 +5,7 @@ use super::scope::{Scope, drop_repeats};
 use crate::dialect::aggregates;
 use crate::dialect::syntax::EXTRA_KEY;
 use crate::dialect::types::Type;
+use crate::mapping::map_expressions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, NullEquality, Result, not_impl_err};
 use datafusion::functions::core::coalesce;
@@ -145,7 +146,7 @@ fn resolve_expressions(operator: LogicalPlan, scope: Scope) -> Result<LogicalPla
         Expr::GroupingSet(_) => expression.map_children(resolve),
         _ => resolve(expression),
     };
-    operator.map_expressions(each).data()
+    map_expressions(operator, each).data()
 }
 
 fn resolve_limit(Limit { skip, fetch, .. }: &mut Limit, scope: Scope) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Subqueries in `VALUES`. DataFusion works that list out while it plans, when no subquery has been run.
 
 use super::steps::subquery_of;
-use datafusion::arrow::datatypes::{DataType, Field};
+use datafusion::arrow::datatypes::{DataType, Field, Metadata};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Case, Expr, LogicalPlan, LogicalPlanBuilder, Values, lit};
@@ -29,6 +29,6 @@ pub fn lift_subqueries(Values { schema, mut values }: Values, number: String) ->
     }
     (0_i64..).zip(&mut values).for_each(|(n, row)| row.push(lit(n)));
     let number = vec![Field::new(number, DataType::Int64, true)];
-    let schema = schema.join(&DFSchema::from_unqualified_fields(number.into(), Default::default())?)?.into();
+    let schema = schema.join(&DFSchema::from_unqualified_fields(number.into(), Metadata::default())?)?.into();
     LogicalPlanBuilder::from(LogicalPlan::Values(Values { schema, values })).project(shown)?.build()
 }

@@ -2,6 +2,7 @@
 //! *free* in a plan if that row is outside it.
 
 use super::steps::subquery_of;
+use crate::mapping::map_expressions;
 use datafusion::arrow::datatypes::FieldRef;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, ExprSchema, Result, not_impl_err, plan_err};
@@ -152,7 +153,7 @@ pub fn map_named(
         let name = names.as_ref().map(|names| names.save(&expression));
         Ok(change(expression)?.update_data(|new| name.into_iter().fold(new, |new, name| name.restore(new))))
     };
-    operator.map_expressions(|expression| match expression {
+    map_expressions(operator, |expression| match expression {
         Expr::GroupingSet(_) => expression.map_children(&mut change),
         _ => change(expression),
     })

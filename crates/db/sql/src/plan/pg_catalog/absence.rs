@@ -6,6 +6,7 @@
 use crate::dialect::headings::{folded, name_of};
 use crate::dialect::is_scalar_function;
 use crate::dialect::parser_of;
+use crate::visiting::{visit, visit_expressions_mut, visit_mut};
 use datafusion::sql::sqlparser::ast::*;
 use std::convert::Infallible;
 use std::iter;
@@ -18,7 +19,7 @@ const PLAIN_FUNCTIONS: &str = "coalesce current_setting generate_subscripts json
 
 pub fn simplify(statement: &mut Statement) {
     let ControlFlow::Continue(()) =
-        VisitMut::visit(statement, &mut Absence(EMPTY.split(' ').map(Into::into).collect()));
+        visit_mut(statement, &mut Absence(EMPTY.split(' ').map(Into::into).collect()));
 }
 
 /// The names of the tables and `WITH` queries that have no rows.
@@ -29,7 +30,7 @@ impl VisitorMut for Absence {
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Infallible> {
         for named in query.with.iter_mut().flat_map(|with| &mut with.cte_tables) {
-            VisitMut::visit(&mut named.query, self)?;
+            visit_mut(&mut named.query, self)?;
             self.0.extend(has_no_rows(&named.query).then(|| folded(&named.alias.name)));
         }
         ControlFlow::Continue(())
@@ -50,7 +51,7 @@ impl VisitorMut for Absence {
             query.order_by = None;
         }
         let mut names = Names(Vec::new());
-        Visit::visit(&*query, &mut names)?;
+        visit(&*query, &mut names)?;
         let SetExpr::Select(select) = &mut *query.body else { return ControlFlow::Continue(()) };
         let adds_nulls = |join: &mut Join| {
             let namesakes = names.0.iter().filter(|name| **name == alias_of(&join.relation));
@@ -96,7 +97,7 @@ fn may_have_a_total(select: &Select) -> bool {
     {
         return !keys.iter().any(|key| matches!(key, Expr::Identifier(_) | Expr::CompoundIdentifier(_)));
     }
-    select.having.is_some() || Visit::visit(&select.projection, &mut Aggregates { depth: 0 }).is_break()
+    select.having.is_some() || visit(&select.projection, &mut Aggregates { depth: 0 }).is_break()
 }
 
 /// Breaks at a call that may be an aggregate of the outermost query. Drivers call `array_agg` on a subquery's own rows.

@@ -6,6 +6,7 @@ use crate::dialect::headings::folded;
 use crate::dialect::{parser_of, text_of};
 use crate::error::{Error, Result};
 use crate::view::{PUBLIC, Shape};
+use crate::visiting::{visit, visit_expressions_mut};
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
 
@@ -13,7 +14,7 @@ const CATALOG_OIDS: [(&str, i64); 2] = [("pg_class", CLASS_OID), ("pg_constraint
 
 pub fn rewrite(statement: &mut Statement, shapes: &[Shape]) -> Result<()> {
     let mut reads = Reads::default();
-    if Visit::visit(&*statement, &mut reads).is_break() || !reads.has_catalog {
+    if visit(&*statement, &mut reads).is_break() || !reads.has_catalog {
         return Ok(());
     }
     absence::simplify(statement);

@@ -1,9 +1,8 @@
 //! Finds the parameters in a statement's syntax, and reads their numbers.
 
 use crate::error::{Error, Result};
-use datafusion::sql::sqlparser::ast::{
-    Expr, Value, Visit, VisitMut, visit_expressions, visit_expressions_mut,
-};
+use crate::visiting::{visit_expressions, visit_expressions_mut};
+use datafusion::sql::sqlparser::ast::{Expr, Value, Visit, VisitMut};
 use std::ops::ControlFlow;
 
 /// The number under which one use is told from the others. No client's parameter has it.

@@ -1,6 +1,7 @@
 //! The order in which PostgreSQL meets the parameters of a query, which differs from the order of the text.
 
 use super::numbers::number_of;
+use crate::visiting::visit;
 use datafusion::sql::sqlparser::ast::{Expr, LimitClause, Query, SetExpr, Spanned, Visit, Visitor};
 use datafusion::sql::sqlparser::tokenizer::Span;
 use std::collections::HashSet;
@@ -16,7 +17,7 @@ pub struct Use {
 
 pub fn uses(syntax: &impl Visit) -> Vec<Use> {
     let mut finder = Finder::default();
-    let _ = syntax.visit(&mut finder);
+    let _ = visit(syntax, &mut finder);
     finder.uses
 }
 

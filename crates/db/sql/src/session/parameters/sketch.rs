@@ -7,6 +7,7 @@ use crate::dialect::Type;
 use crate::dialect::headings::folded;
 use crate::dialect::parser_of;
 use crate::error::{Error, Result};
+use crate::visiting::{visit_expressions, visit_expressions_mut, visit_mut, visit_relations};
 use datafusion::sql::sqlparser::ast::*;
 use std::ops::ControlFlow;
 
@@ -19,7 +20,7 @@ pub fn draw(mut query: Statement, types: &[Option<Type>]) -> Result<Statement> {
         }
     });
     if types.contains(&None)
-        && let ControlFlow::Break(error) = VisitMut::visit(&mut query, &mut Revealer)
+        && let ControlFlow::Break(error) = visit_mut(&mut query, &mut Revealer)
     {
         return Err(error);
     }
@@ -142,5 +143,5 @@ fn is_parameter(expression: &Expr) -> bool {
 
 fn cast(place: &mut Expr, data_type: DataType) {
     let expr = place.clone().into();
-    *place = Expr::Cast { kind: CastKind::Cast, expr, data_type, array: false, format: None };
+    *place = Expr::Cast { kind: CastKind::Cast, expr, data_type, format: None };
 }
