@@ -1,6 +1,6 @@
 //! The `exec` of a line: a real program, with the files that it reads and writes.
 
-use crate::line::shorten;
+use crate::json::shorten;
 use serde::Deserialize;
 use serde::de::{self, Deserializer, MapAccess, Visitor};
 use std::collections::{BTreeMap, BTreeSet};

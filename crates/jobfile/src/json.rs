@@ -5,6 +5,11 @@ use serde::de::{self, Deserialize, DeserializeSeed, Deserializer, MapAccess, Une
 use std::fmt;
 use std::marker::PhantomData;
 
+/// Keeps a quotation from the file to a size that can be shown and stored.
+pub(crate) fn shorten(text: &str) -> &str {
+    &text[..text.floor_char_boundary(300)]
+}
+
 /// Reads `null` as the field's default. A table that is written as JSON has `null` in each empty cell.
 pub(crate) fn or_default<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
     deserializer: D,

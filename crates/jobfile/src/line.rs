@@ -1,7 +1,7 @@
 //! One line of a job file. Parsing is strict: what is not understood is refused, never ignored.
 
 use crate::exec::{Exec, Named};
-use crate::json::{Object, Whole, or_default};
+use crate::json::{Object, Whole, or_default, shorten};
 use crate::needs::NeedsFields;
 use crate::source::check_length;
 use serde::Deserialize;
@@ -254,11 +254,6 @@ fn other_layout(line: &str) -> Option<&'static str> {
         }
         _ => None,
     }
-}
-
-/// Keeps a quotation from the file to a size that can be shown and stored.
-pub(crate) fn shorten(text: &str) -> &str {
-    &text[..text.floor_char_boundary(300)]
 }
 
 /// The id on a bad line, if the line is sound as far as that.

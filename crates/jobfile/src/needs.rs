@@ -1,8 +1,7 @@
 //! The fields of a line that say what its task needs of a worker, beside slots.
 
 use crate::exec::Named;
-use crate::json::Whole;
-use crate::line::shorten;
+use crate::json::{Whole, shorten};
 use serde::Deserialize;
 use std::collections::BTreeSet;
 use tablestack_protocol::Name;

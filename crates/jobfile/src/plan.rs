@@ -22,9 +22,7 @@ use tablestack_protocol::limits::{CALL_BYTES, MAX_TASK_NUMBER};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, Work};
 use tablestack_protocol::{Format, JobId, PartitionId, TaskRef};
 
-/// Raise this whenever a file's plan changes. It is part of each block's hash, so a submission cannot be
-/// resumed by a program that would place its tasks differently.
-pub const PLAN_VERSION: u32 = 5;
+pub use crate::source::PLAN_VERSION;
 
 /// Generous sizes of the encodings, by which chunks are cut.
 const TASK_BYTES: usize = 24;

@@ -3,12 +3,15 @@
 //! Where a block ends depends on the file's bytes alone, never on how they arrived, so that a resumed
 //! submission cuts the same blocks.
 
-use crate::plan::PLAN_VERSION;
 use std::io::{self, BufRead, Read};
 use std::iter;
 use std::sync::mpsc;
 use tablestack_protocol::jobs::BlockHash;
 use tablestack_protocol::limits::{MAX_LINE_BYTES, MAX_STRING_BYTES};
+
+/// Raise this whenever a file's plan changes. It is part of each block's hash, so a submission cannot be
+/// resumed by a program that would place its tasks differently.
+pub const PLAN_VERSION: u32 = 5;
 
 /// The most lines in a block, unless a submission is paced.
 pub const BLOCK_LINES: u32 = 4096;
