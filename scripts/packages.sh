@@ -63,3 +63,15 @@ install_check_packages() {
     install_unless 'hash jq faketime strace nft mkfs.btrfs mkfs.ext4' \
         jq faketime strace nftables btrfs-progs e2fsprogs || true
 }
+
+# Runs a command that judges time, or crowds a core, while no other such command runs on this machine.
+with_timed_lock() {
+    local lock=${TIMED_LOCK:-/tmp/tablestack-timed}
+    if [ -n "${HAS_TIMED_LOCK:-}" ]; then
+        "$@"
+    else
+        mkdir --parents "$lock"
+        flock --nonblock "$lock" true || echo "Waiting for another run's lock on $lock." >&2
+        HAS_TIMED_LOCK=1 flock --close "$lock" "$@"
+    fi
+}

@@ -25,5 +25,7 @@ jobs:
       - uses: actions/checkout@v4
         with:
           persist-credentials: false
+          # The upgrade check builds the last release from the history.
+          fetch-depth: 0
       - run: git config --global --add safe.directory "$PWD"
       - run: .ci/run

@@ -8,7 +8,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 fn root() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").canonicalize().unwrap()
+    // Asked when the test runs, since its build may be a copy of another worktree's.
+    Path::new(&std::env::var("CARGO_MANIFEST_DIR").unwrap()).join("../../..").canonicalize().unwrap()
 }
 
 fn crates_in(layer: &str) -> Vec<PathBuf> {
