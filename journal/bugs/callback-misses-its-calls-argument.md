@@ -17,4 +17,4 @@ A default that is one of the lambda's globals stays that object. A closure that 
 
 **Cost.** Such a call's arguments are pickled twice. Each call with a lambda that uses a global object copies the arguments' memo.
 
-**Left.** [A callback that reaches the argument less directly](open/callback-misses-a-part-of-a-global.md).
+**Left.** [A callback that reaches the argument less directly](callback-misses-a-part-of-a-global.md).

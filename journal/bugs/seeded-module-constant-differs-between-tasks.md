@@ -8,7 +8,7 @@
 
 **Fix.** Each generator has two states. Imports find it as the earlier imports left it, and functions draw fresh numbers. To drop the reseeding would be simpler, but every interpreter would again draw the same numbers.
 
-**Left.** Once a function has seeded `random` or `numpy.random`, or [drawn much from it](open/import-after-a-draw-differs.md), an import goes on from the function's state.
+**Left.** Once a function has seeded `random` or `numpy.random`, or [drawn much from it](import-after-a-draw-differs.md), an import goes on from the function's state.
 
 **Test.** `python/tests/test_like_a_pool.py`: `what_modules_draw_as_they_are_imported_follows_from_their_seeds`.
 

@@ -9,7 +9,6 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use pyo3::types::PyBytes;
-use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use tablestack_client::growing::{self, Ended, Feeder, Value};
@@ -20,7 +19,7 @@ use tablestack_protocol::Path;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Striped;
 use tablestack_protocol::encrypted::Encrypted;
-use tablestack_protocol::growing::{ConstantId, DIGEST_MARK, NamedTask, taken_id};
+use tablestack_protocol::growing::{ConstantId, DIGEST_MARK, NamedTask};
 use tablestack_protocol::jobs::{self, JobRefusal};
 use tablestack_protocol::path::Paths;
 use tablestack_protocol::resources;
@@ -33,7 +32,7 @@ use tablestack_protocol::workforce::Workforce;
 #[pyclass(frozen, module = "tablestack._native")]
 pub struct Needs {
     /// See [`DIGEST_MARK`].
-    digest: Option<[u8; 8]>,
+    signature: Option<[u8; 8]>,
     slots: u32,
     priority: i8,
     retries: u32,
@@ -58,7 +57,7 @@ impl Needs {
         let of_worker = tablestack_jobfile::parse_needs(of_worker).map_err(PyValueError::new_err)?;
         let temporary = temporary.iter().map(|output| path(output)).collect::<PyResult<_>>()?;
         Ok(Needs {
-            digest: None,
+            signature: None,
             slots,
             priority,
             retries,
@@ -68,9 +67,14 @@ impl Needs {
         })
     }
 
-    /// The same, for a call with this digest.
-    fn identified(&self, digest: [u8; 8]) -> Needs {
-        Needs { digest: Some(digest), ..self.clone() }
+    /// The same, for a call of the submitter that has this signature.
+    fn signed(&self, signature: [u8; 8]) -> Needs {
+        Needs { signature: Some(signature), ..self.clone() }
+    }
+
+    /// The [identity](NamedTask::identity) that the stores will record for this task.
+    fn identity(&self, id: &str, what: What<'_>) -> PyResult<Option<u64>> {
+        Ok(self.task(id, what, Vec::new())?.identity())
     }
 }
 
@@ -86,7 +90,7 @@ impl Needs {
         let (mut work, reads) = match what {
             What::Call(call) => {
                 let mut call = call.as_bytes().to_vec();
-                self.digest.inspect(|digest| call.extend(digest.iter().chain([&DIGEST_MARK])));
+                self.signature.inspect(|signature| call.extend(signature.iter().chain([&DIGEST_MARK])));
                 (Work::Python { call: call.into(), temporary: Vec::new() }, self.reads.clone())
             }
             What::Program(exec) => tablestack_jobfile::parse_exec(&exec).map_err(PyValueError::new_err)?,
@@ -126,14 +130,12 @@ pub struct Job {
     has_told_failure: AtomicBool,
     /// The workers as they were last seen, and whether a task that fits none has been warned of.
     workforce: Mutex<(Workforce, bool)>,
-    /// The [identity](NamedTask::identity) of each task that this program has added under a chosen id.
-    identities: Mutex<HashMap<Name, u64>>,
 }
 
 /// The job's state and flaw; its tasks, and those done, failed and skipped; its digest; and the tasks reused.
 type Report = (String, Option<String>, u64, u64, u64, u64, String, u64);
-/// A task's id, its state, its error, and its value: bytes, a [`LargeValue`] or `None`.
-type Ending = (String, &'static str, Option<String>, Py<PyAny>);
+/// A task's id, its state, its error, its value (bytes, a [`LargeValue`] or `None`), and its identity.
+type Ending = (String, &'static str, Option<String>, Py<PyAny>, Option<u64>);
 /// The exit code, and what was printed on each stream.
 type Log = (Option<u8>, Vec<u8>, Vec<u8>);
 
@@ -152,7 +154,6 @@ impl Job {
             feeder,
             has_told_failure: AtomicBool::new(false),
             workforce: Mutex::default(),
-            identities: Mutex::default(),
         }
     }
 
@@ -197,10 +198,6 @@ impl Job {
         python: Python<'_>,
         Ended { id, state, error, value, identity }: Ended,
     ) -> PyResult<Ending> {
-        let own = self.identities.lock().unwrap_or_else(PoisonError::into_inner).get(&id).copied();
-        if own.zip(identity).is_some_and(|(own, first)| own != first) {
-            return Ok((id.to_string(), TaskState::Failed.as_str(), Some(taken_id(&id)), python.None()));
-        }
         let value = match value {
             None => python.None(),
             Some(Value::Small(bytes)) => PyBytes::new(python, &bytes).into_py_any(python)?,
@@ -208,7 +205,7 @@ impl Job {
                 LargeValue { home: self.home, client: self.client.clone(), stored }.into_py_any(python)?
             }
         };
-        Ok((id.into(), state.as_str(), error.map(Into::into), value))
+        Ok((id.into(), state.as_str(), error.map(Into::into), value, identity))
     }
 
     /// Tasks that were never saved will never end. If the job was stopped, its follower finds that out.
@@ -255,12 +252,6 @@ impl Job {
     ) -> PyResult<()> {
         let task = needs.task(id, what, after)?;
         self.check_fit(python, &task)?;
-        if let Some(identity) = task.identity() {
-            let mut identities = self.identities.lock().unwrap_or_else(PoisonError::into_inner);
-            if *identities.entry(task.id.clone()).or_insert(identity) != identity {
-                return Err(PyValueError::new_err(taken_id(id)));
-            }
-        }
         self.home.seldom_wait(python, self.feeder.add(task))
     }
 
@@ -274,11 +265,12 @@ impl Job {
 
     fn follow(this: Py<Job>) -> Follower {
         let Job { home, client, job, .. } = this.get();
-        Follower {
-            follower: home.enter(|| growing::Follower::new(client, job)),
-            job: this,
-            identities: Default::default(),
-        }
+        Follower { follower: home.enter(|| growing::Follower::new(client, job)), job: this }
+    }
+
+    /// Whether a task with this id has reached its partition.
+    fn has_task(&self, python: Python<'_>, id: &str) -> PyResult<bool> {
+        self.home.wait(python, self.client.jobs().has_task(&self.job, id))
     }
 
     fn ending(&self, python: Python<'_>, id: &str) -> PyResult<Option<Ending>> {
@@ -346,8 +338,6 @@ impl Job {
 #[pyclass(module = "tablestack._native")]
 pub struct Follower {
     follower: growing::Follower,
-    /// Those of the tasks that were told last.
-    identities: HashMap<Name, u64>,
     job: Py<Job>,
 }
 
@@ -362,16 +352,7 @@ impl Follower {
                 failure = job.feeder_failure() => Err(failure),
             }
         })?;
-        self.identities =
-            page.iter().flatten().filter_map(|it| Some((it.id.clone(), it.identity?))).collect();
         page.map(|page| page.into_iter().map(|ended| job.convert(python, ended)).collect()).transpose()
-    }
-
-    /// The error for a task that was just told, if this program has since added another under its id.
-    fn objection(&self, id: &str) -> Option<String> {
-        let (id, first) = self.identities.get_key_value(id)?;
-        let own = self.job.get().identities.lock().unwrap_or_else(PoisonError::into_inner);
-        (own.get(id)? != first).then(|| taken_id(id))
     }
 }
 

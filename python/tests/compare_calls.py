@@ -95,3 +95,6 @@ if __name__ == "__main__":
             ]
             usual, ours = (list(map(outcome, each)) for each in futures)
             assert ours == usual, f"seed {seed}: a pool gave {usual}, and the cluster {ours}"
+            mapped, items = functools.partial(calls[0][0], scale=2, fails=False), [it[1] for it in calls]
+            usual, ours = (list(it.map(mapped, items)) for it in (pool, executor))
+            assert ours == usual, f"seed {seed}: a pool's map gave {usual}, and the cluster's {ours}"

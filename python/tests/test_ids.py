@@ -1,284 +1,236 @@
-"""A second task of an id is a repeat if it is the same call, and otherwise an error."""
+"""An id's second use is an error, unless the executor resumes its job."""
 
 import os
 import subprocess
 import sys
-from collections import Counter, OrderedDict, defaultdict
-from functools import partial
-from types import SimpleNamespace
+import threading
 
 import pytest
+from helpers import until
 
 import tablestack
+from tablestack import current_task
+
+TAKEN = 'different task with the id "it"'
 
 
-def test_a_program_cannot_give_one_id_to_two_tasks(executor):
-    def adder(step):
-        return lambda number: number + step
-
-    once, program = executor.options(id="once"), executor.options(id="program")
-    first = once.submit(adder(1), 1)
-    program.run(["true"])
-    for function, argument in [(adder(1), 2), (adder(2), 1), (lambda number: number * 2, 1), (abs, 1)]:
-        with pytest.raises(ValueError, match='different task with the id "once"'):
-            once.submit(function, argument)
-    with pytest.raises(ValueError, match="different task"):
-        program.run(["false"])
-    assert once.submit(adder(1), 1).result() == first.result() == 2
-    assert program.run(["true"]).result() is None
-    report = executor.wait()
-    assert (report.state, report.tasks) == ("done", 2)
+def overlooking_others(cluster, name):
+    """An executor whose question about an id is answered before the id's first task has arrived."""
+    job = cluster.attach(name)
+    job._is_new = True
+    return job
 
 
-RESUBMITS = """
-import dataclasses, sys, tablestack
-
-@dataclasses.dataclass
-class Sample:
-    tags: set
-
-def count(sample, loop, more):
-    return len(sample.tags) + more
-
-loop = []
-loop.append(loop)
-with tablestack.Client() as client:
-    job = client.attach(sys.argv[1])
-    more = job.submit(abs, 1)
-    print(job.options(id="count").submit(count, Sample(set(sys.argv[2])), loop, more).result())
-"""
-
-
-def test_another_program_may_repeat_a_task_but_gets_no_result_of_a_different_one(cluster, name):
-    def resubmit(tags, seed):
-        command = [sys.executable, "-c", RESUBMITS, name, tags]
-        return subprocess.run(
-            command, env={**os.environ, "PYTHONHASHSEED": seed}, capture_output=True, text=True
-        )
-
-    job = cluster.executor(name)
-    assert [resubmit("abcdef", seed).stdout for seed in "123"] == ["7\n"] * 3
-    assert job.report().failed == 0
-    other = resubmit("abc", "1")
-    assert other.stdout == "" and 'different task with the id "count"' in other.stderr
-    assert (job.wait().state, job.future("count").result()) == ("failed", 7)
-
-
-@pytest.mark.parametrize(("numbers", "state", "failed"), [((1, 1), "done", 0), ((1, 2), "failed", 1)])
-def test_two_functions_may_spawn_one_task_but_not_two_under_one_id(cluster, name, numbers, state, failed):
-    def parent(number):
-        tablestack.current_task().options(id="child").spawn(lambda: number)
-
-    job = cluster.executor(name)
-    for number in numbers:
-        job.submit(parent, number)
-    report = job.wait()
-    assert (report.state, report.failed, report.done) == (state, failed, 3)
-    if failed:
-        errors = cluster.query(f"select error from tasks where job = '{name}' and state = 'failed'")
-        assert 'different task with the id "child"' in errors["error"][0].as_py()
-        job.retry()
-        assert job.wait().state == "failed"
-
-
-def assert_told_apart(executor, first, equal, *others):
-    once = executor.options(id="once")
-    assert once.submit(bool, first).result() and once.submit(bool, equal).result()
-    for other in others:
-        with pytest.raises(ValueError, match="different task"):
-            once.submit(bool, other)
+def test_an_executor_uses_an_id_once(executor):
+    once = executor.options(id="it")
+    first = once.submit(abs, 1)
+    for second in lambda: once.submit(abs, 1), lambda: once.submit(abs, 2), lambda: once.run(["true"]):
+        with pytest.raises(ValueError, match=TAKEN):
+            second()
+    assert first.result() == executor.future("it").result() == 1
     report = executor.wait()
     assert (report.state, report.tasks) == ("done", 1)
 
 
-@pytest.mark.parametrize("is_cyclic", [False, True])
-def test_a_graph_with_shared_nodes_is_identified(executor, is_cyclic):
-    def bubbles(end):
-        node = last = {"base": end, "next": []}
-        for _ in range(40):
-            node = {"base": "N", "next": [{"base": base, "next": [node]} for base in "AC"]}
-        if is_cyclic:
-            last["next"].append(node)
-        return node
-
-    assert_told_apart(executor, bubbles("G"), bubbles("G"), bubbles("T"))
+def test_a_submit_that_raised_has_not_used_its_id(executor):
+    once = executor.options(id="it")
+    with pytest.raises(TypeError):
+        once.submit(abs, threading.Lock())
+    with pytest.raises(ValueError, match="no worker"):
+        executor.options(id="it", resources={"unheard-of": 1}).submit(abs, 1)
+    assert once.submit(abs, -2).result() == 2
 
 
-def test_it_does_not_matter_which_equal_objects_are_one(executor):
-    assert_told_apart(executor, [["a" * 999]] * 2, [["a" * size] for size in (999, 999)], [["b" * 999]] * 2)
+def test_of_two_threads_that_pickle_calls_for_one_id_one_is_refused(executor):
+    both, outcomes = threading.Barrier(2), {}
+
+    class Slow(int):
+        def __reduce__(self):
+            both.wait()
+            return int, (int(self),)
+
+    def submit(number):
+        try:
+            outcomes[number] = executor.options(id="it").submit(abs, Slow(number)).result()
+        except ValueError:
+            outcomes[number] = None
+
+    threads = [threading.Thread(target=submit, args=[number]) for number in (1, 2)]
+    [thread.start() for thread in threads], [thread.join() for thread in threads]
+    assert outcomes in ({1: 1, 2: None}, {1: None, 2: 2})
 
 
-@pytest.mark.parametrize("kind", [dict, Counter, partial(defaultdict, int), lambda it: SimpleNamespace(**it)])
-def test_the_order_of_a_dict_does_not_matter(executor, kind):
-    dicts = {"a": 1, "b": 2}, {"b": 2, "a": 1}, {"a": 2, "b": 1}, {"a": 1}
-    assert_told_apart(executor, *map(kind, dicts))
-
-
-def test_the_order_of_an_ordered_dict_matters(executor):
-    assert_told_apart(executor, OrderedDict(a=1, b=2), OrderedDict(a=1, b=2), OrderedDict(b=2, a=1))
-
-
-def test_the_order_of_a_dict_does_not_matter_in_a_cycle(executor):
-    def graph(*edges):
-        nodes = {name: {"name": name} for name, _ in edges}
-        for name, target in edges:
-            nodes[name]["next"] = nodes[target]
-        return nodes
-
-    assert_told_apart(executor, graph("ab", "bc", "ca"), graph("ca", "bc", "ab"), graph("ac", "ba", "cb"))
-
-
-def test_a_call_with_another_future_is_different(executor):
-    one, two = executor.submit(abs, 1), executor.submit(abs, 2)
-    once = executor.options(id="once")
-    assert once.submit(str, one).result() == "1"
-    with pytest.raises(ValueError, match="different task"):
-        once.submit(str, two)
-    assert once.submit(str, one).result() == "1"
-
-
-def test_a_call_with_another_global_is_different(executor):
-    scope = {"__name__": "__main__", "number": 1, "real": 1}
-    function, once = eval("lambda: [number.real for _ in 'a']", scope), executor.options(id="once")
-    assert once.submit(function).result() == [1]
-    scope["real"] = 2
-    assert once.submit(function).result() == [1]
-    scope["number"] = 2
-    with pytest.raises(ValueError, match="different task"):
-        once.submit(function)
-
-
-@pytest.mark.parametrize(("numbers", "state"), [((1, 1), "done"), ((1, 2), "failed")])
-def test_a_call_with_another_future_is_different_in_another_function(cluster, name, numbers, state):
-    def parent(number):
-        task = tablestack.current_task()
-        task.options(id="child").spawn(str, task.spawn(sum, [task.spawn(abs, number)]))
-
-    job = cluster.executor(name)
-    for length, number in enumerate(numbers, 1):
-        job.options(id="p" * length).submit(parent, number)
-    assert job.wait().state == state
-
-
-VARIES = """
-import abc, collections, dataclasses, enum, logging, pathlib, random, sys, typing, tablestack
-
-IN_FUNCTION, IN_METHOD, IN_CLASS, IN_FUTURE, IN_ITS_FUNCTION = map(int, sys.argv[2])
-log, ROOT, rng = logging.getLogger("it"), pathlib.Path("/data"), random.Random(1)
-Kind, Pair = enum.Enum("Kind", "A B"), collections.namedtuple("Pair", "left right")
-
-@dataclasses.dataclass
-class Sample(abc.ABC, typing.Generic[typing.AnyStr]):
-    pair: Pair
-    tags: list[str] = dataclasses.field(default_factory=list)
-    weight = IN_CLASS
-
-    @property
-    def score(self):
-        return IN_METHOD + self.weight
-
-@dataclasses.dataclass
-class Box:
-    number: int
-
-def early(box):
-    return Box(box.number + IN_ITS_FUNCTION)
-
-def total(sample, box):
-    log.debug("%s %s", ROOT, rng.random())
-    return IN_FUNCTION + sample.score + box.number
-
-with tablestack.Client() as client:
-    job = client.attach(sys.argv[1])
-    box = job.submit(lambda it: it, job.submit(early, Box(IN_FUTURE)))
-    print(job.options(id="total").submit(total, Sample(Pair(Kind.A, {"x", "y"})), box).result())
-"""
-
-
-def test_globals_and_futures_count_between_programs(cluster, name):
-    def submit(numbers):
-        return subprocess.run([sys.executable, "-c", VARIES, name, numbers], capture_output=True, text=True)
-
-    job = cluster.executor(name)
-    assert [submit("11111").stdout for _ in range(3)] == ["5\n"] * 3
-    for numbers in "21111", "12111", "11211", "11121", "11112":
-        assert 'different task with the id "total"' in submit(numbers).stderr, numbers
-    assert (job.wait().state, job.future("total").result()) == ("failed", 5)
-
-
-SLOW_TO_PICKLE = """
-import sys, time, tablestack
-job = tablestack.Client().attach(sys.argv[1])
-class Two:
-    def __reduce__(self):
-        while "it" in job._resolver._pending:
-            time.sleep(0.01)
-        return int, (2,)
-print(job.options(id="it").submit(abs, Two()).result())
-"""
-
-
-def test_an_ending_that_comes_while_a_call_is_pickled_is_compared_with_it(cluster, name):
-    assert cluster.executor(name).options(id="it").submit(abs, 1).result() == 1
-    second = subprocess.run([sys.executable, "-c", SLOW_TO_PICKLE, name], capture_output=True, text=True)
-    assert second.stdout == ""
-    assert 'different task with the id "it"' in second.stderr
-
-
-def test_a_function_may_repeat_a_call_of_its_program(cluster, name):
-    source = VARIES.replace(
-        "    job = client.attach(sys.argv[1])",
-        """    job = client.attach(sys.argv[1])
-    rng, call = random, (total, Sample(Pair(Kind.A, {"x", "y"})), Box(1))
-    job.options(id="both").submit(*call)
-    job.submit(lambda: tablestack.current_task().options(id="both").spawn(*call)).result()""",
-    )
-    job = cluster.executor(name)
-    subprocess.run([sys.executable, "-c", source, name, "11111"], check=True)
+@pytest.mark.parametrize("first_resumes", [False, True])
+def test_another_program_is_refused_at_once_and_harms_nothing(cluster, name, first_resumes):
+    job = cluster.executor(name, resume=first_resumes)
+    assert job.options(id="it").submit(abs, 1).result() == 1
+    assert job.options(id="program").run(["true"]).result() is None
+    other = cluster.attach(name)
+    with pytest.raises(ValueError, match=TAKEN):
+        other.options(id="it").submit(abs, 1)
+    with pytest.raises(ValueError, match="resume=True"):
+        other.options(id="program").run(["true"])
+    assert other.options(id="new").submit(abs, other.future("it")).result() == 1
     assert job.wait().state == "done"
 
 
-def submit_from_a_script(name, definitions, number=1):
-    source = f"""
-import dataclasses, typing, tablestack
-NUMBER, job = {number}, tablestack.Client().attach({name!r})
-{definitions}
-print(job.options(id="it").submit(*call).result())
-"""
-    return subprocess.run([sys.executable, "-c", source], capture_output=True, text=True)
-
-
-BOXES = """
-@dataclasses.dataclass
-class Box: number: int
-call = abs, job.submit(lambda it: it[0].number, [Box(NUMBER) for _ in range({})])
-"""
-MODEL = """
-import pydantic
-class Model(pydantic.BaseModel):
-    tags: list[str] | None = pydantic.Field(default_factory=list, max_length=3)
-    {0}: int = NUMBER
-call = [lambda: Model().{0}]
-"""
-SCRIPTS = {
-    "field": MODEL.format("number"),
-    "private-field": MODEL.format("_number"),
-    "new": "class It(int):\n def __new__(kind): return NUMBER\ncall = [lambda: It()]",
-    "random": "from random import shuffle; call = [lambda: shuffle([]) or NUMBER]",
-    "numpy": "from numpy.random import rand; call = [lambda: len(rand(NUMBER))]",
-    "large": BOXES.format(1000),
-    "pieces": BOXES.format(10_000),
-    "variable": "T = typing.TypeVar('T'); call = [lambda: typing.cast(T, NUMBER)]",
-    "early-variable": "T = typing.TypeVar('T'); call = abs, job.submit(lambda: typing.cast(T, NUMBER))",
-}
-
-
-@pytest.mark.parametrize("case", SCRIPTS)
-def test_a_script_repeats_its_call_until_it_is_changed(cluster, name, case):
-    if "pydantic" in SCRIPTS[case]:
-        pytest.importorskip("pydantic")
+def test_an_id_that_is_only_waited_for_is_free(cluster, name):
     job = cluster.executor(name)
+    waiting = job.submit(str, tablestack.TaskId("it"))
+    job.flush()
+    # Its question about the id has arrived once later ones have been answered, on every partition.
+    assert list(job.map(abs, [job.submit(abs, 0)] * 50)) == [0] * 50
+    assert cluster.attach(name).options(id="it").submit(abs, -3).result() == 3
+    assert waiting.result() == "3"
+
+
+def test_the_stores_refuse_a_second_use_that_the_program_could_not_see(cluster, name):
+    job = cluster.executor(name)
+    assert job.options(id="it").submit(abs, 1).result() == 1
+    second = overlooking_others(cluster, name)
+    assert TAKEN in str(second.options(id="it").submit(abs, 1).exception())
+    second.flush()
+    assert (job.wait().state, job.future("it").result()) == ("failed", 1)
+
+
+def test_a_lookup_while_a_call_is_pickled_gives_that_call_no_old_result(cluster, name):
+    assert cluster.executor(name).options(id="it").submit(abs, 1).result() == 1
+    second = overlooking_others(cluster, name)
+
+    class Two:
+        def __reduce__(self):
+            assert second.future("it").result() == 1
+            return int, (2,)
+
+    assert TAKEN in str(second.options(id="it").submit(abs, Two()).exception())
+    second.flush()
+
+
+def test_a_lookup_just_before_a_call_is_sent_gives_that_call_no_old_result(cluster, name, monkeypatch):
+    assert cluster.executor(name).options(id="it").submit(abs, 1).result() == 1
+    second = overlooking_others(cluster, name)
+    expect = second._resolver.expect
+
+    def expect_and_look(id, waiter):
+        monkeypatch.undo()
+        waiter = expect(id, waiter)
+        second.future(id).exception()
+        return waiter
+
+    monkeypatch.setattr(second._resolver, "expect", expect_and_look)
+    assert TAKEN in str(second.options(id="it").submit(abs, 2).exception())
+    second.flush()
+
+
+def test_a_follower_that_runs_ahead_finds_its_first_waiter(cluster, name, monkeypatch):
+    assert cluster.executor(name).options(id="it").submit(abs, 1).result() == 1
+    resolver, start = cluster.attach(name)._resolver, threading.Thread.start
+    resolve, has_passed = resolver._resolve, threading.Event()
+    monkeypatch.setattr(resolver, "_resolve", lambda *told: (resolve(*told), has_passed.set()))
+    monkeypatch.setattr(threading.Thread, "start", lambda thread: (start(thread), has_passed.wait()))
+    future = resolver.expect("it", tablestack.Future("it", resolver._job))
+    assert future.done() and future.result() == 1
+
+
+def test_a_batch_that_is_sent_again_is_no_second_use(executor):
+    options = executor.options(id="it")
+    first = options.submit(abs, 1)
+    caller, chosen = executor._caller, options._options
+    executor._native.add("it", *caller.call(abs, (1,), {}, chosen), caller.needs(chosen))
+    report = executor.wait()
+    assert (first.result(), report.state, report.tasks) == (1, "done", 1)
+
+
+SWEEP = """
+import os, sys, tablestack
+name, factor, items, ending = sys.argv[1:]
+job = tablestack.Client().executor(name, resume=True)
+futures = [
+    job.options(id=f"item/{n}").submit(lambda n, _: n * int(factor), n, set("abcdef"))
+    for n in range(1, int(items) + 1)
+]
+print([future.result() for future in futures], flush=True)
+os._exit(0) if ending == "dies" else job.shutdown()
+"""
+
+
+def test_a_script_that_resumes_runs_only_what_its_job_lacks(cluster, name):
+    def sweep(factor, items, ending):
+        command = [sys.executable, "-c", SWEEP, name, factor, items, ending]
+        env = {**os.environ, "PYTHONHASHSEED": factor}
+        return subprocess.run(command, env=env, capture_output=True, text=True)
+
+    assert sweep("10", "2", "dies").stdout == "[10, 20]\n"
+    for factor in "100", "1000":
+        ended = sweep(factor, "3", "ends")
+        assert (ended.stdout, ended.returncode) == ("[10, 20, 300]\n", 0), ended.stderr
+    more = sweep("1", "4", "ends")
+    assert more.stdout == "" and more.returncode != 0
+    report = cluster.attach(name).wait()
+    assert (report.state, report.tasks) == ("done", 3)
+    with pytest.raises(tablestack.JobExists):
+        cluster.executor(name)
+
+
+def test_a_program_that_resumes_takes_a_task_that_it_could_not_see(cluster, name):
+    job = cluster.executor(name)
+    assert job.options(id="it").submit(abs, 1).result() == 1
+    second = cluster.attach(name, resume=True)
+    second._is_new = True
+    assert [second.options(id="it").submit(abs, number).result() for number in (2, 3)] == [1, 1]
+    second.flush()
+    assert job.wait().state == "done"
+
+
+@pytest.mark.parametrize(("resume", "state", "failed"), [(True, "done", 0), (False, "failed", 1)])
+def test_two_functions_spawn_one_id_only_in_a_job_that_is_resumed(cluster, name, resume, state, failed):
+    def parent():
+        current_task().options(id="it").spawn(int)
+
+    job = cluster.executor(name, resume=resume)
     for _ in range(2):
-        assert (same := submit_from_a_script(name, SCRIPTS[case])).stdout == "1\n", same.stderr
-    assert "different task" in submit_from_a_script(name, SCRIPTS[case], 2).stderr
-    assert job.wait().state == "failed"
+        job.submit(lambda: current_task().spawn(parent))
+    report = job.wait()
+    assert (report.state, report.failed, report.done) == (state, failed, 5)
+    if failed:
+        errors = cluster.query(f"select error from tasks where job = '{name}' and state = 'failed'")
+        assert TAKEN in errors["error"][0].as_py()
+        job.retry()
+        assert job.wait().state == "failed"
+
+
+def test_a_function_cannot_spawn_one_id_twice(executor):
+    def parent():
+        for _ in range(2):
+            current_task().options(id="it").run(["true"])
+
+    with pytest.raises(ValueError, match=TAKEN):
+        executor.submit(parent).result()
+
+
+def test_an_attempt_that_failed_has_used_no_id(executor):
+    def parent():
+        task = current_task()
+        child = task.options(id="it").spawn(abs, task.attempt)
+        assert task.attempt == 3
+        return child
+
+    assert executor.future(executor.options(retries=2).submit(parent).result()).result() == 3
+    assert executor.wait().state == "done"
+
+
+def test_a_program_that_is_killed_keeps_what_it_has_flushed_and_resumes_the_rest(cluster, name):
+    source = f"""
+import os, tablestack
+job = tablestack.Client().executor({name!r})
+for n in range(200):
+    job.options(id=str(n)).submit(lambda n: ("first", n), n)
+    n == 49 and job.flush()
+os._exit(0)
+"""
+    subprocess.run([sys.executable, "-c", source], check=True)
+    until(lambda: cluster.attach(name).report().tasks >= 50)
+    with cluster.executor(name, resume=True) as job:
+        futures = [job.options(id=str(n)).submit(lambda n: ("second", n), n) for n in range(200)]
+        runs, numbers = zip(*(future.result() for future in futures))
+    assert numbers == tuple(range(200)) and set(runs[:50]) == {"first"}

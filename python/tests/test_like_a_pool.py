@@ -13,7 +13,6 @@ import shutil
 import signal
 import sys
 import threading
-import tracemalloc
 from pathlib import Path
 
 import fsspec
@@ -63,8 +62,8 @@ def test_a_module_that_is_reloaded_here_is_reloaded_there(lone, own):
 
 @pytest.mark.parametrize(
     "shared",
-    [os.urandom(1 << 20), numpy.arange(1 << 17).reshape(2, -1).T, {str(n): n for n in range(80_000)}],
-    ids=["bytes", "array", "dict"],
+    [os.urandom(1 << 20), numpy.arange(1 << 17).reshape(2, -1).T],
+    ids=["bytes", "array"],
 )
 def test_an_argument_that_calls_share_is_stored_once(executor, shared, monkeypatch):
     executor.submit(int)
@@ -72,8 +71,7 @@ def test_an_argument_that_calls_share_is_stored_once(executor, shared, monkeypat
     monkeypatch.setattr(executor._caller, "_constant", lambda it: sizes.setdefault(it, store(it)))
     futures = [executor.submit(lambda a, b, c: (a, len(b), c), [[]] * n, shared, c=n) for n in range(20)]
     assert [it.result() for it in futures] == [([[]] * n, len(shared), n) for n in range(20)]
-    # The first call cannot know which of its arguments the others will have.
-    assert sum(map(len, sizes)) < (2.2 if isinstance(shared, dict) else 1.1) * 2**20
+    assert sum(map(len, sizes)) < 1.1 * 2**20
 
 
 def test_large_arguments_keep_their_identities_and_each_call_gets_its_own_copy(lone):
@@ -357,10 +355,10 @@ def test_an_exception_keeps_what_its_constructor_has_assigned(executor):
         )
 
 
-def test_an_argument_is_a_copy_even_if_it_is_a_global(executor):
+def test_an_argument_that_is_a_global_stays_that_global(executor):
     scope = notebook("BASE = {'n': 0}\ndef change(it): it['n'] += 10; return it['n'], BASE['n']")
     sweep = (scope["BASE"] for scope["BASE"]["n"] in range(3))
-    assert list(executor.map(scope["change"], sweep)) == [(10, 0), (11, 0), (12, 0)]
+    assert list(executor.map(scope["change"], sweep)) == [(10, 10), (11, 11), (12, 12)]
 
 
 def test_functions_that_exec_has_made_keep_their_globals_in_a_value(executor):
@@ -410,21 +408,6 @@ def test_a_map_sends_a_part_of_a_methods_object_as_it_is_at_each_call(executor):
     ]
 
 
-def test_the_calls_of_a_map_do_not_pay_for_a_large_global(executor):
-    scope = notebook("TABLE = {str(n): n for n in range(100_000)}\ndef look(keys): return TABLE[keys[0]]")
-    peaks = []
-
-    def arguments():
-        yield ["0"]
-        tracemalloc.start()
-        yield ["1"]
-        peaks.append(tracemalloc.get_traced_memory()[1])
-        tracemalloc.stop()
-
-    assert list(executor.map(scope["look"], arguments())) == [0, 1]
-    assert peaks[0] < 500_000
-
-
 ONE_MODULE = """
 import random
 MISSING, CONFIG, RNG = object(), {"model": {"n": 1}}, random.Random(1)
@@ -432,9 +415,9 @@ MODEL = CONFIG["model"]
 def read(limit=MISSING): return limit is MISSING and MODEL["n"]
 class Reader:
     def __call__(self, limit=MISSING): return limit is MISSING and MODEL["n"]
-def run(reader, n, copy, limit=MISSING):
+def run(reader, n, model, limit=MISSING):
     CONFIG["model"]["n"] = n
-    return limit is MISSING and copy["n"] == 1 and reader()
+    return limit is MISSING and model is MODEL and reader()
 READERS = read, Reader(), lambda: MISSING and MODEL["n"]
 def draw(): return RNG.random()
 DRAWERS = draw, lambda: RNG.random()
@@ -477,8 +460,8 @@ def test_an_import_leaves_a_generator_alone_that_the_function_has_made(executor,
     assert executor.submit(draw).result() == numpy.random.default_rng(7).random()
 
 
-@pytest.mark.parametrize("seed", [None, 7])
-def test_a_functions_draws_do_not_change_what_a_later_import_draws(executor, tmp_path, monkeypatch, seed):
+@pytest.mark.parametrize("meanwhile", ["draws", "seeds", "has a thread"])
+def test_a_function_does_not_change_what_a_later_import_draws(executor, tmp_path, monkeypatch, meanwhile):
     both = "import numpy, random\nBOTH = random, numpy.random\n"
     sources = {
         "sows": both + "for it in BOTH: it.seed(1)",
@@ -489,14 +472,16 @@ def test_a_functions_draws_do_not_change_what_a_later_import_draws(executor, tmp
     def load():
         import sows
 
+        if meanwhile == "has a thread":
+            threading.Thread(target=threading.Event().wait, daemon=True).start()
         for it in sows.BOTH:
-            it.seed(seed) if seed else [it.random() for _ in range(1000)]
+            it.seed(7) if meanwhile == "seeds" else [it.random() for _ in range(100_000)]
         import reaps
 
         return reaps.DRAWN
 
     kinds = random.Random, numpy.random.RandomState
-    assert executor.submit(load).result() == [kind(seed or 1).random() for kind in kinds]
+    assert executor.submit(load).result() == [kind(1).random() for kind in kinds]
 
 
 @pytest.mark.parametrize("has_thread", [False, True])

@@ -1,8 +1,8 @@
 """Turning a call into a task. Programs and running tasks do it alike.
 
-The function is saved as one of the job's *constants*, which an interpreter fetches once. Small arguments
-go in the task's row, and large ones in constants too, cut into pieces that calls can share. An argument that
-stands for another task makes this one wait for it, and is replaced by its value.
+The function is saved as one of the job's *constants*, which an interpreter fetches once. Small arguments go in the
+task's row, and large ones in constants too. Constants go by their hashes, so equal ones are stored once.
+An argument that stands for another task makes this one wait for it, and is replaced by its value.
 """
 
 from __future__ import annotations
@@ -23,16 +23,14 @@ if TYPE_CHECKING:
 
 # Rows are kept in memory, and constants on disk.
 _ROW_BYTES = 4096
-_REFERENCES_BYTES = 128
-# Arguments of this size are worth cutting into pieces.
-_SHARED_BYTES = 16 << 10
 # How many constants are remembered as sent. To send one again is only a waste.
 _REMEMBERED = 65536
+_SIGNATURE_BYTES = 8
 _MADE_UP_END = re.compile(r"//[0-9]+\Z")
 
 Leftovers = Literal["wait", "kill"]
-# The tasks among a call's arguments, each with its position here and its origin.
-_Used = dict[str, tuple[int, bytes]]
+# The pieces of a pickle, each as its bytes or as a tuple of a constant's id.
+Stored = tuple[bytes | tuple[bytes], ...]
 
 
 def made_up_id(stem: str, number: int) -> str:
@@ -47,46 +45,50 @@ class TaskId:
     id: str
     # Whether `spawn` gave it, so that the task is on its way once its parent is done.
     _was_spawned: bool = field(default=False, compare=False, repr=False)
-    _origin: bytes | None = field(default=None, compare=False, repr=False)
 
 
-def origin_of(task: Future[Any] | TaskId) -> bytes:
-    """What tells a task from others in any program: its chosen id, or else a digest of the bytes of its call."""
-    return task._origin if task._origin and _MADE_UP_END.search(task.id) else task.id.encode()
+def taken_id(id: str) -> str:
+    return (
+        f'the job has a different task with the id "{id}"; give each task an id of its own, '
+        "or pass resume=True to `executor` or `attach` if this is that task again"
+    )
 
 
-class Function(NamedTuple):
-    constant: bytes
-    # A digest that is the same in each run of a program.
-    origin: bytes
+@dataclass
+class Function:
+    """A function that has been pickled and saved."""
+
+    # A map drops it once a call's arguments have held some of the function's data, as the next will too.
+    pickler: pickling.CallPickler | None
+    stored: Stored
     generators: list[object]
     modules: bytes
-    # What the arguments refer to, instead of bringing a second copy.
-    contents: pickling.Contents | None
+    # Whether it holds a `TaskId`, which stays one there but becomes a value among the arguments.
+    holds_task: bool
 
 
 class Call(NamedTuple):
     """What a task's row holds, as a plain tuple. Rows outlive releases, so a new field goes last and has a default."""
 
-    function: bytes
-    # Whether `arguments` is the id of a constant.
-    is_large: bool
-    arguments: bytes
+    function: Stored
+    arguments: Stored
+    # Whether the arguments are a pickle of their own. Otherwise they go on from the function's.
+    is_apart: bool
     # The tasks whose values are among the arguments.
     used: tuple[str, ...]
     reads: list[str]
-    kills_leftovers: bool = False
-    function_labels: Sequence[bytes] = ()
-    argument_labels: Sequence[bytes] = ()
+    kills_leftovers: bool
+    # See `randomness`.
+    function_labels: Sequence[bytes]
+    argument_labels: Sequence[bytes]
     # The id of the constant with the submitter's own modules, if it has any.
-    modules: bytes = b""
-    # Whether the arguments are a pickled list of pieces, each as its bytes or as a tuple of a constant's id.
-    is_in_pieces: bool = False
-    # See `pickling.Contents.references`. It comes as its bytes, or as a tuple of a constant's id.
-    references: bytes | tuple[bytes] = b""
-    # See `pickling.ModuleState`. It comes likewise.
-    state: bytes | tuple[bytes] = b""
-    state_labels: Sequence[bytes] = ()
+    modules: bytes
+    # Whether its executor resumes a job. The tasks that it spawns may then use an id again.
+    resumes: bool
+
+
+# A task that is ready to be added: its pickled `Call` or the `exec` of a job file's line, and the tasks that it comes after.
+Described = tuple[bytes | str, list[str]]
 
 
 class Options:
@@ -130,102 +132,113 @@ class Options:
 DEFAULTS = Options()
 
 
-def _digest(*parts: object) -> bytes:
-    return _native.constant_id(repr(parts).encode())
-
-
 class Destination(Protocol):
-    def add(self, id: str, what: bytes | str, after: list[str], needs: _native.Needs) -> None: ...
     def add_constant(self, id: bytes, bytes: bytes) -> None: ...
 
 
 class Caller:
-    """Adds tasks to a job. `task_of` gives the id of the task that an object stands for, if it does."""
+    """Describes tasks for a job. `task_of` gives the id of the task that an object stands for, if it does."""
 
-    def __init__(self, destination: Destination, task_of: Callable[[object], str | None]) -> None:
-        self._destination, self._task_of = destination, task_of
+    def __init__(
+        self,
+        destination: Destination,
+        task_of: Callable[[object], str | None],
+        submitter: bytes,
+        resumes: bool,
+    ) -> None:
+        """`submitter` tells this executor or parent task from all others."""
+        self._destination, self._task_of, self.resumes = destination, task_of, resumes
+        self._signature = _native.constant_id(submitter)[:_SIGNATURE_BYTES]
         self._sent: set[bytes] = set()
-        # By chosen id, for the calls that use tasks without one.
-        self.exact_digests: dict[str, bytes] = {}
         self._packer = own_modules.Packer()
         # Gives a reduction for each object among the arguments that must not be sent as a copy.
         self.by_reference: pickling.StandIn | None = None
         # The last bundle that was sent, and its id.
         self._modules = b"", b""
-        # The `id` of each argument of the last call, if those were large.
-        self._last_large: set[int] = set()
 
     def inherit_modules(self) -> None:
         """For a running task, whose job has the bundle already."""
         self._modules = own_modules.importer.bundle, own_modules.importer.id
 
-    def function(self, function: Callable[..., object]) -> Function:
-        if not callable(function):
-            raise TypeError(f"{function!r} is not callable")
-        pickled, generators, contents = pickling.dump_function(function, TaskId)
+    def needs(self, options: Options) -> _native.Needs:
+        """The stores refuse a call under an id that bears another signature, and take an unsigned one for a repeat.
+
+        So a batch that is sent twice, or a parent that runs twice, is no second use.
+        """
+        if options.id is None or self.resumes:
+            return options.needs
+        return options.needs.signed(self._signature)
+
+    def function(self, fn: Callable[..., object]) -> Function:
+        if not callable(fn):
+            raise TypeError(f"{fn!r} is not callable")
+        tasks: list[object] = []
+        pieces, generators = (pickler := pickling.CallPickler()).function(
+            fn, lambda item: tasks.append(item) if type(item) is TaskId else None
+        )
         sent, modules = self._modules
-        if (bundle := self._packer.bundle(function)) is not sent:
+        if (bundle := self._packer.bundle(fn)) is not sent:
             self._modules = bundle, (modules := bundle and own_modules.store(bundle, self._constant))
-        constant, steady = self._constant(pickled), pickling.without_ids_of_classes(pickled)
-        origin = constant if steady is pickled else _native.constant_id(steady)
-        return Function(constant, origin, generators, modules, contents)
+        return Function(pickler, self._store(pieces, 0), generators, modules, bool(tasks))
 
     def call(
-        self, id: str, function: Function, args: tuple[Any, ...], kwargs: dict[str, Any], options: Options
-    ) -> Callable[[], bytes]:
-        """Returns what computes the task's origin."""
-        used: _Used = {}
-        generators: list[object] = []
-        state = pickling.ModuleState(function.contents) if function.contents else None
-        stand_in = functools.partial(self._stand_in, used=used)
-        pieces = self._in_pieces(args, kwargs, used, state) if self._last_large else None
-        if not pieces:
-            if not kwargs and pickling.PLAIN.issuperset(map(type, args)):
-                arguments, state = pickle.dumps((args, kwargs), 5), None
-            else:
-                arguments, generators = pickling.dump_arguments((args, kwargs), stand_in, state)
-            pieces = self._in_pieces(args, kwargs, used, state) if len(arguments) > _SHARED_BYTES else None
-        arguments = pieces or arguments
-        is_large = len(arguments) > _ROW_BYTES
-        if is_large:
-            arguments = self._constant(arguments)
-        brought, its_generators = state.dump(stand_in) if state else (b"", [])
-        call: tuple[object, ...] = (function.constant, is_large, arguments, (*used,), options.reads)
-        kills, labels = options.leftovers == "kill", []
-        if kills or function.generators or generators or function.modules or pieces or state:
-            labels = [randomness.next_labels(it) for it in (function.generators, generators, its_generators)]
-            call += (kills, *labels[:2], function.modules, bool(pieces))
-        if state:
-            call += (self._inline(state.contents.references, _REFERENCES_BYTES),)
-            call += (self._inline(brought, _ROW_BYTES - len(arguments)), labels[2])
-        self._destination.add(id, pickle.dumps(call, 5), [*used, *self._after(options)], options.needs)
-        steady = map(pickling.without_ids_of_classes, (arguments, brought))
-        return lambda: _digest(function.origin, *steady, options.reads, labels, *used.values())
-
-    def _inline(self, pickled: bytes, most: int) -> bytes | tuple[bytes]:
-        return (self._constant(pickled),) if len(pickled) > most else pickled
-
-    def _in_pieces(
         self,
+        fn: Callable[..., object],
         args: tuple[Any, ...],
         kwargs: dict[str, Any],
-        used: _Used,
-        state: pickling.ModuleState | None,
-    ) -> bytes | None:
-        """An argument's bytes depend on those before it. So the ones that the last call had too go first."""
-        named = [*((None, value) for value in args), *kwargs.items()]
-        arguments = [(position, name, value) for position, (name, value) in enumerate(named)]
-        arguments.sort(key=lambda it: (type(it[2]) in pickling.PLAIN, id(it[2]) not in self._last_large))
-        pieces = pickling.dump_in_pieces(arguments, lambda item: self._stand_in(item, used), state)
-        is_large = pieces and sum(map(len, pieces)) > _SHARED_BYTES
-        self._last_large = {id(value) for _, value in named} if is_large else set()
-        if not pieces or not is_large:
-            return None
-        return pickle.dumps([self._inline(it, _ROW_BYTES) for it in pieces], 5)
+        options: Options,
+        function: Function | None = None,
+    ) -> Described:
+        """`function` is `fn` as a map has pickled it. It serves for the arguments that hold none of its data."""
+        used: dict[str, int] = {}
+        function, (pieces, generators), is_apart = self._pickle(fn, args, kwargs, used, function)
+        call = (
+            function.stored,
+            self._store(pieces, _ROW_BYTES),
+            is_apart,
+            (*used,),
+            options.reads,
+            options.leftovers == "kill",
+            function.generators and randomness.next_labels(function.generators),
+            generators and randomness.next_labels(generators),
+            function.modules,
+            self.resumes,
+        )
+        return pickle.dumps(call, 5), [*used, *self._after(options)]
+
+    def _pickle(
+        self,
+        fn: Callable[..., object],
+        args: tuple[Any, ...],
+        kwargs: dict[str, Any],
+        used: dict[str, int],
+        earlier: Function | None,
+    ) -> tuple[Function, pickling.Part, bool]:
+        """Also returns whether the arguments are a pickle of their own."""
+        if pickling.PLAIN.issuperset(map(type, (*args, *kwargs.values()) if kwargs else args)):
+            return earlier or self.function(fn), pickling.dump_plain((args, kwargs)), True
+        stand_in = functools.partial(self._stand_in, used)
+        if earlier and earlier.pickler:
+            if part := earlier.pickler.arguments_apart((args, kwargs), stand_in):
+                return earlier, part, True
+            earlier.pickler = None
+        function = self.function(fn)
+        pickler = function.pickler if function.pickler and not function.holds_task else pickling.CallPickler()
+        return function, pickler.arguments((args, kwargs), stand_in), function.holds_task
+
+    def _store(self, pieces: list[bytes], room: int) -> Stored:
+        """Pieces stay in the row while they fit in `room`."""
+        stored: list[bytes | tuple[bytes]] = []
+        for piece in pieces:
+            if len(piece) <= room:
+                room -= len(piece)
+                stored.append(piece)
+            else:
+                stored.append((self._constant(piece),))
+        return tuple(stored)
 
     def program(
         self,
-        id: str,
         argv: Sequence[str],
         inputs: Mapping[str, str] | None,
         outputs: Mapping[str, str] | None,
@@ -234,7 +247,7 @@ class Caller:
         leftovers: Leftovers | None,
         deletes: Iterable[str],
         options: Options,
-    ) -> Callable[[], bytes]:
+    ) -> Described:
         if isinstance(argv, str):
             raise TypeError('`argv` is a list of words; for a shell, use ["sh", "-c", command]')
         if isinstance(deletes, str):
@@ -246,8 +259,7 @@ class Caller:
         if (leftovers := leftovers or options.leftovers) != "wait":
             exec["leftovers"] = leftovers
         exec["deletes"] = list(deletes)
-        self._destination.add(id, text := json.dumps(exec), self._after(options), options.needs)
-        return lambda: _digest(text)
+        return json.dumps(exec), self._after(options)
 
     def _after(self, options: Options) -> list[str]:
         return [self._require_task(earlier) for earlier in options.after] if options.after else []
@@ -257,9 +269,9 @@ class Caller:
             raise TypeError(f"`after` takes futures and task ids, and not {item!r}")
         return id
 
-    def _stand_in(self, item: Any, used: _Used) -> Any:
+    def _stand_in(self, used: dict[str, int], item: Any) -> Any:
         if (id := self._task_of(item)) is not None:
-            return pickling.stand_in_for_task(used.setdefault(id, (len(used), origin_of(item)))[0])
+            return pickling.stand_in_for_task(used.setdefault(id, len(used)))
         return self.by_reference(item) if self.by_reference else None
 
     def _constant(self, pickled: bytes) -> bytes:

@@ -15,7 +15,7 @@ from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypeVar
 
 from . import _native, exits, task
-from .errors import Error, TaskFailed, Unavailable
+from .errors import Error, JobExists, TaskFailed, Unavailable
 from .job import InUse, Job
 from .mail import Mailbox
 
@@ -54,18 +54,29 @@ class Client:
         atexit.register(self._close_at_exit)
         _open_clients.append(self)
 
-    def executor(self, name: str | None = None, *, reuse: bool = False) -> Job:
+    def executor(self, name: str | None = None, *, reuse: bool = False, resume: bool = False) -> Job:
         """Begins a job. With a name, it outlives this program, and keeps its results until it is removed.
 
         With `reuse`, a program is skipped if its outputs were made from the same definition and inputs, and
         tasks replace stale outputs. Functions always run.
-        """
-        job = self._connection.begin(f"python-{os.urandom(6).hex()}" if name is None else name, reuse)
-        return Job(job, self._jobs, is_ours=True, is_named=name is not None)
 
-    def attach(self, name: str) -> Job:
-        """A job that exists, whoever began it."""
-        return Job(self._connection.attach(name), self._jobs)
+        With `resume`, it takes over the job of that name if there is one. An id that the job already has then
+        gives that task's future, whatever is submitted under it. Without, an id's second use is an error.
+        """
+        if name is None:
+            job = self._connection.begin(f"python-{os.urandom(6).hex()}", reuse)
+            return Job(job, self._jobs, is_ours=True, is_named=False, is_new=True, resumes=resume)
+        try:
+            job, is_new = self._connection.begin(name, reuse), True
+        except JobExists:
+            if not resume:
+                raise
+            job, is_new = self._connection.attach(name), False
+        return Job(job, self._jobs, is_ours=True, is_new=is_new, resumes=resume)
+
+    def attach(self, name: str, *, resume: bool = False) -> Job:
+        """A job that exists, whoever began it. `resume` is as for `executor`."""
+        return Job(self._connection.attach(name), self._jobs, resumes=resume)
 
     def submit_file(self, file: str | os.PathLike[str], name: str, *, reuse: bool = False) -> Job:
         """Submits a job file, and returns once it is saved. `reuse` is as for `executor`."""

@@ -11,11 +11,13 @@ import queue
 import threading
 import time
 import weakref
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
-from . import _native, pickling
+from . import _native
+from .calls import taken_id
 from .errors import Error, NotFound, RemoteTraceback, TaskFailed, TaskSkipped
+from .unpickling import load_value
 
 if TYPE_CHECKING:
     from ._native import _Ending
@@ -41,7 +43,7 @@ class _Unfetched:
         self.fetch()
         with self._lock:
             if isinstance(self._stored, bytes):
-                self._value, self._stored = pickling.load_value(self._stored), None
+                self._value, self._stored = load_value(self._stored), None
             return self._value
 
 
@@ -52,7 +54,6 @@ class Future(concurrent.futures.Future[T]):
         super().__init__()
         self.id, self._job = id, job
         self._was_submitted = self._was_spawned = False
-        self._origin: bytes | None = None
 
     def result(self, timeout: float | None = None) -> T:
         value: Any = super().result(timeout)
@@ -88,18 +89,22 @@ class Batch:
     def _settle(self, id: str, value: Any, error: BaseException | None) -> None:
         self._settled.put((id, (value, error)))
 
-    def results(self, resolver: Resolver, deadline: float | None) -> Iterator[Any]:
+    def results(
+        self, resolver: Resolver, deadline: float | None, submit_one: Callable[[], object] | None
+    ) -> Iterator[Any]:
         """After an error nobody can get the other results, so the calls that have not begun are withdrawn."""
         try:
-            yield from self._in_order(deadline)
+            yield from self._in_order(deadline, submit_one)
         except Exception:
             with contextlib.suppress(Error):
                 resolver.withdraw(self.ids)
             raise
 
-    def _in_order(self, deadline: float | None) -> Iterator[Any]:
+    def _in_order(self, deadline: float | None, submit_one: Callable[[], object] | None) -> Iterator[Any]:
         early: dict[str, tuple[Any, BaseException | None]] = {}
         while self.ids:
+            if submit_one:
+                submit_one()
             id = self.ids[0]
             while id not in early:
                 try:
@@ -126,7 +131,7 @@ def _exception(id: str, state: str, error: str | None, value: bytes | _native.La
         exception = TaskFailed(f"task {id} failed: {summary}")
         # Its class may be unknown here, or may not survive being pickled.
         with contextlib.suppress(Exception, SystemExit):
-            exception = pickling.load_value(pickled) if pickled else exception
+            exception = load_value(pickled) if pickled else exception
         exception.__cause__ = RemoteTraceback(traceback)
     return exception
 
@@ -146,8 +151,8 @@ class Resolver:
         self._job = job
         self._pending: dict[str, Future[Any] | Batch] = {}
         self._withdrawn: set[str] = set()
-        # The futures whose calls are still being described, and so cannot yet be compared with an earlier call.
-        self.adding: dict[Future[Any], threading.Event] = {}
+        # The ids that this program has chosen, each with the identity that its task's ending must bear, if any.
+        self.chosen: dict[str, int | None] = {}
         # The tasks that did not succeed, and of which the program knows: by a future or a map, or since it has stopped them.
         self.shown: set[str] = set()
         self._large: weakref.WeakSet[_Unfetched] = weakref.WeakSet()
@@ -161,11 +166,12 @@ class Resolver:
     def expect(self, id: str, waiter: Future[Any] | Batch) -> Future[Any] | Batch:
         """Comes before the task is added. Returns whoever waits for it, which may be an earlier one."""
         with self._lock:
+            waiter = self._pending.setdefault(id, waiter)
             if not self._is_following:
                 self._thread = threading.Thread(target=self._follow, name="tablestack-futures", daemon=True)
                 self._thread.start()
                 self._is_following = True
-            return self._pending.setdefault(id, waiter)
+            return waiter
 
     def forget(self, id: str) -> None:
         self._pending.pop(id, None)
@@ -211,9 +217,9 @@ class Resolver:
         """Asks the job for the tasks that did not succeed, and keeps those that nobody was shown."""
         follower, unseen = self._job.follow(), {}
         while (endings := follower.next()) is not None:
-            for id, state, error, _ in endings:
+            for id, state, error, *_ in endings:
                 if state != "done" and id not in self.shown and id not in self._withdrawn:
-                    unseen[id] = id, state, error, None
+                    unseen[id] = id, state, error, None, None
         return list(unseen.values())
 
     def fetch_large(self) -> None:
@@ -221,20 +227,17 @@ class Resolver:
         for value in list(self._large):
             value.fetch()
 
-    def _resolve(self, endings: list[_Ending], follower: _native.Follower | None = None) -> None:
+    def _resolve(self, endings: list[_Ending]) -> None:
         for ending in endings:
-            if waiter := self._pending.pop(id := ending[0], None):
-                error = None
-                if follower and isinstance(waiter, Future):
-                    if is_added := self.adding.get(waiter):
-                        is_added.wait()
-                    error = follower.objection(id)
-                self._settle(waiter, (id, "failed", error, None) if error else ending)
+            if waiter := self._pending.pop(ending[0], None):
+                self._settle(waiter, ending)
         with self._progress:
             self._progress.notify_all()
 
     def _settle(self, waiter: Future[Any] | Batch, ending: _Ending) -> None:
-        id, state, _, stored = ending
+        id, state, why, stored, identity = ending
+        if identity is not None and self.chosen.get(id) not in (None, identity):
+            state, why, stored = "failed", taken_id(id), None
         if state != "done":
             self.shown.add(id)
         value = None
@@ -243,11 +246,11 @@ class Resolver:
             if state == "cancelled" or (state == "skipped" and id in self._withdrawn):
                 error = _CANCELLED
             elif state != "done":
-                error = _exception(*ending)
+                error = _exception(id, state, why, stored)
             elif isinstance(stored, _native.LargeValue):
                 self._large.add(value := _Unfetched(stored))
             else:
-                value = pickling.load_value(stored)
+                value = load_value(stored)
         except Exception as raised:
             error = raised
         except BaseException as raised:
@@ -270,7 +273,7 @@ class Resolver:
                 while True:
                     follower = self._job.follow()
                     while (endings := follower.next()) is not None:
-                        self._resolve(endings, follower)
+                        self._resolve(endings)
                     giving_up.enter_context(self._lookup)
                     if self._job.report()[0] == "cancelled":
                         failure = _CANCELLED

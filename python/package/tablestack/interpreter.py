@@ -20,12 +20,11 @@ from collections.abc import Callable
 from typing import Any
 
 from . import _native, client, exit_hooks, exits, forks, leftovers, own_modules, pickling, randomness, task
-from .calls import Call
 from .errors import Error
 from .hashes import settle_hash_of_none
+from .loading import Loader, read_row
+from .unpickling import forget_classes
 
-# How many functions' pickles are kept. Each may hold much data.
-_FUNCTIONS = 32
 _SUMMARY_CHARACTERS = 1000
 _TRACEBACK_CHARACTERS = 6000
 # How much longer tasks run than it takes to look through all objects for garbage, at the least.
@@ -144,20 +143,6 @@ class _Garbage:
             gc.freeze()
 
 
-class _SharedPieces:
-    """Keeps the pieces of arguments that the last two tasks have had in common."""
-
-    def __init__(self, worker: _native.Worker) -> None:
-        self._worker = worker
-        self._last: dict[bytes, bytes | None] = {}
-
-    def join(self, pieces: list[bytes | tuple[bytes]]) -> bytes:
-        ids = {piece[0] for piece in pieces if isinstance(piece, tuple)}
-        found = {id: self._last.get(id) or self._worker.constant(id) for id in ids}
-        self._last = {id: piece if id in self._last else None for id, piece in found.items()}
-        return b"".join([found[piece[0]] if isinstance(piece, tuple) else piece for piece in pieces])
-
-
 def _account_of(error: BaseException) -> tuple[str, bytes]:
     """A task's error, and its value."""
     frames = error.__traceback__
@@ -178,8 +163,7 @@ def _account_of(error: BaseException) -> tuple[str, bytes]:
 class _Interpreter:
     def __init__(self, worker: _native.Worker, log: _Log) -> None:
         self._worker, self._log, self._process = worker, log, os.getpid()
-        self._pickled_function = functools.lru_cache(_FUNCTIONS)(worker.constant)
-        self._shared = _SharedPieces(worker)
+        self._loader = Loader(worker)
         self._garbage, self._local_files = _Garbage(), leftovers.LocalFiles()
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
         self._processes, self._hooks = leftovers.Processes(), exit_hooks.ExitHooks()
@@ -231,26 +215,17 @@ class _Interpreter:
         return error, value
 
     def _call(self, id: str, attempt: int, slots: int, pickled: bytes, sizes: list[int]) -> bytes:
-        worker, call = self._worker, Call(*pickle.loads(pickled))
+        worker, call = self._worker, read_row(pickled)
         self._kills_leftovers = call.kills_leftovers
-        pickling.forget_classes()
+        forget_classes()
         self._threads.forget()
         own_modules.importer.use(call.modules, worker.constant)
-        pickled = self._pickled_function(call.function)
-        values = worker.values(list(call.used)) if call.used else []
-        arguments = worker.constant(call.arguments) if call.is_large else call.arguments
-        arguments = self._shared.join(pickle.loads(arguments) if call.is_in_pieces else [arguments])
-        references, state = (
-            self._pickled_function(*it) if isinstance(it, tuple) else it
-            for it in (call.references, call.state)
-        )
+        load = self._loader.fetch(call)
         self._generators.reseed()
         # A module may use the cluster's files as it is imported.
-        task.begin((worker, id, attempt, slots, call.reads, sizes))
-        self._in_use = function, args, kwargs = pickling.load_call(
-            call, pickled, references, state, arguments, values
-        )
-        del arguments
+        task.begin((worker, id, attempt, slots, call.reads, sizes, call.resumes))
+        self._in_use = function, args, kwargs = load()
+        del load
         self._hooks.adopt_package_of(function)
         self._threads.watch()
         value = pickling.dump_value(function(*args, **kwargs))

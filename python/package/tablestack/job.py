@@ -8,26 +8,23 @@ from __future__ import annotations
 
 import concurrent.futures
 import contextlib
-import inspect
 import itertools
 import logging
 import multiprocessing
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from types import TracebackType
-from typing import Any, Literal, NamedTuple, TypeVar
+from typing import Any, Literal, NamedTuple, TypeVar, cast
 
-from . import _native, exits, pickling
-from .calls import DEFAULTS, Caller, Leftovers, Options, TaskId, made_up_id
+from . import _native, exits
+from .calls import DEFAULTS, Caller, Described, Leftovers, Options, TaskId, made_up_id, taken_id
 from .errors import Error, NotFound, OutcomeUnknown, TaskFailed, Unavailable
 from .futures import Batch, Future, Resolver
-from .identity import identified
 
 T = TypeVar("T")
-_OF_CONTAINERS = {"builtins", "collections", "numpy", "pandas"}
 
 
 @dataclass(frozen=True)
@@ -59,11 +56,6 @@ class InUse(set["Job"]):
     is_attended = True
 
 
-def _runs_no_code(iterable: object) -> bool:
-    """A length proves nothing, since a progress bar around a generator has one."""
-    return isinstance(iterable, Sized) and type(iterable).__module__.partition(".")[0] in _OF_CONTAINERS
-
-
 class Submitter:
     """Adds tasks to a job, all with the same options."""
 
@@ -75,11 +67,7 @@ class Submitter:
 
         It returns before the task is saved. See `Job.flush`.
         """
-        caller = self._job._open_caller()
-        if self._options.id is None:
-            return self._add(fn, caller.call, caller.function(fn), args, kwargs)
-        with identified(self._options, caller, fn, args, kwargs) as options:
-            return Submitter(self._job, options)._add(fn, caller.call, caller.function(fn), args, kwargs)
+        return self._add(fn, self._job._open_caller().call, fn, args, kwargs)
 
     def map(
         self,
@@ -87,30 +75,38 @@ class Submitter:
         *iterables: Iterable[Any],
         timeout: float | None = None,
         chunksize: int = 1,
-        **_: Any,
+        buffersize: int | None = None,
     ) -> Iterator[T]:
-        """Submits all the calls at once, and yields their results in order. Each is a task of its own."""
+        """Yields the calls' results in order. Each is a task of its own.
+
+        It submits them all at once, or only `buffersize` of them and then one more for each result that is taken.
+        """
         deadline = None if timeout is None else time.monotonic() + timeout
         if chunksize < 1:
             raise ValueError("chunksize must be >= 1.")
+        if buffersize is not None and not isinstance(buffersize, int):
+            raise TypeError("buffersize must be an integer or None")
+        if buffersize is not None and buffersize < 1:
+            raise ValueError("buffersize must be None or > 0")
         if self._options.id is not None:
             raise ValueError("the tasks of a map cannot all have one id")
-        job, batch, caller = self._job, Batch(), self._job._open_caller()
-        function, stem = caller.function(fn), job._stem(fn)
-        # The arguments may be parts of the function's own object, which a generator can change between two calls.
-        may_change = not inspect.isfunction(fn) and not all(map(_runs_no_code, iterables))
-        for args in zip(*iterables):
-            if may_change and not pickling.PLAIN.issuperset(map(type, args)):
-                function = caller.function(fn)
-            batch.ids.append(id := made_up_id(stem, next(job._numbers)))
-            job._resolver.expect(id, batch)
-            try:
-                caller.call(id, function, args, {}, self._options)
-            except BaseException:
-                job._resolver.forget(id)
-                raise
-        job._save_if_unattended()
-        return batch.results(job._resolver, deadline)
+        job, batch, options, calls = self._job, Batch(), self._options, zip(*iterables)
+        function, stem = job._open_caller().function(fn), job._stem(fn)
+
+        def submit(count: int | None) -> None:
+            for args in itertools.islice(calls, count):
+                what, after = job._open_caller().call(fn, args, {}, options, function)
+                batch.ids.append(id := made_up_id(stem, next(job._numbers)))
+                job._resolver.expect(id, batch)
+                try:
+                    job._native.add(id, what, after, options.needs)
+                except BaseException:
+                    job._resolver.forget(id)
+                    raise
+            job._save_if_unattended()
+
+        submit(buffersize)
+        return batch.results(job._resolver, deadline, (lambda: submit(1)) if buffersize else None)
 
     def run(
         self,
@@ -128,28 +124,45 @@ class Submitter:
             None, self._job._open_caller().program, argv, inputs, outputs, env, timeout, leftovers, deletes
         )
 
-    def _add(self, fn: object, add: Callable[..., Callable[[], bytes]], *what: Any) -> Future[Any]:
+    def _add(self, fn: object, describe: Callable[..., Described], *what: Any) -> Future[Any]:
         job, id = self._job, self._options.id
         if id is None:
             id = made_up_id(job._stem(fn), next(job._numbers))
-        future: Future[Any] = Future(id, job._native)
-        is_first = False
-        try:
-            if self._options.id is not None:
-                job._resolver.adding[future] = threading.Event()
-            is_first = job._resolver.expect(id, future) is future
-            future._origin = add(id, *what, self._options)()
-        except BaseException:
-            if is_first:
-                job._resolver.forget(id)
-            raise
-        finally:
-            if is_added := job._resolver.adding.pop(future, None):
-                is_added.set()
-        if not is_first:
-            future = job._resolver.find(id)
+            future = self._send(id, describe(*what, self._options), self._options.needs)
+        else:
+            future = self._add_as(id, lambda: describe(*what, self._options))
         future._was_submitted = True
         job._save_if_unattended()
+        return future
+
+    def _add_as(self, id: str, describe: Callable[[], Described]) -> Future[Any]:
+        """A second use that this program cannot see, as in a race or an outage, is left to the stores."""
+        job, chosen = self._job, self._job._resolver.chosen
+        if id not in chosen and not job._is_known_to_have(id):
+            described, needs = describe(), job._caller.needs(self._options)
+            with job._choosing:
+                if id not in chosen:
+                    # This comes before the waiter, so that no other task's ending can reach it unchecked.
+                    chosen[id] = needs.identity(id, described[0])
+                    try:
+                        return self._send(id, described, needs)
+                    except BaseException:
+                        del chosen[id]
+                        raise
+        if not job._caller.resumes:
+            raise ValueError(taken_id(id))
+        return job._resolver.find(id)
+
+    def _send(self, id: str, described: Described, needs: _native.Needs) -> Future[Any]:
+        resolver = self._job._resolver
+        own: Future[Any] = Future(id, self._job._native)
+        future = cast("Future[Any]", resolver.expect(id, own))
+        try:
+            self._job._native.add(id, *described, needs)
+        except BaseException:
+            if future is own:
+                resolver.forget(id)
+            raise
         return future
 
 
@@ -157,12 +170,22 @@ class Job(Submitter, concurrent.futures.Executor):
     """Made by `Client.executor`, `Client.attach` or `Client.submit_file`."""
 
     def __init__(
-        self, job: _native.Job, in_use: InUse, *, is_ours: bool = False, is_named: bool = True
+        self,
+        job: _native.Job,
+        in_use: InUse,
+        *,
+        is_ours: bool = False,
+        is_named: bool = True,
+        is_new: bool = False,
+        resumes: bool = False,
     ) -> None:
         """It is among `in_use` while its client must see to it at the end: if it is ours, or has been added to."""
         super().__init__(self, DEFAULTS)
         self._native, self._in_use, self._is_ours, self._is_named = job, in_use, is_ours, is_named
-        self._resolver, self._caller = Resolver(job), Caller(job, self._task_of)
+        # Whether this program has begun the job, so that no earlier one can have used an id.
+        self._is_new, self._choosing = is_new, threading.RLock()
+        self._resolver = Resolver(job)
+        self._caller = Caller(job, self._task_of, secrets.token_bytes(), resumes)
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
         self._may_lack_tasks = self._is_being_removed = self._knows_of_failure = False
@@ -195,7 +218,7 @@ class Job(Submitter, concurrent.futures.Executor):
     ) -> Submitter:
         """Use it as `job.options(retries=2).submit(...)`.
 
-        `id` names the task. The same call under that id is a repeat, and shares its result. Any other is an error.
+        `id` names the task. Its second use is an error, unless the executor was made with `resume=True`.
         `after` adds tasks to wait for. `reads` lists the files that the task may open.
         The rest are as in a job file.
         """
@@ -207,7 +230,6 @@ class Job(Submitter, concurrent.futures.Executor):
         future = self._resolver.find(id if isinstance(id, str) else id.id)
         if isinstance(id, TaskId):
             future._was_spawned |= id._was_spawned
-            future._origin = future._origin or id._origin
         return future
 
     def completed(self) -> Iterator[Future[Any]]:
@@ -404,7 +426,7 @@ class Job(Submitter, concurrent.futures.Executor):
                 return None
             return "it was cancelled before tasks had ended that have no future in this program", None
         if unseen:
-            id, state, error, _ = unseen[0]
+            id, state, error, *_ = unseen[0]
             return (
                 f"{len(unseen)} of its tasks did not run to their end; task {id} was {state}: {error}",
                 None,
@@ -456,6 +478,12 @@ class Job(Submitter, concurrent.futures.Executor):
             raise RuntimeError(f"cannot schedule new futures: job {self.name} takes no more tasks")
         self._in_use.add(self)
         return self._caller
+
+    def _is_known_to_have(self, id: str) -> bool:
+        try:
+            return not self._is_new and self._native.has_task(id)
+        except Unavailable:
+            return False
 
     def _stem(self, fn: object) -> str:
         """Ids begin with this. The token keeps them apart from those of other programs."""

@@ -11,7 +11,6 @@ A `SeedSequence` counts as a generator of the children that it spawns. What it s
 
 from __future__ import annotations
 
-import _thread
 import functools
 import gc
 import hashlib
@@ -33,8 +32,6 @@ _SEED_BYTES = 16
 _DEPTH = 6
 # The place of `spawn_key` in the pickled state of a `SeedSequence`.
 _SPAWN_KEY = 4
-# The Mersenne Twister makes its numbers in blocks. A function that has drawn more than so many passes for one that has seeded it.
-_BLOCK_BYTES, _MOST_BLOCKS = 4 * 624, 64
 
 # For each stream, the label with which it came to this process, and the count of the calls that have taken it along.
 _uses: weakref.WeakKeyDictionary[object, tuple[bytes, Iterator[int]]] = weakref.WeakKeyDictionary()
@@ -60,20 +57,19 @@ def _shared(module: str, name: str) -> Any:
 
 
 class Residents:
-    """The generators that an interpreter's modules make as they are imported. An earlier task may have seeded one.
+    """The generators of an interpreter's modules: the shared ones, and those that modules make as they are imported.
 
-    So may the import itself, and every interpreter would then repeat the same numbers. So functions draw fresh numbers,
-    while each import finds the generators as the earlier imports left them, and computes what it does anywhere else.
+    Each has two streams. Functions draw from one that is new in each task, since an import or an earlier task may
+    have seeded the generator. The main thread's imports draw from the other, which only they have ever touched.
     """
 
     def __init__(self) -> None:
         self._found: dict[object, object] = {}
         # The state in which imports have left each of those, and each shared generator.
         self._left: dict[object, Any] = {}
-        # The seed that each of the shared generators was last given, by its module's name.
-        self._seeds: dict[str, Any] = {}
         self._imported: set[str] = set()
-        self._thread = threading.local()
+        self._thread, self._main = threading.local(), threading.get_ident()
+        self._adopt_shared()
         # Python calls this for each module that it has yet to import.
         bootstrap: Any = sys.modules["importlib._bootstrap"]
         self._load, bootstrap._find_and_load = bootstrap._find_and_load, self._import
@@ -82,27 +78,13 @@ class Residents:
         for generator in self._found.values():
             branch(generator, os.urandom(_SEED_BYTES))
         for module, _ in _SHARED:
-            self._reseed_shared(module)
+            _reseed_shared(module)
 
-    def _reseed_shared(self, module: str) -> None:
-        """Every call pays for this, which is several times as fast as `branch`."""
-        if seed := getattr(sys.modules.get(module), "seed", None):
-            noise = os.urandom(_SEED_BYTES)
-            words = memoryview(noise).cast("I")
-            self._seeds[module] = int.from_bytes(noise, "big") if module == "random" else words.tolist()
-            seed(self._seeds[module])
-
-    def _is_unseeded(self, module: str, name: str) -> bool:
-        """Whether a shared generator is still on the stream that the function was given."""
-        if module not in self._seeds or module not in sys.modules:
-            return True
-        shared = getattr(sys.modules[module], name)
-        fresh, block = type(shared)(self._seeds[module]), _block_of(shared)
-        for _ in range(_MOST_BLOCKS):
-            if _block_of(fresh) == block:
-                return True
-            (fresh.randbytes if module == "random" else fresh.bytes)(_BLOCK_BYTES)
-        return False
+    def _adopt_shared(self) -> None:
+        for module, name in _SHARED:
+            if (module, name) not in self._left and (it := getattr(sys.modules.get(module), name, None)):
+                self._left[module, name] = _state_of(it)
+                _reseed_shared(module)
 
     def _import(self, name: str, *rest: Any) -> Any:
         """A function may import a module after `reseed`, so each outermost import reseeds what it has brought."""
@@ -112,10 +94,9 @@ class Residents:
             names.append(name)
             return self._load(name, *rest)
         names = self._thread.names = [name]
-        unseeded = [shared for shared in _SHARED if self._is_unseeded(*shared)]
-        # Another thread would draw the seeded numbers meanwhile.
-        lends = _thread._count() == 0
-        lent = self._found | {it: _shared(*it) for it in unseeded if it in self._left} if lends else {}
+        # A generator has one state at a time, so only one thread's imports can have their own stream.
+        lends = threading.get_ident() == self._main
+        lent = self._found | {it: _shared(*it) for it in _SHARED if it in self._left} if lends else {}
         own = {key: _state_of(generator) for key, generator in lent.items()}
         for key, generator in lent.items():
             _put_back(generator, self._left[key])
@@ -135,19 +116,14 @@ class Residents:
             for key, generator in lent.items():
                 self._left[key] = _state_of(generator)
                 _put_back(generator, own[key])
-            for shared in unseeded:
-                # The function keeps its stream, unless the import has brought the generator or seeded it.
-                if shared in lent or (shared[0] in self._seeds and self._is_unseeded(*shared)):
-                    continue
-                if generator := getattr(sys.modules.get(shared[0]), shared[1], None):
-                    self._left[shared] = _state_of(generator)
-                    self._reseed_shared(shared[0])
+            self._adopt_shared()
 
 
-def _block_of(generator: Any) -> object:
-    if isinstance(generator, random.Random):
-        return generator.getstate()[1][:-1]
-    return bytes(generator.get_state(legacy=False)["state"].get("key", b""))
+def _reseed_shared(module: str) -> None:
+    """Every call pays for this, which is several times as fast as `branch`."""
+    if seed := getattr(sys.modules.get(module), "seed", None):
+        noise = os.urandom(_SEED_BYTES)
+        seed(int.from_bytes(noise, "big") if module == "random" else memoryview(noise).cast("I").tolist())
 
 
 def _state_of(generator: Any) -> Any:

@@ -19,9 +19,8 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import IO, Any
 
 from . import _native
-from .calls import DEFAULTS, Caller, Leftovers, Options, TaskId, made_up_id
+from .calls import DEFAULTS, Caller, Described, Leftovers, Options, TaskId, made_up_id, taken_id
 from .errors import Error
-from .identity import identified
 
 _BLOCK_BYTES = 1 << 20
 _SPOOLED_BYTES = 64 << 20
@@ -30,8 +29,8 @@ _PARENT_BYTES = _native.MAX_ID_BYTES - 12
 
 # Whoever uses the line to the worker holds this.
 lock = threading.RLock()
-# The line; the task's id, attempt and slots; and its reads, with their sizes.
-_Running = tuple[_native.Worker, str, int, int, list[str], list[int]]
+# The line; the task's id, attempt and slots; its reads, with their sizes; and whether its job is being resumed.
+_Running = tuple[_native.Worker, str, int, int, list[str], list[int], bool]
 # Few tasks ask for their `Task`, so it is made from this when they do.
 running: _Running | None = None
 _made: Task | None = None
@@ -135,10 +134,7 @@ class Spawner:
     def spawn(self, fn: Callable[..., object], /, *args: Any, **kwargs: Any) -> TaskId:
         """Like `Job.submit`. The new task exists only once this one is done, so it cannot be waited for."""
         with self._task._line():
-            id, caller = self._next_id(), self._task._caller
-            with identified(self._options, caller, fn, args, kwargs) as options:
-                origin = caller.call(id, caller.function(fn), args, kwargs, options)
-        return TaskId(id, _was_spawned=True, _origin=origin())
+            return self._add(self._task._caller.call(fn, args, kwargs, self._options))
 
     def run(
         self,
@@ -153,10 +149,17 @@ class Spawner:
     ) -> TaskId:
         """Like `Job.run`."""
         with self._task._line():
-            id = self._next_id()
             what = (argv, inputs, outputs, env, timeout, leftovers, deletes)
-            origin = self._task._caller.program(id, *what, self._options)
-        return TaskId(id, _was_spawned=True, _origin=origin())
+            return self._add(self._task._caller.program(*what, self._options))
+
+    def _add(self, described: Described) -> TaskId:
+        task, id = self._task, self._next_id()
+        if id not in task._spawned:
+            task._running[0].add(id, *described, task._caller.needs(self._options))
+            task._spawned.add(id)
+        elif not task._caller.resumes:
+            raise ValueError(taken_id(id))
+        return TaskId(id, _was_spawned=True)
 
     def _next_id(self) -> str:
         if self._options.id is not None:
@@ -173,11 +176,12 @@ class Task(Spawner):
     def __init__(self, running: _Running) -> None:
         super().__init__(self, DEFAULTS)
         self._running = running
-        worker, self.id, self.attempt, self.slots, reads, sizes = running
+        worker, self.id, self.attempt, self.slots, reads, sizes, resumes = running
         self._reads = {path: (input, size) for input, (path, size) in enumerate(zip(reads, sizes))}
-        self._caller = Caller(worker, lambda item: item.id if isinstance(item, TaskId) else None)
+        self._caller = Caller(worker, _id_of, self.id.encode(), resumes)
         self._caller.inherit_modules()
         self._children, self._changes = itertools.count(), Changes()
+        self._spawned: set[str] = set()
 
     def options(
         self,
@@ -274,6 +278,10 @@ class Task(Spawner):
             if running is not self._running:
                 raise Error(f"task {self.id} has ended")
             yield self._running[0]
+
+
+def _id_of(item: object) -> str | None:
+    return item.id if isinstance(item, TaskId) else None
 
 
 def _knows_its_size(file: IO[bytes]) -> bool:

@@ -60,7 +60,7 @@ def submit(client, name):
     try:
         job = client.executor(name)
     except tablestack.JobExists:
-        job = client.attach(name)
+        job = client.attach(name, resume=True)
     for number in range(TASKS):
         future = job.options(id=f"parent/{number}").submit(parent, name, number, str(outside))
         job.options(id=f"heir/{number}").submit(str, future)

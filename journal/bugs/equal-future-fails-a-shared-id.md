@@ -4,8 +4,8 @@ A script that is run again fails its job with "different task", if a call with a
 
 **Who found it.** A model that tested the fixes, and had not written them.
 
-**How it showed.** [Its script](../../../checks/known/python/equal-future-fails-a-shared-id.py) has the steps.
-
 **Cause.** A future without an id is known by its pickle, in which a set's order differs between processes.
 
-**Not fixed.** No fix was tried. To describe every call as `identity.py` does would slow all calls without ids.
+**Fix.** [Calls are no longer compared](../ids-and-resuming.md). A script that is run again passes `resume=True` and gets its earlier results. Without that, its `submit` raises at once, and the job is unharmed.
+
+**Test.** `test_ids.py`: `a_script_that_resumes_runs_only_what_its_job_lacks`.

@@ -1,0 +1,192 @@
+"""Reads the calls and results that `pickling` has written."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import inspect
+import io
+import pickle
+import sys
+import threading
+from collections.abc import Iterator, Sequence
+from types import CodeType, FunctionType
+from typing import TYPE_CHECKING, Any
+
+from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
+
+from . import randomness
+from .errors import Error
+
+if TYPE_CHECKING:
+    from .calls import Call
+
+# Pickled bytecode runs only on the version of Python that made it.
+VERSION = bytes(sys.version_info[:2])
+# The function with which cloudpickle fills in a class that has travelled by value.
+_FILL_CLASS = "_class_setstate"
+_MAKE_FUNCTION = "_make_function"
+# Unrelated values of these types can be one object.
+_INTERNED = frozenset({int, float, str, bytes, bool, tuple, type(None)})
+
+# Held while a value's classes are being made, so that no other value takes half of one for whole.
+_making_classes = threading.RLock()
+# The results that the arguments being loaded refer to. An interpreter runs one task at a time.
+_values: dict[str | int, Any] = {}
+# What their function has brought.
+_function_memo: list[_Memo] = []
+
+# A function, and its arguments by position and by name.
+Loaded = tuple[Any, Any, Any]
+
+
+def load_call(call: Call, function: bytes, arguments: bytes, values: list[bytes]) -> Loaded:
+    """It empties `values`, which are those of `call.used`."""
+    spaces: dict[object, Any] = {}
+    file = Parts()
+    unpickler = unpickler_of_function(file, function, spaces if values else None)
+    loaded = _load_part(unpickler, call.function_labels)
+    _function_memo.append(_Memo(unpickler))
+    try:
+        with holding_values(call.used, values, spaces):
+            file.go_to(arguments, 0)
+            if call.is_apart:
+                unpickler = pickle.Unpickler(file)
+            return loaded, *_load_part(unpickler, call.argument_labels)
+    finally:
+        _function_memo.clear()
+
+
+class _Memo:
+    def __init__(self, unpickler: Any) -> None:
+        self._unpickler = unpickler
+
+    @functools.cached_property
+    def objects(self) -> Any:
+        return self._unpickler.memo.copy()
+
+
+def _part_of_function(place: int) -> Any:
+    return _function_memo[0].objects[place]
+
+
+def _load_part(unpickler: pickle.Unpickler, labels: Sequence[bytes]) -> Any:
+    loaded = unpickler.load()
+    if labels:
+        for generator, label in zip(unpickler.load(), labels, strict=True):
+            randomness.branch(generator, label)
+    return loaded
+
+
+class Parts(io.BytesIO):
+    """One file for an unpickler, over one pickle after another. It copies none."""
+
+    def go_to(self, pickled: bytes, start: int) -> None:
+        super().__init__(pickled)
+        self.seek(start)
+
+
+def unpickler_of_function(file: Parts, function: bytes, spaces: dict[object, Any] | None) -> pickle.Unpickler:
+    """It notes the function's globals in `spaces`, if the results of other tasks are to share them."""
+    if function[:2] != VERSION:
+        versions = (*function[:2], *VERSION, sys.executable)
+        raise Error("it was sent by Python {}.{}, but the worker runs {}.{} ({})".format(*versions))
+    file.go_to(function, len(VERSION))
+    return pickle.Unpickler(file) if spaces is None else _SharingUnpickler(file, spaces, is_value=False)
+
+
+@contextlib.contextmanager
+def holding_values(used: Sequence[str], values: list[bytes], spaces: dict[object, Any]) -> Iterator[None]:
+    try:
+        if values:
+            _values.update(enumerate(load_value(value, spaces) for value in values))
+            # The rows of formats 11 and 12 name them by id.
+            _values.update(zip(used, list(_values.values())))
+            values.clear()
+        yield
+    finally:
+        _values.clear()
+
+
+def _value_of(task: str | int) -> Any:
+    return _values[task]
+
+
+class _SharingUnpickler(pickle.Unpickler):
+    """Gives the functions of each module the globals in `spaces`. They come from several pickles, if tasks' values do.
+
+    A lambda or an inner function in a value keeps its own, and a value changes no global that is there.
+    """
+
+    def __init__(self, file: io.BytesIO, spaces: dict[object, Any], is_value: bool) -> None:
+        super().__init__(file)
+        self._spaces, self._is_value = spaces, is_value
+        # The first globals of each module in this pickle. Any others were made by `exec`, and only bear its name.
+        self._first: dict[object, Any] = {}
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        if name == _MAKE_FUNCTION:
+            return functools.partial(self._make_function, found)
+        if name == "_function_setstate" and self._is_value:
+            return functools.partial(_fill_in_function, found)
+        return found
+
+    def _make_function(self, make: Any, code: CodeType, space: dict[str, Any], *rest: Any) -> Any:
+        key = name, file = space.get("__name__"), space.get("__file__")
+        if (
+            name is None
+            or file not in (None, code.co_filename)
+            or self._first.setdefault(key, space) is not space
+        ):
+            return make(code, space, *rest)
+        if not self._is_value:
+            self._spaces.setdefault(key, (space, code.co_filename))
+        elif key in self._spaces and code.co_name != "<lambda>" and not code.co_flags & inspect.CO_NESTED:
+            shared, source = self._spaces[key]
+            if code.co_filename == source or not code.co_filename.startswith("<"):
+                space = shared
+        return make(code, space, *rest)
+
+
+def _fill_in_function(fill: Any, function: FunctionType, state: Any) -> None:
+    """A default that is one of the function's globals, as a sentinel is, gives way together with that global."""
+    present = dict(function.__globals__)
+    brought = state[1]["__globals__"].items()
+    kept = {id(it): present[name] for name, it in brought if name in present and type(it) not in _INTERNED}
+    fill(function, state)
+    function.__globals__.update(present)
+    if defaults := function.__defaults__:
+        function.__defaults__ = tuple(kept.get(id(it), it) for it in defaults)
+    if named := function.__kwdefaults__:
+        function.__kwdefaults__ = {name: kept.get(id(it), it) for name, it in named.items()}
+
+
+class _ValueUnpickler(_SharingUnpickler):
+    """A class that returns with a value is the one that was sent. cloudpickle would set it back to what it was then."""
+
+    def __init__(self, pickled: bytes, spaces: dict[object, Any]) -> None:
+        super().__init__(io.BytesIO(pickled), spaces, is_value=True)
+        self._known = {known() for known in _DYNAMIC_CLASS_TRACKER_BY_CLASS.keyrefs()}
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        if name == _FILL_CLASS:
+            return lambda kind, state: kind if kind in self._known else found(kind, state)
+        return found
+
+
+def load_value(pickled: bytes | None, spaces: dict[object, Any] | None = None) -> Any:
+    if not pickled:
+        return None
+    if _FILL_CLASS.encode() not in pickled:
+        return pickle.loads(pickled)
+    with _making_classes:
+        return _ValueUnpickler(pickled, {} if spaces is None else spaces).load()
+
+
+def forget_classes() -> None:
+    """Has the next task make its classes anew. It would get an earlier task's, with all that was added to them."""
+    if _DYNAMIC_CLASS_TRACKER_BY_CLASS:
+        _DYNAMIC_CLASS_TRACKER_BY_CLASS.clear()
+        _DYNAMIC_CLASS_TRACKER_BY_ID.clear()
