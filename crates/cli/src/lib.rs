@@ -34,7 +34,7 @@ pub mod usage;
 pub use exit::{Exit, OrExit};
 pub use global::Global;
 
-use clap::{CommandFactory, Parser};
+use clap::{CommandFactory, FromArgMatches, Parser};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io::Write;
 use std::process::ExitCode;
@@ -65,7 +65,9 @@ pub fn main() -> ExitCode {
     if let Some(code) = commands::slurm_commands::run_if_called() {
         return code;
     }
-    let CommandLine { global, command } = CommandLine::parse();
+    let matches = local_file::refusing_urls(command_line()).get_matches();
+    let CommandLine { global, command } =
+        CommandLine::from_arg_matches(&matches).unwrap_or_else(|it| it.exit());
     logs::start();
     raise_open_files_limit();
     exit::report(command.run(&global).and_then(|()| Ok(output::Stdout.flush()?)))

@@ -174,3 +174,32 @@ fn what_cannot_be_synced_is_neither_reported_as_fetched_nor_consumed() {
     cluster.script("$T mail receive box > mail; $T fs get /data /dev/null").ok();
     assert_eq!(cluster.local("mail"), "letter\n");
 }
+
+#[test]
+fn no_command_takes_a_url_for_a_local_path() {
+    let cluster = Cluster::start(&SMALL);
+    cluster.script("echo x | $T fs put - /x; mkdir empty").ok();
+    for words in [
+        "backup URL",
+        "restore URL",
+        "fs get /x URL",
+        "fs get --recursive / URL",
+        "fs put URL /y",
+        "run URL",
+        "exec --each URL true",
+        "up --dir URL",
+        "init --dir URL",
+        "holder --data URL",
+        "worker --scratch URL",
+        "mount URL",
+        "slurm-commands URL",
+        "status --cluster URL",
+    ] {
+        for url in ["s3://bucket/x", "s3:/bucket/x", "file:///x", "simplecache::gs://bucket"] {
+            let script = format!("cd empty; $T {}", words.replace("URL", url));
+            cluster.script(&script).fails(2, &format!("{url} is a URL"));
+        }
+    }
+    let local = "cd empty; ls -A; $T fs get -r / ./s3://bucket; $T fs get /x 12:30; cat s3:/bucket/x 12:30";
+    assert_eq!(cluster.script(local).ok().text(), "x\nx\n");
+}

@@ -14,6 +14,19 @@ use tempfile::NamedTempFile;
 pub const MOST_LINKS: usize = 40;
 const ACCESS_LIST: &str = "system.posix_acl_access";
 
+/// Refuses a URL, which Linux would take for a path in a folder named like `s3:`. One slash is enough, since Python's
+/// `Path` and other tools leave only one.
+pub fn refuse_url(path: &Path) -> Result<(), String> {
+    let bytes = path.as_os_str().as_encoded_bytes();
+    match bytes.iter().position(|&byte| byte == b'/') {
+        Some(slash) if bytes[..slash].ends_with(b":") => Err(format!(
+            "{0} is a URL, and only a path works here; if a folder has that name, write ./{0}",
+            path.display()
+        )),
+        _ => Ok(()),
+    }
+}
+
 pub enum Target {
     StandardOutput,
     /// A device, a pipe, or a file that some process has open and that is named by its descriptor.
