@@ -1,13 +1,17 @@
 //! The lists of `exec --each`.
 
 use crate::input::Input;
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, ensure};
 use std::io::BufRead;
 use std::path::Path;
 use tablestack_text::{decode, trim};
 
 /// Each item, with its line's number.
 type Items = Vec<(u64, String)>;
+
+/// Those with which spreadsheets save a `.csv` file.
+const SEPARATORS: [u8; 3] = *b",;\t";
+const AS_LINES: &str = "To make each whole line an item, name the file .txt";
 
 /// Blank lines are left out.
 pub fn read(path: &Path) -> anyhow::Result<Items> {
@@ -23,17 +27,14 @@ pub fn read(path: &Path) -> anyhow::Result<Items> {
         lines.extend(item(number, &line));
     }
     if path.to_string_lossy().to_lowercase().trim_end_matches(".gz").ends_with(".csv") {
-        // Excel names its separator in a first line, and writes an emptied row as separators alone.
-        let names = |line: &str| ["sep=,", "sep=;"].contains(&line).then(|| line.as_bytes()[4]);
-        let named = lines.first().filter(|(number, _)| *number == 1).and_then(|(_, line)| names(line));
-        lines.drain(..usize::from(named.is_some()));
-        lines.retain(|(_, line)| !line.trim_matches([',', ';']).is_empty());
-        let column = named
-            .map_or_else(|| only_column(&lines), |it| only_column_by(it, &lines))
-            .map_err(|number| anyhow!("{}: a quoted value goes on past the line's end", place(number)))?;
-        return Ok(column.unwrap_or(lines));
+        return values_of_csv(lines).map_err(|flaw| anyhow::anyhow!("{}: {}", place(flaw.line), flaw.cause));
     }
-    let Ok(Some(column)) = only_column(&lines) else { return Ok(lines) };
+    let padded = |separator| Table::read(separator, &lines).and_then(|table| table.only_column()).ok();
+    let Some(column) =
+        padded(b';').filter(|_| lines.iter().any(ends_in_a_semicolon)).or_else(|| padded(b','))
+    else {
+        return Ok(lines);
+    };
     if lines.iter().all(|(_, line)| line.starts_with('"')) {
         return Ok(column);
     }
@@ -47,31 +48,96 @@ pub fn read(path: &Path) -> anyhow::Result<Items> {
     Ok(lines)
 }
 
-/// The values of a table that fills only its first column, without the quotes and separators that its writer has
-/// added. The error is the number of a line that ends within quotes.
-fn only_column(lines: &Items) -> Result<Option<Items>, u64> {
-    let has_padding = |line: &str| line.trim_end_matches("\"\"").ends_with(';');
-    match lines.iter().any(|(_, line)| has_padding(line)).then(|| only_column_by(b';', lines)) {
-        Some(Ok(Some(column))) => Ok(Some(column)),
-        _ => only_column_by(b',', lines),
+fn ends_in_a_semicolon((_, line): &(u64, String)) -> bool {
+    line.trim_end_matches("\"\"").ends_with(';')
+}
+
+/// The values of a table that must fill only its first column.
+fn values_of_csv(mut lines: Items) -> Result<Items, Flaw> {
+    // Excel names its separator in a first line, and writes an emptied row as separators alone.
+    let names = |line: &str| line.strip_prefix("sep=").filter(|it| it.len() == 1).map(|it| it.as_bytes()[0]);
+    let named = lines.first().filter(|(number, _)| *number == 1).and_then(|(_, line)| names(line));
+    lines.drain(..usize::from(named.is_some()));
+    lines.retain(|(_, line)| !line.trim_matches([',', ';']).is_empty());
+
+    let separators = named.as_ref().map_or(&SEPARATORS[..], std::slice::from_ref);
+    let mut tables = Vec::from_iter(separators.iter().map(|&it| Table::read(it, &lines)));
+    let values = |table: &Table| table.only_column().and_then(|items| table.check_widths().map(|()| items));
+    // If one separator pads every row, the others are part of the values. Otherwise none may be outside quotes.
+    let split =
+        Vec::from_iter(tables.iter().flatten().filter(|it| it.rows.iter().any(|row| row.cells.len() > 1)));
+    match split.iter().find(|table| values(table).is_ok()).or(split.first()) {
+        Some(table) => values(table),
+        None => values(&tables.swap_remove(0)?),
     }
 }
 
-fn only_column_by(separator: u8, lines: &Items) -> Result<Option<Items>, u64> {
-    let text = String::from_iter(lines.iter().flat_map(|(_, line)| [line, "\n"]));
-    let mut reader = csv::ReaderBuilder::new();
-    let mut table =
-        reader.delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes());
-    let (mut items, mut has_others) = (Vec::new(), false);
-    for ((number, line), row) in lines.iter().zip(table.records()) {
-        let row = row.ok().filter(|row| !row.as_slice().contains('\n')).ok_or(*number)?;
-        has_others |= row.iter().skip(1).any(|value| !trim(value).is_empty());
-        // The parser reads on if anything but its separator follows a quoted value.
-        let begins_with = |value: &str| line.starts_with(&format!("\"{}\"", value.replace('"', "\"\"")));
-        has_others |= line.starts_with('"') && !begins_with(&row[0]) && !begins_with(row[0].trim_end());
-        items.extend(item(*number, &row[0]));
+/// Why a table is no list.
+struct Flaw {
+    line: u64,
+    cause: String,
+}
+
+struct Table<'a> {
+    separator: char,
+    rows: Vec<Row<'a>>,
+}
+
+struct Row<'a> {
+    line: u64,
+    text: &'a str,
+    cells: csv::StringRecord,
+}
+
+impl<'a> Table<'a> {
+    fn read(separator: u8, lines: &'a Items) -> Result<Table<'a>, Flaw> {
+        let text = String::from_iter(lines.iter().flat_map(|(_, line)| [line, "\n"]));
+        let mut reader = csv::ReaderBuilder::new();
+        let mut table =
+            reader.delimiter(separator).has_headers(false).flexible(true).from_reader(text.as_bytes());
+        let rows = lines.iter().zip(table.records()).map(|(&(line, ref text), cells)| match cells {
+            Ok(cells) if !cells.as_slice().contains('\n') => Ok(Row { line, text, cells }),
+            _ => Err(Flaw { line, cause: "a quoted value goes on past the line's end".into() }),
+        });
+        Ok(Table { separator: separator.into(), rows: rows.collect::<Result<_, _>>()? })
     }
-    Ok((!has_others).then_some(items))
+
+    /// The first column, without the quotes and separators that the table's writer has added.
+    fn only_column(&self) -> Result<Items, Flaw> {
+        let mut items = Vec::new();
+        for &Row { line, text, ref cells } in &self.rows {
+            if let Some(other) = cells.iter().skip(1).map(trim).find(|it| !it.is_empty()) {
+                let cause = format!(
+                    "it has a second column, with {other:?} after a {:?}; keep only the column of the items, and quote \
+                     a value that has this separator. {AS_LINES}",
+                    self.separator
+                );
+                return Err(Flaw { line, cause });
+            }
+            // The parser reads on if anything but its separator follows a quoted value.
+            let begins_with = |value: &str| text.starts_with(&format!("\"{}\"", value.replace('"', "\"\"")));
+            if text.starts_with('"') && !begins_with(&cells[0]) && !begins_with(cells[0].trim_end()) {
+                return Err(Flaw { line, cause: format!("more text follows its quoted value. {AS_LINES}") });
+            }
+            items.extend(item(line, &cells[0]));
+        }
+        Ok(items)
+    }
+
+    fn check_widths(&self) -> Result<(), Flaw> {
+        let Some([above, row]) = self.rows.windows(2).find(|it| it[0].cells.len() != it[1].cells.len())
+        else {
+            return Ok(());
+        };
+        let cause = format!(
+            "the rows are of unequal width: the count of columns is {} here, and {} in line {}; remove any title, and \
+             the empty columns. {AS_LINES}",
+            row.cells.len(),
+            above.cells.len(),
+            above.line
+        );
+        Err(Flaw { line: row.line, cause })
+    }
 }
 
 fn item(number: u64, text: &str) -> Option<(u64, String)> {

@@ -42,7 +42,7 @@ fn a_list_gives_the_same_items() {
 }
 
 #[test]
-fn a_table_of_one_column_gives_its_values_and_a_wider_one_its_lines() {
+fn a_table_of_one_column_gives_its_values_and_a_wider_one_an_error() {
     let folder = tempfile::tempdir().unwrap();
     let print = |name: &str, list: &str| {
         fs::write(folder.path().join(name), list).unwrap();
@@ -51,15 +51,13 @@ fn a_table_of_one_column_gives_its_values_and_a_wider_one_its_lines() {
     for (name, list, items) in [
         ("a.csv", "\"liver\"\r\n\"lung; \"\"2\"\", left\"\r\n", ["liver", "lung; \"2\", left"]),
         ("a.CSV", "liver,,\n,,\nlung,,\n", ["liver", "lung"]),
-        ("a.csv", "liver,\n\"lung\",2\n", ["liver,", "\"lung\",2"]),
-        ("a.csv", "\"liver\";\"1\"\nlung;2\n", ["\"liver\";\"1\"", "lung;2"]),
         ("a.csv", "liver;;\r\nlung, left;;\r\n;;\r\n", ["liver", "lung, left"]),
-        ("a.csv", "liver;;\nlung\n", ["liver", "lung"]),
         ("a.csv", "\"liver\";\"\"\n\"lung\";\"\"\n", ["liver", "lung"]),
         ("a.csv", "\"liver\" ,\n\"lung\",\n", ["liver", "lung"]),
-        ("a.csv", "sep=;\nliver,\nlung;\n", ["liver,", "lung"]),
+        ("a.csv", "sep=;\nliver,;\nlung;\n", ["liver,", "lung"]),
         ("a.csv", "sep=,\n\"liver\"\n\"id \"\"G1\"\";\"\n", ["liver", "id \"G1\";"]),
-        ("a.csv", "liver,1\n,\nlung,2\n", ["liver,1", "lung,2"]),
+        ("a.csv", "a;b,\nc,\n", ["a;b", "c"]),
+        ("a.txt", "liver,1\nlung,2\n", ["liver,1", "lung,2"]),
         ("a.tsv", "\"liver\"\t\n\"lung\"\t\n", ["liver", "lung"]),
         ("a.sql", "select 1;\nselect 2;\n", ["select 1;", "select 2;"]),
         ("a.txt", "\"liver\"\nlung,\n", ["\"liver\"", "lung,"]),
@@ -69,6 +67,20 @@ fn a_table_of_one_column_gives_its_values_and_a_wider_one_its_lines() {
         assert_eq!(Vec::from_iter(printed.lines().map(item)), items);
     }
     print("a.csv", "liver\n\n\"lung\nleft\"\n").fails(2, "line 3").fails(2, "past the line's end");
+    for (list, line, cause) in [
+        ("liver,1\n,\nlung,2\n", 1, "second column"),
+        ("liver,\n\"lung\",2\n", 2, "second column"),
+        ("\"liver\";\"1\"\nlung;2\n", 1, "second column"),
+        ("liver\t1\nlung\t2\n", 1, "second column"),
+        (",liver\n,lung\n", 1, "second column"),
+        ("liver\nlung, left\n", 2, "second column"),
+        ("sep=|\nliver|1\n", 2, "second column"),
+        ("liver;;\nlung\n", 2, "unequal width"),
+        ("Samples\n\nliver,\nlung,\n", 3, "unequal width"),
+        ("\"liver\"s\n", 1, "follows its quoted value"),
+    ] {
+        print("a.csv", list).fails(2, &format!("line {line} of a.csv")).fails(2, cause);
+    }
 }
 
 #[test]
