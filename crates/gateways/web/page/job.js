@@ -4,7 +4,7 @@
 // job's tasks, so they rest between passes, and read only one partition of a large job.
 
 import * as details from "./steps.js";
-import { Panel, STALE_AFTER_MS, ask, bytes, clock, command, duration, make, moment, progressBar, quote, records, whole } from "./kit.js";
+import { Panel, ask, bytes, clock, command, duration, make, moment, progressBar, quote, records, whole } from "./kit.js";
 import { Console } from "./tools.js";
 
 const REST_MS = 2000;
@@ -29,15 +29,7 @@ where n.name = ${job} order by p.tasks desc limit 1`;
 /** What the job's row said when its tasks were last read. */
 let read;
 let restsUntil = 0;
-/** When the question about the job's row that has no answer yet was asked. */
-let askedAt;
-let [hasRowFailed, haveTasksFailed] = [false, false];
-
-function markStale() {
-  const isStale = hasRowFailed || Date.now() - askedAt > STALE_AFTER_MS;
-  progress.stale = isStale;
-  for (const panel of Object.values(details.panels)) panel.stale = isStale || haveTasksFailed;
-}
+const taskPanels = Object.values(details.panels);
 
 function notify(kind, ...parts) {
   const [notice, fresh] = [byId("notice"), make("p", parts)];
@@ -59,36 +51,39 @@ function drawProgress(row, misfit) {
   else notify("");
 }
 
-async function readTasks(row, largest) {
+async function readTasks(row, largest, rowAskedAt) {
   const key = JSON.stringify(row);
-  if (key === read || performance.now() < restsUntil) return;
-  const began = performance.now();
+  if (key === read) return taskPanels.forEach((panel) => panel.confirm(rowAskedAt));
+  if (performance.now() < restsUntil) return;
+  const [began, askedAt] = [performance.now(), Date.now()];
   restsUntil = Infinity;
   const isSampled = row.tasks > MOST_READ && largest?.tasks < row.tasks;
   const sample = isSampled && { partition: largest.partition_id, share: largest.tasks / row.tasks };
   const isRead = await details.refresh(name, sample).catch(() => false);
-  [read, haveTasksFailed] = [isRead ? key : undefined, !isRead];
+  read = isRead ? key : undefined;
+  for (const panel of taskPanels) isRead ? panel.confirm(askedAt) : panel.doubt();
   restsUntil = performance.now() + (isRead ? REST_FACTOR * (performance.now() - began) : 0);
 }
 
 async function refresh() {
-  askedAt = Date.now();
+  const askedAt = Date.now();
   const { tables, error } = await ask(["begin", progress.query, MISFIT, LARGEST_PART, "commit"].join(";\n"));
-  [askedAt, hasRowFailed] = [undefined, Boolean(error)];
-  markStale();
-  if (error) return notify("down", error.message);
+  if (error) {
+    for (const panel of [progress, ...taskPanels]) panel.doubt();
+    return notify("down", error.message);
+  }
   const [[row], [misfit], [largest]] = tables.map(records);
   document.querySelector("main").hidden = byId("state").hidden = !row;
   if (!row) return notify("down", `There is no job named ${name}.`);
   drawProgress(row, misfit);
-  readTasks(row, largest);
+  progress.confirm(askedAt);
+  readTasks(row, largest, askedAt);
 }
 
 Panel.onOpenInConsole = (query) => queryConsole.open(query);
 addEventListener("hashchange", () => location.reload());
 byId("name").textContent = name;
 document.title = `${name} · Tablestack`;
-setInterval(markStale, 1000);
 for (;;) {
   if (!document.hidden) await refresh();
   await new Promise((wake) => setTimeout(wake, REST_MS));

@@ -2,8 +2,8 @@
 
 /** The name under which the browser keeps it. */
 export const PASSWORD = "tablestack-password";
-/** An answer that is older is marked. */
-export const STALE_AFTER_MS = 8000;
+/** A panel that may be older is marked. */
+const STALE_AFTER_MS = 8000;
 
 let hasRead = false;
 
@@ -69,11 +69,16 @@ export function progressBar(counts, all) {
   return make("div.bar", { title }, states.map(part));
 }
 
-/** A card with a title, which can show the query that it was drawn from. */
+/**
+ * A card with a title, which can show the query that it was drawn from.
+ *
+ * A panel marks itself as stale unless it is confirmed again and again. So whatever keeps it from being drawn shows.
+ */
 export class Panel {
   static onOpenInConsole;
   #text = make("pre");
   #drawn;
+  #currentAt = Date.now();
 
   constructor(id) {
     this.element = document.getElementById(id);
@@ -87,6 +92,8 @@ export class Panel {
     };
     const header = make("header", make("h2", this.element.ariaLabel), this.note, make("span.stale-mark", "stale"), toggle);
     this.element.append(header, source, this.body);
+    setInterval(() => this.#mark(), 1000);
+    document.addEventListener("visibilitychange", () => this.#mark());
   }
 
   get query() {
@@ -97,8 +104,24 @@ export class Panel {
     if (text !== this.query) this.#text.textContent = text;
   }
 
-  set stale(isStale) {
-    this.element.classList.toggle("stale", isStale);
+  get isStale() {
+    return Date.now() - this.#currentAt > STALE_AFTER_MS;
+  }
+
+  /** Says that the panel shows the answer to a question of that time. The answer itself may have been long on its way. */
+  confirm(askedAt) {
+    this.#currentAt = Math.max(this.#currentAt, askedAt);
+    this.#mark();
+  }
+
+  /** Says that a question has failed. */
+  doubt() {
+    this.#currentAt = -Infinity;
+    this.#mark();
+  }
+
+  #mark() {
+    this.element.classList.toggle("stale", this.isStale);
   }
 
   /** What has not changed is left alone, so that it keeps its selection and its focus. */

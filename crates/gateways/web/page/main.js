@@ -4,7 +4,7 @@
 // reads all the rest in one transaction, so the whole page is one instant and costs the cluster one snapshot.
 // Neither asks while the page is hidden, or before its last answer has come.
 
-import { Panel, STALE_AFTER_MS, ask, duration, make, moment, records } from "./kit.js";
+import { Panel, ask, duration, make, moment, records } from "./kit.js";
 import * as live from "./panels.js";
 import { Console, Failures, Files } from "./tools.js";
 
@@ -24,21 +24,17 @@ let volumes = { dueAt: 0 };
 class Loop {
   answeredAt;
   error;
-  #expectedSince = Date.now();
   #wake;
 
-  /** `statements` gives what to ask each time, and `draw` takes a list of rows for each query. */
+  /** `statements` gives what to ask each time, and `draw` takes a list of rows for each query, and the time of asking. */
   constructor(panels, statements, draw) {
     Object.assign(this, { panels, statements, draw });
-    document.addEventListener("visibilitychange", () => {
-      this.#expectedSince = Date.now();
-      this.hasten();
-    });
+    document.addEventListener("visibilitychange", () => this.hasten());
     this.#run();
   }
 
   get isStale() {
-    return Boolean(this.error) || Date.now() - this.#expectedSince > STALE_AFTER_MS;
+    return this.panels.some((panel) => panel.isStale);
   }
 
   hasten() {
@@ -48,7 +44,7 @@ class Loop {
   async #run() {
     for (;;) {
       const began = Date.now();
-      if (!document.hidden) await this.#refresh().catch(({ message }) => (this.error = { message }));
+      if (!document.hidden) await this.#refresh().catch((error) => this.#fail(error));
       // A cluster that is slow to answer is asked less often.
       const rest = Math.min(Math.max(REST_MS, 2 * (Date.now() - began)), 2 * REST_MS);
       await new Promise((wake) => setTimeout((this.#wake = wake), rest));
@@ -56,12 +52,18 @@ class Loop {
   }
 
   async #refresh() {
+    const askedAt = Date.now();
     const { tables, error } = await ask(this.statements());
+    if (error) return this.#fail(error);
+    [this.error, this.answeredAt] = [undefined, Date.now()];
+    this.draw(tables.map(records), askedAt);
+    for (const panel of this.panels) panel.confirm(askedAt);
+    report();
+  }
+
+  #fail(error) {
     this.error = error;
-    if (!error) {
-      this.answeredAt = this.#expectedSince = Date.now();
-      this.draw(tables.map(records));
-    }
+    for (const panel of this.panels) panel.doubt();
     report();
   }
 }
@@ -71,10 +73,10 @@ const { partitions: partitionsPanel, ...otherPanels } = live.panels;
 const map = new Loop([partitionsPanel], () => live.PARTITIONS, ([partitions]) => (trouble = live.drawPartitions(partitions)));
 
 const rest = new Loop(
-  [...Object.values(otherPanels), failures.panel],
+  Object.values(otherPanels),
   () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS, live.ABSENT_HOLDERS,
     ...(Date.now() < volumes.dueAt ? [] : [live.VOLUMES]), "commit"].join(";\n"),
-  ([[{ now }], activity, jobs, workers, events, failing, misfits, holders, counted]) => {
+  ([[{ now }], activity, jobs, workers, events, failing, misfits, holders, counted], askedAt) => {
     if (counted?.length) volumes = { ...counted[0], dueAt: Date.now() + counted[0].volumes / 20 };
     [misfit] = misfits;
     absentHolders = holders.map(({ holder }) => holder);
@@ -83,7 +85,7 @@ const rest = new Loop(
     live.drawJobs(jobs, moment(now));
     live.drawWorkers(workers);
     live.drawEvents(events);
-    failures.follow(failing);
+    failures.follow(failing, askedAt);
   },
 );
 
@@ -125,8 +127,6 @@ function report() {
   const age = rest.answeredAt && `last answered ${duration((Date.now() - rest.answeredAt) / 1000)} ago`;
   byId("freshness").textContent = `${location.host} · ${rest.isStale ? age || "no answer yet" : "live"}`;
   document.title = kind === "well" ? "Tablestack" : `Tablestack: ${words}`;
-  for (const loop of [map, rest]) loop.panels.forEach((panel) => (panel.stale = loop.isStale));
-  failures.panel.stale = rest.isStale || Date.now() - (failures.behindSince ?? Infinity) > STALE_AFTER_MS;
 }
 
 function offerSpans() {

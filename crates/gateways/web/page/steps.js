@@ -52,7 +52,8 @@ export async function refresh(name, sample) {
   drawSteps(steps, note);
   drawWaits(waits, name, note);
   drawMemory(memory, note);
-  await drawFailures(failures, name, failures[0]?.kinds > MAX_ERRORS ? `${MAX_ERRORS} of ${count(failures[0].kinds, "kind")}, ${when}` : when);
+  latest = { failures, name, note: failures[0]?.kinds > MAX_ERRORS ? `${MAX_ERRORS} of ${count(failures[0].kinds, "kind")}, ${when}` : when };
+  while (!(await drawFailures()));
   return true;
 }
 
@@ -105,16 +106,19 @@ function drawMemory(steps, note) {
 
 /** The failure that is open, by its step and kind. It is null if the reader has closed it. */
 let opened;
+/** The failures that were read last. */
+let latest;
 const keyOf = ({ step, kind }) => JSON.stringify([step, kind]);
 
-async function drawFailures(failures, name, note) {
-  const wanted = opened;
+/** Returns false if a click or a newer answer has overtaken it. */
+async function drawFailures() {
+  const [wanted, { failures, name, note }] = [opened, latest];
   const open = opened === null ? null : (failures.find((it) => keyOf(it) === opened) ?? failures[0]);
   const example = open && (await readExample(name, open.id));
-  if (opened !== wanted) return;
+  if (opened !== wanted || failures !== latest.failures) return false;
   const toggle = (failure) => {
     opened = failure === open ? null : keyOf(failure);
-    drawFailures(failures, name, note);
+    drawFailures();
   };
   const entry = (failure) => [
     make("button.line.group", { ariaExpanded: `${failure === open}`, onclick: () => toggle(failure) },
@@ -122,6 +126,7 @@ async function drawFailures(failures, name, note) {
     failure === open && example,
   ];
   panels.failures.show(note, failures.length ? failures.map(entry) : empty("No task has failed."));
+  return true;
 }
 
 async function readExample(job, id) {

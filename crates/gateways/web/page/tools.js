@@ -30,8 +30,6 @@ export function failureDetails({ job, id, attempts, worker, error }, log, openin
 
 export class Failures {
   panel = new Panel("failures");
-  /** Since when the list has been known to be out of date, if it is. */
-  behindSince;
   #rows = [];
   #read;
   #restsUntil = 0;
@@ -45,23 +43,27 @@ from jobs left join (select name as job, sum(round) as retries from sys.job_name
 where failed > 0 order by state = 'running' desc, finished_at desc, submitted_at desc limit ${FAILED_JOBS_READ}`;
 
   /** Takes the rows of `JOBS`. It reads their failures again only if those rows have changed. */
-  async follow(read) {
+  async follow(read, jobsAskedAt) {
     const counts = JSON.stringify(read.map((job) => [job.job, job.submitted_at, job.failed, job.finished_at, job.retries]));
     const listed = total(read, (job) => Math.min(job.failed, FAILURES_A_JOB));
     const cut = listed < read[0]?.all_failed ? `; ${listed} are listed` : "";
     this.#note = read.length ? `${count(read[0].all_failed, "task")} in ${count(read[0].all_jobs, "job")}${cut}` : "";
     this.panel.note.textContent = this.#note;
-    this.behindSince = counts === this.#read ? undefined : (this.behindSince ?? Date.now());
-    if (counts === this.#read || performance.now() < this.#restsUntil) return;
+    if (counts === this.#read) return this.panel.confirm(jobsAskedAt);
+    if (performance.now() < this.#restsUntil) return;
     const queries = read.map(({ job }) => Failures.#query(`job = ${quote(job)} and `));
     this.panel.query = queries.join(";\n") || Failures.#query("");
-    const began = performance.now();
+    const [began, askedAt] = [performance.now(), Date.now()];
     this.#restsUntil = Infinity;
     const { tables, error } = read.length ? await ask(this.panel.query) : { tables: [] };
     this.#restsUntil = performance.now() + REST_FACTOR * (performance.now() - began);
     this.#read = error ? undefined : counts;
-    if (error) return this.panel.show(this.#note, problem(error));
-    [this.#rows, this.behindSince] = [tables.flatMap(records), undefined];
+    if (error) {
+      this.panel.doubt();
+      return this.panel.show(this.#note, problem(error));
+    }
+    this.#rows = tables.flatMap(records);
+    this.panel.confirm(askedAt);
     // It is null if the reader has closed it.
     await this.#open(this.#opened === null ? null : (this.#rows.find(this.#isOpen) ?? this.#rows[0]));
   }
@@ -97,6 +99,11 @@ where ${only}state = 'failed' order by finished_at desc limit ${FAILURES_A_JOB}`
 export class Files {
   panel = new Panel("files");
   #asked = 0;
+
+  /** Like the console, it answers a click and is not kept fresh. Its note gives the time of the answer. */
+  constructor() {
+    this.panel.confirm(Infinity);
+  }
 
   async list(directory, after = "") {
     const where = `where directory = ${quote(directory)}` + (after && ` and path > ${quote(after)}`);

@@ -330,6 +330,47 @@ def see_a_jobs_page_freeze():
     eventually("fresh panels", lambda: not find("section.stale"))
 
 
+def wait_after_a_slow_read_of_tasks():
+    script = f"until [ -e {FOLDER}/may-fail ]; do sleep 0.1; done; exit 3"
+    tasks = [{"id": "bad", "exec": {"argv": ["sh", "-c", script]}}, {"id": "long", "sim": {"sleep_ms": 3_600_000}}]
+    submit("job", tasks, state="running")
+    browser.get(f"{ORIGIN}/job#name=job")
+    expect("#failures", "No task has failed")
+    browser.execute_script("""
+        const [fetch, now] = [window.fetch, performance.now.bind(performance)];
+        window.skipped = 0;
+        performance.now = () => now() + window.skipped;
+        window.fetch = async (address, request) => {
+            const response = await fetch(address, request);
+            if (request.body.includes("from tasks")) window.skipped ||= 3600_000;
+            return response;
+        };""")
+    eventually("a slow read", lambda: browser.execute_script("return window.skipped"))
+    open(f"{FOLDER}/may-fail", "w").close()
+    expect("#progress", "1 failed")
+    eventually("four stale panels", lambda: len(find("section.stale")) == 4 and not find("#progress.stale"))
+    assert "No task has failed" in text("#failures")
+    browser.execute_script("window.skipped += 24 * 3600_000")
+    expect("#failures", "exit code 3")
+    eventually("fresh panels", lambda: not find("section.stale"))
+
+
+def come_back_to_a_hidden_page():
+    submit("job", [{"id": "long", "sim": {"sleep_ms": 3_600_000}}], state="running")
+    for page, live_panels in (("job#name=job", 5), ("", 8)):
+        browser.get(f"{ORIGIN}/{page}")
+        expect("#failures", "No task has failed")
+        browser.execute_script("Object.defineProperty(document, 'hidden', {value: true, configurable: true})")
+        eventually("stale panels", lambda wanted=live_panels: len(find("section.stale")) == wanted)
+        # No answer comes once it is shown again.
+        browser.execute_script("""
+            window.fetch = () => new Promise(() => {});
+            delete document.hidden;
+            document.dispatchEvent(new Event("visibilitychange"));
+            return new Promise((done) => setInterval(done, 1000));""")
+        assert len(find("section.stale")) == live_panels
+
+
 def read_lists_that_are_cut():
     letters = "abcdefghijklmnopqrstuvwxy"
     submit("bad", [{"id": id, "sim": {"reads": ["/missing"]}} for id in letters], state="failed")

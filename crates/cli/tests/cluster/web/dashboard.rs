@@ -128,6 +128,20 @@ fn a_jobs_page_whose_store_is_paused_marks_every_panel() {
 }
 
 #[test]
+fn a_jobs_page_marks_its_panels_while_it_rests_after_a_slow_read() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "wait_after_a_slow_read_of_tasks");
+}
+
+#[test]
+fn a_page_that_was_hidden_stays_marked_until_it_is_answered() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "come_back_to_a_hidden_page");
+}
+
+#[test]
 fn a_list_that_is_cut_says_so_and_its_count_is_whole() {
     let cluster = Cluster::unstarted();
     let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
