@@ -8,12 +8,14 @@
 //!
 //! - `units` reads and writes Slurm's durations, sizes and times, and `cluster` is the way to the stores.
 //! - `record` is what anybody may know of a job, `launch` is the rest, and `status` is how the job stands.
-//! - `runner` and `srun` run on a worker. `environment` has a script's variables, and `steps` lets the one find the other.
+//! - `runner` and `srun` run on a worker. `environment` has their variables, `files` their streams' files, and `steps` the
+//!   register in which steps take turns.
 //! - `listing` reads jobs, and `queue` numbers and adds them.
 //! - `sbatch`, `scancel` and the `reports` are the other commands.
 
 mod cluster;
 mod environment;
+mod files;
 mod launch;
 mod listing;
 mod queue;

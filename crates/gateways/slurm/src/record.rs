@@ -96,35 +96,6 @@ impl Record {
     pub fn answers_to(&self, id: JobId) -> bool {
         self.id == id || id.1.is_none() && [self.id.0, self.number].contains(&id.0)
     }
-
-    /// Fills in the `%j` and the like of a file's name.
-    pub fn fill(&self, pattern: &str, node: &str) -> String {
-        if pattern.contains('\\') {
-            return pattern.replace('\\', "");
-        }
-        let (mut name, mut rest) = (String::new(), pattern);
-        while let Some((before, after)) = rest.split_once('%') {
-            let digits = after.find(|it: char| !it.is_ascii_digit()).unwrap_or(after.len());
-            let width = after[..digits].parse().unwrap_or(0).min(10);
-            let padded = |number: u64| format!("{number:0width$}");
-            let value = match after[digits..].chars().next() {
-                Some('%') => Some("%".into()),
-                Some('A') => Some(padded(self.id.0)),
-                // Slurm's mark for a missing number.
-                Some('a') => Some(padded(self.id.1.unwrap_or(u32::MAX - 1).into())),
-                Some('j' | 'J') => Some(padded(self.number)),
-                Some('n' | 't') => Some(padded(0)),
-                Some('N') => Some(node.into()),
-                Some('s') => Some("batch".into()),
-                Some('u') => Some(self.user.clone()),
-                Some('x') => Some(self.name.clone()),
-                _ => None,
-            };
-            name.extend([before, value.as_deref().unwrap_or("%")]);
-            rest = if value.is_some() { &after[digits + 1..] } else { after };
-        }
-        name + rest
-    }
 }
 
 /// JSON without apostrophes, which a shell's quotes and SQL's leave as it is.
@@ -153,12 +124,5 @@ mod tests {
         let long = Record { folder: "é'".repeat(2000), ..record.clone() };
         assert_eq!(Record::of_command(&shown(&long)).unwrap().name, record.name);
         assert!(Record { name: "n".repeat(5000), ..record }.arguments().is_err());
-    }
-
-    #[test]
-    fn patterns_are_filled_in() {
-        let record = Record { name: "%j".into(), id: JobId(7, Some(2)), number: 9, ..Record::default() };
-        assert_eq!(record.fill("%x-%A_%3a.%j@%N%%%é%", "n1"), "%j-7_002.9@n1%%é%");
-        assert_eq!(record.fill("a\\%j", ""), "a%j");
     }
 }

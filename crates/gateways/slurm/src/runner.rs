@@ -1,23 +1,25 @@
 //! The program of each job's task. It starts the script as Slurm would, keeps its time limit, and says how it ended.
 
-use crate::environment::variables;
+use crate::environment::{self, variables};
+use crate::files::{self, Writer};
 use crate::launch::{Launch, Warning};
 use crate::record::Record;
 use crate::status::{State, Status};
-use crate::{steps, units};
+use crate::steps::{self, Register};
+use crate::units;
 use anyhow::{Context, Result, bail};
 use nix::errno::Errno;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::{Signal, kill, killpg};
 use nix::sys::stat::{Mode, umask};
-use nix::unistd::{AccessFlags, Pid, access, getpgid, truncate};
+use nix::unistd::{AccessFlags, Pid, access, getpgid};
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, symlink};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{self, Child, Command};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -49,7 +51,7 @@ pub fn run(record: &str) -> u8 {
     }
 }
 
-/// The job names a file that cannot be used, and so fails at once, as under Slurm.
+/// The job names a file that cannot be used, or has a step that cannot start. It is tried on no other worker.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 struct Mistake(String);
@@ -65,15 +67,14 @@ fn cannot(what: String) -> impl FnOnce(io::Error) -> anyhow::Error {
     }
 }
 
-/// An error means that the script has not started.
+/// An error other than a [`Mistake`] means that the script has not started.
 fn run_script(record: &str) -> Result<Status> {
     let (record, launch): (Record, _) = (serde_json::from_str(record)?, Launch::unpack()?);
     let attempt = env::var("TABLESTACK_ATTEMPT").ok().and_then(|it| it.parse().ok()).unwrap_or(1);
     if attempt > 1 && !launch.may_be_repeated {
         return Ok(Status::new(State::NodeFail, 0, 0));
     }
-    let node = rustix::system::uname().nodename().to_string_lossy().into_owned();
-    let node = node.split('.').next().unwrap_or_default();
+    let node = &environment::node();
 
     // The task's own folder gets the script, and an `srun` that is sure to be this cluster's.
     let own_folder = env::current_dir()?;
@@ -90,10 +91,12 @@ fn run_script(record: &str) -> Result<Status> {
         format!("{node} must share the job's folder, and cannot enter {}", folder.display())
     })?;
     umask(Mode::from_bits_truncate(launch.umask));
-    let [input, output, error] = launch.streams.each_ref().map(|it| PathBuf::from(record.fill(it, node)));
+    let writer = Writer { node, restarts: attempt - 1, ..Writer::default() };
+    let [input, output, error] = launch.streams.each_ref().map(|it| files::fill(it, &record, writer));
     let stdin = File::open(&input).map_err(cannot(format!("read {}", input.display())))?;
-    let create =
-        |path: &Path| create(path, launch.appends).map_err(cannot(format!("write {}", path.display())));
+    let create = |path: &Path| {
+        files::create(path, launch.appends).map_err(cannot(format!("write {}", path.display())))
+    };
     let stdout = create(&output)?;
     let mut stderr = if error == output { stdout.try_clone()? } else { create(&error)? };
     if is_fenced(folder)? {
@@ -109,7 +112,7 @@ fn run_script(record: &str) -> Result<Status> {
     let mut variables = variables(&record, &launch, node, attempt);
     let path = variables.entry("PATH".into()).or_insert_with(|| "/usr/bin:/bin".into());
     *path = [commands.as_os_str(), path].join(":".as_ref());
-    variables.extend((record.minutes > 0).then(|| (steps::REGISTER.into(), register.clone().into())));
+    variables.insert(steps::REGISTER.into(), register.clone().into());
     if let Some(stack) =
         variables.get(OsStr::new("SLURM_RLIMIT_STACK")).and_then(|it| it.to_str()?.parse().ok())
     {
@@ -121,11 +124,16 @@ fn run_script(record: &str) -> Result<Status> {
     let child = command.stdin(stdin).stdout(stdout).stderr(stderr.try_clone()?).spawn();
     let child = child.map_err(cannot("start the interpreter in the script's first line".into()))?;
 
-    let limit = Duration::from_secs(60 * u64::from(record.minutes));
+    let (limit, register) = (Duration::from_secs(60 * u64::from(record.minutes)), Register(register));
     let status = supervise(child, Some(limit).filter(|it| !it.is_zero()), launch.warning, &register);
     if status.state == State::Timeout {
         let (id, at) = (record.id, units::date(units::now()));
         let _ = writeln!(stderr, "*** JOB {id} ON {node} CANCELLED AT {at} DUE TO TIME LIMIT ***");
+    }
+    if let Some(why) = register.unstarted().filter(|_| status.state == State::Completed) {
+        let why = format!("a step could not start: {why}");
+        let _ = writeln!(stderr, "*** JOB {} FAILED, though its script exited with 0: {why} ***", record.id);
+        bail!(Mistake(why));
     }
     Ok(status)
 }
@@ -136,22 +144,12 @@ fn is_fenced(folder: &Path) -> io::Result<bool> {
     Ok(fenced.split(' ').any(|word| word == format!("{}:{}", found.dev(), found.ino())))
 }
 
-fn create(path: &Path, appends: bool) -> io::Result<File> {
-    // On the mount, a file that is opened with truncation replaces the one that other jobs still write.
-    if !appends && path.metadata().is_ok_and(|found| found.is_file() && found.len() > 0) {
-        truncate(path, 0)?;
-    }
-    // Other jobs, and `>>/dev/stderr` in this one, write to the same file with offsets of their own.
-    let open = || File::options().create(true).append(true).open(path);
-    open().or_else(|error| path.parent().map_or(Err(error), fs::create_dir_all).and_then(|()| open()))
-}
-
 /// Waits for the script, which leads a process group, and sends the signals that are due meanwhile.
 fn supervise(
     mut script: Child,
     limit: Option<Duration>,
     warning: Option<Warning>,
-    register: &Path,
+    register: &Register,
 ) -> Status {
     let (group, started) = (Pid::from_raw(script.id() as i32), Instant::now());
     let (tell, ended) = mpsc::channel();
@@ -166,7 +164,7 @@ fn supervise(
             // A signal at the very start would come before the script's `trap`.
             let time = limit.checked_sub(Duration::from_secs(warning.lead_seconds.into()));
             if runs_at(time.filter(|it| !it.is_zero()).unwrap_or(limit / 2)) {
-                for process in if warning.is_for_script { vec![group] } else { steps::running(register) } {
+                for process in if warning.is_for_script { vec![group] } else { register.running() } {
                     // The process may have just ended.
                     let _ = kill(process, Signal::try_from(warning.signal).ok());
                 }
@@ -175,7 +173,7 @@ fn supervise(
         is_late = runs_at(limit);
         if is_late {
             // `timeout` and the like give a step another group.
-            let of_steps = steps::running(register).into_iter().flat_map(|step| getpgid(Some(step)));
+            let of_steps = register.running().into_iter().flat_map(|step| getpgid(Some(step)));
             terminate(of_steps.chain([group]).collect(), started + limit + KILL_WAIT);
         }
     }
@@ -204,7 +202,7 @@ mod tests {
 
     fn outcome(script: &str, folder: &Path, limit_ms: u64) -> Status {
         let child = Command::new("sh").args(["-c", script]).current_dir(folder).process_group(0).spawn();
-        supervise(child.unwrap(), Some(Duration::from_millis(limit_ms)), None, folder)
+        supervise(child.unwrap(), Some(Duration::from_millis(limit_ms)), None, &Register(folder.into()))
     }
 
     #[test]

@@ -4,6 +4,8 @@ mod arrays;
 mod failures;
 mod steps;
 mod strangers;
+mod turns;
+mod variables;
 
 use crate::harness::{Cluster, Outcome, eventually};
 use serde_json::json;

@@ -6,7 +6,7 @@ use std::fs;
 impl Slurm {
     /// Runs a script as a job, and returns what it has printed.
     #[track_caller]
-    fn prints(&self, options: &str, script: &str) -> String {
+    pub fn prints(&self, options: &str, script: &str) -> String {
         fs::write(self.0.path("work/job"), format!("#!/bin/bash\nset -e\n{script}")).unwrap();
         self.says(&format!("sbatch -QW -o out {options} job || echo failed; cat out"))
     }
@@ -95,4 +95,57 @@ fn an_exported_count_of_threads_leaves_the_limits_of_libraries_that_ignore_it() 
     let show =
         "echo $OMP_NUM_THREADS [$MKL_NUM_THREADS] $RAYON_NUM_THREADS $POLARS_MAX_THREADS $NUMBA_NUM_THREADS";
     assert_eq!(slurm.prints("-c 3 --export=ALL,OMP_NUM_THREADS=1", show), "1 [] 3 3 3");
+}
+
+#[test]
+fn a_step_that_cannot_start_fails_its_job() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    for (number, (step, why)) in (1..).zip([
+        ("--no-such-option true", "unexpected argument '--no-such-option'"),
+        ("-n 3 true", "More processors requested"),
+        ("--gres=gpu:1 true", "the job has 0 GPUs"),
+        ("--mem=2G true", "the job has 500 MB"),
+        ("-n 1 no-such-program", "cannot run no-such-program"),
+        ("-n 2 no-such-program", "cannot run no-such-program"),
+        ("-D /nonexistent true", "cannot enter /nonexistent"),
+        ("-o /dev/null/out true", "cannot write /dev/null/out"),
+        ("-o s3://bucket/out true", "is a URL"),
+    ]) {
+        let printed = slurm.prints("-n 2 --mem=500", &format!("srun {step} 2>/dev/null & wait"));
+        assert!(printed.starts_with("failed; *** JOB") && printed.contains(why), "{printed}");
+        assert_eq!(slurm.says(&format!("sacct -nP -j {number} -o state")), "FAILED");
+    }
+    assert_eq!(slurm.says("scontrol show job 2 | grep -c 'a step could not start'"), "1");
+    // What a step does once it has started is for the script to judge.
+    assert_eq!(slurm.prints("", "srun --help >/dev/null; srun false || echo handled"), "handled");
+}
+
+#[test]
+fn a_steps_streams_go_to_files_and_have_labels() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    let script = r#"both='echo out$SLURM_PROCID; echo err$SLURM_PROCID >&2'
+        srun --unbuffered --output step-%J_%t.out --error step-%j_%t.err sh -c "$both"
+        echo old > log; srun -o log sh -c "$both"; srun -n1 -v -o log --open-mode=append echo last
+        cat step-1.0_0.out step-1.0_1.out step-1_1.err; sort log
+        srun -l -i step-1.0_%t.out cat | sort; srun -n1 -l printf 'a\nb'; srun -o none echo unseen"#;
+    let expected = "out0; out1; err1; err0; err1; last; out0; out1; 0: out0; 1: out1; 0: a; 0: b";
+    assert_eq!(slurm.prints("-n 2", script), expected);
+}
+
+#[test]
+fn a_failing_rank_ends_the_others_only_if_asked() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    let script = "for flag in -K -K1 --kill-on-bad-exit=1; do
+            srun $flag -t 5 sh -c '[ $SLURM_PROCID = 0 ] && sleep 999' || echo $?
+        done
+        srun -K0 sh -c 'if [ $SLURM_PROCID = 1 ]; then echo $$ > bad; exit 1; fi
+            until grep -qs zombie /proc/$(cat bad 2>&-)/status; do sleep 0.05; done; echo went on' || echo $?";
+    assert_eq!(slurm.prints("-n 2", script), "137; 137; 137; went on; 1");
+}
+
+#[test]
+fn a_step_is_stopped_at_its_own_time_limit() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    let printed = slurm.prints("", "srun -t 1 sleep 999 || echo $?");
+    assert_eq!(printed, "srun: error: *** STEP CANCELLED DUE TO TIME LIMIT ***; 143");
 }

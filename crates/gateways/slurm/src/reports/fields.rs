@@ -2,6 +2,7 @@
 
 use super::table::Field;
 use crate::cluster::CLUSTER_NAME;
+use crate::files::{Writer, fill};
 use crate::listing::Job;
 use crate::status::State;
 use crate::units::{Moment, clock, date, short_clock};
@@ -107,5 +108,6 @@ fn limit(job: &Job, used: u64, write: fn(u64) -> String) -> String {
 }
 
 fn stream(job: &Job, pattern: &str) -> String {
-    Path::new(&job.record.folder).join(job.record.fill(pattern, "%N")).display().to_string()
+    let script = Writer { node: "%N", restarts: job.attempts.saturating_sub(1), ..Writer::default() };
+    Path::new(&job.record.folder).join(fill(pattern, &job.record, script)).display().to_string()
 }

@@ -5,6 +5,8 @@ mod plan;
 mod script;
 mod values;
 
+pub use values::counted;
+
 use crate::cluster::{Cluster, parse};
 use crate::listing::{Filter, list};
 use crate::queue::{Queue, await_task, find};

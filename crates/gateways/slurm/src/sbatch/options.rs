@@ -4,7 +4,7 @@ use super::values::{self, Array, Dependency};
 use crate::cluster::PARTITION;
 use crate::launch::Warning;
 use crate::srun::tasks_on_one_node;
-use crate::units;
+use crate::{files, units};
 use anyhow::{Context, Result, bail, ensure};
 use std::env;
 use std::ffi::OsString;
@@ -22,19 +22,19 @@ pub struct Options {
     #[arg(short = 'J', long)]
     pub job_name: Option<String>,
     /// The folder to run in, which the workers must share [default: the present one]
-    #[arg(short = 'D', long, value_name = "FOLDER", alias = "workdir")]
+    #[arg(short = 'D', long, value_name = "FOLDER", alias = "workdir", value_parser = files::local::<PathBuf>)]
     pub chdir: Option<PathBuf>,
-    #[arg(short, long, value_name = "PATTERN", default_value = "/dev/null")]
+    #[arg(short, long, value_name = "PATTERN", value_parser = files::local::<String>, default_value = "/dev/null")]
     pub input: String,
     /// [default: slurm-%j.out, or slurm-%A_%a.out]
-    #[arg(short, long, value_name = "PATTERN")]
+    #[arg(short, long, value_name = "PATTERN", value_parser = files::local::<String>)]
     pub output: Option<String>,
     /// [default: the same file]
-    #[arg(short, long, value_name = "PATTERN")]
+    #[arg(short, long, value_name = "PATTERN", value_parser = files::local::<String>)]
     pub error: Option<String>,
     #[arg(long, value_parser = ["append", "truncate"], default_value = "truncate")]
     pub open_mode: String,
-    /// ALL, NONE, NAME or NAME=VALUE, with commas between them
+    /// ALL, NONE, NIL, NAME or NAME=VALUE, with commas between them
     #[arg(long, value_name = "LIST", default_value = "ALL")]
     pub export: String,
     #[arg(short, long, value_name = "INDICES", value_parser = values::array)]
@@ -188,7 +188,8 @@ pub fn warn(text: &str) {
 
 /// What each task of a job takes.
 pub struct Request {
-    pub tasks: u32,
+    /// `None` if no option gives their count.
+    pub tasks: Option<u32>,
     pub cpus: u32,
     pub demand: Demand,
 }
@@ -209,6 +210,10 @@ impl Options {
             Some(format!("{GPU}:{}", count.as_ref()?.replace(',', &format!(",{GPU}:"))))
         };
         let asked = tasks_on_one_node(self.ntasks, self.ntasks_per_node)?.map(NonZeroU32::get);
+        let count = |list: &Option<String>| list.as_ref()?.rsplit(':').next()?.parse::<u32>().ok();
+        let by_gpus =
+            count(&self.gpus).zip(count(&self.gpus_per_task)).and_then(|(all, each)| all.checked_div(each));
+        let asked = asked.or(by_gpus.filter(|&it| it > 0));
         let tasks = asked.unwrap_or(1);
         let gres = self.gres.clone().filter(|it| it != "none");
         let lists = [gres, self.licenses.clone(), as_gpus(&self.gpus), as_gpus(&self.gpus_per_node)];
@@ -249,6 +254,6 @@ impl Options {
         let by_gpus = self.mem_per_gpu.map(|size| size.saturating_mul(gpus));
         demand.amounts.memory_mb = self.mem.or(by_cpus).or(by_gpus).unwrap_or(0);
         demand.max_memory_mb = demand.amounts.memory_mb;
-        Ok(Request { tasks, cpus, demand })
+        Ok(Request { tasks: asked.or(self.ntasks_per_gpu.map(|_| tasks)), cpus, demand })
     }
 }

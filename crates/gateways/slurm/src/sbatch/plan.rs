@@ -3,6 +3,7 @@
 use super::options::{Options, Request};
 use super::values;
 use crate::cluster::user;
+use crate::environment::Export;
 use crate::launch::Launch;
 use crate::record::{JobId, Record};
 use crate::runner::KILL_WAIT;
@@ -73,7 +74,11 @@ impl Plan {
         let launch = Launch {
             script,
             arguments: options.script.iter().skip(1).cloned().collect(),
-            variables: [values::exported(&options.export), describe(options, &request, here)].concat(),
+            variables: Export::parse(&options.export)
+                .for_job()
+                .into_iter()
+                .chain(describe(options, &request, here))
+                .collect(),
             folder: folder.into(),
             streams: [options.input.clone(), output, error],
             appends: options.open_mode == "append",
@@ -202,9 +207,9 @@ fn describe(options: &Options, request: &Request, here: PathBuf) -> Vec<(OsStrin
     let indices = options.array.as_ref().map(|array| &array.indices[..]);
     let step = |indices: &[u32]| if let [first, second, ..] = indices { second - first } else { 1 };
     let numbers = [
-        ("NTASKS", Some(request.tasks)),
-        ("NPROCS", Some(request.tasks)),
-        ("TASKS_PER_NODE", Some(request.tasks)),
+        ("NTASKS", request.tasks),
+        ("NPROCS", request.tasks),
+        ("TASKS_PER_NODE", Some(request.tasks.unwrap_or(1))),
         ("CPUS_PER_TASK", options.cpus_per_task.map(u32::from)),
         ("NTASKS_PER_NODE", options.ntasks_per_node.map(u32::from)),
         ("NTASKS_PER_GPU", options.ntasks_per_gpu.map(u32::from)),
@@ -228,6 +233,7 @@ fn describe(options: &Options, request: &Request, here: PathBuf) -> Vec<(OsStrin
             "JOB_DEPENDENCY",
             Some(options.dependency.text.clone()).filter(|it| (1..10_000).contains(&it.len())),
         ),
+        ("OPEN_MODE", (options.open_mode == "append").then(|| "a".into())),
         ("SUBMIT_HOST", Some(host)),
     ];
     let all = numbers.into_iter().map(|(name, number)| (name, number.map(|it| it.to_string()))).chain(texts);

@@ -1,12 +1,9 @@
 //! The values of those options of `sbatch` that have a grammar of their own.
 
-use crate::environment::describes_the_job;
 use crate::launch::Warning;
 use crate::record::{JobId, MAX_ARRAY_SIZE};
 use crate::units;
 use std::collections::BTreeSet;
-use std::ffi::OsString;
-use std::{env, mem};
 use tablestack_protocol::Name;
 use tablestack_protocol::resources::check_label;
 
@@ -25,7 +22,8 @@ pub fn array(text: &str) -> Result<Array, String> {
             None => (text, None),
         };
         let mut indices = BTreeSet::new();
-        for range in ranges.split(',') {
+        for range in ranges.strip_prefix('[').and_then(|it| it.strip_suffix(']')).unwrap_or(ranges).split(',')
+        {
             let (range, step) = range.split_once(':').unwrap_or((range, "1"));
             let (first, last) = range.split_once('-').unwrap_or((range, range));
             let (first, last, step): (u32, u32, usize) =
@@ -94,36 +92,6 @@ fn amount(text: &str) -> Option<u128> {
     Some(u128::from(number.parse::<u64>().ok()?) << (10 * power))
 }
 
-/// The variables that `--export` passes on.
-pub fn exported(list: &str) -> Vec<(OsString, OsString)> {
-    // Quotes keep a comma within a value.
-    let (mut items, mut item, mut quote) = (Vec::new(), String::new(), None);
-    for letter in list.chars() {
-        match letter {
-            _ if quote == Some(letter) => quote = None,
-            '\'' | '"' if quote.is_none() && item.ends_with('=') => quote = Some(letter),
-            ',' if quote.is_none() => items.push(mem::take(&mut item)),
-            _ => item.push(letter),
-        }
-    }
-    items.push(item);
-
-    let mut variables = Vec::new();
-    if items.iter().any(|item| item.eq_ignore_ascii_case("ALL")) {
-        // A job that is submitted by another must not take that job's description for its own.
-        let is_nested = env::var_os("SLURM_JOB_ID").is_some();
-        let is_stale = |(name, value): &(OsString, OsString)| is_nested && describes_the_job(name, value);
-        variables.extend(env::vars_os().filter(|variable| !is_stale(variable)));
-    }
-    for item in items {
-        variables.extend(match item.split_once('=') {
-            Some((name, value)) => Some((name.into(), value.into())),
-            None => env::var_os(&item).map(|value| (item.into(), value)),
-        });
-    }
-    variables
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -131,14 +99,8 @@ mod tests {
     #[test]
     fn arrays_have_lists_steps_and_limits() {
         assert_eq!(array("7,1-5:2,3%2"), Ok(Array { indices: vec![1, 3, 5, 7], at_a_time: Some(2) }));
+        assert_eq!(array("[1-2]%1"), array("1,2%1"));
         assert!(["", "3-1", "1-2:0", "1-999999", "1%", "a"].iter().all(|bad| array(bad).is_err()));
-    }
-
-    #[test]
-    fn a_quoted_value_may_have_commas() {
-        let expected =
-            [("A", "1,2"), ("B", "it's"), ("C", "")].map(|(name, value)| (name.into(), value.into()));
-        assert_eq!(exported("NONE,A='1,2',B=it's,C=,"), expected);
     }
 
     #[test]

@@ -1,146 +1,133 @@
 //! `srun`, inside a job. A job has one machine, so its steps are local processes.
 
+mod options;
+mod step;
 mod streams;
 mod watcher;
 
+pub use options::tasks_on_one_node;
+
 use crate::cluster::parse;
-use crate::steps;
-use anyhow::{Context, Result, ensure};
+use crate::runner::KILL_WAIT;
+use crate::steps::Register;
+use anyhow::{Context, Result};
+use clap::error::ErrorKind;
 use nix::sys::signal::{SigSet, Signal, kill, killpg};
 use nix::unistd::Pid;
+use options::Options;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
-use std::ffi::{OsStr, OsString};
-use std::num::NonZeroU32;
-use std::os::unix::fs::PermissionsExt;
+use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
-use std::path::{Path, PathBuf};
-use std::process::{self, Child, Command, Stdio};
+use std::process::{Child, Stdio};
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::time::{Duration, Instant};
 use std::{env, thread};
+use step::Step;
 use streams::Streams;
 use watcher::Watcher;
 
-/// Run a program within the present job
-#[derive(clap::Args)]
-struct Args {
-    /// How many copies to run [default: the job's --ntasks]
-    #[arg(short, long)]
-    ntasks: Option<NonZeroU32>,
-    /// The same, or with --ntasks a limit on those
-    #[arg(long)]
-    ntasks_per_node: Option<NonZeroU32>,
-    #[arg(short, long)]
-    cpus_per_task: Option<NonZeroU32>,
-    #[arg(short = 'N', long, value_parser = ["1", "1-1"])]
-    nodes: Option<String>,
-    #[arg(short = 'D', long)]
-    chdir: Option<PathBuf>,
-    /// No step is bound to a CPU
-    #[arg(long)]
-    cpu_bind: Option<String>,
-    /// A step may use all that its job has
-    #[arg(long, visible_aliases = ["cpus-per-gpu", "gpus", "gres", "mem-per-cpu"])]
-    mem: Option<String>,
-    #[arg(short = 'J', long)]
-    job_name: Option<String>,
-    #[arg(long, value_parser = ["ALL"])]
-    export: Option<String>,
-    #[arg(long, value_parser = ["none"])]
-    mpi: Option<String>,
-    /// Steps always may overlap
-    #[arg(long)]
-    overlap: bool,
-    /// Pass on what the copies print at once, and not by whole lines
-    #[arg(short, long)]
-    unbuffered: bool,
-    #[arg(required = true, trailing_var_arg = true)]
-    command: Vec<OsString>,
-}
-
-/// What `--ntasks` and `--ntasks-per-node` come to.
-pub fn tasks_on_one_node(
-    tasks: Option<NonZeroU32>,
-    per_node: Option<NonZeroU32>,
-) -> Result<Option<NonZeroU32>> {
-    let fits = tasks.zip(per_node).is_none_or(|(tasks, per_node)| tasks <= per_node);
-    ensure!(fits, "--ntasks is more than --ntasks-per-node, and a job cannot span machines");
-    Ok(tasks.or(per_node))
-}
-
 pub fn run(arguments: Vec<OsString>) -> Result<u8> {
-    let args: Args = parse("srun", arguments)?;
-    let cpus = env::var("SLURM_CPUS_ON_NODE").ok().or_else(|| env::var("TABLESTACK_SLOTS").ok());
-    let cpus = cpus.and_then(|it| it.parse::<u32>().ok());
-    let cpus = cpus.context("srun works only inside a job; use `sbatch --wait` or `tablestack exec`")?;
-    let of_job = || env::var("SLURM_NTASKS").ok()?.parse().ok();
-    let tasks =
-        tasks_on_one_node(args.ntasks, args.ntasks_per_node)?.or_else(of_job).unwrap_or(NonZeroU32::MIN);
-    let wanted = tasks.saturating_mul(args.cpus_per_task.unwrap_or(NonZeroU32::MIN));
-    ensure!(wanted.get() <= cpus, "More processors requested than permitted: the job has {cpus}");
+    let register = Register::of_this_job();
+    // A script's bare `wait` drops this process's status, so the runner is told.
+    let ranks = start(arguments, &register).inspect_err(|error| {
+        if error.downcast_ref().is_none_or(|it: &clap::Error| it.kind() != ErrorKind::DisplayHelp) {
+            let why = format!("{error:#}");
+            register.note_unstarted(why.lines().next().unwrap_or_default().trim_start_matches("error: "));
+        }
+    })?;
+    ranks.finish()
+}
 
-    if args.cpu_bind.as_ref().is_some_and(|it| !["q", "quiet", "no", "none"].contains(&&**it)) {
-        eprintln!("srun: warning: --cpu-bind has no effect");
-    }
+/// The processes of a step.
+struct Ranks {
+    leaders: Vec<Pid>,
+    watcher: Watcher,
+    streams: Streams,
+    options: Options,
+}
 
-    if let Some(folder) = &args.chdir {
+/// This process becomes a lone rank, unless that has to be watched.
+fn start(arguments: Vec<OsString>, register: &Register) -> Result<Ranks> {
+    let options: Options = parse("srun", arguments)?;
+    if let Some(folder) = &options.chdir {
         env::set_current_dir(folder).with_context(|| format!("cannot enter {}", folder.display()))?;
     }
-    let program = locate(&args.command[0]);
-    let copy = |rank: u32| {
-        let mut command = Command::new(&program);
-        command.args(&args.command[1..]).env("SLURM_STEP_ID", process::id().to_string());
-        command.envs(["SLURM_PROCID", "SLURM_LOCALID"].map(|name| (name, rank.to_string())));
-        command.envs(["SLURM_NTASKS", "SLURM_NPROCS"].map(|name| (name, tasks.to_string())));
-        command.envs(args.cpus_per_task.map(|count| ("SLURM_CPUS_PER_TASK", count.to_string())));
-        command
-    };
-    let cannot_run = || format!("cannot run {}", args.command[0].display());
-    if tasks.get() == 1 {
-        register();
-        return Err(copy(0).exec()).with_context(cannot_run);
+    let step = Step::begin(&options, register)?;
+    let cannot_run = || format!("cannot run {}", options.command[0].display());
+    if step.shape.ranks == 1 && !options.label && options.time == 0 {
+        let (input, [output, error]) =
+            (step.input(0)?.map_or(Stdio::inherit(), Stdio::from), step.outputs(0)?);
+        return Err(step.command(0).stdin(input).stdout(output).stderr(error).exec())
+            .with_context(cannot_run);
     }
-    let output = || if args.unbuffered { Stdio::inherit() } else { Stdio::piped() };
+    // Ranks may share a file, so all are emptied before any rank writes.
+    let outputs = (0..step.shape.ranks).map(|rank| step.outputs(rank)).collect::<Result<Vec<_>>>()?;
     let watcher = Watcher::start().context("cannot start /bin/sh to watch the step")?;
     let mut copies = Vec::<Child>::new();
-    for rank in 0..tasks.get() {
+    for (rank, files) in (0..).zip(&outputs) {
+        let output = |stream: usize| match options.unbuffered && !options.label {
+            true => files[stream].try_clone().map(Stdio::from),
+            false => Ok(Stdio::piped()),
+        };
+        let input = step.input(rank)?.map_or(Stdio::piped(), Stdio::from);
         // In a group of its own, a copy gets each signal once, from this process.
         let copy =
-            copy(rank).process_group(0).stdin(Stdio::piped()).stdout(output()).stderr(output()).spawn();
+            step.command(rank).process_group(0).stdin(input).stdout(output(0)?).stderr(output(1)?).spawn();
         let mut copy = copy.with_context(cannot_run)?;
         watcher.watch(&copy).inspect_err(|_| _ = copy.kill()).context("the step's watcher has gone")?;
         copies.push(copy);
     }
-    forward_signals(copies.iter().map(|copy| Pid::from_raw(copy.id() as i32)).collect())?;
-    register();
-    let streams = Streams::connect(&mut copies)?;
-    // The copies are not reaped, so no stranger can get their numbers, and with those their signals.
-    let mut worst = 0;
-    for copy in &copies {
-        let id = WaitId::Pid(rustix::process::Pid::from_child(copy));
-        let exit = waitid(id, WaitIdOptions::EXITED | WaitIdOptions::NOWAIT)?;
-        let code =
-            exit.and_then(|it| it.exit_status().or(it.terminating_signal().map(|signal| 128 + signal)));
-        worst = worst.max(code.unwrap_or(1));
-    }
-    watcher.release();
-    streams.finish()?;
-    Ok(worst as u8)
+    let leaders = Vec::from_iter(copies.iter().map(|copy| Pid::from_raw(copy.id() as i32)));
+    forward_signals(leaders.clone())?;
+    let streams = Streams::connect(&mut copies, outputs, options.label)?;
+    Ok(Ranks { leaders, watcher, streams, options })
 }
 
-/// Slurm looks in the present folder after `PATH`.
-fn locate(program: &OsStr) -> PathBuf {
-    let is_program =
-        |path: &Path| path.metadata().is_ok_and(|it| it.is_file() && it.permissions().mode() & 0o111 != 0);
-    let is_on_path =
-        env::split_paths(&env::var_os("PATH").unwrap_or_default()).any(|it| is_program(&it.join(program)));
-    let here = Path::new(".").join(program);
-    let is_bare = !program.as_encoded_bytes().contains(&b'/');
-    if is_bare && !is_on_path && is_program(&here) { here } else { program.into() }
+impl Ranks {
+    /// Returns the highest exit code.
+    fn finish(self) -> Result<u8> {
+        let (tell, codes) = mpsc::channel();
+        for &leader in &self.leaders {
+            let tell = tell.clone();
+            thread::Builder::new().spawn(move || tell.send(await_code(leader)))?;
+        }
+        drop(tell);
+        let signal_all = |signal| self.leaders.iter().for_each(|&it| _ = killpg(it, signal));
+        let limit = Duration::from_secs(60 * u64::from(self.options.time));
+        let mut deadline = (!limit.is_zero()).then(|| Instant::now() + limit);
+        let (mut worst, mut is_late) = (0, false);
+        loop {
+            let patience = deadline.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
+            match codes.recv_timeout(patience) {
+                Ok(code) => {
+                    if code != 0 && !is_late && self.options.kills_on_bad_exit() {
+                        signal_all(Signal::SIGKILL);
+                    }
+                    worst = worst.max(code);
+                }
+                Err(RecvTimeoutError::Timeout) if is_late => {
+                    signal_all(Signal::SIGKILL);
+                    deadline = None;
+                }
+                Err(RecvTimeoutError::Timeout) => {
+                    eprintln!("srun: error: *** STEP CANCELLED DUE TO TIME LIMIT ***");
+                    signal_all(Signal::SIGTERM);
+                    (worst, is_late, deadline) = (worst.max(1), true, Some(Instant::now() + KILL_WAIT));
+                }
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+        }
+        self.watcher.release();
+        self.streams.finish()?;
+        Ok(worst as u8)
+    }
 }
 
-fn register() {
-    if let Err(error) = steps::register() {
-        eprintln!("srun: warning: this step may miss the job's signals: {error}");
-    }
+/// The copy is not reaped, so no stranger can get its number, and with that its signals.
+fn await_code(copy: Pid) -> i32 {
+    let copy = rustix::process::Pid::from_raw(copy.as_raw()).expect("a child has a number");
+    let exit = waitid(WaitId::Pid(copy), WaitIdOptions::EXITED | WaitIdOptions::NOWAIT).ok().flatten();
+    exit.and_then(|it| it.exit_status().or(it.terminating_signal().map(|signal| 128 + signal))).unwrap_or(1)
 }
 
 /// It must come before this process has another thread.

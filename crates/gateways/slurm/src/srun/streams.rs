@@ -24,23 +24,29 @@ pub struct Streams {
 }
 
 impl Streams {
-    pub fn connect(copies: &mut [Child]) -> Result<Streams> {
+    /// Takes the files for each copy's output and errors.
+    pub fn connect(copies: &mut [Child], outputs: Vec<[File; 2]>, has_labels: bool) -> Result<Streams> {
         let kept = tempfile::tempfile().context("cannot keep the input in TMPDIR")?;
         let source = io::stdin().as_fd().try_clone_to_owned()?.into();
         let input = Arc::new(Input { source, kept, progress: Mutex::default(), news: Condvar::new() });
         let ((end, running), mut printers) = (io::pipe()?, Vec::new());
-        let own = [io::stdout().as_fd().try_clone_to_owned()?, io::stderr().as_fd().try_clone_to_owned()?];
-        // The two may be one file, so they share a lock.
-        let (own, end) = (Arc::new(Mutex::new(own.map(File::from))), Arc::new(end));
-        for copy in copies {
+        // Any of them may be one file, so they share a lock.
+        let (outputs, end) = (Arc::new(Mutex::new(outputs)), Arc::new(end));
+        let width = (copies.len() - 1).to_string().len();
+        for (rank, copy) in copies.iter_mut().enumerate() {
             let (input, pipe) = (input.clone(), copy.stdin.take());
             thread::Builder::new().spawn(move || pipe.map(|pipe| input.feed(pipe)))?;
             let pipes = [copy.stdout.take().map(OwnedFd::from), copy.stderr.take().map(OwnedFd::from)];
             for (stream, pipe) in pipes.into_iter().enumerate().filter_map(|(at, pipe)| Some((at, pipe?))) {
-                let (own, end) = (own.clone(), end.clone());
+                let (outputs, end) = (outputs.clone(), end.clone());
+                let label = has_labels.then(|| format!("{rank:width$}: "));
                 let print = move || {
-                    let open = pass_lines(pipe.into(), &end, |lines| lock(&own)[stream].write_all(lines))?;
-                    open.map_or(Ok(()), |pipe| relay(pipe, lock(&own)[stream].try_clone()?))
+                    let write = |lines: &[u8]| lock(&outputs)[rank][stream].write_all(lines);
+                    let open = pass_lines(pipe.into(), &end, |lines| match &label {
+                        Some(label) => write(&labelled(label, lines)),
+                        None => write(lines),
+                    })?;
+                    open.map_or(Ok(()), |pipe| relay(pipe, lock(&outputs)[rank][stream].try_clone()?))
                 };
                 printers.push(thread::Builder::new().spawn(print)?);
             }
@@ -57,6 +63,12 @@ impl Streams {
         let failure = lock(&self.input.progress).failure.take();
         failure.map_or(Ok(()), Err).context("cannot pass on the input")
     }
+}
+
+/// A last line that has no end gets one, as under Slurm.
+fn labelled(label: &str, lines: &[u8]) -> Vec<u8> {
+    let lines = lines.split_inclusive(|&byte| byte == b'\n').map(|it| it.strip_suffix(b"\n").unwrap_or(it));
+    Vec::from_iter(lines.flat_map(|line| [label.as_bytes(), line, b"\n"])).concat()
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
