@@ -61,8 +61,8 @@ fn watched(command: &str) -> anyhow::Result<String> {
     parser.set_language(&tree_sitter_bash::LANGUAGE.into())?;
     let tree = parser.parse(command, None).context("cannot parse the command of --from")?;
     let (mut insertions, mut nodes) = (Vec::new(), vec![tree.root_node()]);
-    let mut is_understood =
-        !tree.root_node().has_error() || !["$(", "`", "<(", ">(", "&"].iter().any(|it| command.contains(it));
+    let may_have_parts = ["$(", "`", "<(", ">(", "&", "coproc"].iter().any(|it| command.contains(it));
+    let mut is_understood = !(may_have_parts && tree.root_node().has_error());
     while let Some(node) = nodes.pop() {
         let parts = Vec::from_iter(node.children(&mut node.walk()));
         match (node.kind(), &parts[..]) {
@@ -90,7 +90,8 @@ fn watched(command: &str) -> anyhow::Result<String> {
             ("heredoc_body", _) if is_quoted(node, command) => continue,
             _ => {}
         }
-        is_understood &= !hides_a_substitution(node, &parts, command);
+        is_understood &=
+            !(hides_a_substitution(node, &parts, command) || may_have_parts && is_misread(node, command));
         ensure!(
             !has_unchecked_steps(node, command),
             "bash overlooks failures in a loop or group before `&&` or `||`; in the command of --from, write `;` there"
@@ -167,6 +168,20 @@ fn hides_a_substitution(node: Node, parts: &[Node], command: &str) -> bool {
         let text = text.replace("\\\\", "").replace("\\$", "").replace("\\`", "").replace("$((", "");
         text.contains("$(") || text.contains('`')
     })
+}
+
+/// The parser knows no `coproc`, and no `<(...)` within `${...}`. It can also read on past the end of a test: in
+/// `[ -d / ] && a -b > c && [ d ]` it finds a division, and takes the rest for a part of that test.
+fn is_misread(node: Node, command: &str) -> bool {
+    match (node.kind(), &command[node.byte_range()]) {
+        ("word", "coproc") => true,
+        ("expansion", text) => text.contains("<(") || text.contains(">("),
+        ("word", "]" | "]]") => {
+            let mut around = std::iter::successors(node.parent(), Node::parent).map(|it| it.kind());
+            around.any(|it| it == "test_command")
+        }
+        _ => false,
+    }
 }
 
 fn is_arithmetic(operator: Node) -> bool {
@@ -270,6 +285,12 @@ mod tests {
             "false | true || echo $(echo ${PIPESTATUS[0]})",
             "true & echo $(:; jobs)",
             "(sleep 1; echo a) & kill -9 $!",
+            "coproc false; echo a",
+            "coproc name { false; }; echo a",
+            "cat ${unset:-<(false)}",
+            "a=b; cat ${a/b/<(false)}",
+            "tee ${unset:->(false)} < /dev/null",
+            "[ -e / ] && echo -n $(false) > /dev/null && [ -e / ]",
         ] {
             let error = run(command).expect_err(command).to_string();
             assert!(
@@ -303,6 +324,7 @@ mod tests {
             ("for a in 1 2; do echo $a | cat > /dev/null & done; echo a | cat & wait; wait", "a\n"),
             ("exec 2> >(cat >&2); exec > >(tr a b); echo a", "b\n"),
             ("head -n 1 <(yes)", "y\n"),
+            ("a=(b); [ ${a[0]} = b ] && [[ $(echo b) = [a-c] ]] && echo $(echo c) ]", "c ]\n"),
             ("if true; then echo a; else echo b; fi && case a in a | b) echo c ;; esac && :", "a\nc\n"),
             ("for a in 1; do echo $a; done | sort | uniq; true && echo b", "1\nb\n"),
             (
