@@ -81,7 +81,7 @@ def orders(job: Any, workflow: Any) -> dict[str, Any] | None:
         "folder": os.getcwd(),
         "inputs": [str(file) for file in job.input],
         "products": [str(file) for file in [*job.output, *job.log]],
-        "directories": [str(file) for file in job.output if "directory" in file.flags],
+        "directories": [str(file) for file in [*job.output, *job.log] if "directory" in file.flags],
         "patience": workflow.execution_settings.latency_wait,
         "variables": {f"{library}_THREADS": str(job.threads) for library in THREADS},
     }

@@ -5,6 +5,7 @@ whose values the cluster shows to nobody but the worker.
 """
 
 import base64
+import contextlib
 import json
 import os
 import shutil
@@ -120,6 +121,10 @@ def run_directly(direct: dict[str, Any], variables: dict[str, str]) -> None:
             shutil.rmtree(path)
         elif path.is_file() or path.is_symlink():
             path.unlink(missing_ok=True)
+        else:
+            # A folder that is not flagged as one goes only if it is empty.
+            with contextlib.suppress(OSError):
+                path.rmdir()
     for path in map(Path, direct["products"]):
         path.parent.mkdir(parents=True, exist_ok=True)
     variables |= direct["variables"] | dict.fromkeys(["TMP", "TEMP", "TEMPDIR"], variables["TMPDIR"])

@@ -47,6 +47,22 @@ def test_a_rerun_finds_nothing_of_the_attempt_whose_worker_was_lost(lab):
     assert (lab.work / "out").read_text() == "once\n"
 
 
+def test_a_rule_finds_as_little_of_its_old_log_folders_as_under_the_local_executor(lab):
+    snakefile = """
+    rule a:
+        output: "out"
+        log: directory("logs/flagged"), "logs/empty", "logs/full"
+        shell: "mkdir -p {log[0]}; touch {log[0]}/new; find logs -mindepth 1 | sort > {output}"
+    """
+    for folder in lab.work, lab.work / "control":
+        for name in "flagged/old", "empty", "full/old":
+            (folder / "logs" / name).mkdir(parents=True)
+    assert lab.start(snakefile).wait(DEADLINE) == 0
+    lab.run(sys.executable, "-m", "snakemake", "--cores=1", "--directory=control")
+    expected = ["logs/flagged", "logs/flagged/new", "logs/full", "logs/full/old"]
+    assert [(lab.work / it).read_text().split() for it in ("out", "control/out")] == [expected, expected]
+
+
 def test_a_rule_has_the_submitters_umask(lab):
     snakefile = """
         import os
