@@ -234,6 +234,20 @@ fn generated_shapes_have_postgresqls_answer_or_an_error() {
     assert!(100 * count(Verdict::SameAnswer) >= 80 * queries);
 }
 
+#[test]
+fn rare_shapes_have_postgresqls_answer_or_an_error() {
+    let mut pair = Pair::start();
+    let shapes = include_str!("rare_shapes.sql").lines().skip(1);
+    let tables = [("p", "q"), ("r", "p"), ("q", "nothing"), ("nothing", "r"), ("solid", "keyed")];
+    let queries =
+        Vec::from_iter(shapes.flat_map(|it| tables.map(|(t, u)| it.replace('T', t).replace('U', u))));
+    let mut rest = queries.iter();
+    let count = tally(queries.len() as u64, || pair.compare_shape(rest.next().unwrap()));
+    assert_eq!(count(Verdict::Wrong), 0);
+    // So that to refuse everything cannot pass.
+    assert!(count(Verdict::SameAnswer) > count(Verdict::Refused));
+}
+
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().unwrap())
 }
