@@ -11,4 +11,4 @@ To give it the present always would bring back [the first bug](put-makes-a-stale
 
 **Test.** `trees::a_restored_file_neither_moves_nor_overtakes_an_unchanged_one`. `no_copy_makes_a_stale_file_look_fresh` had demanded that an unchanged file move; that file is now a replaced one.
 
-**Cost.** [`restored-input-looks-old`](open/restored-input-looks-old.md).
+**Cost.** [`restored-input-looks-old`](restored-input-looks-old.md).

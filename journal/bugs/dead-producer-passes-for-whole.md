@@ -15,7 +15,8 @@ It uses `pipefail`, since `producer | filter` would hide the death again. A fail
 
 **Cost.** Those two write 4 KiB at a time.
 
-**Open.** For another producer, or one that dies before its first byte, no fix is possible. The first lines of a valid job are often a valid job, which the format obliges us to run, and it has no last line that could be demanded.
+**Closed as no bug.** `like_local_tools::a_pipe_hides_its_writers_death_from_run_and_put_as_from_xargs_and_cat` shows that a shell's tools do the same.
+For another producer, or one that dies before its first byte, no fix is possible. The first lines of a valid job are often a valid job, which the format obliges us to run, and it has no last line that could be demanded.
 The reader gets the same bytes and the same end in both cases. Nor can it ask how the producer ended: that is the shell's child, or behind `cat` or `ssh`, and may have been reaped before the reader starts.
 
 **Tried.** A prototype looked in `/proc` for the process whose standard output is the pipe, and asked how it had ended. Of 30 producers that were killed at once, it saw none.

@@ -23,6 +23,7 @@ mod histories;
 mod holders;
 mod interrupting;
 mod jobs;
+mod like_local_tools;
 mod local_files;
 mod lost_bytes;
 mod mailboxes;
