@@ -31,3 +31,20 @@ Every run was verified, also that the names were gone.
 So a visit costs about 3 µs, and the cost grows with the job's partitions.
 
 **What is weak.** Nothing is deleted before the job is wholly submitted, and the submitter holds a long job back. A first pass over a regular file could count its readers ahead.
+
+## A mark in place of asking
+
+Format 13 spared an output that another job had yet to read, by sending its ticket through all other partitions. That lost outputs in three ways:
+[after a move](bugs/moved-temporary-goes-before-another-jobs-reader.md), [after a join](bugs/temporary-goes-after-a-store-has-joined.md) and [by a mount's save](bugs/temporary-folder-takes-a-saved-edit.md). A job's end also waited for any partition that was down.
+Format 14 marks each row of the output with its job, and refuses other jobs' reads and all edits. Nothing was timed.
+
+| question | options | choice |
+| --- | --- | --- |
+| Where is the mark? | A field of every node costs 8 bytes for each file of the cluster. The boxed marks cost only temporary outputs | the boxed marks |
+| Which rows of a folder? | Only its top would stop every step that has a path, but not a mount's save by directory | all. The commit has them all among its changes |
+| The own job adds to the folder | The folder could stay, but its rows would then keep their marks for ever. The new file could go with it, which once lost a result | refused. For the same reason a folder cannot be moved |
+| A file is moved | Refuse, or end the mark | The mark ends, since it is one row. That is also how users keep a file |
+| A later job reuses the output | To refuse would stop every mended job at the outputs that the failed one has left. To run the writer again wastes its work, and fails the first job's readers | The later job takes it over. That is what replacing it by the same bytes would do, and it asks nobody |
+
+A walk's trail cannot carry the mark, so a temporary input on another partition is borrowed instead.
+Outputs from before the raise have no mark, and keep their detours.

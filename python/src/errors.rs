@@ -77,6 +77,7 @@ fn errno(refusal: &Refusal) -> Option<Errno> {
         FileError::Special { .. } => Errno::EINVAL,
         FileError::IntoItself { .. } | FileError::Root => Errno::EINVAL,
         FileError::Changed(_) => Errno::ESTALE,
+        FileError::Temporary { .. } => Errno::EPERM,
     })
 }
 

@@ -2,7 +2,6 @@
 
 import fsspec
 import pytest
-from helpers import scalar, until
 
 import tablestack
 
@@ -76,21 +75,23 @@ def test_a_function_cannot_pass_off_another_jobs_output_as_its_temporary(cluster
     assert cluster.files.cat(f"/{name}/result") == b"kept"
 
 
-def test_a_temporary_file_stays_for_a_reader_outside_its_jobs_partitions(tmp_path):
-    paths = [f"/wanted/{number}" for number in range(8)]
+def test_no_other_job_reads_a_temporary_file_that_has_moved(cluster, name):
+    old, new = f"/{name}/work", f"/{name}/done"
 
-    def write():
-        for path in [*paths, "/unwanted"]:
-            tablestack.current_task().write(path, b"x")
+    def read_if_possible():
+        try:
+            return fsspec.filesystem("tablestack").cat_file(f"{new}/part")
+        except OSError:
+            return None
 
-    with tablestack.LocalCluster(stores=1, partitions=32) as cluster:
-        writer, reader = cluster.executor(), cluster.executor()
-        writer.options(temporary=[*paths, "/unwanted"]).submit(write).result()
-        gate = reader.run(["sh", "-c", f"until test -e {tmp_path}/gate; do sleep 0.1; done"])
-        for path in paths:
-            reader.options(after=[gate]).run(["cat", "in"], inputs={"in": path})
-        until(lambda: scalar(cluster, "select count(*) from tasks") == len(paths) + 2)
-        assert writer.wait().state == "done"
-        (tmp_path / "gate").touch()
-        assert cluster.files.find("/") == paths
-        assert reader.wait().state == "done"
+    writer, reader = cluster.executor(), cluster.executor()
+    write = writer.options(temporary=[f"{old}/part"])
+    write.submit(lambda: tablestack.current_task().write(f"{old}/part", b"x")).result()
+    writer.submit(lambda: tablestack.current_task().rename(old, new)).result()
+    assert writer.submit(read_if_possible).result() == b"x"
+    for future in [reader.submit(read_if_possible), reader.run(["cat", "in"], inputs={"in": f"{new}/part"})]:
+        assert "is a temporary output" in str(future.exception())
+    with pytest.raises(PermissionError):
+        cluster.files.pipe(f"{new}/part", b"mine")
+    assert (writer.wait().state, reader.wait().state) == ("done", "failed")
+    assert cluster.files.find(new) == []

@@ -108,7 +108,7 @@ fn of_file(error: &FileError) -> Errno {
         FileError::NotADirectory(_) => Errno::ENOTDIR,
         FileError::IsADirectory(_) => Errno::EISDIR,
         FileError::IntoItself { .. } => Errno::EINVAL,
-        FileError::Root => Errno::EPERM,
+        FileError::Root | FileError::Temporary { .. } => Errno::EPERM,
         FileError::Changed(_) => Errno::ESTALE,
         FileError::NotEmpty(_) => Errno::ENOTEMPTY,
         FileError::TooLate | FileError::NotAnOutput(_) | FileError::NotExtensible(_) => Errno::EIO,

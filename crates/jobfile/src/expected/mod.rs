@@ -13,7 +13,7 @@ use crate::graph::{Graph, Index};
 use crate::line::Definition;
 use crate::names::{Key, Names};
 use crate::{BLOCK_LINES, Error, source};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hashing::{Letter, Sum};
 use rayon::prelude::*;
 use std::io::Read;
@@ -74,6 +74,7 @@ impl Expected {
         }
         player.graph.finish()?;
         player.hash();
+        player.temporaries.retain(|place| !player.renamed.contains(&place.file));
         player.expected.tree.remove_temporaries(player.temporaries);
         Ok(Expected { indexes: player.graph.into_indexes(), ..player.expected })
     }
@@ -117,6 +118,8 @@ struct Player {
     first_wave: u32,
     unhashed: usize,
     temporaries: Vec<Place>,
+    /// The files that have been renamed. They are to last, even if they come back to their places.
+    renamed: HashSet<usize>,
 }
 
 impl Player {
@@ -162,7 +165,10 @@ impl Player {
         for path in &outputs.temporary {
             self.temporaries.push(tree.place_of(path)?);
         }
-        outputs.renames.iter().try_for_each(|(from, to)| tree.rename(from, to))?;
+        for (from, to) in &outputs.renames {
+            self.renamed.extend(tree.read(from.as_str()).ok());
+            tree.rename(from, to)?;
+        }
         outputs.deletes.iter().try_for_each(|path| tree.delete(path))?;
         for (send, (&receiver, &bytes)) in (0..).zip(receivers.iter().zip(&outputs.sends)) {
             self.mail.entry(receiver).or_default().push(Letter { sender: index, send, bytes });

@@ -21,7 +21,7 @@ enum Entry {
 pub(super) struct Place {
     directory: usize,
     name: Name,
-    file: usize,
+    pub file: usize,
 }
 
 impl Default for Tree {

@@ -115,7 +115,7 @@ impl Namespace<'_> {
             found.clear();
             times.clear();
             for path in reads() {
-                let Some((inode, content, time)) = plan.read(path) else { continue };
+                let Some((inode, content, time)) = plan.read(path, job) else { continue };
                 if is_program && plan.displaced == Some(job) {
                     overtaken = Some(path);
                 }
@@ -169,7 +169,9 @@ impl Namespace<'_> {
             }
             match inputs_stand {
                 true => plan.pass_over(inputs.files.len()),
-                false => invalid = find_changed_input(plan, reads(), inputs).map(Unapplied::InputChanged),
+                false => {
+                    invalid = find_changed_input(plan, job, reads(), inputs).map(Unapplied::InputChanged)
+                }
             }
             if validates_all && invalid.is_none() {
                 let refused = ops.clone().filter(is_observation).find(|op| {
@@ -291,11 +293,12 @@ impl Namespace<'_> {
 /// its position.
 fn find_changed_input<'p>(
     plan: &mut Plan<'_, 'p>,
+    job: JobId,
     reads: impl Iterator<Item = &'p str>,
     inputs: &Inputs,
 ) -> Option<usize> {
     reads.zip(&*inputs.files).position(|(path, (given, _))| {
-        plan.read(path).is_none_or(|(inode, ..)| inode != *given) && !plan.is_blocked()
+        plan.read(path, job).is_none_or(|(inode, ..)| inode != *given) && !plan.is_blocked()
     })
 }
 

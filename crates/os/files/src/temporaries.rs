@@ -26,13 +26,14 @@ impl Namespace<'_> {
         parked: Option<TxnTimestamp>,
     ) -> Removal {
         let within = output.has_moved.then_some(FileOp::InDirectory(output.directory));
-        let expect = FileOp::ExpectVersion { path: output.path.clone(), version: output.version };
+        let expect = (!output.is_marked)
+            .then(|| FileOp::ExpectVersion { path: output.path.clone(), version: output.version });
         let delete = FileOp::Delete { path: output.path.clone(), recursive: true };
         let checks_owner = txn.format().has::<13>();
         let planned = self.0.plan(txn, parked, None, None, |plan| {
-            within.iter().chain([&expect]).for_each(|step| plan.add(step));
+            within.iter().chain(&expect).for_each(|step| plan.add(step));
             if checks_owner {
-                plan.require_owner(&output.path, job);
+                plan.expect_temporary(&output, job);
             }
             plan.add(&delete);
         });

@@ -55,12 +55,17 @@ pub struct DirectoryMarks {
     /// See [`FileOp::WatchNames`].
     #[serde(with = "Since::<13>")]
     names_watch: Option<u64>,
+    /// See [`Node::temporary_of`].
+    #[serde(with = "Since::<14>")]
+    temporary_of: Option<JobId>,
 }
 
 impl From<DirectoryMarks> for Mark {
     fn from(marks: DirectoryMarks) -> Mark {
         match (marks.moved_at, marks.watch, &marks.unix, marks.writer) {
-            _ if marks.names_watch.is_some() => Mark::Directory(Box::new(marks)),
+            _ if marks.names_watch.is_some() || marks.temporary_of.is_some() => {
+                Mark::Directory(Box::new(marks))
+            }
             (Some(at), None, None, None) => Mark::Moved(at),
             (None, Some(number), None, None) => Mark::Watch(number),
             (None, None, None, Some((job, task))) => Mark::Writer(job, task),
@@ -91,6 +96,9 @@ pub struct Revision {
     /// See [`Node::renamed_at`].
     #[serde(with = "Since::<14>")]
     pub renamed_at: Option<Time>,
+    /// See [`Node::temporary_of`].
+    #[serde(with = "Since::<14>")]
+    pub temporary_of: Option<JobId>,
 }
 
 /// The run of appends that has led to a version.
@@ -256,6 +264,7 @@ impl Node {
             lead_micros: now.lead_micros,
             unix: self.unix().cloned().map(Box::new),
             renamed_at: None,
+            temporary_of: None,
         };
         Node { mark: Mark::Revision(Box::new(revision)), ..self }
     }
@@ -280,20 +289,64 @@ impl Node {
             Mark::Revision(revision) => revision.renamed_at = Some(at),
             Mark::Sealed(sealed) => sealed.renamed_at = Some(at),
             _ => {
-                let revision = Revision {
-                    first: self.inode,
-                    writer: self.writer(),
-                    signature: None,
-                    changed_at: None,
-                    appends: None,
-                    lead_micros: 0,
-                    unix: None,
-                    renamed_at: Some(at),
-                };
-                self.mark = Mark::Revision(Box::new(revision));
+                self.mark =
+                    Mark::Revision(Box::new(Revision { renamed_at: Some(at), ..self.first_revision() }))
             }
         }
         self
+    }
+
+    /// What a file with a small mark would have in a large one.
+    fn first_revision(&self) -> Revision {
+        Revision {
+            first: self.inode,
+            writer: self.writer(),
+            signature: None,
+            changed_at: None,
+            appends: None,
+            lead_micros: 0,
+            unix: None,
+            renamed_at: None,
+            temporary_of: None,
+        }
+    }
+
+    /// The job that will delete it, because it is a temporary output or lies in one. No other job may read it, and
+    /// nobody may edit it or add to it. An output from before format 14 has no such mark.
+    pub fn temporary_of(&self) -> Option<JobId> {
+        match &self.mark {
+            Mark::Revision(revision) => revision.temporary_of,
+            Mark::Sealed(sealed) => sealed.temporary_of,
+            Mark::Directory(marks) => marks.temporary_of,
+            _ => None,
+        }
+    }
+
+    /// The same node as a temporary output of `job`, or as a lasting one.
+    pub fn with_temporary_of(mut self, job: Option<JobId>) -> Node {
+        if self.temporary_of() == job {
+            return self;
+        }
+        match &mut self.mark {
+            Mark::Revision(revision) => revision.temporary_of = job,
+            Mark::Sealed(sealed) => sealed.temporary_of = job,
+            _ if self.content.is_none() => {
+                let marks = self.directory_marks();
+                self.mark = DirectoryMarks { temporary_of: job, writer: self.writer(), ..marks }.into();
+            }
+            _ => {
+                self.mark = Mark::Revision(Box::new(Revision { temporary_of: job, ..self.first_revision() }))
+            }
+        }
+        self
+    }
+
+    /// Refuses a temporary output, unless it is one of the job `except`.
+    pub fn require_not_temporary(&self, path: &str, except: Option<JobId>) -> Result<(), FileError> {
+        match self.temporary_of().filter(|&job| Some(job) != except) {
+            Some(job) => Err(FileError::Temporary { path: path.into(), job }),
+            None => Ok(()),
+        }
     }
 
     pub fn watch(&self) -> Option<u64> {
@@ -314,9 +367,9 @@ impl Node {
         }
     }
 
-    /// Whether it has a watch of either kind. Every writer below it must then look at its row.
+    /// Whether it has a watch of either kind, or is a temporary folder. Every writer below it must then look at its row.
     pub fn is_watched(&self) -> bool {
-        self.watch().or(self.names_watch()).is_some()
+        self.watch().or(self.names_watch()).is_some() || self.is_directory() && self.temporary_of().is_some()
     }
 
     pub fn with_names_watch(mut self, names_watch: Option<u64>) -> Node {
@@ -358,7 +411,14 @@ impl Node {
     /// The same directory after a move, which ends its watch and its seal. Without a `writer`, it is then a user's.
     pub fn moved(self, at: Time, writer: Option<(JobId, TaskRef)>) -> Node {
         let unix = self.directory_marks().unix;
-        let marks = DirectoryMarks { moved_at: Some(at), unix, watch: None, writer, names_watch: None };
+        let marks = DirectoryMarks {
+            moved_at: Some(at),
+            unix,
+            watch: None,
+            writer,
+            names_watch: None,
+            temporary_of: None,
+        };
         Node { mark: marks.into(), ..self }
     }
 
@@ -367,6 +427,7 @@ impl Node {
             moved_at: self.moved_at(),
             watch: self.watch(),
             names_watch: self.names_watch(),
+            temporary_of: self.temporary_of(),
             writer: if let Mark::Directory(marks) = &self.mark { marks.writer } else { None },
             unix: self.unix().cloned().map(Box::new),
         }
@@ -668,6 +729,11 @@ refusals! {
         Special { path: String, what: String },
         #[error("{0}: cannot be extended here, and must be written whole")]
         NotExtensible(String),
+        #[error(
+            "{path}: is a temporary output of job number {job}, so no other job may read it, and nobody may edit it, \
+             add to it or move a folder of it; work on a copy, or remove it"
+        )]
+        Temporary { path: String, job: JobId },
     }
 }
 

@@ -80,6 +80,9 @@ pub struct Sealed {
     /// See [`Node::renamed_at`](crate::files::Node::renamed_at).
     #[serde(with = "Since::<14>")]
     pub renamed_at: Option<Time>,
+    /// See [`Node::temporary_of`](crate::files::Node::temporary_of).
+    #[serde(with = "Since::<14>")]
+    pub temporary_of: Option<JobId>,
 }
 
 /// How a program's task has come to be done.

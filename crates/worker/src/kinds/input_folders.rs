@@ -53,6 +53,13 @@ impl InputFolder {
             let tree = list(&client, &name, &path, top.clone()).await?;
             let open_since = (!is_consumed).then(|| client.stamp().time);
             if VersionId::of(&find(&client, &name, &path).await?) == VersionId::of(&top) {
+                for (suffix, node) in tree.iter().filter(|(_, node)| node.temporary_of().is_some()) {
+                    node.require_not_temporary(
+                        path_within(&path, suffix)?.as_str(),
+                        Some(attempt.assignment.job),
+                    )
+                    .map_err(|error| flaw(&name, error))?;
+                }
                 return Ok(InputFolder { name, path, tree, open_since });
             }
         }

@@ -137,6 +137,8 @@ impl Opened {
             inode = Some(node.inode);
             all.push(seen(Name::default(), &node));
             if let Look::Open = look {
+                node.require_not_temporary(path.as_str(), Some(attempt.assignment.job))
+                    .map_err(Error::refused)?;
                 if attempt.assignment.reuses {
                     self.remnants.note(attempt.assignment.job, path.to_string(), &node);
                 }
@@ -151,7 +153,13 @@ impl Opened {
                 return Err(AttemptError::Failed(why));
             }
             Ok(all) => Ok((number as u32, all)),
-            Err(error) => Err(error.named().ok_or(error)?),
+            Err(error) => match error.named().ok_or(error)? {
+                // A function that caught this would get a result that depends on when the other job deletes the file.
+                refusal @ FileError::Temporary { .. } => {
+                    return Err(AttemptError::Failed(refusal.to_string()));
+                }
+                error => Err(error),
+            },
         };
         match (listing, &answer) {
             (Some(listing), _) => {

@@ -1,6 +1,7 @@
 //! `temporary` and `deletes`: intermediate files go by themselves, and never before their readers.
 
-use super::script;
+use super::reuse::reusing;
+use super::{error, script};
 use crate::harness::{Cluster, eventually};
 use serde_json::{Value, json};
 use std::fs;
@@ -67,7 +68,7 @@ fn outputs_are_followed_into_a_moved_directory_and_may_be_read_there() {
 }
 
 #[test]
-fn a_folder_stays_if_a_name_has_been_added_to_it() {
+fn a_task_cannot_add_to_a_temporary_folder() {
     let cluster = &Cluster::start(&[]);
     let make = script("make", "mkdir -p d/sub; touch d/sub/x", json!({"outputs": {"d/": "/d"}}));
     let add = script(
@@ -75,8 +76,29 @@ fn a_folder_stays_if_a_name_has_been_added_to_it() {
         "printf result > r",
         json!({"inputs": {"x": "/d/sub/x"}, "outputs": {"r": "/d/sub/r"}}),
     );
-    cluster.with_job("run", "job", [with(make, "temporary", &["/d"]), with(add, "after", &["make"])]).ok();
-    assert_eq!(cluster.get("/d/sub/r"), b"result");
+    let tasks = [with(make, "temporary", &["/d"]), with(add, "after", &["make"])];
+    cluster.with_job("run", "job", tasks).fails(1, "failed");
+    assert!(error(cluster, "job", "add").contains("/d: is a temporary output"));
+    cluster.run(&["fs", "put", "-", "/d/sub/notes"]).fails(1, "/d: is a temporary output");
+    cluster.run(&["fs", "put", "--force", "-", "/d/sub/x"]).fails(1, "is a temporary output");
+    cluster.run(&["fs", "rm", "--recursive", "/d"]).ok();
+}
+
+#[test]
+fn a_mended_job_takes_over_or_replaces_what_a_failed_one_has_left() {
+    let cluster = &Cluster::start(&[]);
+    let job = |word: &str, code: u8| {
+        let outputs = json!({"outputs": {"d/": "/d", "f": "/f"}});
+        let make = script("make", &format!("mkdir -p d/sub; printf {word} | tee f > d/sub/x"), outputs);
+        let files = json!({"inputs": {"d/": "/d", "f": "/f"}, "outputs": {"out": "/out"}});
+        let read = script("read", &format!("cat f d/sub/x > out; exit {code}"), files);
+        [with(make, "temporary", &["/d", "/f"]), with(read, "after", &["make"])]
+    };
+    cluster.with_job("run", "first", job("a", 1)).fails(1, "failed");
+    reusing(cluster, "run", "second", &job("b", 1)).fails(1, "failed");
+    assert_eq!(reusing(cluster, "run", "third", &job("b", 0)).ok().json()["reused"], 1);
+    assert_eq!(cluster.get("/out"), b"bb");
+    assert!(!exists(cluster, "/d") && !exists(cluster, "/f"));
 }
 
 #[test]

@@ -1,11 +1,12 @@
 //! Changing the map, on the map partition.
 //!
 //! The stores learn of a new version from each other. The other partitions need only the names of stores and the kinds
-//! of partitions, so they are sent the map only when a store or a partition is added.
+//! of partitions, so they are sent the map only when a store or a partition is added. The stores' health would go stale
+//! in such a copy, so from format 14 on it shows them all as up. The [table of holders](super::holders) has their health.
 
 use super::{SystemMessage, Txn};
 use std::sync::Arc;
-use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::cluster::{ClusterMap, Health};
 use tablestack_wire::excuses::Excuse;
 
 impl Txn {
@@ -19,8 +20,13 @@ impl Txn {
         let map = Arc::new(map);
         let old = std::mem::replace(&mut self.system.map, map.clone());
         self.log_changes(&old, &map);
-        if (old.stores.len(), old.partitions.len()) != (map.stores.len(), map.partitions.len()) {
-            map.partitions.keys().skip(1).for_each(|&to| self.send(to, &SystemMessage::Map(map.clone())));
+        let outline = |map: &ClusterMap| (map.stores.len(), map.partitions.len(), map.format().has::<14>());
+        if outline(&old) != outline(&map) {
+            let mut copy = map.clone();
+            if map.format().has::<14>() {
+                Arc::make_mut(&mut copy).stores.values_mut().for_each(|store| store.health = Health::Up);
+            }
+            map.partitions.keys().skip(1).for_each(|&to| self.send(to, &SystemMessage::Map(copy.clone())));
         }
         for &new in map.partitions.keys().filter(|id| !old.partitions.contains_key(id)) {
             self.send_holders(new);

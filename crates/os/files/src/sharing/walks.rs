@@ -104,8 +104,8 @@ impl Files {
         let (here, reader, home) = (txn.here(), walk.timestamp.parked_on, self.home(&key));
         let need = if is_last { walk.needs.1 } else { walk.needs.0 };
         let can_pass = |node: &&Node| match is_last {
-            // A trail could not tell the reader whose output the file has replaced.
-            true if node.displaced().is_some() => false,
+            // A trail could not tell the reader whose output the file has replaced, or that it is temporary.
+            true if node.displaced().or(node.temporary_of()).is_some() => false,
             true => need == Need::Read && !node.is_directory() && node.special().is_none(),
             false => node.is_directory() && !node.is_watched(),
         };

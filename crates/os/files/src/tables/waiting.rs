@@ -107,6 +107,9 @@ pub struct Temporary {
     pub has_moved: bool,
     pub(crate) directory: Inode,
     pub(crate) version: VersionId,
+    /// Whether its rows have [the mark](Node::temporary_of). They lack it if it was written before format 14.
+    #[serde(with = "Since::<14>")]
+    pub is_marked: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]

@@ -73,6 +73,11 @@ impl Rows {
         self.position(key).map(|position| &self.list[position].1)
     }
 
+    /// The names that the changes leave in being.
+    pub fn nodes(&self) -> impl Iterator<Item = (&Key, &Node)> {
+        self.list.iter().filter_map(|(key, node)| Some((key, node.as_ref()?)))
+    }
+
     pub fn insert(&mut self, key: Key, node: Option<Node>) {
         if let Some(position) = self.position(&key) {
             self.list[position].1 = node;

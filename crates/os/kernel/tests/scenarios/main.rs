@@ -48,6 +48,7 @@ mod stored_tables;
 mod strangers;
 mod submissions;
 mod temporaries;
+mod temporary_marks;
 mod transplants;
 mod two_names;
 mod uploads;

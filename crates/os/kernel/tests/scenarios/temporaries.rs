@@ -143,7 +143,7 @@ fn an_output_stays_for_a_reader_that_has_failed() {
     assert!(world.has_file());
 }
 
-fn named(id: String, reads: Option<&str>) -> Additions {
+pub fn named(id: String, reads: Option<&str>) -> Additions {
     let task = NamedTask {
         id: id.into(),
         slots: 1,

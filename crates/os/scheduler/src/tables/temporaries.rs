@@ -76,10 +76,6 @@ impl Ticket {
             is_wanted: false,
         }
     }
-
-    pub(crate) fn note_readers<'a>(&mut self, mut other_jobs: impl Iterator<Item = &'a Temporaries>) {
-        self.is_wanted |= other_jobs.any(|other| other.declared_read_of(self.output.path.as_str()).is_some());
-    }
 }
 
 impl Temporaries {
@@ -89,6 +85,15 @@ impl Temporaries {
 
     pub(crate) fn has_queued(&self) -> bool {
         !self.queued.is_empty()
+    }
+
+    /// Whether the first ticket in the queue is for an output with the mark of format 14.
+    pub(crate) fn is_first_marked(&self) -> bool {
+        self.queued.first().is_some_and(|(_, ticket)| ticket.output.is_marked)
+    }
+
+    pub(crate) fn has_reads(&self) -> bool {
+        !self.reads.is_empty()
     }
 
     pub(crate) fn held(&self) -> u64 {
@@ -105,7 +110,8 @@ impl Temporaries {
         let serial = self.queued.first()?.0;
         let ticket = self.queued.remove(&serial)?;
         let Some((is_folder, read)) = self.read_of(&ticket.output) else { return Some(ticket) };
-        self.held.insert((is_folder, read, serial), Ticket { was_held: format.has::<13>(), ..ticket });
+        let was_held = format.has::<13>() && !ticket.output.is_marked;
+        self.held.insert((is_folder, read, serial), Ticket { was_held, ..ticket });
         None
     }
 

@@ -6,6 +6,7 @@
 //! whole `parts`.
 
 mod blame;
+mod detours;
 mod graph;
 mod growth;
 mod lineage;

@@ -13,19 +13,18 @@
 //!
 //! A function may open or move any file, or spawn a reader of it. So it counts as a reader of everything.
 //!
-//! An output that another running job has yet to read stays for good, since a job's end must not wait for another job.
-//! Only a lap in which the ticket was never held can tell that nobody wants it. Other jobs have other partitions, so each
-//! lap makes a *detour* through those, on which nothing holds a ticket.
+//! No other job is asked, since the mark on an output's rows keeps other jobs from reading it. Outputs from before format
+//! 14 have no mark, and make [detours](super::detours).
 //!
 //! A part counts its tasks' reads only once its partition has a ticket, so without temporary outputs nobody pays.
 
+use super::detours::send_along;
 use crate::context::Context;
 use crate::messages::SweepMessage;
 use crate::tables::{ANYTHING, Part, PartMut, Read, Scheduler, Temporaries, Ticket};
 use std::mem;
 use tablestack_engine::{Handle, Sender, Txn};
 use tablestack_files::{Removal, Temporary, TxnTimestamp};
-use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::limits::MAX_PARTITION_MESSAGE_BYTES;
 use tablestack_protocol::tasks::Work;
@@ -47,33 +46,9 @@ impl Handle<Scheduler> for SweepMessage {
                 tickets.into_iter().for_each(|ticket| part.temporaries.queue(ticket));
                 part.allow_sweep(cx.txn, ring);
             }
-            SweepMessage::Detour { job, ring, mut tickets, route } => {
-                let others = scheduler.others_with_readers(cx.txn, job);
-                if scheduler.count_more_reads(cx.txn, others.iter().copied()) {
-                    return cx.txn.send(cx.txn.here(), &SweepMessage::Detour { job, ring, tickets, route });
-                }
-                cx.txn.spend(tickets.len() * (1 + others.len()));
-                for ticket in &mut tickets {
-                    ticket.note_readers(others.iter().map(|job| &scheduler.parts[job].temporaries));
-                }
-                send_along(cx.txn, &route, job, ring, tickets);
+            SweepMessage::Detour { job, ring, tickets, route } => {
+                scheduler.on_detour(cx.txn, job, ring, tickets, route)
             }
-        }
-    }
-}
-
-fn send_along(
-    txn: &mut Txn,
-    route: &[PartitionId],
-    job: JobId,
-    ring: Vec<PartitionId>,
-    tickets: Vec<Ticket>,
-) {
-    match route {
-        [] => {}
-        [last] => txn.send(*last, &SweepMessage::Tickets { job, ring, tickets }),
-        [next, rest @ ..] => {
-            txn.send(*next, &SweepMessage::Detour { job, ring, tickets, route: rest.into() })
         }
     }
 }
@@ -82,17 +57,18 @@ impl Scheduler {
     /// One bounded step: counts some tasks' reads, or else passes some tickets on.
     fn sweep(&mut self, cx: &mut Context, job: JobId) {
         let Some(mut part) = self.part_if_open(job) else { return };
-        let route = part.route(cx.txn);
-        let Some(&next) = route.first() else { return };
+        let Some(next) = part.next_in_ring(cx.txn.here()) else { return };
+        let asks_others = cx.txn.format().has::<13>() && !part.temporaries.is_first_marked();
+        let route = if asks_others { part.detour_to(cx.txn, next) } else { vec![next] };
         if cx.txn.repair.is_under_way()
-            || cx.txn.streams.is_congested(next)
+            || cx.txn.streams.is_congested(route[0])
             || cx.files.parked() >= MAX_PARKED
         {
             self.paused_sweeps.insert(job, ());
             return;
         }
         part.temporaries.is_step_due = false;
-        let others = self.others_with_readers(cx.txn, job);
+        let others = if asks_others { self.others_with_readers(job) } else { Vec::new() };
         if !self.count_more_reads(cx.txn, [job].into_iter().chain(others.iter().copied())) {
             let others = Vec::from_iter(others.iter().map(|job| self.parts[job].temporaries.clone()));
             self.edit_part(job).into_iter().for_each(|mut part| part.pass_tickets(cx, &route, &others));
@@ -101,17 +77,9 @@ impl Scheduler {
     }
 
     /// One step of counting. Returns false if the reads of these jobs had all been counted.
-    fn count_more_reads(&mut self, txn: &mut Txn, mut jobs: impl Iterator<Item = JobId>) -> bool {
+    pub(super) fn count_more_reads(&mut self, txn: &mut Txn, mut jobs: impl Iterator<Item = JobId>) -> bool {
         let uncounted = jobs.find(|job| self.parts[job].temporaries.counted_below < TaskNumber::MAX);
         uncounted.and_then(|job| self.edit_part(job)).map(|mut part| part.count_more_reads(txn)).is_some()
-    }
-
-    /// The other jobs that have tasks here which may still run.
-    fn others_with_readers(&self, txn: &Txn, job: JobId) -> Vec<JobId> {
-        let has_readers = |part: &Part| part.is_open() && part.progress.ended() < part.progress.tasks;
-        let parts = self.parts.iter().take_while(|_| txn.format().has::<13>());
-        let running = parts.filter(|(_, part)| part.open().is_some_and(has_readers));
-        running.map(|(&other, _)| other).filter(|&other| other != job).collect()
     }
 
     pub(crate) fn resume_sweeps(&mut self, txn: &mut Txn) {
@@ -217,13 +185,16 @@ impl PartMut<'_> {
         let (here, job) = (cx.txn.here(), self.job);
         let (sent, received) = (self.growth.tally.sent.values().sum::<u64>(), self.growth.tally.received);
         let (mut tickets, mut bytes) = (Vec::new(), 0);
+        let is_marked = self.temporaries.is_first_marked();
         for _ in 0..ROWS_A_STEP.div_ceil(1 + others.len()) {
-            if !self.temporaries.has_queued() || bytes > MAX_PARTITION_MESSAGE_BYTES / 2 {
+            // The route suits only one kind of ticket.
+            let fits = self.temporaries.has_queued() && self.temporaries.is_first_marked() == is_marked;
+            if !fits || bytes > MAX_PARTITION_MESSAGE_BYTES / 2 {
                 break;
             }
             cx.txn.spend(1 + others.len());
             let Some(mut ticket) = self.temporaries.take_unless_read(cx.txn.format()) else { continue };
-            ticket.note_readers(others.iter());
+            ticket.note_readers(cx.txn.format(), others.iter());
             if ticket.has_left && ticket.origin == here {
                 if ticket.sent == ticket.received_before && !ticket.was_held {
                     let removal = match ticket.is_wanted {
@@ -260,18 +231,6 @@ impl Part {
     fn next_in_ring(&self, here: PartitionId) -> Option<PartitionId> {
         let ring = self.ring();
         ring.iter().position(|&it| it == here).map(|position| ring[(position + 1) % ring.len()])
-    }
-
-    /// The way to the job's next partition. From its last to its first, that leads through all others that are up.
-    fn route(&self, txn: &Txn) -> Vec<PartitionId> {
-        let Some(next) = self.next_in_ring(txn.here()) else { return Vec::new() };
-        let mut route = Vec::new();
-        if self.ring().first() == Some(&next) && txn.format().has::<13>() {
-            route = txn.map().fit_for_new_work(PartitionKind::Work);
-            route.retain(|it| !self.ring().contains(it));
-        }
-        route.push(next);
-        route
     }
 
     /// A task that is done or not yet defined has none.

@@ -1,5 +1,6 @@
 //! A task deletes or replaces only what it has seen, or what its job owns.
 
+use super::super::error;
 use super::{Gate, refusal, resume, step};
 use crate::harness::Cluster;
 use serde_json::json;
@@ -55,9 +56,9 @@ fn a_program_cannot_delete_its_own_output() {
 }
 
 #[test]
-fn a_temporary_output_stays_while_another_job_has_yet_to_read_it() {
+fn no_other_job_reads_a_temporary_output() {
     let cluster = &Cluster::start(&[]);
-    let (own, other) = (Gate::new(cluster, "own"), Gate::new(cluster, "other"));
+    let own = Gate::new(cluster, "own");
     let outputs = json!({"outputs": {"a": "/wanted", "b": "/folder/wanted", "c": "/plain"}});
     let mut write = step(cluster, "write", &[], "printf a > a; printf b > b; touch c", outputs);
     write["temporary"] = json!(["/wanted", "/folder/wanted", "/plain"]);
@@ -66,18 +67,20 @@ fn a_temporary_output_stays_while_another_job_has_yet_to_read_it() {
         .with_job("submit", "first", [write, step(cluster, "read", &["write"], &own.command(), inputs)])
         .ok();
     own.await_program();
-    let files = json!({"inputs": {"a": "/wanted", "in/": "/folder"}, "outputs": {"out": "/copy"}});
     let second = [
-        step(cluster, "wait", &[], &other.command(), json!({})),
-        step(cluster, "copy", &["wait"], "cat a in/* > out", files),
+        step(cluster, "file", &[], "true", json!({"inputs": {"a": "/wanted"}})),
+        step(cluster, "folder", &[], "true", json!({"inputs": {"in/": "/folder"}})),
     ];
-    cluster.with_job("submit", "second", second).ok();
+    cluster.with_job("run", "second", second).fails(1, "failed");
+    for task in ["file", "folder"] {
+        assert!(error(cluster, "second", task).contains("/wanted: is a temporary output"), "{task}");
+    }
+    assert_eq!(cluster.get("/wanted"), b"a");
     own.open();
     cluster.run(&["job", "wait", "first"]).ok();
-    cluster.run(&["fs", "stat", "/plain"]).fails(1, "no such file");
-    other.open();
-    cluster.run(&["job", "wait", "second"]).ok();
-    assert_eq!(cluster.get("/copy"), b"ab");
+    for path in ["/wanted", "/folder/wanted", "/plain"] {
+        cluster.run(&["fs", "stat", path]).fails(1, "no such file");
+    }
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod listings;
 mod mounts;
 mod paths;
 mod seals;
+mod temporaries;
 mod trails;
 
 use super::changes::Changes;
@@ -109,6 +110,8 @@ pub(crate) struct Plan<'a, 'p> {
     /// The files and watched directories whose versions a step has expected.
     expected: BTreeSet<Inode>,
     listed: BTreeMap<Inode, Listed>,
+    /// The folders that the plan has declared temporary.
+    temporary_folders: Vec<(&'p Path, Inode)>,
 }
 
 impl<'a, 'p> Plan<'a, 'p> {
@@ -143,6 +146,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             is_program: false,
             expected: BTreeSet::new(),
             listed: BTreeMap::new(),
+            temporary_folders: Vec::new(),
             missing: Missing::default(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
@@ -175,6 +179,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             self = Plan { trails: self.trails, may_walk: self.may_walk, ..anew };
         }
         give(&mut self);
+        self.mark_temporary_folders();
         self.end_names_watches();
         match self.refusal {
             Some(error) => Err(Stop::Refused(error)),
@@ -188,9 +193,9 @@ impl<'a, 'p> Plan<'a, 'p> {
         self.steps += steps;
     }
 
-    /// Reads the file at `path`, which is a task's input. A task's inputs must be the plan's first steps. If this
+    /// Reads the file at `path`, which is an input of a task of `job`. A task's inputs must be the plan's first steps. If this
     /// returns `None`, [`run`](Plan::run) says why. The file's time is returned too.
-    pub fn read(&mut self, path: &'p str) -> Option<(Inode, Content, Time)> {
+    pub fn read(&mut self, path: &'p str, job: JobId) -> Option<(Inode, Content, Time)> {
         (self.is_reading, self.displaced) = (true, None);
         let file = self.step(|plan| {
             let key = plan.locate(path, (Need::Read, Need::Read))?;
@@ -205,6 +210,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             })?;
             let found = found.ok_or_else(|| FileError::NotFound(path.into()))?;
             plan.changes.read_set.rely_on(&key, found.fresh_until);
+            found.node.require_not_temporary(path, Some(job))?;
             plan.displaced = found.node.displaced();
             let Node { inode, created_at, .. } = found.node;
             Ok((inode, found.node.into_bytes(path)?, created_at))
@@ -305,6 +311,7 @@ impl<'a, 'p> Plan<'a, 'p> {
                 lead_micros,
                 unix,
                 renamed_at: None,
+                temporary_of: None,
             };
             node.mark = Mark::Revision(Box::new(revision));
         }
@@ -340,7 +347,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     fn rename(&mut self, from: &'p Path, to: &'p Path, replace: bool) -> Result<(), Halt> {
-        let source = self.existing(from.as_str(), Need::Write);
+        let source = self.existing_or_temporary(from.as_str(), Need::Write);
         if let Err(Halt::Missing) = source {
             let _ = self.vacate(to, true, replace);
         }
@@ -348,6 +355,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         if from == to && replace {
             return Ok(());
         }
+        node = self.take_to_move(from, node)?;
         if from != to && from.contains(to) && node.is_directory() {
             return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
         }
@@ -375,7 +383,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     fn delete(&mut self, path: &'p Path, recursive: bool) -> Result<(), Halt> {
-        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        let (key, Found { node, .. }) = self.existing_or_temporary(path.as_str(), Need::Write)?;
         if node.is_directory() && !recursive {
             return Err(FileError::IsADirectory(path.to_string()).into());
         }
@@ -449,13 +457,14 @@ impl<'a, 'p> Plan<'a, 'p> {
             lead_micros: node.lead_micros(),
             unix: node.unix().cloned().map(Box::new),
             renamed_at: node.renamed_at(),
+            temporary_of: None,
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Revision(Box::new(revision)), ..node }));
         Ok(())
     }
 
     fn watch(&mut self, path: &'p Path) -> Result<(), Halt> {
-        let (key, Found { mut node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        let (key, Found { mut node, .. }) = self.existing_or_temporary(path.as_str(), Need::Write)?;
         if !node.is_directory() {
             return Err(FileError::NotADirectory(path.to_string()).into());
         }
@@ -468,7 +477,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     fn delete_watched(&mut self, path: &'p Path, watch: u64) -> Result<(), Halt> {
-        if self.existing(path.as_str(), Need::Write)?.1.node.watch() != Some(watch) {
+        if self.existing_or_temporary(path.as_str(), Need::Write)?.1.node.watch() != Some(watch) {
             return Err(FileError::NotEmpty(path.to_string()).into());
         }
         self.delete(path, true)
@@ -503,6 +512,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             Some(_) if !replace => Err(FileError::Exists(path.to_string()).into()),
             Some(node) if node.is_directory() => Err(FileError::IsADirectory(path.to_string()).into()),
             Some(node) => {
+                self.require_replaceable(path, &node)?;
                 let heritage = Heritage::of(&node);
                 self.changes.deleted.push(node);
                 Ok((key, heritage))

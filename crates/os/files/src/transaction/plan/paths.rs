@@ -9,7 +9,17 @@ use tablestack_protocol::files::{FileError, Node};
 use tablestack_protocol::{Inode, Name, path};
 
 impl<'p> Plan<'_, 'p> {
+    /// With [`Need::Write`], a temporary output is refused.
     pub(super) fn existing(&mut self, path: &'p str, need: Need) -> Result<(Key, Found), Halt> {
+        let (key, found) = self.existing_or_temporary(path, need)?;
+        if need == Need::Write {
+            found.node.require_not_temporary(path, None)?;
+        }
+        Ok((key, found))
+    }
+
+    /// For the steps that edit nothing, though they change a row.
+    pub(super) fn existing_or_temporary(&mut self, path: &'p str, need: Need) -> Result<(Key, Found), Halt> {
         let key = self.locate(path, (Need::Read, need))?;
         let node = self.get_last(&key, need)?.ok_or_else(|| FileError::NotFound(path.into()))?;
         Ok((key, node))
@@ -75,7 +85,7 @@ impl<'p> Plan<'_, 'p> {
                 Some(Found { node, .. }) if node.is_watched() => {
                     // This path must not be cached, or a later writer would get past the watch without ending it.
                     read_set.rely_on(&key, 0);
-                    self.pass_watch(key, node, parents)?
+                    self.pass_watch(so_far, key, node, parents)?
                 }
                 Some(Found { node, .. }) if node.is_directory() => node.inode,
                 Some(_) => return Err(FileError::NotADirectory(so_far.into()).into()),
@@ -88,9 +98,13 @@ impl<'p> Plan<'_, 'p> {
         Ok(inode)
     }
 
-    /// Goes through a watched directory. On the way to a new name, that ends the watch.
-    fn pass_watch(&mut self, key: Key, node: Node, parents: Need) -> Result<Inode, Halt> {
+    /// Goes through a watched directory. On the way to a new name, that ends the watch, and a temporary folder is refused.
+    fn pass_watch(&mut self, path: &str, key: Key, node: Node, parents: Need) -> Result<Inode, Halt> {
         let inode = node.inode;
+        if parents == Need::Create {
+            node.require_not_temporary(path, None)?;
+        }
+        self.has_passed_watch |= node.temporary_of().is_some();
         if node.names_watch().is_some() {
             self.listed.entry(inode).or_insert_with(|| Listed { key: key.clone(), is_changed: false });
         }

@@ -1,10 +1,10 @@
-//! What only a task does to its outputs: sealing them, declaring them temporary, and replacing stale ones.
+//! What only a task does to its outputs: sealing them, and replacing stale ones.
 
 use super::{Foreign, Found, Halt, Plan};
-use crate::tables::{Key, Need, Temporary};
+use crate::tables::{Key, Need};
 use std::collections::BTreeSet;
 use tablestack_engine::OrBroken;
-use tablestack_protocol::files::{FileError, Mark, Node, VersionId};
+use tablestack_protocol::files::{Mark, Node};
 use tablestack_protocol::seals::{Imprint, Sealed};
 use tablestack_protocol::{Inode, JobId, Path};
 
@@ -50,37 +50,11 @@ impl<'p> Plan<'_, 'p> {
         })?
     }
 
-    /// Refuses the plan if a later job has reused the output at `path`, or a user has made the file their own.
-    pub fn require_owner(&mut self, path: &'p Path, job: JobId) {
-        self.step(|plan| {
-            let (_, Found { node, .. }) = plan.existing(path.as_str(), Need::Read)?;
-            let is_anothers = node.last_job() > Some(job) || !node.is_directory() && node.is_users();
-            if is_anothers { Err(FileError::Changed(path.to_string()).into()) } else { Ok(()) }
-        });
-    }
-
-    /// The task must have made the node at `path`, or have reused and sealed it, in this transaction.
-    pub(super) fn declare_temporary(&mut self, path: &'p Path) -> Result<(), Halt> {
-        let key = self.locate(path.as_str(), (Need::Read, Need::Read))?;
-        let job = self.writer.map(|(job, _)| job).filter(|_| self.system.format().has::<13>());
-        let is_own =
-            |node: &&Node| node.writer() == self.writer || node.sealed().is_some() && node.last_job() >= job;
-        let node = self.changes.rows.get(&key).and_then(Option::as_ref).filter(is_own);
-        let mut node = node.ok_or_else(|| FileError::NotAnOutput(path.to_string()))?.clone();
-        if node.is_directory() {
-            // A name that anybody adds to the folder ends this watch, and so saves the folder from deletion.
-            node = node.watched(self.new_inode().0, self.system.format());
-            self.change_paths(key.clone(), Some(node.clone()));
-        }
-        let version = VersionId::of(&node);
-        let output = Temporary { path: path.clone(), has_moved: false, directory: key.directory, version };
-        self.changes.temporaries.push(output);
-        Ok(())
-    }
-
     pub(super) fn seal(&mut self, path: &'p Path, imprint: Imprint) -> Result<(), Halt> {
         let Some((job, _)) = self.writer.or_broken("only a task seals") else { return Ok(()) };
-        let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
+        let (key, Found { node, .. }) = self.existing_or_temporary(path.as_str(), Need::Write)?;
+        // A later job that reuses a temporary output takes it over, as if it had replaced it by the same bytes.
+        node.require_not_temporary(path.as_str(), node.temporary_of().filter(|&owner| owner <= job))?;
         let job = node.sealed().map_or(job, |earlier| earlier.job.max(job));
         let (first, lead_micros) = (node.first_version(), node.lead_micros());
         let unix = node.unix().cloned().map(Box::new);
@@ -95,6 +69,7 @@ impl<'p> Plan<'_, 'p> {
             read_by: None,
             names_watch: None,
             renamed_at: node.renamed_at(),
+            temporary_of: None,
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(Box::new(sealed)), ..node }));
         Ok(())
