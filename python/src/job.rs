@@ -9,17 +9,19 @@ use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
 use pyo3::types::PyBytes;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use tablestack_client::growing::{self, Ended, Feeder, Value};
 use tablestack_client::jobs::NotFound;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::Name;
+use tablestack_protocol::PartitionId;
 use tablestack_protocol::Path;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Striped;
 use tablestack_protocol::encrypted::Encrypted;
-use tablestack_protocol::growing::{ConstantId, DIGEST_MARK, NamedTask};
+use tablestack_protocol::growing::{ConstantId, DIGEST_MARK, NamedTask, home};
 use tablestack_protocol::jobs::{self, JobRefusal};
 use tablestack_protocol::path::Paths;
 use tablestack_protocol::resources;
@@ -130,6 +132,8 @@ pub struct Job {
     has_told_failure: AtomicBool,
     /// The workers as they were last seen, and whether a task that fits none has been warned of.
     workforce: Mutex<(Workforce, bool)>,
+    /// The partitions at which `has_task` has waited for the tasks that were on their way.
+    awaited_homes: Mutex<BTreeSet<PartitionId>>,
 }
 
 /// The job's state and flaw; its tasks, and those done, failed and skipped; its digest; and the tasks reused.
@@ -154,6 +158,7 @@ impl Job {
             feeder,
             has_told_failure: AtomicBool::new(false),
             workforce: Mutex::default(),
+            awaited_homes: Mutex::default(),
         }
     }
 
@@ -268,9 +273,19 @@ impl Job {
         Follower { follower: home.enter(|| growing::Follower::new(client, job)), job: this }
     }
 
-    /// Whether a task with this id has reached its partition.
+    /// It sees every task that was saved before the first call, and the later ones once they have reached their homes.
     fn has_task(&self, python: Python<'_>, id: &str) -> PyResult<bool> {
-        self.home.wait(python, self.client.jobs().has_task(&self.job, id))
+        let (jobs, home) = (self.client.jobs(), home(&self.job.partitions, id));
+        self.home.wait(python, async {
+            if jobs.has_task(&self.job, id).await? {
+                return Ok(true);
+            }
+            if !self.awaited_homes.lock().unwrap_or_else(PoisonError::into_inner).insert(home) {
+                return Ok(false);
+            }
+            jobs.await_arrival(&self.job, id).await?;
+            jobs.has_task(&self.job, id).await
+        })
     }
 
     fn ending(&self, python: Python<'_>, id: &str) -> PyResult<Option<Ending>> {
@@ -279,9 +294,9 @@ impl Job {
     }
 
     fn log(&self, python: Python<'_>, id: &str, attempt: Option<u32>) -> PyResult<Option<Log>> {
-        let log = self
-            .home
-            .wait(python, async { self.client.jobs().logs(&self.job, id, attempt).await?.get().await })?;
+        let jobs = self.client.jobs();
+        let found = jobs.once_arrived(&self.job, id, || jobs.logs(&self.job, id, attempt));
+        let log = self.home.wait(python, async { found.await?.get().await })?;
         Ok(log.map(|log| (log.exit_code, log.stdout, log.stderr)))
     }
 
@@ -317,7 +332,9 @@ impl Job {
 
     /// Returns `false` if the task had ended in another way.
     fn cancel_task(&self, python: Python<'_>, id: &str) -> PyResult<bool> {
-        let state = self.home.wait(python, self.client.jobs().cancel_task(&self.job, id))?;
+        let jobs = self.client.jobs();
+        let state =
+            self.home.wait(python, jobs.once_arrived(&self.job, id, || jobs.cancel_task(&self.job, id)))?;
         Ok(state == TaskState::Cancelled || !state.is_final())
     }
 

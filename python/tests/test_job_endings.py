@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 
 import pytest
 from helpers import has_stopped, until
@@ -117,3 +118,31 @@ def test_a_task_that_was_just_spawned_can_be_asked_for(executor):
     executor._native = native
     with pytest.raises(tablestack.NotFound):
         executor.log(tablestack.TaskId("never"))
+
+
+@pytest.mark.parametrize("asker", ["log", "cancel_task", "submit", "task explain", "task log", "task cancel"])
+def test_a_task_on_its_way_is_found_by_its_id_alone(cluster, name, asker):
+    def spawn():
+        gate = [tablestack.TaskId("never")]
+        for number in range(3000):
+            current_task().options(id=f"child/{number}", after=gate).spawn(len, bytes(3500))
+
+    job, other = cluster.executor(name), cluster.attach(name)
+    try:
+        job.submit(spawn).result()
+        for id in (f"child/{number}" for number in range(2999, 2995, -1)):
+            if asker == "log":
+                assert other.log(id) is None
+            elif asker == "cancel_task":
+                assert other.cancel_task(id)
+            elif asker == "submit":
+                with pytest.raises(ValueError, match="different task"):
+                    other.options(id=id).submit(int)
+            else:
+                command = [cluster.program, *asker.split(), name, id]
+                said = subprocess.run(command, capture_output=True, text=True)
+                assert said.returncode == 0 or "has no log" in said.stderr, said.stderr
+        with pytest.raises(tablestack.NotFound):
+            other.log("child/3000")
+    finally:
+        job.cancel()

@@ -80,7 +80,7 @@ fn cancel(job: &str, task: &str, global: &Global) -> anyhow::Result<()> {
     let (job, state) = block_on(async {
         let client = global.client().await?;
         let job = client.jobs().get(job).await?;
-        let state = client.jobs().cancel_task(&job, task).await?;
+        let state = client.jobs().once_arrived(&job, task, || client.jobs().cancel_task(&job, task)).await?;
         Ok((job.name, state))
     })?;
     let name = format!("task {} of job {}", escape::one_line(task), escape::one_line(&job));
@@ -96,7 +96,8 @@ fn explain(job: &str, task: &str, global: &Global) -> anyhow::Result<()> {
     let report = block_on(async {
         let client = global.client().await?;
         let job = client.jobs().get(job).await?;
-        Ok(Report::new(job.name.clone(), client.jobs().explain(&job, task).await?))
+        let found = client.jobs().once_arrived(&job, task, || client.jobs().explain(&job, task)).await?;
+        Ok(Report::new(job.name.clone(), found))
     })?;
     if global.json { output::json(&report) } else { report.print() }
 }

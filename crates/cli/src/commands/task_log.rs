@@ -24,7 +24,8 @@ pub fn run(Args { job, task, follow, attempt }: Args, global: &Global) -> anyhow
     block_on(async {
         let client = global.client().await?;
         let job = client.jobs().get(&job).await?;
-        let mut logs = client.jobs().logs(&job, &task, attempt).await?;
+        let find = || client.jobs().logs(&job, &task, attempt);
+        let mut logs = client.jobs().once_arrived(&job, &task, find).await?;
         let no_log = || {
             let of = attempt.map(|attempt| format!(" of attempt {attempt}")).unwrap_or_default();
             let arguments = escape::arguments(&[&job.name, &task]);

@@ -1,6 +1,7 @@
 //! [Growing jobs](tablestack_protocol::growing): a [`Feeder`] adds tasks to one, and a [`Follower`]
 //! hears how they end. Any number of either may come and go while the job runs.
 
+mod arrivals;
 mod feeder;
 mod follower;
 
@@ -23,7 +24,6 @@ use tablestack_protocol::growing::{
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::limits::PAGE_ROWS;
 use tablestack_protocol::mail::Body;
-use tablestack_protocol::tasks::ExplainTask;
 use tablestack_protocol::{JobId, Name, PartitionId};
 
 /// How many blocks of one value are in flight at a time.
@@ -62,12 +62,6 @@ impl Jobs<'_> {
             Ok(())
         };
         try_join_all(homes.into_iter().map(withdraw_at)).await.map(drop)
-    }
-
-    /// Whether a growing job's task with this id has reached its partition.
-    pub async fn has_task(self, job: &Job, id: &str) -> Result<bool> {
-        let ask = ExplainTask { job: job.id, id: id.into() };
-        Ok(self.0.read(home(&job.partitions, id), ask).await?.is_some())
     }
 
     /// How a task of a growing job has ended, if it has.

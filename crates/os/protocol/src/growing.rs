@@ -115,7 +115,7 @@ impl NamedTask {
         ensure(self.reads.iter().all(|path| Path::check(path).is_ok()), TaskMisuse::BadRead)
     }
 
-    /// A hash of what it does, if its submitter has chosen its id. Two tasks with the same id must agree in this.
+    /// A hash of its program, or of [who submitted its call](DIGEST_MARK), if its id was chosen. Two tasks with the same id must agree in this.
     /// What it comes after does not count, since those ids may be made up anew in each run.
     pub fn identity(&self) -> Option<u64> {
         if is_made_up(&self.id) {
@@ -137,8 +137,8 @@ impl NamedTask {
     }
 }
 
-/// Equal calls need not have equal pickles. So a call with a chosen id is followed by a digest of 8 bytes and this mark,
-/// in which no pickle ends. Unpickling stops before those.
+/// A call with a chosen id is followed by 8 bytes and this mark, in which no pickle ends. Unpickling stops before those.
+/// They are the signature of its submitter, or a digest of the call if a client of format 13 sent it.
 pub const DIGEST_MARK: u8 = b'=';
 
 /// Python gives such an id to a task that has none, and another one in each run.
