@@ -23,6 +23,15 @@ So an argument that is also a global of the function is now that global, as in a
 | `submit` with a number | 130, 119 | 111, 131 |
 | `submit` with a list | 192, 195 | 117, 141 |
 
+The CPU of the whole cluster and the program, with the same stores and worker for both packages, did not change beyond the noise. In µs a call, three runs each:
+
+| calls | before | now |
+| --- | --- | --- |
+| `map` over numbers | 747, 730, 837 | 848, 785, 821 |
+| `map` over tuples | 710, 820, 850 | 852, 767, 820 |
+| `map` over objects | 2,985; 2,795; 2,715 | 2,995; 2,990; 2,600 |
+| `submit` with a number | 1,042; 1,184; 1,118 | 904, 980, 950 |
+
 **Given up.** A large dict or list that many calls take as an argument was stored about twice, and is now stored with each call. A future holds it once.
 
 **Kept.** The result of another task is a pickle of its own, and its functions still get the globals of the call's function. A default that is a sentinel among those globals now follows them. `old_calls.py` reads the rows of formats 11 to 13, and a test runs rows that format 13's package has made.

@@ -224,6 +224,7 @@ if __name__ == "__main__":
     with pool, tablestack.Client().executor() as executor:
         usual, ours = ([it.submit(*call).result() for call in calls] for it in (pool, executor))
         assert usual == ours == [function(*args) for function, *args in calls], (usual, ours)
+        assert list(executor.map(show, [Sample(1), [Sample(2)], ()])) == [1, [2], "other"]
         with joblib.externals.loky.ProcessPoolExecutor(1) as loky:
             assert executor.submit(count_subclasses).result() == loky.submit(count_subclasses).result() == 0
 """

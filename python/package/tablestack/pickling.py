@@ -147,7 +147,8 @@ class CallPickler(_Pickler):
         which may have changed since. They must then be pickled together with it.
         """
         met, pickler = self._met, CallPickler()
-        pickler.globals_ref = {key: _Reference(met[id(it)][0]) for key, it in self.globals_ref.items()}
+        scopes = self.globals_ref.items()
+        pickler.globals_ref = {key: _Reference(met[id(it)][0]) for key, it in scopes if id(it) in met}
         pickler._definitions = met
         part = pickler.arguments(arguments, stand_in)
         if not (common := met.keys() & pickler.memo.copy().keys()):
