@@ -14,4 +14,4 @@ They use arrays, `unnest`, JSON and `regclass`, none of which the dialect has.
 
 **The rule.** In a query that reads only the catalog, a join with an empty catalog has no rows, and a left join with one gives nulls. An aggregate without groups is left alone, and so fails.
 
-**Cost.** The columns of such an empty answer are all text, and a misspelt column of an empty catalog is no error. `array_agg` and arrays as values are still refused.
+**Cost.** The columns of such an empty answer are all text. The empty catalogs' columns are listed, so that a misspelt one is an error. A name without its table is checked only where all of the query's tables are empty catalogs; elsewhere the answer is the one that the right name would get. `array_agg` and arrays as values are still refused.

@@ -38,4 +38,4 @@ them than the grammar had, so it gained a grouped table and conditions without c
 Some refusals are DataFusion's own and give no advice, such as "Ambiguous reference" for a second `USING` of one column.
 
 **Shapes that the grammar lacks.** `rare_shapes.sql` lists 114 more, written by a model from PostgreSQL's syntax: `INTERSECT ALL`, `FETCH`, frames with distances and exclusions, ordered-set aggregates,
-nested grouping sets, chains of `FULL JOIN … USING`, lateral functions, rows of values, and more recursion. On five pairs of tables, 340 queries had PostgreSQL's answer, 7 failed in both, 223 were refused, and none differed.
+nested grouping sets, chains of `FULL JOIN … USING`, lateral functions, rows of values, and more recursion. On five pairs of tables, 345 queries had PostgreSQL's answer, 7 failed in both, 218 were refused, and none differed (DataFusion 56).

@@ -44,3 +44,17 @@ fn no_value_has_a_nul_at_which_psql_would_end_it() {
     let reads = cluster.session().query("select reads from sys.tasks where id = 'reader'");
     assert_eq!(serde_json::from_str::<serde_json::Value>(&reads).unwrap(), json!(["/in/first", "/in/last"]));
 }
+
+#[test]
+fn a_misspelt_column_of_an_empty_catalog_is_an_error() {
+    let cluster = Cluster::start(&["--workers=0"]);
+    for (query, right, wrong) in [
+        ("select ? from pg_index", "indisunique", "indisuniqe"),
+        ("select conname as name from pg_constraint where ? = 'p' order by name", "contype", "kind"),
+        ("select c.relname from pg_class c join pg_index i on ? = c.oid", "i.indrelid", "i.relid"),
+        ("select ? from pg_class c left join pg_catalog.pg_am m on m.oid = c.oid", "m.amname", "m.name"),
+    ] {
+        cluster.run(&["sql", &query.replace('?', right)]).ok();
+        cluster.run(&["sql", &query.replace('?', wrong)]).fails(2, &format!("there is no column {wrong}"));
+    }
+}

@@ -3,6 +3,7 @@
 //! Drivers ask for a table's indexes, constraints and defaults, with arrays and functions that this dialect lacks. The
 //! catalogs of those objects are empty. So a join with one has no rows, and a left join with one adds only nulls.
 
+use super::empty::CATALOGS;
 use crate::dialect::headings::{folded, name_of};
 use crate::dialect::is_scalar_function;
 use crate::dialect::parser_of;
@@ -12,14 +13,12 @@ use std::convert::Infallible;
 use std::iter;
 use std::ops::ControlFlow;
 
-const EMPTY: &str = "pg_am pg_attrdef pg_collation pg_constraint pg_depend pg_enum pg_index pg_inherits pg_opclass \
-    pg_policy pg_proc pg_sequence pg_tablespace pg_trigger";
 /// Functions that we lack, and that are no aggregates. Neither is any whose name has `pg_`.
 const PLAIN_FUNCTIONS: &str = "coalesce current_setting generate_subscripts json_build_object unnest";
 
 pub fn simplify(statement: &mut Statement) {
     let ControlFlow::Continue(()) =
-        visit_mut(statement, &mut Absence(EMPTY.split(' ').map(Into::into).collect()));
+        visit_mut(statement, &mut Absence(CATALOGS.map(|(name, _)| name.into()).into()));
 }
 
 /// The names of the tables and `WITH` queries that have no rows.
@@ -198,7 +197,7 @@ pub fn last_word(name: &ObjectName) -> String {
     name.0.last().and_then(ObjectNamePart::as_ident).map(folded).unwrap_or_default()
 }
 
-fn alias_of(table: &TableFactor) -> Option<String> {
+pub fn alias_of(table: &TableFactor) -> Option<String> {
     match table {
         TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
             Some(folded(&alias.name))

@@ -1,6 +1,7 @@
 //! Rewrites the idioms of a query that reads only the catalog, such as `'jobs'::regclass`. No other query is touched.
 
 use super::absence::{self, last_word};
+use super::empty::check_columns;
 use super::rows::{CLASS_OID, NAME, tables};
 use crate::dialect::headings::folded;
 use crate::dialect::{parser_of, text_of};
@@ -17,6 +18,7 @@ pub fn rewrite(statement: &mut Statement, shapes: &[Shape]) -> Result<()> {
     if visit(&*statement, &mut reads).is_break() || !reads.has_catalog {
         return Ok(());
     }
+    check_columns(statement)?;
     absence::simplify(statement);
     let outcome = visit_expressions_mut(statement, |expression| {
         let rewritten = equivalent(expression, shapes).and_then(|text| {

@@ -4,6 +4,7 @@
 //! which there truly are [none](absence).
 
 mod absence;
+mod empty;
 mod idioms;
 mod rows;
 
