@@ -157,6 +157,8 @@ impl Replica {
         }
         if leads && self.leader.is_none() {
             tracing::info!(partition = %self.partition, term, "leading");
+            // Each leader numbers its rounds of reads from 1, and Raft keeps what was confirmed to the last.
+            self.raft.read_states.clear();
             self.leader = Some(Box::new(Leader::new(
                 cx,
                 self.partition,

@@ -124,3 +124,23 @@ fn an_election_among_slow_disks_is_not_begun_again_before_it_can_end() {
         assert_eq!(cluster.statuses(HOME)[&leader].term, term + 1);
     }
 }
+
+#[test]
+fn what_was_confirmed_in_an_earlier_term_confirms_no_read() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(A, "old");
+    // A gets the answers to its first round of reads together with the news that it has been replaced.
+    let first = cluster.look(A, 0);
+    cluster.step();
+    cluster.store(A).paused = true;
+    cluster.run_until(|cluster| cluster.leader() == Some(B));
+    cluster.run(seconds(0.2));
+    cluster.store(A).paused = false;
+    assert!(cluster.answer(first).is_err());
+
+    cluster.run_until(|cluster| cluster.leader() == Some(A));
+    cluster.save(A, "newer");
+    cluster.isolate(A);
+    let second = cluster.look(A, 0);
+    assert!(cluster.answer(second).is_err());
+}
