@@ -1,7 +1,7 @@
 //! The protocol keeps its properties in every state, and each of its rules is needed. `--nocapture` shows the stories.
 
 use stateright::{Checker, HasDiscoveries, Model};
-use tablestack_model::{Bug, Protocol, SAFE, TIDY};
+use tablestack_model::volumes::{Bug, Protocol, SAFE, TIDY};
 
 #[test]
 fn the_protocol_loses_nothing_and_leaks_nothing() {
