@@ -1,5 +1,7 @@
 # Membership: the map is the configuration
 
+> Since format 14, the middle of a move is [a joint configuration](joint-moves.md). The map is still the only record of it.
+
 **Problem.** Replicas must move between stores under load, and the [rule for rejoining](rejoining.md) must
 stay sound: a store may come back with a disk from before any number of moves, and must then ask the right
 replicas. A store also has to start and drop replicas, which no entry in their own logs can tell it to do.

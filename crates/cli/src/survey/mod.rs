@@ -139,6 +139,7 @@ pub enum Stuck {
 
 /// A voter that its partition may have to wait for.
 struct Voter<'a> {
+    node: NodeId,
     name: String,
     answers: bool,
     /// It is not excused.
@@ -310,10 +311,12 @@ impl PartitionView {
         let heard = || partition.replicas.iter().filter_map(|&node| Some((node, replica(node)?)));
 
         let claimant = heard().filter(|(_, it)| it.role == ReplicaRole::Leader).max_by_key(|(_, it)| it.term);
-        let backers = claimant.map_or(0, |(leader, its)| {
+        let backers = claimant.map_or_else(Vec::new, |(leader, its)| {
             let votes = |it: &ReplicaStatus| matches!(it.role, ReplicaRole::Leader | ReplicaRole::Follower);
             let counted = heard().filter(|(node, _)| !partition.excused.contains_key(node));
-            counted.filter(|(_, it)| votes(it) && it.term == its.term && it.leader == Some(leader)).count()
+            let backing =
+                counted.filter(|(_, it)| votes(it) && it.term == its.term && it.leader == Some(leader));
+            backing.map(|(node, _)| node).collect()
         });
         let is_behind = |node| {
             let witnesses = [claimant.map(|(_, leader)| leader), replica(node)];
@@ -324,11 +327,14 @@ impl PartitionView {
             alerts.iter().any(|alert| alert.kind == Alert::OUT_OF_STEP) || heard().any(|(_, it)| it.revived);
         let health = match partition.replicas.len() {
             _ if is_out_of_step => Health::Unavailable,
-            all if backers == all && !partition.replicas.iter().copied().any(is_behind) => Health::Healthy,
-            all if backers > all / 2 => Health::Degraded,
+            all if backers.len() == all && !partition.replicas.iter().copied().any(is_behind) => {
+                Health::Healthy
+            }
+            _ if partition.can_commit_with(|node| backers.contains(&node)) => Health::Degraded,
             _ => Health::Unavailable,
         };
         let voters = partition.needed_for(Excuse::Recoveries).map(|node| Voter {
+            node,
             name: name(node),
             answers: store(node).is_some(),
             counts: !partition.is_excused(node, Excuse::Commits),
@@ -410,7 +416,9 @@ impl Stuck {
         let recovering =
             those(|voter| voter.counts && voter.replica.is_some_and(|it| it.role == ReplicaRole::Recovering));
         let silent = those(|voter| !voter.answers);
-        if partition.could_have_saved_on(incomplete.len()) && !partition.accepts_loss {
+        let is_among =
+            |names: &[String], node| voters.iter().any(|it| it.node == node && names.contains(&it.name));
+        if partition.could_have_saved_on(|node| is_among(&incomplete, node)) && !partition.accepts_loss {
             return Some(Stuck::LogsLost { stores: incomplete });
         }
         let diverged = those(|voter| voter.replica.is_some_and(|it| it.diverged));
@@ -418,8 +426,8 @@ impl Stuck {
         if !diverged.is_empty() && may_have_tables.is_empty() {
             return Some(Stuck::Diverged { stores: diverged });
         }
-        let voting = those(|voter| voter.counts && voter.answers).len() - recovering.len();
-        (!silent.is_empty() && voting <= partition.replicas.len() / 2)
+        let votes = |node| !is_among(&silent, node) && !is_among(&recovering, node);
+        (!silent.is_empty() && !partition.can_commit_with(votes))
             .then_some(Stuck::AwaitsStores { stores: silent, recovering })
     }
 }

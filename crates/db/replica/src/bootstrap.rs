@@ -17,7 +17,7 @@ use crate::peer::Says;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tablestack_wire::cluster::{ClusterMap, FolderId};
-use tablestack_wire::{Format, NodeId, PartitionId};
+use tablestack_wire::{NodeId, PartitionId};
 
 /// The replicas that have told the bootstrapping store that they are new, and their stores' folder ids.
 #[derive(Default)]
@@ -53,7 +53,7 @@ impl Census {
     fn announce(&self, cx: &mut Context, bootstrap: &ClusterMap) {
         let (version, bootstrap_folders) = (bootstrap.version + 1, self.folders.clone());
         let mut bootstrapped = ClusterMap { version, bootstrap_folders, ..bootstrap.clone() };
-        bootstrapped.raise(Format::CURRENT);
+        bootstrapped.raise(cx.config.first_format);
         let bootstrapped = Arc::new(bootstrapped);
         for (node, _) in bootstrapped.members() {
             cx.send(node, PartitionId::MAP, Says::Map(bootstrapped.clone()));

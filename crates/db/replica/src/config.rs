@@ -1,7 +1,7 @@
 //! The timings and bounds that each store may set for itself.
 
 use std::time::Duration;
-use tablestack_wire::limits;
+use tablestack_wire::{Format, limits};
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -113,6 +113,9 @@ pub struct Config {
 
     /// How long a frozen snapshot lasts after it was last asked for.
     pub snapshot_lifetime: Duration,
+
+    /// The format in which a new cluster begins. Only tests choose an earlier one, in order to raise it.
+    pub first_format: Format,
 }
 
 impl Default for Config {
@@ -165,6 +168,7 @@ impl Default for Config {
             kept_log_bytes: 1 << 30,
             eviction_rest: Duration::from_millis(500),
             snapshot_lifetime: Duration::from_secs(3),
+            first_format: Format::CURRENT,
         }
     }
 }

@@ -19,6 +19,8 @@ pub struct DeltaJob {
     pub later: Checkpoint,
     pub(crate) logged: u64,
     pub(crate) max_bytes: usize,
+    /// It leads from an earlier snapshot than the others', for one follower that is behind.
+    pub(crate) is_for_laggard: bool,
     pub(crate) part_bytes: usize,
     pub(crate) heading: Heading,
     pub(crate) sample: Option<Sample>,
@@ -30,7 +32,7 @@ impl DeltaJob {
     }
 
     /// Reads every page that has changed, and has them sent to each follower as it goes. Returns false if it
-    /// gave up, because the entries are cheaper to run.
+    /// gave up, because the entries are cheaper to run. A laggard's delta says nothing about that.
     pub fn make(&self, mut send: impl FnMut(NodeId, &PeerMessage)) -> bool {
         let mut parts = 0;
         let mut send_part = |delta, is_last| {
@@ -51,6 +53,10 @@ impl DeltaJob {
         let mut send_earlier_part = |delta| send_part(delta, false);
         let mut writer = DeltaWriter::new(self.max_bytes, self.part_bytes, &mut send_earlier_part);
         self.later.database.diff(&self.earlier.database, &mut writer);
-        writer.finish().map(|last| send_part(last, true)).is_some()
+        let is_made = writer.finish().map(|last| send_part(last, true)).is_some();
+        if self.is_for_laggard {
+            tracing::debug!(partition = %self.partition(), is_made, "packed a delta for a follower that is behind");
+        }
+        is_made || self.is_for_laggard
     }
 }

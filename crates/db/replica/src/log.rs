@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use tablestack_wire::cluster::{FolderId, Partition};
 use tablestack_wire::history::TERMS_A_RECOVERY;
+use tablestack_wire::quorums::Electorate;
 
 pub(crate) type Raft = raft::Raft<Log>;
 
@@ -154,8 +155,12 @@ impl Log {
     }
 
     pub fn conf_state(&self) -> ConfState {
+        let ids = |it: Electorate| it.voters().map(|node| node.0.into()).collect();
+        let mut electorates: Vec<Vec<u64>> = self.members.electorates().map(ids).collect();
+        electorates.iter_mut().for_each(|voters| voters.sort_unstable());
         ConfState {
-            voters: self.members.replicas.iter().map(|node| node.0.into()).collect(),
+            voters: electorates.pop().unwrap_or_default(),
+            voters_outgoing: electorates.pop().unwrap_or_default(),
             learners: self.members.learner().iter().map(|node| node.0.into()).collect(),
             ..Default::default()
         }

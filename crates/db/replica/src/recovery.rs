@@ -107,9 +107,8 @@ impl Recovery {
     /// Ends the round, if all the other voters have answered.
     pub fn weigh(&mut self, cx: &Context, members: &Partition, own: Evidence) -> Progress {
         // Had these voters been replaced, a majority would have heard of it, of those that count in the next configuration.
-        let is_trusted = |node: &NodeId| self.answers.get(node).is_some_and(|(_, log)| !log.recovering);
-        let untrusted = members.needed_for(Excuse::Elections).filter(|node| !is_trusted(node)).count();
-        let needs_recovering = untrusted >= members.replicas.len().div_ceil(2);
+        let is_trusted = |node| self.answers.get(&node).is_some_and(|(_, log)| !log.recovering);
+        let needs_recovering = members.could_have_moved_on_with(|node| !is_trusted(node));
         let mut asked = members.needed_for(Excuse::Recoveries).filter(|&node| node != cx.node);
         if asked.any(|node| !self.answers.contains_key(&node)) || needs_recovering && !cx.has_greeted {
             return Progress::Idle;
@@ -125,13 +124,15 @@ impl Recovery {
             return Progress::NextRound;
         }
         // Otherwise a power cut could make all forget this life, and the next be given no higher a number.
-        if answers.values().filter(|(_, log)| log.has_saved_lives).count() < members.replicas.len() / 2 {
+        let has_saved_lives = |node| answers.get(&node).is_some_and(|(_, log)| log.has_saved_lives);
+        if !members.is_within_one_of_a_majority(has_saved_lives) {
             return Progress::Idle;
         }
         let matters = |&(node, _): &(NodeId, Evidence)| !members.is_excused(node, Excuse::Elections);
         let others = answers.iter().map(|(&node, &(_, log))| (node, log)).filter(matters);
         let logs: Vec<_> = others.clone().chain(Some((cx.node, own)).filter(matters)).collect();
-        if members.could_have_saved_on(count_lost(&cx.map, members, &logs)) && !members.accepts_loss {
+        let lost = lost_logs(&cx.map, members, &logs);
+        if members.could_have_saved_on(|node| lost.contains(&node)) && !members.accepts_loss {
             let may_be_new = own.bootstrap.is_some() && cx.map.bootstrap_folders.is_empty();
             if may_be_new {
                 return Progress::Idle;
@@ -153,13 +154,16 @@ impl Recovery {
     }
 }
 
-/// How many of a partition's logs may lack what they once had. The logs that it was bootstrapped with lack nothing,
+/// The voters whose logs may lack what they once had. The logs that it was bootstrapped with lack nothing,
 /// until some log has an entry. An excused voter's is not among these, but only a commit can have settled its excuse.
-fn count_lost(map: &ClusterMap, members: &Partition, logs: &[(NodeId, Evidence)]) -> usize {
+fn lost_logs(map: &ClusterMap, members: &Partition, logs: &[(NodeId, Evidence)]) -> Vec<NodeId> {
     let has_settled = members.last_settled != Default::default();
     let has_begun = has_settled || logs.iter().any(|(_, log)| log.last != Position::default());
     let is_bootstrap = |node, log: &Evidence| {
         !has_begun && map.bootstrap_folders.get(node).is_some_and(|&folder| log.bootstrap == Some(folder))
     };
-    logs.iter().filter(|(node, log)| log.incomplete && !is_bootstrap(node, log)).count()
+    logs.iter()
+        .filter(|(node, log)| log.incomplete && !is_bootstrap(node, log))
+        .map(|&(node, _)| node)
+        .collect()
 }

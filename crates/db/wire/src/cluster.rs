@@ -123,6 +123,16 @@ pub struct Move {
     /// `None` if the move only adds a replica, because the partition is short of one.
     pub from: Option<NodeId>,
     pub to: NodeId,
+    /// Both stores are voters, and a decision takes [a majority with each](crate::quorums). Before format 14 it took one
+    /// majority of all the voters instead.
+    #[serde(with = "Since::<14>")]
+    pub is_joint: bool,
+}
+
+impl Move {
+    pub fn new(from: Option<NodeId>, to: NodeId) -> Move {
+        Move { from, to, is_joint: false }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -241,13 +251,6 @@ impl Partition {
             && self.replicas.len() == old.replicas.len()
             && self.configuration == old.configuration + 1;
         self.configuration != old.configuration && !is_of_excuse
-    }
-
-    /// Whether this many voters could be the only ones that have some committed write.
-    pub fn could_have_saved_on(&self, voters: usize) -> bool {
-        // The voters that stay after a move may have committed without the leaver, and then lost the map that says so.
-        let staying = self.replicas.len() - usize::from(self.leaver().is_some());
-        voters > staying / 2
     }
 }
 

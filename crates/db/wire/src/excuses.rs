@@ -23,11 +23,6 @@ impl Partition {
         self.replicas.iter().copied().filter(move |&node| !self.is_excused(node, duty))
     }
 
-    /// Whether the voters of which this `holds` are enough for a commit.
-    pub fn can_commit_with(&self, holds: impl Fn(NodeId) -> bool) -> bool {
-        self.needed_for(Excuse::Commits).filter(|&node| holds(node)).count() > self.replicas.len() / 2
-    }
-
     /// Takes the next step of a voter's excuse, if there is one, and the others are a majority.
     pub(crate) fn excuse(&mut self, node: NodeId) {
         let next = match self.excused.get(&node) {

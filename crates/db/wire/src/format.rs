@@ -37,6 +37,8 @@ static AGREED: AtomicU8 = AtomicU8::new(Format::FIRST_ROLLING.0);
 
 thread_local! {
     static IN_FORCE: Cell<Option<Format>> = const { Cell::new(None) };
+    /// Stands in for [`AGREED`] while this thread acts [as another process](Format::as_process).
+    static AGREED_HERE: Cell<Option<Format>> = const { Cell::new(None) };
     /// Is set whenever something is encoded that [`Format::FIRST_ROLLING`] lacks.
     pub(crate) static HAS_NEWER_FIELD: Cell<bool> = const { Cell::new(false) };
 }
@@ -78,15 +80,26 @@ impl Format {
     /// The newest format that this process knows its cluster to have been [raised](crate::cluster::RaiseFormat) to.
     #[inline]
     pub fn agreed() -> Format {
-        Format(AGREED.load(Ordering::Acquire))
+        AGREED_HERE.get().unwrap_or_else(|| Format(AGREED.load(Ordering::Acquire)))
     }
 
     /// Notes that the cluster has reached this format.
     #[inline]
     pub fn agree(self) {
         if Format::agreed() < self && self <= Format::CURRENT {
-            AGREED.fetch_max(self.0, Ordering::AcqRel);
+            match AGREED_HERE.get() {
+                Some(_) => AGREED_HERE.set(Some(self)),
+                None => _ = AGREED.fetch_max(self.0, Ordering::AcqRel),
+            }
         }
+    }
+
+    /// Does `work` as a process that has agreed to this format, and returns the one that it has agreed to afterwards.
+    /// So one thread can simulate processes that hear of a raise at different times.
+    pub fn as_process(self, work: impl FnOnce()) -> Format {
+        let _restore = Restore(AGREED_HERE.replace(Some(self)), |old| AGREED_HERE.set(old));
+        work();
+        Format::agreed()
     }
 
     /// The format in which this thread encodes and decodes. It is the agreed one, except [`during`](Self::during)
@@ -105,7 +118,7 @@ impl Format {
     /// Puts this format in force until `work` returns or panics.
     #[inline]
     pub fn during<T>(self, work: impl FnOnce() -> T) -> T {
-        let _restore = Restore(IN_FORCE.replace(Some(self)));
+        let _restore = Restore(IN_FORCE.replace(Some(self)), |old| IN_FORCE.set(old));
         work()
     }
 
@@ -139,12 +152,12 @@ impl fmt::Display for Format {
     }
 }
 
-struct Restore(Option<Format>);
+struct Restore<F: Fn(Option<Format>)>(Option<Format>, F);
 
-impl Drop for Restore {
+impl<F: Fn(Option<Format>)> Drop for Restore<F> {
     #[inline]
     fn drop(&mut self) {
-        IN_FORCE.set(self.0);
+        (self.1)(self.0);
     }
 }
 

@@ -31,6 +31,7 @@ pub mod membership;
 pub mod placement;
 pub mod planted;
 pub mod procedure;
+pub mod quorums;
 pub mod refusal;
 pub mod repair;
 pub mod roles;

@@ -1,6 +1,6 @@
 //! How one version of the map follows another. The map partition makes each, and then [plans](crate::placement) anew.
 
-use crate::cluster::{ClusterMap, Health, Partition, StoreState};
+use crate::cluster::{ClusterMap, Health, Move, Partition, StoreState};
 use crate::history::TERMS_A_RECOVERY;
 use crate::limits::MAX_UNSAFE_RECOVERIES;
 use crate::{Name, NodeId, PartitionId, Since, refusals};
@@ -72,8 +72,12 @@ impl ClusterMap {
             let mut nodes =
                 partition.replicas.iter().copied().chain(partition.moving.map(|moving| moving.to));
             let voters: BTreeSet<_> = partition.replicas.iter().collect();
+            let is_swap = |Move { from, to, .. }| {
+                from.is_some_and(|from| from != to && voters.contains(&from)) && voters.contains(&to)
+            };
             voters.len() == partition.replicas.len().max(1)
                 && nodes.all(|node| self.stores.contains_key(&node))
+                && partition.moving.is_none_or(|it| !it.is_joint || is_swap(it))
                 && partition.excused.keys().all(|node| voters.contains(node))
                 && partition.can_commit_with(|_| true)
                 && partition.unsafe_recoveries <= MAX_UNSAFE_RECOVERIES

@@ -3,20 +3,20 @@
 //! A replica moves in three steps, each of which waits for a [`MoveReport`] from the partition's leader:
 //!
 //! 1. the new store becomes a *learner*, which is sent everything and counts for nothing;
-//! 2. once it has caught up it becomes a voter, in a new configuration;
+//! 2. once it has caught up it becomes a voter, in a new configuration that is [joint](crate::quorums);
 //! 3. once that configuration has settled, the old voter is dropped, in another.
 //!
-//! So the voters change one at a time, and no configuration begins before the last has settled. These are Raft's
-//! single-server changes (Ongaro's thesis, 2014, section 4.1), except that the configuration is kept in the map, and
-//! not in the partition's log.
+//! No configuration begins before the last has settled. These are Raft's changes of membership, except that the
+//! configuration is kept in the map, and not in the partition's log.
 //!
 //! Repairs come before balance. A partition's replicas are kept apart first by zone and then by host,
 //! and only then are the stores' loads evened out. Every move for balance makes one of these strictly
 //! better and none before it worse, so the planner comes to rest.
 
-use crate::cluster::{ClusterMap, Health, Move, Partition, PartitionKind, StoreState};
+use crate::cluster::{ClusterMap, Health, Move, Partition, PartitionKind, Store, StoreState};
 use crate::membership::MoveReport;
-use crate::{NodeId, PartitionId};
+use crate::planted::Bug;
+use crate::{Format, NodeId, PartitionId};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
@@ -54,16 +54,21 @@ impl ClusterMap {
         }
         (partition.settled, partition.accepts_loss) = (true, false);
         match partition.moving {
-            Some(Move { from, to }) if partition.learner() == Some(to) && report.caught_up == Some(to) => {
+            Some(Move { from, to, .. })
+                if partition.learner() == Some(to) && report.caught_up == Some(to) =>
+            {
                 // The newcomer takes the rank of the one that it replaces, which goes last.
                 let last = partition.replicas.len();
                 let rank = partition.replicas.iter().position(|&node| Some(node) == from).unwrap_or(last);
                 partition.replicas.push(to);
                 partition.replicas.swap(rank, last);
-                partition.moving.take_if(|_| from.is_none());
+                // For a moment after a raise, entries still run and are saved in the format before it.
+                let is_joint = Format::in_force().min(self.format()).has::<14>()
+                    && !Bug::MoveWithOneMajority.is_planted();
+                partition.moving = from.map(|_| Move { from, to, is_joint });
                 partition.begin_configuration();
             }
-            Some(Move { from: Some(from), to }) if partition.learner().is_none() => {
+            Some(Move { from: Some(from), to, .. }) if partition.learner().is_none() => {
                 let turns_back = !self.is_up(to) && self.is_up(from);
                 let dropped = if turns_back { to } else { from };
                 // A leader that is to be dropped transfers its leadership first, so that nobody has to wait for an
@@ -121,7 +126,7 @@ impl ClusterMap {
                 return;
             }
             for partition in self.partitions.values_mut() {
-                if let Some(Move { from, to }) = partition.moving.take() {
+                if let Some(Move { from, to, .. }) = partition.moving.take() {
                     partition
                         .replicas
                         .iter_mut()
@@ -225,7 +230,7 @@ impl Partition {
 
     /// Its replicas, once the move that is under way has ended.
     fn destination(&self) -> Vec<NodeId> {
-        let Some(Move { from, to }) = self.moving else { return self.replicas.clone() };
+        let Some(Move { from, to, .. }) = self.moving else { return self.replicas.clone() };
         let staying = self.replicas.iter().filter(|&&node| node != to);
         let replaced = staying.map(|&node| if Some(node) == from { to } else { node });
         replaced.chain(from.is_none().then_some(to)).collect()
@@ -269,7 +274,22 @@ impl<'a> Planner<'a> {
     fn repair(&mut self, sort: Sort, partition: &Partition) -> Option<Move> {
         let from = self.doomed(partition).filter(|_| partition.replicas.len() >= self.map.copies.into());
         let to = self.best_place(sort, partition, from)?;
-        self.begin(sort, partition, Move { from, to })
+        if self.map.format().has::<14>() && self.awaits_better_zone(partition, from, to) {
+            return None;
+        }
+        self.begin(sort, partition, Move::new(from, to))
+    }
+
+    /// A store that has only just fallen silent will probably be back. A drain waits for it, if the replica would
+    /// otherwise go to a zone that has more of the others.
+    fn awaits_better_zone(&self, partition: &Partition, from: Option<NodeId>, to: NodeId) -> bool {
+        let in_zone = |node| self.crowding(partition, from, node).0;
+        let is_better = |(&node, store): (&NodeId, &Store)| {
+            (store.health, store.state) == (Health::Silent, StoreState::Active)
+                && !partition.replicas.contains(&node)
+                && in_zone(node) < in_zone(to)
+        };
+        from.is_some_and(|from| self.map.is_up(from)) && self.map.stores.iter().any(is_better)
     }
 
     fn balance(&mut self, sort: Sort, partition: &Partition) -> Option<Move> {
@@ -279,7 +299,7 @@ impl<'a> Planner<'a> {
         let planned = replicas.iter().find_map(|from| {
             let to = self.best_place(sort, partition, Some(*from))?;
             let afterwards = (self.crowding(partition, Some(*from), to), self.load(sort, to) + 1);
-            (afterwards < worst(from)).then_some(Move { from: Some(*from), to })
+            (afterwards < worst(from)).then_some(Move::new(Some(*from), to))
         })?;
         self.begin(sort, partition, planned)
     }

@@ -60,4 +60,5 @@ planted_bugs! {
     DropBeforeFilled,
     VouchUnchecked,
     SkipPunch,
+    MoveWithOneMajority,
 }

@@ -1,10 +1,10 @@
 //! The planner, with leaders that report every step as done.
 
 use std::collections::BTreeSet;
-use tablestack_wire::NodeId;
 use tablestack_wire::cluster::{ClusterMap, Health, PartitionKind, Store, StoreState};
 use tablestack_wire::membership::MoveReport;
 use tablestack_wire::placement::MOVES_AT_A_STORE;
+use tablestack_wire::{Format, NodeId};
 
 /// Each store is written as its zone and its host, a letter each.
 fn bootstrap(places: &str, work: u16) -> ClusterMap {
@@ -180,6 +180,44 @@ fn a_report_on_a_move_that_was_given_up_does_not_advance_the_next() {
         map.plan();
     }
     assert!(!map.advance(late));
+}
+
+#[test]
+fn a_drain_waits_for_a_silent_store_rather_than_put_two_replicas_in_one_zone() {
+    let mut map = bootstrap("aa ba ca", 5);
+    map.raise(Format::CURRENT);
+    join(&mut map, "ab bb");
+    (edit(&mut map, 1).state, edit(&mut map, 4).health) = (StoreState::Draining, Health::Silent);
+    assert_eq!(settle(&mut map), 0);
+    for (health, zones) in [(Health::Up, 3), (Health::Dead, 2)] {
+        let mut map = map.clone();
+        edit(&mut map, 4).health = health;
+        settle(&mut map);
+        assert!(map.held_by(NodeId(1)).count() == 0 && is_spread(&map, |store| &store.zone, zones));
+    }
+}
+
+#[test]
+fn every_step_of_a_move_survives_any_zone_with_any_odd_number_of_voters() {
+    for copies in [3, 5, 7] {
+        let places = ["aa", "ba", "ca"].into_iter().cycle().zip(1..).map(store);
+        let mut map = ClusterMap::bootstrap(places.take(copies).collect(), copies, 8, 0);
+        map.raise(Format::CURRENT);
+        join(&mut map, "ab bb cb");
+        edit(&mut map, 1).state = StoreState::Draining;
+        map.plan();
+        while !map.is_at_rest() {
+            Format::CURRENT.during(|| report(&mut map));
+            map.plan();
+            for (partition, zone) in
+                map.partitions.values().flat_map(|it| ["a", "b", "c"].map(|zone| (it, zone)))
+            {
+                assert!(partition.can_commit_with(|node| map.stores[&node].zone != zone), "{partition:?}");
+            }
+            assert!(map.is_sound());
+        }
+        assert_eq!(map.held_by(NodeId(1)).count(), 0);
+    }
 }
 
 #[test]

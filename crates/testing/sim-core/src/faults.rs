@@ -8,6 +8,7 @@ use crate::chance::{a_while, pick};
 use crate::holder_faults::{self, HolderFault};
 use crate::old_disks::{self, Archive};
 use crate::world::{Disk, Endpoint, LONGEST_DELAY, Sim, Wear, Weather, World, lock};
+use crate::zones::{self, ZONES, zone_of};
 use crate::{Climate, STORM};
 use futures::future::join_all;
 use rand::Rng;
@@ -61,6 +62,10 @@ pub enum Fault {
     /// Bits flip in a store's volumes.
     RotVolumes,
     OnHolder(HolderFault),
+    /// In the middle of a move, all the stores of one zone lose power. They may come back with empty disks.
+    LoseZone,
+    /// A store runs entries more slowly than a leader logs them.
+    SlowCpu,
 }
 
 /// An application's long-lived client processes, numbered from 0. There is at least one.
@@ -147,6 +152,7 @@ impl Fault {
                 | BootstrapAgain
                 | WakeReplacedStore
                 | HarmAtStepOfExcuse
+                | LoseZone
         )
     }
 }
@@ -254,7 +260,7 @@ impl<W: Workers> Faults<'_, W> {
             WrongClock => {
                 let wall_error_s = pick(random, &[-86_400, -3, 3, 400, 86_400]) * random.random_range(1..4);
                 let (sync_ms, drift) = (sim.setup.sync_ms, random.random_range(-10..=10));
-                sim.world().store(node).wear = Wear { sync_ms, wall_error_s, drift };
+                sim.world().store(node).wear = Wear { sync_ms, wall_error_s, drift, poll_ms: 0 };
                 self.crash(node, true, time / 8).await;
             }
             RollBackWitness => self.roll_back_witness(&stores, None, time, random).await,
@@ -267,6 +273,14 @@ impl<W: Workers> Faults<'_, W> {
             HarmAtStepOfExcuse => self.harm_at_step_of_excuse(&stores, time, random).await,
             RotVolumes if self.count_as_harmed(node) => sim.world().rot(Endpoint::Store(node)),
             RotVolumes => {}
+            LoseZone => self.lose_zone(time, random).await,
+            SlowCpu => {
+                let slow = stores[stores.len() - 1];
+                sim.world().store(slow).wear.poll_ms = pick(random, &[5, 10, 20, 40]);
+                self.crash(slow, true, Duration::ZERO).await;
+                sleep((2 * time).min(STORM.saturating_sub(sim.now()))).await;
+                sim.world().store(slow).wear.poll_ms = 0;
+            }
             OnHolder(fault) => holder_faults::inflict(sim, fault, time, random, |id| self.may_harm(id)).await,
         }
     }
@@ -348,14 +362,18 @@ impl<W: Workers> Faults<'_, W> {
         cut.map(|(from, to)| (from.0, to.0)).collect()
     }
 
-    /// Whether the rule on disks allows harm to this holder's.
-    fn may_harm(&self, holder: HolderId) -> bool {
+    fn harmed_disks(&self) -> BTreeSet<HolderId> {
         let (mut world, mut harmed) = (self.sim.world(), lock(&self.harmed));
         world.learn_map();
         world.note_replaced_disks();
         harmed.retain(|&other| !has_recovered(&world, other));
-        let all = harmed.iter().copied().map(HolderId::of_store).chain(world.copies.harmed());
-        BTreeSet::from_iter(all.filter(|&other| other != holder)).len() < (self.sim.setup.replicas - 1) / 2
+        harmed.iter().copied().map(HolderId::of_store).chain(world.copies.harmed()).collect()
+    }
+
+    /// Whether the rule on disks allows harm to this holder's.
+    fn may_harm(&self, holder: HolderId) -> bool {
+        self.harmed_disks().iter().filter(|&&other| other != holder).count()
+            < (self.sim.setup.replicas - 1) / 2
     }
 
     /// Returns whether the rule on disks allows that.
@@ -403,6 +421,32 @@ impl<W: Workers> Faults<'_, W> {
             harmed.extend(&nodes);
         }
         old_disks::bootstrap_again(self.sim, &nodes, time, random).await;
+    }
+
+    /// Every partition then has a minority in that zone, so the rule on disks allows emptying all of them.
+    async fn lose_zone(&self, time: Duration, random: &mut SmallRng) {
+        let is_whole = |world: &World| world.map.members().all(|(node, _)| has_recovered_voters(world, node));
+        let is_ready = |world: &World| {
+            zones::can_lose_any(&world.map) && (self.sim.setup.climate == Climate::Storm || is_whole(world))
+        };
+        let Some(leaver) = zones::await_middle_of_move(self.sim, is_ready).await else { return };
+        let zone = if random.random() { zone_of(leaver) } else { pick(random, &ZONES) };
+        sleep(Duration::from_millis(pick(random, &[0, 0, 5, 20, 60]))).await;
+        let map = self.sim.world().learn_map();
+        if !zones::can_lose_any(&map) {
+            return;
+        }
+        let lost: Vec<_> =
+            map.members().map(|(node, _)| node).filter(|&node| zone_of(node) == zone).collect();
+        let is_emptied = random.random() && self.harmed_disks().is_empty();
+        tracing::info!(target: "fault", zone, "a zone was lost{}", if is_emptied { ", with its disks" } else { "" });
+        for &node in lost.iter().filter(|_| is_emptied) {
+            lock(&self.harmed).insert(node);
+            self.sim.world().crash(node, false);
+            self.sim.world().store(node).disk = Disk::default();
+        }
+        let time = time.min(STORM.saturating_sub(self.sim.now()));
+        join_all(lost.iter().map(|&node| self.crash(node, false, time))).await;
     }
 
     async fn wake_replaced_store(&self, stores: &[NodeId], time: Duration, random: &mut SmallRng) {
@@ -493,6 +537,13 @@ fn has_recovered(world: &World, node: NodeId) -> bool {
     has_all
         && world.stores[&node].replica_thread().is_some()
         && status.iter().all(|replica| replica.role != ReplicaRole::Recovering)
+}
+
+/// Like [`has_recovered`], but the store may be a learner that has not.
+fn has_recovered_voters(world: &World, node: NodeId) -> bool {
+    let status = world.stores[&node].status();
+    let is_fit = |id| status.iter().any(|it| it.partition == id && it.role != ReplicaRole::Recovering);
+    world.map.held_by(node).all(|id| !world.map.is_voter(node, id) || is_fit(id))
 }
 
 fn draw_weather(random: &mut SmallRng) -> Weather {

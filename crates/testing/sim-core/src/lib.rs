@@ -16,6 +16,7 @@ pub mod record;
 mod setup;
 mod subject;
 pub mod world;
+pub mod zones;
 
 pub use faults::Fault;
 pub use holder_faults::HolderFault;
@@ -46,7 +47,9 @@ pub fn simulate(
     // A panic has been recorded by the time that it gets here.
     let _ = panic::catch_unwind(AssertUnwindSafe(|| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-        runtime.expect("a runtime without I/O needs nothing").block_on(async {
+        let (runtime, format) =
+            (runtime.expect("a runtime without I/O needs nothing"), setup.config.first_format);
+        let run = async {
             let sim = Sim::new(setup, subject);
             // The world has a task of its own, so that its steps do not each poll all of `story`.
             let world = Owned::spawn(sim.clone().drive());
@@ -55,7 +58,8 @@ pub fn simulate(
                 () = world => {}
                 () = story(&sim) => {}
             }
-        });
+        };
+        format.as_process(|| runtime.block_on(run));
     }));
     record::end()
 }

@@ -4,6 +4,7 @@
 
 use crate::chance::pick;
 use crate::faults::{self, Fault};
+use crate::zones::zone_of;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use std::time::Duration;
@@ -52,6 +53,8 @@ pub struct Setup {
     pub room: Option<Room>,
     /// Whether stores lose power during the bootstrap.
     pub disturbed_bootstrap: bool,
+    /// Whether the stores are in [zones](crate::zones).
+    pub zones: bool,
 }
 
 impl Setup {
@@ -77,6 +80,7 @@ impl Setup {
             most_stores: stores,
             room: None,
             disturbed_bootstrap: false,
+            zones: false,
         }
     }
 
@@ -87,7 +91,8 @@ impl Setup {
     }
 
     pub fn map(&self) -> ClusterMap {
-        let store = |number: u32| Store::new(NodeId(number), &number.to_string(), "");
+        let zone = |node| if self.zones { zone_of(node) } else { "" };
+        let store = |number: u32| Store::new(NodeId(number), &number.to_string(), zone(NodeId(number)));
         let stores = (1..=self.stores).map(store).collect();
         ClusterMap::bootstrap(stores, self.replicas, self.work_partitions, 0)
     }

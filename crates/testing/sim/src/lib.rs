@@ -15,6 +15,7 @@ mod operator;
 mod outages;
 mod overload;
 pub mod promise;
+mod raise;
 mod retired;
 mod scenario;
 mod sim;

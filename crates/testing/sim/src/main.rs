@@ -82,6 +82,15 @@ struct Arguments {
     /// Also keeps stores away, excuses them within a second, and harms disks at each step of that
     #[arg(long, conflicts_with_all = ["overload", "stutter", "lone_stutter", "retired"])]
     absences: bool,
+    /// Puts the stores in three zones, and loses a zone in the middle of a move
+    #[arg(long, conflicts_with_all = ["unsafe_recovery", "overload", "stutter", "lone_stutter", "retired", "twins", "raise"])]
+    zones: bool,
+    /// Also has stores run entries more slowly than their leaders log them
+    #[arg(long, conflicts_with_all = ["overload", "stutter", "lone_stutter", "retired"])]
+    laggards: bool,
+    /// Begins in an earlier format, and raises it while the faults strike
+    #[arg(long)]
+    raise: bool,
     /// How many seeds run at a time [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
@@ -124,6 +133,9 @@ fn main() -> ExitCode {
         twins,
         undone,
         absences,
+        zones,
+        laggards,
+        raise,
         threads,
     } = Arguments::parse();
     let seeds = seed.map_or(seeds, |seed| seed..seed + 1);
@@ -151,6 +163,9 @@ fn main() -> ExitCode {
     let draw = |seed| if twins { draw(seed).with_twins() } else { draw(seed) };
     let draw = |seed| if undone { draw(seed).with_undone() } else { draw(seed) };
     let draw = |seed| if giants { draw(seed).with_giants() } else { draw(seed) };
+    let draw = |seed| if laggards { draw(seed).with_laggards() } else { draw(seed) };
+    let draw = |seed| if zones { draw(seed).with_zones() } else { draw(seed) };
+    let draw = |seed| if raise { draw(seed).with_raise() } else { draw(seed) };
     let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)).map(draw);
     thread::scope(|scope| {
         for _ in 0..threads {

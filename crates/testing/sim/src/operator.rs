@@ -4,7 +4,7 @@
 //! seconds, so that any fault may start a rebuild, and any other may hit it half way.
 
 use crate::sim::Sim;
-use crate::{Climate, Scenario};
+use crate::{Climate, Fault, Scenario};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use tablestack_protocol::cluster::{ClusterMap, Store, StoreState};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_replica::Config;
 use tablestack_sim_core::chance::{a_while, pick};
+use tablestack_sim_core::zones::zone_of;
 use tokio::time::sleep;
 
 pub const MOST_STORES: u32 = 10;
@@ -23,6 +24,15 @@ impl Scenario {
     pub fn with_moves(self) -> Scenario {
         let dead_after = Duration::from_secs([2, 4, 8, 300][self.seed as usize % 4]);
         Scenario { moves: true, config: Config { dead_after, ..self.config }, ..self }
+    }
+
+    /// Outside a storm, losing a zone is the only fault, and must stall nothing.
+    pub fn with_zones(mut self) -> Scenario {
+        if self.climate < Climate::Storm {
+            (self.climate, self.lanes) = (Climate::Minority, Vec::new());
+        }
+        self.lanes.push(vec![Fault::LoseZone]);
+        Scenario { zones: true, stores: 6, replicas: self.replicas.max(3), ..self.with_moves() }
     }
 }
 
@@ -46,6 +56,7 @@ pub async fn operate(sim: &Arc<Sim>) {
             (1, _) if sim.scenario.climate == Climate::Calm => {
                 ("the operator restarted a store", restart(sim, node).await)
             }
+            (_, StoreState::Active) if sim.scenario.zones && is_needed_in_zone(&map, node) => continue,
             (_, StoreState::Active) => ("the operator drained a store", set(StoreState::Draining).await),
             // The clients know only the initial stores' addresses.
             _ if node.0 > 1 && random.random() => {
@@ -59,6 +70,11 @@ pub async fn operate(sim: &Arc<Sim>) {
     }
 }
 
+fn is_needed_in_zone(map: &ClusterMap, node: NodeId) -> bool {
+    !map.members()
+        .any(|(other, it)| other != node && it.zone == zone_of(node) && it.state == StoreState::Active)
+}
+
 async fn join(sim: &Sim, client: &Client, map: &ClusterMap, random: &mut SmallRng) -> bool {
     let node = NodeId(map.stores.len() as u32 + 1);
     if node.0 > MOST_STORES {
@@ -66,7 +82,8 @@ async fn join(sim: &Sim, client: &Client, map: &ClusterMap, random: &mut SmallRn
     }
     // Its machine is there first, in case the call takes effect unheard.
     sim.world().add_store(node, &sim.setup);
-    let store = Store::new(node, &node.to_string(), pick(random, &["", "", "east", "west"]));
+    let zone = if sim.scenario.zones { zone_of(node) } else { pick(random, &["", "", "east", "west"]) };
+    let store = Store::new(node, &node.to_string(), zone);
     client.call(PartitionId::MAP, AddStore(store)).await.is_ok()
 }
 

@@ -76,6 +76,10 @@ pub struct Scenario {
     pub undone: bool,
     /// Whether a store that is away is excused within a second or so.
     pub absences: bool,
+    /// Whether the stores are in three zones, of which one is lost in the middle of a move.
+    pub zones: bool,
+    /// Whether stores run entries more slowly than their leaders log them.
+    pub laggards: bool,
 }
 
 impl Scenario {
@@ -106,6 +110,8 @@ impl Scenario {
             twins: false,
             undone: false,
             absences: false,
+            zones: false,
+            laggards: false,
             file_beat_ms: 1500,
             climate,
             lanes: faults::draw_lanes(climate, replicas, random),
@@ -252,6 +258,13 @@ impl Scenario {
         Scenario { absences: true, climate: Climate::Storm, replicas, stores, config, longest_fault, ..self }
     }
 
+    pub fn with_laggards(mut self) -> Scenario {
+        self.lanes.push(vec![Fault::SlowCpu]);
+        let (replicas, stores) = (self.replicas.max(3), self.stores.max(3));
+        let longest_fault = LONGEST_FAULT;
+        Scenario { laggards: true, climate: Climate::Storm, replicas, stores, longest_fault, ..self }
+    }
+
     /// A woken process passes for recovered until it is told, so no other fault may harm a disk meanwhile.
     pub fn with_twins(mut self) -> Scenario {
         self.lanes.iter_mut().for_each(|lane| lane.retain(|fault| !fault.harms_disks()));
@@ -281,6 +294,9 @@ impl Scenario {
             (self.retired, " --retired"),
             (self.twins, " --twins"),
             (self.undone, " --undone"),
+            (self.zones, " --zones"),
+            (self.laggards, " --laggards"),
+            (self.is_raised(), " --raise"),
         ];
         let flags: String = flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag)).collect();
         format!("cargo run --profile sim -p tablestack-sim -- --seed {}{flags}", self.seed)
@@ -303,6 +319,7 @@ impl Scenario {
             most_stores: if self.moves { MOST_STORES } else { self.stores },
             room: self.giants.then_some(giants::ROOM),
             disturbed_bootstrap: self.old_disks,
+            zones: self.zones,
         }
     }
 

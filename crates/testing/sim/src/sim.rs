@@ -2,6 +2,9 @@
 
 use crate::Scenario;
 use crate::checks::{Inspector, Losses};
+use crate::raise::raise;
+use futures::FutureExt;
+use std::future::pending;
 use std::ops::Deref;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
@@ -22,7 +25,12 @@ pub struct Sim {
 pub fn simulate(scenario: &Scenario, narrate: bool, story: impl AsyncFnOnce(&Arc<Sim>)) -> Outcome {
     let inspector = Arc::new(Inspector::default());
     tablestack_sim_core::simulate(scenario.setup(), inspector.clone(), narrate, async |cluster| {
-        story(&Arc::new(Sim { scenario: scenario.clone(), cluster: cluster.clone(), inspector })).await
+        let sim = Arc::new(Sim { scenario: scenario.clone(), cluster: cluster.clone(), inspector });
+        tokio::select! {
+            biased;
+            () = story(&sim) => {}
+            () = raise(&sim).then(|()| pending()) => {}
+        }
     })
 }
 

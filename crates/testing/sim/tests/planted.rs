@@ -151,3 +151,11 @@ fn retired_stores_need_both_the_greeting_and_the_clients_witnesses() {
         assert!(violations.any(|violation| violation.promise == FILES), "{bug:?} was not caught");
     }
 }
+
+#[test]
+fn a_move_needs_a_joint_configuration_to_survive_its_zone() {
+    DbBug::MoveWithOneMajority.plant();
+    let draw = |seed| Scenario { climate: Climate::Calm, ..Scenario::draw(seed) }.with_zones();
+    let mut violations = (0..SEEDS).filter_map(|seed| run(&draw(seed), false).violation);
+    assert!(violations.any(|violation| violation.promise == PROGRESS));
+}

@@ -47,6 +47,22 @@ fn excusing_the_stores_that_stay_away_breaks_no_promise() {
 }
 
 #[test]
+fn losing_a_zone_in_the_middle_of_a_move_breaks_no_promise() {
+    sweep(8, Scenario::with_zones);
+}
+
+#[test]
+fn stores_that_run_the_log_slowly_break_no_promise() {
+    sweep(8, |scenario| scenario.with_moves().with_laggards());
+}
+
+#[test]
+fn raising_the_format_breaks_no_promise() {
+    sweep(16, Scenario::with_raise);
+    sweep(8, |scenario| scenario.with_moves().with_raise());
+}
+
+#[test]
 fn retired_stores_serve_no_client_that_could_know() {
     sweep(16, Scenario::with_retired);
 }
@@ -135,7 +151,7 @@ fn calls_that_gather_break_no_promise() {
 
 #[test]
 fn a_seed_repeats_exactly() {
-    for scenario in (8..11).map(Scenario::draw) {
+    for scenario in (8..11).map(Scenario::draw).chain([Scenario::draw(11).with_raise()]) {
         let first = run(&scenario, false);
         let again = thread::spawn(move || run(&scenario, false)).join().unwrap();
         assert_eq!(first, again);

@@ -52,7 +52,7 @@ impl Configuration {
             // A learner that is still in an earlier configuration may yet be dropped, by a map that its store has not
             // saved.
             let is_ready = |&learner: &NodeId| {
-                followers.keeps_up(cx, learner)
+                followers.is_as_near_as_it_gets(cx, learner)
                     && followers.configuration_of(learner) == Some(members.configuration)
             };
             let caught_up = members.learner().filter(is_ready);

@@ -1,13 +1,19 @@
 //! When a leader sends [deltas](crate::delta): while it is busy, and they are cheaper than the calls.
+//!
+//! A delta fits no tables that are older than its base. A follower that is behind would have to gain on the leader by
+//! running entries, which a slower one never does. So the leader keeps a base of that follower's own, which stands
+//! still, and sends it a delta from there once it has got so far.
 
 use super::calls::Queued;
 use super::followers::Followers;
 use crate::context::Context;
 use crate::entry::Body;
 use crate::{Checkpoint, DeltaJob, Effect};
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 use tablestack_tables::Sample;
+use tablestack_wire::NodeId;
 
 /// Calls that are scattered over large tables change many pages. A delta is given up when it is this
 /// many times their size, which is about where it would cost as much as running them twice.
@@ -23,9 +29,24 @@ const DENSE_BYTE_WEIGHT: usize = 32;
 /// Followers may leave unrun only so much weight beyond the ordinary: their room divided by this.
 const DEFERRED_DIVISOR: u64 = 16;
 
+/// A snapshot, and how much the replica had logged by then.
+#[derive(Clone)]
+pub(crate) struct Base {
+    pub snapshot: Checkpoint,
+    pub logged: u64,
+}
+
+impl Base {
+    fn index(&self) -> u64 {
+        self.snapshot.mark.index
+    }
+}
+
 pub(crate) struct Deltas {
-    /// The snapshot from which the next delta leads, and how much the replica had logged by then.
-    base: Option<(Checkpoint, u64)>,
+    /// What the next delta leads from.
+    base: Option<Base>,
+    /// The same for the followers that are behind.
+    own_bases: BTreeMap<NodeId, Base>,
     covered_after: Option<u64>,
     /// The size of the calls that have been run in this interval.
     calls_bytes: u64,
@@ -34,8 +55,8 @@ pub(crate) struct Deltas {
     interval_ends: Duration,
     /// Whether the leader has had a reason to stop sending deltas in this interval.
     stopped: bool,
-    /// Whether the host is still making the last delta.
-    making: bool,
+    /// How many deltas the host is still making.
+    making: usize,
 }
 
 impl Deltas {
@@ -43,12 +64,13 @@ impl Deltas {
         let interval_ends = cx.now + cx.config.delta_interval;
         Deltas {
             base: None,
+            own_bases: BTreeMap::new(),
             covered_after: None,
             calls_bytes: 0,
             excess_weight: 0,
             interval_ends,
             stopped: false,
-            making: false,
+            making: 0,
         }
     }
 
@@ -95,50 +117,70 @@ impl Deltas {
             self.forget();
             return false;
         }
-        if self.making {
+        if self.making > 0 {
             // Followers must not fall further behind. The next delta will fit their tables however far they have run
             // the log.
             self.covered_after = None;
         }
-        !self.making
+        self.making == 0
     }
 
     /// Has the host send a delta from the previous snapshot to `later`. Followers that lack it at the next snapshot are
     /// told to run the entries instead.
-    pub fn offer(
-        &mut self,
-        cx: &mut Context,
-        followers: &Followers,
-        later: Checkpoint,
-        logged: u64,
-        sample: Option<Sample>,
-    ) {
+    pub fn offer(&mut self, cx: &mut Context, followers: &Followers, later: Base, sample: Option<Sample>) {
         let max_bytes = (FREE_BYTES + MAX_GROWTH * mem::take(&mut self.calls_bytes)).min(MAX_DELTA_BYTES);
-        let base = self.base.replace((later.clone(), logged));
-        self.covered_after = Some(base.as_ref().map_or(&later, |(earlier, _)| earlier).mark.index);
-        let Some((earlier, logged_before)) = base else { return };
-        let to = followers.holding(cx, earlier.mark.index);
-        if to.is_empty() {
+        let base = self.base.replace(later.clone());
+        self.covered_after = Some(base.as_ref().unwrap_or(&later).index());
+        let Some(base) = base else { return };
+        let (mut in_step, mut behind) = (Vec::new(), Vec::new());
+        let mut own_bases = mem::take(&mut self.own_bases);
+        for (node, follower) in followers.holding(cx, base.index()) {
+            let own = own_bases.remove(&node).filter(|own| own.index() < base.index());
+            match own.unwrap_or_else(|| base.clone()) {
+                _ if follower.applied >= base.index() => in_step.push(node),
+                own if follower.applied >= own.index() && !follower.standing.recovering => {
+                    behind.push((node, own));
+                    self.own_bases.insert(node, later.clone());
+                }
+                own => {
+                    in_step.push(node);
+                    // A base keeps every page that has changed since.
+                    self.own_bases.extend(cx.shortage.is_none().then_some((node, own)));
+                }
+            }
+        }
+        if in_step.is_empty() && behind.is_empty() {
             return self.stop(cx);
         }
-        let (heading, logged) = (cx.heading(later.mark.partition), logged - logged_before);
+        let heading = cx.heading(later.snapshot.mark.partition);
         let part_bytes = PART_BYTES.min(cx.config.append_bytes);
-        let job = DeltaJob {
+        let job = |to, earlier: Base, is_for_laggard| DeltaJob {
             to,
-            earlier,
-            later,
-            logged,
-            max_bytes: max_bytes as usize,
+            earlier: earlier.snapshot,
+            later: later.snapshot.clone(),
+            logged: later.logged - earlier.logged,
+            max_bytes: if is_for_laggard { MAX_DELTA_BYTES } else { max_bytes } as usize,
+            is_for_laggard,
             part_bytes,
             heading,
             sample,
         };
-        cx.effects.push(Effect::SendDelta(Box::new(job)));
-        self.making = true;
+        let shared = (!in_step.is_empty()).then(|| job(in_step, base, false));
+        for job in shared.into_iter().chain(behind.into_iter().map(|(to, own)| job(vec![to], own, true))) {
+            cx.effects.push(Effect::SendDelta(Box::new(job)));
+            self.making += 1;
+        }
+    }
+
+    /// A follower is being sent this checkpoint, so its next delta can lead from there.
+    pub fn rebase(&mut self, follower: NodeId, checkpoint: Base) {
+        if self.base.is_some() && !checkpoint.snapshot.database.awaits_upgrade() {
+            self.own_bases.insert(follower, checkpoint);
+        }
     }
 
     pub fn sent(&mut self, cx: &Context, made: bool) {
-        self.making = false;
+        self.making = self.making.saturating_sub(1);
         if !made {
             self.stop(cx);
         }
@@ -153,5 +195,6 @@ impl Deltas {
     fn forget(&mut self) {
         (self.base, self.covered_after, self.calls_bytes) = (None, None, 0);
         self.excess_weight = 0;
+        self.own_bases.clear();
     }
 }

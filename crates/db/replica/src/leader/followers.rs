@@ -32,6 +32,8 @@ pub(crate) struct Followers {
     due: [u64; 2],
     /// Like `checks`, but further apart. A follower that lacks the earlier is behind, and not just slow.
     milestones: ([u64; 2], Duration),
+    /// How far followers had to have run the log at the later milestone.
+    due_at_milestone: u64,
     /// When allowances were last topped up, and how many bytes had been appended to the log by then.
     topped_up: (Duration, u64),
 }
@@ -62,6 +64,12 @@ pub(super) struct Follower {
     installing_until: Duration,
     /// Whether it has lacked entries that were committed some seconds before, and has not caught up since.
     is_behind: bool,
+    /// How many committed entries it had yet to run at the last milestone.
+    unrun: Option<u64>,
+    /// It has the log, but is seconds late in running it, and does not gain.
+    is_outpaced: bool,
+    /// The last checkpoint that it was sent for that reason.
+    lifted_to: Option<u64>,
 }
 
 impl Follower {
@@ -107,7 +115,9 @@ impl Followers {
         let checks = ([raft.raft_log.last_index(); 2], cx.now);
         let topped_up = (cx.now, raft.store().appended_bytes);
         let (due, milestones) = (checks.0, ([raft.raft_log.committed; 2], cx.now));
-        let mut followers = Followers { partition, all: BTreeMap::new(), checks, due, milestones, topped_up };
+        let all = BTreeMap::new();
+        let mut followers =
+            Followers { partition, all, checks, due, milestones, due_at_milestone: 0, topped_up };
         followers.adopt(cx, raft);
         followers
     }
@@ -253,7 +263,18 @@ impl Followers {
     /// Whether a follower has recovered, is neither incomplete nor diverged, has what was committed a moment ago, and
     /// has run every entry that no delta will cover.
     pub(super) fn keeps_up(&self, cx: &Context, node: NodeId) -> bool {
-        let is_level = |it: &Follower| it.acknowledged >= self.checks.0[0] && it.applied >= self.due[0];
+        self.is_level(cx, node, self.due[0])
+    }
+
+    /// Like [`keeps_up`](Self::keeps_up). But a follower that runs entries more slowly than they are logged never does,
+    /// and need only have installed the checkpoint that it was sent for that.
+    pub(super) fn is_as_near_as_it_gets(&self, cx: &Context, node: NodeId) -> bool {
+        let lifted_to = self.all.get(&node).and_then(|it| it.lifted_to);
+        self.is_level(cx, node, self.due[0].min(lifted_to.unwrap_or(u64::MAX)))
+    }
+
+    fn is_level(&self, cx: &Context, node: NodeId, applied: u64) -> bool {
+        let is_level = |it: &Follower| it.acknowledged >= self.checks.0[0] && it.applied >= applied;
         let is_sound = |it: &Follower| it.trusted && !it.standing.incomplete && !it.standing.diverged;
         self.all.get(&node).is_some_and(|it| is_sound(it) && it.is_alive(cx) && is_level(it))
     }
@@ -264,9 +285,9 @@ impl Followers {
     }
 
     /// The live followers that have the log up to `index`, and so have a use for a delta from there.
-    pub fn holding(&self, cx: &Context, index: u64) -> Vec<NodeId> {
-        let holding = self.all.iter().filter(|(_, it)| it.is_alive(cx) && it.acknowledged >= index);
-        holding.map(|(&node, _)| node).collect()
+    pub(super) fn holding(&self, cx: &Context, index: u64) -> impl Iterator<Item = (NodeId, &Follower)> {
+        let holding = self.all.iter().filter(move |(_, it)| it.is_alive(cx) && it.acknowledged >= index);
+        holding.map(|(&node, follower)| (node, follower))
     }
 
     pub(super) fn configuration_of(&self, node: NodeId) -> Option<u64> {
@@ -285,7 +306,7 @@ impl Followers {
     }
 
     /// The followers that need a checkpoint, because the entries that they lack are gone, or they have no disk for
-    /// those, or they have diverged.
+    /// those, or they have diverged, or they cannot run the log as fast as it grows.
     pub fn stranded(&self, cx: &Context, raft: &Raft) -> Vec<NodeId> {
         let first = raft.raft_log.first_index();
         let is_stranded = |node: NodeId| raft.prs().get(node.0.into()).is_some_and(|at| at.next_idx < first);
@@ -294,13 +315,23 @@ impl Followers {
         };
         let waiting = self.all.iter().filter(|(_, it)| it.is_alive(cx) && cx.now >= it.installing_until);
         waiting
-            .filter(|&(&node, it)| it.standing.diverged || is_stranded(node) || lacks_disk(it))
+            .filter(|&(&node, it)| {
+                it.standing.diverged || it.is_outpaced || is_stranded(node) || lacks_disk(it)
+            })
             .map(|(&node, _)| node)
             .collect()
     }
 
+    pub fn sending_checkpoint(&mut self, to: NodeId, index: u64) {
+        if let Some(follower) = self.all.get_mut(&to).filter(|it| it.is_outpaced) {
+            tracing::debug!(partition = %self.partition, %to, "a follower runs the log more slowly than it grows");
+            follower.lifted_to = Some(index);
+        }
+    }
+
     pub fn checkpoint_sent(&mut self, cx: &Context, to: NodeId) {
         if let Some(follower) = self.all.get_mut(&to) {
+            (follower.is_outpaced, follower.unrun) = (false, None);
             follower.installing_until = cx.now + cx.config.election;
         }
     }
@@ -356,10 +387,23 @@ impl Followers {
     fn note_who_is_behind(&mut self, cx: &Context, raft: &Raft) {
         if cx.since(self.milestones.1) >= MILESTONE_INTERVAL {
             self.milestones = ([self.milestones.0[1], raft.raft_log.committed], cx.now);
+            self.note_who_is_outpaced(cx);
         }
         for follower in self.all.values_mut() {
             let goal = if follower.is_behind { self.checks.0[0] } else { self.milestones.0[0] };
             follower.is_behind = follower.acknowledged < goal;
+        }
+    }
+
+    fn note_who_is_outpaced(&mut self, cx: &Context) {
+        let [earlier, committed] = self.milestones.0;
+        let due = std::mem::replace(&mut self.due_at_milestone, self.due[0]);
+        for follower in self.all.values_mut() {
+            let could_run =
+                follower.is_alive(cx) && follower.acknowledged >= earlier && !follower.standing.installing;
+            let unrun = could_run.then(|| committed.saturating_sub(follower.applied));
+            let before = std::mem::replace(&mut follower.unrun, unrun);
+            follower.is_outpaced = follower.applied < due && before.is_some() && unrun >= before;
         }
     }
 
@@ -377,8 +421,9 @@ impl Followers {
         // With less than one read a second, a follower would hardly gain at all.
         let rate = cx.config.catch_up_rate.max(cx.config.append_bytes as u64);
         let rated = rate as f64 * cx.since(at).as_secs_f64();
-        let level = self.fit(cx).filter(|(_, it)| it.acknowledged >= raft.raft_log.committed).count();
-        let is_urgent = level < log.members.replicas.len() / 2;
+        let is_level =
+            |node| self.fit(cx).any(|(fit, it)| fit == node && it.acknowledged >= raft.raft_log.committed);
+        let is_urgent = !log.members.can_commit_with(|node| node == cx.node || is_level(node));
         let earned =
             if is_urgent { i64::MAX } else { (rated + (log.appended_bytes - appended) as f64) as i64 };
         // An unused allowance may not grow to much more than one window.

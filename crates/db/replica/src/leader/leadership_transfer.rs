@@ -245,15 +245,21 @@ impl LeadershipTransfer {
     }
 }
 
-/// The followers that could take over at once.
+/// The followers that could take over at once. A leader whose replica is to be dropped takes a slow one, if it must.
 fn able<'a>(
     cx: &Context,
     raft: &Raft,
     followers: &'a Followers,
 ) -> impl Iterator<Item = (NodeId, &'a Follower)> {
     let leaver = raft.store().members.leaver();
-    let staying = followers.fit(cx).filter(|(_, it)| it.standing.readiness != Readiness::Leaving);
-    staying.filter(move |&(node, _)| followers.keeps_up(cx, node) && leaver != Some(node))
+    let is_staying = move |&(node, it): &(NodeId, &Follower)| {
+        it.standing.readiness != Readiness::Leaving && leaver != Some(node)
+    };
+    let staying = move || followers.fit(cx).filter(is_staying);
+    let takes_slow = leaver == Some(cx.node) && !staying().any(|(node, _)| followers.keeps_up(cx, node));
+    staying().filter(move |&(node, _)| {
+        followers.keeps_up(cx, node) || takes_slow && followers.is_as_near_as_it_gets(cx, node)
+    })
 }
 
 /// Of those, the first in the map that is not slow and has not paused.

@@ -14,6 +14,7 @@ mod reads;
 mod snapshots;
 mod streams;
 
+pub(crate) use deltas::Base;
 pub(crate) use followers::APPENDS_IN_FLIGHT;
 
 use crate::context::{Asker, Context};

@@ -66,7 +66,9 @@ impl Replica {
     /// A leader's next sample, if one is due. It starts where the last sample ended, whoever led then.
     pub(super) fn sample_if_due(&mut self, cx: &Context) -> Option<Sample> {
         let is_due = cx.since(self.audit.taken_at) >= cx.config.audit_interval;
-        if !is_due || self.members().replicas.len() < 2 || self.is_diverged() {
+        // Until their first entry, the tables name whatever format their own store had agreed to.
+        let is_blank = self.database.header().term == 0;
+        if !is_due || is_blank || self.members().replicas.len() < 2 || self.is_diverged() {
             return None;
         }
         Some(self.take_sample(cx, self.audit.next, cx.config.audit_bytes))

@@ -9,13 +9,14 @@
 //!
 //! A follower that needs entries which are gone is sent a fresh checkpoint, in place of Raft's InstallSnapshot. The
 //! follower writes that like one of its own, and only then takes it as its state, so a crash at any point leaves a disk
-//! that makes sense.
+//! that makes sense. So is a follower that has the entries, but falls ever further behind in running them.
 //!
 //! If the log after that checkpoint is gone by then, the follower needs another. So the leader keeps twice as
 //! much log with each transfer in a row, until one fits.
 
 use super::Replica;
 use crate::context::Context;
+use crate::leader::Base;
 use crate::log::Position;
 use crate::{Checkpoint, Effect, Mark};
 use raft::StateRole;
@@ -158,10 +159,7 @@ impl Replica {
             // Receiving it may have put bytes on the blob log that were released here already. If it is not installed,
             // it takes a checkpoint of our own to release them again.
             self.checkpoints.hastened = true;
-            if self.holds(&received.mark) && !self.is_diverged() {
-                // The leader was wrong about this log, and learns so from how far it is applied.
-                self.raft.raft_log.commit_to(received.mark.index);
-            } else if received.mark.index > self.applied() {
+            if received.mark.index > self.applied() {
                 self.checkpoints.installing = true;
                 self.checkpoints.write(cx, received);
             }
@@ -205,6 +203,11 @@ impl Replica {
             if self.checkpoints.begin_transfer(cx, to) {
                 tracing::info!(partition = %self.partition, %to, "sending a checkpoint");
                 cx.effects.push(Effect::SendCheckpoint { to, checkpoint: checkpoint.clone() });
+                if let Some(leader) = &mut self.leader {
+                    let logged = self.checkpoints.latest.logged;
+                    leader.deltas.rebase(to, Base { snapshot: checkpoint.clone(), logged });
+                    leader.followers.sending_checkpoint(to, checkpoint.mark.index);
+                }
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use super::Replica;
 use crate::context::Context;
+use crate::leader::Base;
 use crate::peer::DeltaMessage;
 use std::time::Duration;
 use tablestack_tables::Persist;
@@ -92,10 +93,10 @@ impl Replica {
         if !self.database.awaits_upgrade()
             && self.leader.as_mut().is_some_and(|leader| leader.deltas.wants_snapshot(cx))
         {
-            let (snapshot, logged) = (self.freeze(), self.checkpoints.logged());
+            let later = Base { snapshot: self.freeze(), logged: self.checkpoints.logged() };
             let sample = self.sample_if_due(cx);
             if let Some(leader) = &mut self.leader {
-                leader.deltas.offer(cx, &leader.followers, snapshot, logged, sample);
+                leader.deltas.offer(cx, &leader.followers, later, sample);
             }
         }
     }

@@ -1,14 +1,14 @@
 //! Taking a partition's members from the map.
 //!
-//! As in Raft's single-server changes (Ongaro's thesis, 2014, section 4.1), each *configuration* differs from the last
-//! by one voter. Unlike in Raft, no partition's own log holds its configurations. The map partition issues them in
+//! As in Raft, any [majority](tablestack_wire::quorums) of one *configuration* meets any majority of the next.
+//! Unlike in Raft, no partition's own log holds its configurations. The map partition issues them in
 //! sequence, each only once the last has [settled](crate::leader), and a replica uses the newest on its store's disk.
 //! Replicas vote only within one configuration. `journal/membership.md` has the argument.
 
 use super::Replica;
 use crate::context::Context;
-use raft::StateRole;
-use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
+use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfState};
+use raft::{Changer, StateRole};
 use tablestack_wire::NodeId;
 use tablestack_wire::cluster::Partition;
 use tablestack_wire::excuses::Excuse;
@@ -45,10 +45,11 @@ impl Replica {
             }
         }
         let log = self.raft.mut_store();
+        let old_voters = log.conf_state();
         log.members = new.clone();
         log.state.lives.retain(|node| !cx.map.is_removed(node));
         self.leap_term(cx);
-        self.reconfigure_raft(&old, new);
+        self.reconfigure_raft(&old_voters);
         self.check_for_revival(cx);
         // A majority of the voters that are left may lack what another of them has, so each must hear from all.
         if new.unsafe_recoveries > old.unsafe_recoveries && new.accepts_loss && !self.recovery.is_recovering()
@@ -70,18 +71,48 @@ impl Replica {
         self.settle(cx);
     }
 
-    fn reconfigure_raft(&mut self, old: &Partition, new: &Partition) {
-        let joining = new.replicas.iter().filter(|node| !old.replicas.contains(node));
-        let learning = new.learner().filter(|&learner| old.learner() != Some(learner));
-        let leaving = old.replicas.iter().copied().chain(old.learner()).filter(|&node| !new.is_on(node));
-        let changes = joining
-            .map(|&node| (ConfChangeType::AddNode, node))
-            .chain(learning.map(|node| (ConfChangeType::AddLearnerNode, node)))
-            .chain(leaving.map(|node| (ConfChangeType::RemoveNode, node)));
-        for (change_type, node) in changes {
-            let change = ConfChangeSingle { change_type, node_id: node.0.into(), ..Default::default() };
-            let change = ConfChangeV2 { changes: vec![change].into(), ..Default::default() };
-            self.raft.apply_conf_change(&change).expect("one change at a time, and a voter is always left");
+    /// Raft changes its voters only in small steps, and the map may have skipped many. So the steps are taken on its
+    /// tracker, and Raft counts nothing until the last.
+    fn reconfigure_raft(&mut self, old: &ConfState) {
+        let (new, next) = (self.raft.store().conf_state(), self.raft.raft_log.last_index());
+        if new == *old {
+            return;
         }
+        let tracker = self.raft.mut_prs();
+        let known: Vec<_> = tracker.iter().map(|(&id, progress)| (id, progress.clone())).collect();
+        let mut step = |change: &dyn Fn(Changer) -> raft::Result<_>| {
+            let (voters, members) = change(Changer::new(tracker)).expect("a voter is always left");
+            tracker.apply_conf(voters, members, next);
+        };
+        if !old.voters_outgoing.is_empty() {
+            step(&|changer| changer.leave_joint());
+        }
+        let is_joint = !new.voters_outgoing.is_empty();
+        let first = if is_joint { &new.voters_outgoing } else { &new.voters };
+        for change in changes((&old.voters, &old.learners), (first, &new.learners)) {
+            step(&|mut changer| changer.simple(std::slice::from_ref(&change)));
+        }
+        if is_joint {
+            step(&|changer| changer.enter_joint(false, &changes((first, &[]), (&new.voters, &[]))));
+        }
+        for (id, progress) in known {
+            if let Some(kept) = tracker.get_mut(id) {
+                *kept = progress;
+            }
+        }
+        self.raft.post_conf_change();
     }
+}
+
+/// What turns some voters and learners into others.
+fn changes(old: (&[u64], &[u64]), new: (&[u64], &[u64])) -> Vec<ConfChangeSingle> {
+    let joining = new.0.iter().filter(|id| !old.0.contains(id));
+    let learning = new.1.iter().filter(|id| !old.1.contains(id));
+    let leaving = old.0.iter().chain(old.1).filter(|id| !new.0.contains(id) && !new.1.contains(id));
+    joining
+        .map(|&id| (ConfChangeType::AddNode, id))
+        .chain(learning.map(|&id| (ConfChangeType::AddLearnerNode, id)))
+        .chain(leaving.map(|&id| (ConfChangeType::RemoveNode, id)))
+        .map(|(change_type, node_id)| ConfChangeSingle { change_type, node_id, ..Default::default() })
+        .collect()
 }

@@ -4,8 +4,8 @@ use crate::cluster::{Cluster, seconds};
 use crate::{A, B, C, HOME};
 use std::sync::Arc;
 use tablestack_kernel::Os;
-use tablestack_protocol::NodeId;
 use tablestack_protocol::cluster::ReplicaRole;
+use tablestack_protocol::{Format, NodeId};
 use tablestack_replica::Config;
 
 /// With samples of one page, so that a pass takes many.
@@ -81,4 +81,14 @@ fn of_two_that_differ_neither_gives_way_until_the_third_is_back() {
     cluster.heal();
     assert!(cluster.run_until(|cluster| cluster.file_row(A) == right) < seconds(5.0));
     assert_eq!(cluster.divergences(), [1, 0, 0]);
+}
+
+#[test]
+fn replicas_that_begin_in_different_formats_do_not_differ() {
+    let mut cluster = Cluster { now: seconds(5.0), ..Cluster::unborn(3, Config::default()) };
+    cluster.start_bootstrapped();
+    Format::FIRST_ROLLING.as_process(|| cluster.restart(C));
+    cluster.run(seconds(5.0));
+    cluster.converge();
+    assert_eq!(cluster.replica_thread(C).divergences(), 0);
 }

@@ -18,6 +18,7 @@ mod divergence;
 mod elections;
 mod full_disks;
 mod histories;
+mod laggards;
 mod leases;
 mod lives;
 mod loss;
@@ -30,6 +31,7 @@ mod restores;
 mod retired;
 mod slowness;
 mod streams;
+mod zones;
 
 use tablestack_protocol::{NodeId, PartitionId};
 

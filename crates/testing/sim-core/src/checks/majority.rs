@@ -5,7 +5,7 @@ use crate::record::{count, ensure};
 use crate::world::{Endpoint, Network};
 use std::collections::BTreeMap;
 use tablestack_replica::ConnectionId;
-use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::cluster::{ClusterMap, Partition};
 use tablestack_wire::frames::{Response, Tell};
 use tablestack_wire::{NodeId, PartitionId};
 
@@ -29,7 +29,7 @@ impl Majority {
         id: u64,
     ) {
         let newest = self.newest.entry(from).or_default();
-        if id > *newest && is_in_minority(network, node, &map.partitions[&partition].replicas) {
+        if id > *newest && is_in_minority(network, node, &map.partitions[&partition]) {
             count("check: a request came to a minority");
             self.hopeless.insert((from, id), (partition, network.mends));
         }
@@ -38,20 +38,23 @@ impl Majority {
 
     /// After a change of voters, the stores that a replica hears may be a majority of the new ones.
     pub fn voters_changed(&mut self, network: &Network, node: NodeId, map: &ClusterMap) {
-        self.hopeless
-            .retain(|_, (partition, _)| is_in_minority(network, node, &map.partitions[partition].replicas));
+        self.hopeless.retain(|_, (partition, _)| is_in_minority(network, node, &map.partitions[partition]));
     }
 
     pub fn answered(&mut self, network: &Network, to: ConnectionId, response: &Response) {
         if let Tell::Answer { id, answer } = &response.tell {
-            let is_hopeless =
-                self.hopeless.remove(&(to, *id)).is_some_and(|(_, mends)| mends == network.mends);
-            ensure!(MAJORITY, !is_hopeless || answer.is_err(), "a replica answered without its majority");
+            let hopeless = self.hopeless.remove(&(to, *id)).filter(|&(_, mends)| mends == network.mends);
+            if let Some((partition, _)) = hopeless {
+                ensure!(
+                    MAJORITY,
+                    answer.is_err(),
+                    "a replica of partition {partition} answered without its majority"
+                );
+            }
         }
     }
 }
 
-fn is_in_minority(network: &Network, node: NodeId, voters: &[NodeId]) -> bool {
-    let heard = voters.iter().filter(|&&peer| !network.is_cut(Endpoint::Store(peer), Endpoint::Store(node)));
-    heard.count() <= voters.len() / 2
+fn is_in_minority(network: &Network, node: NodeId, partition: &Partition) -> bool {
+    !partition.has_majority(|peer| !network.is_cut(Endpoint::Store(peer), Endpoint::Store(node)))
 }

@@ -14,4 +14,5 @@ pub use emptiness::{await_emptiness, describe_stall};
 pub(crate) use majority::Majority;
 pub(crate) use mutants::try_mutants;
 pub use replicas::Replicas;
+pub(crate) use replicas::fingerprint;
 pub use rest::await_rest;

@@ -7,14 +7,14 @@
 use crate::promise::{AGREEMENT, DURABILITY, INVARIANTS, PROGRESS};
 use crate::record::{self, count, ensure, violate};
 use crate::world::Store;
-use crate::{Climate, Subject};
+use crate::{Climate, Setup, Subject};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tablestack_engine::Database;
 use tablestack_engine::streams::Messages;
 use tablestack_replica::ReplicaThread;
-use tablestack_wire::{NodeId, PartitionId, Time};
+use tablestack_wire::{Format, NodeId, PartitionId, Time};
 
 const FINGERPRINT_EVERY: u64 = 48;
 /// The longest that a partition may commit nothing, while only a minority is harmed.
@@ -23,6 +23,7 @@ const LONGEST_STALL: Duration = Duration::from_secs(3);
 #[derive(Default)]
 pub struct Replicas {
     must_not_stall: bool,
+    first_format: Format,
     has_begun_again: bool,
     /// Retired stores, which may make a history of their own.
     ignored: BTreeSet<NodeId>,
@@ -38,15 +39,26 @@ pub struct Replicas {
     counted: BTreeMap<(PartitionId, PartitionId), u64>,
 }
 
+/// It covers every field, so a field that is set before its format has room for it shows as a difference.
+pub(crate) fn fingerprint(database: &Database) -> [u8; 32] {
+    Format::CURRENT.during(|| database.fingerprint())
+}
+
 impl Replicas {
-    pub(crate) fn new(climate: Climate) -> Replicas {
-        Replicas { must_not_stall: climate <= Climate::Minority, ..Replicas::default() }
+    pub(crate) fn new(setup: &Setup) -> Replicas {
+        let first_format = setup.config.first_format;
+        Replicas { must_not_stall: setup.climate <= Climate::Minority, first_format, ..Replicas::default() }
     }
 
     /// After an unsafe recovery, partitions' histories begin again. What was released of their blob logs is still gone.
     pub fn begin_again(&mut self) {
         let released = std::mem::take(&mut self.released);
-        *self = Replicas { released, has_begun_again: true, ..Replicas::default() };
+        *self = Replicas {
+            released,
+            first_format: self.first_format,
+            has_begun_again: true,
+            ..Replicas::default()
+        };
     }
 
     pub fn ignore(&mut self, node: NodeId) {
@@ -141,7 +153,11 @@ impl Replicas {
     }
 
     fn compare(&mut self, node: NodeId, index: u64, database: &Database) {
-        let (partition, fingerprint) = (database.here(), database.fingerprint());
+        // Until its first entry, a database's header names whatever format its process had agreed to.
+        if database.header().term == 0 && database.format() != self.first_format {
+            return;
+        }
+        let (partition, fingerprint) = (database.here(), fingerprint(database));
         match self.fingerprints.entry((partition, index)) {
             Entry::Occupied(other) => {
                 count("check: fingerprints compared");

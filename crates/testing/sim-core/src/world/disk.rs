@@ -2,6 +2,7 @@
 
 use super::blob_log::{BlobLog, end_of};
 use super::volumes::Volumes;
+use crate::checks::fingerprint;
 use crate::promise::AGREEMENT;
 use crate::record::ensure;
 use bytes::Bytes;
@@ -121,7 +122,7 @@ impl Folder {
         let Checkpoint { mark, database: saved } = self.checkpoint.clone()?;
         let mut database = Database::blank(saved.application());
         self.pages.load_into(&mut database).expect("these pages are intact");
-        ensure!(AGREEMENT, database.fingerprint() == saved.fingerprint(), "{mark:?} loads as something else");
+        ensure!(AGREEMENT, fingerprint(&database) == fingerprint(&saved), "{mark:?} loads as something else");
         Some(Checkpoint { mark, database: Arc::new(database) })
     }
 

@@ -61,11 +61,9 @@ pub struct World {
 
 impl Sim {
     pub(crate) fn new(setup: Setup, subject: Arc<dyn Subject>) -> Arc<Sim> {
-        // All simulated nodes share this process's format. If that rose during a run, a seed would not repeat.
-        tablestack_wire::Format::CURRENT.agree();
         let map = setup.map();
         let nodes: Vec<NodeId> = map.stores.keys().copied().collect();
-        let (network, replicas) = (Network::new(&setup), Replicas::new(setup.climate));
+        let (network, replicas) = (Network::new(&setup), Replicas::new(&setup));
         let (stores, holders, copies) = Default::default();
         let mut world = World { map, network, stores, holders, replicas, copies, subject };
         for number in 1..=setup.holders {

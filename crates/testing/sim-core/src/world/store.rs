@@ -7,6 +7,8 @@ use crate::record::count;
 use crate::{Setup, Subject};
 use bytes::Bytes;
 use rand::Rng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::Arc;
@@ -19,7 +21,7 @@ use tablestack_wire::cluster::{ClusterMap, FolderId, ReplicaStatus, StoreStatus}
 use tablestack_wire::content::Extent;
 use tablestack_wire::frames::{Ask, Request, Response, Tell};
 use tablestack_wire::roles::Role;
-use tablestack_wire::{NodeId, PartitionId, Refusal, Time, codec};
+use tablestack_wire::{Format, NodeId, PartitionId, Refusal, Time, codec};
 use tokio::sync::oneshot;
 
 /// What a right wall clock says when a run begins.
@@ -40,6 +42,8 @@ pub struct Store {
     room: Option<Room>,
     subject: Arc<dyn Subject>,
     incarnation: Option<Incarnation>,
+    /// The format that its process has agreed to.
+    format: Format,
 }
 
 /// What is wrong with a machine.
@@ -51,6 +55,8 @@ pub struct Wear {
     pub wall_error_s: i64,
     /// How much faster its monotonic clock runs, in thousandths, from its next start.
     pub drift: i64,
+    /// If this is not zero, it runs one entry at a time from its next start, and is polled at most this often.
+    pub poll_ms: u64,
 }
 
 struct Incarnation {
@@ -59,6 +65,8 @@ struct Incarnation {
     started_at: Duration,
     drift: i64,
     wake_at: Duration,
+    /// Until when the last poll keeps a slow machine busy.
+    busy_until: Duration,
     unsynced: VecDeque<Write>,
     syncing: bool,
     /// When the last checkpoint that was begun will be saved.
@@ -69,7 +77,7 @@ struct Incarnation {
 }
 
 /// A machine that has frozen, with its process and its disk.
-pub struct Frozen(Option<Incarnation>, Disk);
+pub struct Frozen(Option<Incarnation>, Disk, Format);
 
 pub enum Chore {
     /// A sync of all writes up to this number.
@@ -85,6 +93,14 @@ pub enum Chore {
 pub struct Transfer {
     checkpoint: Checkpoint,
     extents: Vec<(Extent, Bytes)>,
+}
+
+/// What is left of a value that this process sends or saves. An earlier format has no room for the newer fields.
+fn as_encoded<T: Serialize + DeserializeOwned>(value: T) -> T {
+    if Format::agreed() == Format::CURRENT {
+        return value;
+    }
+    codec::decode(&codec::encode(&value)).expect("a process reads what it writes")
 }
 
 impl Incarnation {
@@ -111,6 +127,7 @@ impl Store {
             released: Vec::new(),
             with_delta: Vec::new(),
             map,
+            format: config.first_format,
             config,
             room: setup.room,
             subject,
@@ -126,11 +143,21 @@ impl Store {
         Disk::bootstrap(&self.map, self.node, id)
     }
 
+    fn as_process(&mut self, work: impl FnOnce(&mut Store)) {
+        self.format = self.format.as_process(|| work(self));
+    }
+
     pub(super) fn restart(&mut self, network: &mut Network) {
+        self.format = self.disk.map.as_ref().map_or(self.config.first_format, |map| map.format());
+        self.as_process(|store| store.start(network));
+    }
+
+    fn start(&mut self, network: &mut Network) {
         let id = network.random.random();
+        let apply_bytes = if self.wear.poll_ms > 0 { 1 } else { self.config.apply_bytes };
         let mut replica_thread = ReplicaThread::new(
             self.subject.application(),
-            self.config.clone(),
+            Config { apply_bytes, ..self.config.clone() },
             self.node,
             id,
             self.map.clone(),
@@ -153,6 +180,7 @@ impl Store {
             started_at: network.now,
             drift: self.wear.drift,
             wake_at: network.now,
+            busy_until: network.now,
             unsynced: VecDeque::new(),
             syncing: false,
             saved_at: Duration::ZERO,
@@ -178,13 +206,13 @@ impl Store {
 
     /// Takes the whole machine out, and leaves one that is down and has an empty disk.
     pub fn freeze(&mut self) -> Frozen {
-        Frozen(self.incarnation.take(), std::mem::take(&mut self.disk))
+        Frozen(self.incarnation.take(), std::mem::take(&mut self.disk), self.format)
     }
 
     /// Puts a machine back, in place of the present one. Of the disk work that it had begun, only its writes go on.
-    pub fn thaw(&mut self, Frozen(incarnation, disk): Frozen) {
+    pub fn thaw(&mut self, Frozen(incarnation, disk, format): Frozen) {
         self.incarnation = incarnation.map(|incarnation| Incarnation { syncing: false, ..incarnation });
-        self.disk = disk;
+        (self.disk, self.format) = (disk, format);
     }
 
     pub fn replica_thread(&self) -> Option<&ReplicaThread> {
@@ -225,10 +253,14 @@ impl Store {
 
     pub(super) fn wake_at(&self, network: &Network) -> Duration {
         let awake_at = network.awake_at(Endpoint::Store(self.node));
-        self.incarnation.as_ref().map_or(Duration::MAX, |incarnation| incarnation.wake_at.max(awake_at))
+        self.incarnation.as_ref().map_or(Duration::MAX, |it| it.wake_at.max(it.busy_until).max(awake_at))
     }
 
     pub(super) fn receive(&mut self, network: &mut Network, payload: Payload) {
+        self.as_process(|store| store.take(network, payload));
+    }
+
+    fn take(&mut self, network: &mut Network, payload: Payload) {
         let Some(incarnation) = &mut self.incarnation else { return };
         let now = incarnation.clock(network.now);
         incarnation.wake_at = network.now;
@@ -310,7 +342,7 @@ impl Store {
                     ailment: None,
                     consent: None,
                     uptime: Default::default(),
-                    format: tablestack_wire::Format::CURRENT,
+                    format: Format::CURRENT,
                     outdated: Vec::new(),
                 };
                 Ok(codec::encode(&status))
@@ -361,6 +393,8 @@ impl Store {
                 self.with_delta.push(job.later);
             }
             Chore::KeepMap(map) if map.version > incarnation.replica_thread.map().version => {
+                map.format().agree();
+                let map = as_encoded(map);
                 self.disk.map = Some(map.clone());
                 incarnation.majority.voters_changed(network, self.node, &map);
                 incarnation.replica_thread.adopt(incarnation.clock(network.now), map);
@@ -383,9 +417,17 @@ impl Store {
     /// Polls the replica thread if that is due, and returns whether it was.
     pub(super) fn poll(&mut self, network: &mut Network) -> bool {
         let is_due = self.wake_at(network) <= network.now;
-        let Some(incarnation) = self.incarnation.as_mut().filter(|_| is_due) else { return false };
+        if is_due {
+            self.as_process(|store| store.work(network));
+        }
+        is_due
+    }
+
+    fn work(&mut self, network: &mut Network) {
+        let Some(incarnation) = &mut self.incarnation else { return };
         let (now, mut effects) = (incarnation.clock(network.now), Vec::new());
         incarnation.replica_thread.poll(now, &mut effects);
+        incarnation.busy_until = network.now + Duration::from_millis(self.wear.poll_ms);
         let wait = incarnation.replica_thread.next_poll().saturating_sub(now).min(Duration::from_secs(1));
         let nanos_a_millisecond = 1000 * (1000 + incarnation.drift) as u64;
         incarnation.wake_at =
@@ -397,7 +439,6 @@ impl Store {
             incarnation.syncing = true;
             self.begin(network, 1, Chore::Sync(number));
         }
-        true
     }
 
     fn carry_out(&mut self, network: &mut Network, effect: Effect) {
@@ -412,7 +453,7 @@ impl Store {
                 network.respond(to, response);
             }
             Effect::Send { to, message } => {
-                network.send(here, Endpoint::Store(to), Box::new(message), Payload::Peer)
+                network.send(here, Endpoint::Store(to), Box::new(as_encoded(message)), Payload::Peer)
             }
             Effect::Write(write) => incarnation.unsynced.push_back(write),
             Effect::ReadLog(read) => _ = self.begin(network, 1, Chore::ReadLog(read)),

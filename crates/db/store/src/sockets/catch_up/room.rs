@@ -123,10 +123,13 @@ impl<'a> Room<'a> {
         let is_level = |it: &ReplicaStatus| {
             it.partition == self.partition && it.role != ReplicaRole::Recovering && it.committed >= self.index
         };
-        let voters = &map.partitions[&self.partition].replicas;
-        let others = voters.iter().filter(|&&voter| voter != node.settings.node);
-        let statuses = others.filter_map(|&voter| node.runtime.block_on(node.peers.status(voter)));
-        statuses.filter(|status| status.replicas.iter().any(is_level)).count() <= voters.len() / 2
+        let partition = &map.partitions[&self.partition];
+        let status = |voter| node.runtime.block_on(node.peers.status(voter));
+        let others = partition.replicas.iter().copied().filter(|&voter| voter != node.settings.node);
+        let level: Vec<_> = others
+            .filter(|&voter| status(voter).is_some_and(|it| it.replicas.iter().any(is_level)))
+            .collect();
+        !partition.has_majority(|voter| level.contains(&voter))
     }
 
     /// Frees what has been deleted while this replica was away. Its old tables are on their way out, and nobody reads
