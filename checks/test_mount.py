@@ -9,7 +9,6 @@ import signal
 import sqlite3
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
@@ -206,7 +205,6 @@ def test_a_save_outlasts_an_outage_and_a_move_and_a_late_one_yields(cluster, mou
     files = cluster.client().files
     late = (here / "late").open("wb", buffering=0)
     late.write(b"late")
-    time.sleep(2.5)
     (there / "late").write_text("prompt")
     with pytest.raises(OSError, match="Stale"):
         late.close()

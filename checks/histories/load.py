@@ -563,8 +563,11 @@ class Load:
         )
 
         def write():
-            with open(path, "wb") as file:
+            """By a rename, since `open(path, "wb")` would show an empty file first."""
+            os.makedirs(folder := self.mounted(number, f"/stage/mount{number}"), exist_ok=True)
+            with open(f"{folder}/{id}", "wb") as file:
                 file.write(data)
+            os.replace(f"{folder}/{id}", path)
 
         def read():
             try:

@@ -3,7 +3,6 @@
 use crate::Volume;
 use crate::entries::{Entry, Kind, Setting};
 use crate::errors::Result;
-use crate::file::Caller;
 use crate::process::Thread;
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, TimeOrNow};
 use rustix::process::{getegid, geteuid};
@@ -27,6 +26,8 @@ pub struct Changes {
     pub time: Option<TimeOrNow>,
     /// The open file through which the changes come, if they do.
     pub handle: Option<FileHandle>,
+    /// Whether the set-user-ID and set-group-ID bits are to go first.
+    pub drops_privileges: bool,
 }
 
 pub struct Ownership {
@@ -126,10 +127,13 @@ impl Volume {
             return directory.note_change(self, setting.time.map(|at| at.unwrap_or(self.date()))).await;
         }
         let mut file = self.lock(entry).await?;
-        match (changes.size, changes.handle) {
-            (Some(size), Some(handle)) => file.resize(Caller { handle, thread }, size)?,
-            (Some(size), None) => file.truncate(thread, size, setting.time.take().flatten()).await?,
-            (None, _) => {}
+        if changes.drops_privileges && entry.has_privileges() {
+            self.drop_privileges(thread, entry).await?;
+        }
+        if let Some(size) = changes.size {
+            file.truncate(thread, changes.handle, size).await?;
+            // A truncation is dated like a write.
+            setting.time.take_if(|at| at.is_none());
         }
         let is_empty = setting.time.is_none() && setting.attributes == Attributes::default();
         if is_empty { Ok(()) } else { file.set(thread, setting).await }

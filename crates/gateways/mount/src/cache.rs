@@ -1,6 +1,7 @@
 //! Reading saved versions. Linux asks for far less than a block at a time, so blocks are kept for a
 //! while, and fetched ahead of a reader that goes from one to the next.
 
+use crate::signatures::UNDER_LOCK;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use lru::LruCache;
@@ -37,10 +38,10 @@ impl Version {
         Arc::new(Version {
             id: VersionId::of(node),
             time: node.created_at,
-            changed_at: node.changed_at(),
+            changed_at: node.ctime(),
             stamped_at: node.stamped_at(),
             appends: node.appends(),
-            was_saved_under_lock: node.signature().is_some_and(|it| it & crate::file::UNDER_LOCK != 0),
+            was_saved_under_lock: node.signature().is_some_and(|it| it & UNDER_LOCK != 0),
             file: client.files().open_content(path, content),
         })
     }
@@ -54,10 +55,6 @@ impl Version {
         self.appends.since == earlier.appends.since
             && !self.appends.signatures.is_empty()
             && self.size() > earlier.size()
-    }
-
-    pub fn was_written_after(&self, time: Time) -> bool {
-        self.appends.since > time || !self.appends.signatures.is_empty() && self.stamped_at > time
     }
 
     async fn fill(&self, block: u64, cell: &OnceCell<Bytes>) -> Result<Bytes> {

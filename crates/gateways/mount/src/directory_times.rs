@@ -91,7 +91,7 @@ impl Directory {
         while let Some(entry) = entries.try_next().await? {
             digest =
                 digest.wrapping_add(stable_hash(&format!("{}/{}", entry.node.first_version().0, entry.name)));
-            newest = newest.max(entry.node.changed_at());
+            newest = newest.max(entry.node.ctime());
         }
         Ok(DirectoryTimes { digest, modified_at: newest, changed_at: newest })
     }

@@ -27,21 +27,24 @@ mod locks;
 mod moves;
 mod names;
 mod permissions;
+mod privileges;
 mod process;
 mod requests;
 mod script;
+mod signatures;
 mod walks;
 
 use accounts::Accounts;
 use cache::Cache;
 use entries::Entries;
-use file::{Backlog, Drafts, Reopeners, Signers};
+use file::{Backlog, Drafts, Reopeners};
 use fuser::{Config, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
 use locks::{Directories, Locks, Openers};
 use parking_lot::Mutex;
 use process::{Descriptor, Device};
 use requests::Requests;
 use script::Refusals;
+use signatures::Signers;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
@@ -161,6 +164,7 @@ impl Mount {
         volume.device.get_or_init(|| root.device);
         volume.notifier.get_or_init(|| session.notifier());
         tokio::spawn(file::keep_retrying(Arc::downgrade(&volume)));
+        tokio::spawn(file::keep_following(Arc::downgrade(&volume)));
         Ok(Mount(session, volume))
     }
 

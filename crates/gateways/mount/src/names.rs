@@ -9,21 +9,25 @@ use crate::cache::Version;
 use crate::directory_times::Directory;
 use crate::entries::{ChildName, Entry, Kind, Setting};
 use crate::errors::{Failure, Result, unless_stale};
-use crate::file::{File, Locked, Occasion, STALL};
+use crate::file::{File, Locked, Occasion};
 use crate::process::Thread;
-use fuser::{Errno, FileType};
+use fuser::{Errno, FileType, INodeNo};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use tablestack_client::Error;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::{FileError, FileOp, Node};
 use tablestack_protocol::unix::{Attributes, Special};
 use tablestack_protocol::{Inode, Name, Path};
 
+/// A change that has not reached its store after this long is refused there.
+const FIRST_DEADLINE: Duration = Duration::from_secs(4);
+
 impl Volume {
     pub async fn look_up(&self, thread: Thread, place: &ChildName) -> Result<Arc<Entry>> {
-        let mut has_saved_appends = false;
+        // The entries that have been given all of the first answer. A busy log's next answer would be newer again.
+        let (began, mut caught_up) = (Instant::now(), None::<Vec<INodeNo>>);
         loop {
             let (paths, asked_at) = (self.paths.read().await, Instant::now());
             let (path, node) = (place.path()?, self.find(thread, place).await?);
@@ -31,13 +35,25 @@ impl Volume {
                 let mut entries = self.entries.lock();
                 let mut known = entries.at(place);
                 known.retain(|entry| entry.identity == node.first_version());
-                if known.iter().any(|entry| !entry.shows(&node) && entry.was_saved_since(asked_at)) {
+                let is_fresh = |it: &Entry| {
+                    it.shows(&node)
+                        || caught_up.iter().flatten().any(|number| *number == it.number)
+                            && it.require_not_failed().is_ok()
+                };
+                if known.iter().any(|entry| !is_fresh(entry) && entry.was_saved_since(asked_at))
+                    && caught_up.is_some()
+                {
                     continue;
                 }
-                let behind = known.iter().filter(|entry| !entry.shows(&node) && entry.has_appends_to_save());
-                let behind: Vec<_> = behind.cloned().collect();
-                if behind.is_empty() || has_saved_appends {
-                    known.retain(|entry| entry.shows(&node));
+                let mut behind = known.clone();
+                behind.retain(|it| {
+                    !it.shows(&node)
+                        && (it.was_saved_since(asked_at)
+                            || it.may_catch_up_with(&node)
+                                && (it.has_appends_to_save() || self.openers.is_open(it)))
+                });
+                if behind.is_empty() || caught_up.is_some() {
+                    known.retain(|entry| is_fresh(entry));
                     // A lock can bring an older entry up to date. A newcomer then joins those who work in that one.
                     known.sort_by_cached_key(|it| {
                         let is_locked =
@@ -50,22 +66,21 @@ impl Volume {
                         )
                     });
                     return Ok(match known.pop() {
-                        Some(entry) => entries.tell(entry.refreshed(&node, asked_at)),
+                        Some(entry) if entry.shows(&node) => entries.tell(entry.refreshed(&node, asked_at)),
+                        Some(entry) => entries.tell(entry.refreshed(&node, began)),
                         None => entries.add(place, &node, self.kind_of(&path, &node, asked_at, None)),
                     });
                 }
                 behind
             };
-            // This machine is to see its own appends, and also what another has saved. Only a new version has both.
+            // All who share a log on this machine are to share its entry, and so see each other's appends.
             drop(paths);
+            let numbers = caught_up.insert(Vec::new());
             for entry in behind {
-                match self.save(&entry, Occasion::Lookup).await {
-                    Err(failure) if failure.is_outage() => return Err(failure),
-                    // A refusal concerns the writers.
-                    _ => {}
+                if self.catch_up_with(thread, &entry, &node).await? {
+                    numbers.push(entry.number);
                 }
             }
-            has_saved_appends = true;
         }
     }
 
@@ -331,13 +346,13 @@ impl Volume {
 
     /// Has `run` make a transaction that fails if the thread has lost a lock. A stalled transaction is made again
     /// only for a thread that still waits, so it cannot undo what followed a timeout or a kill.
-    async fn fenced<T, F: Future<Output = tablestack_client::Result<T>>>(
+    pub async fn fenced<T, F: Future<Output = tablestack_client::Result<T>>>(
         &self,
         thread: Thread,
         ops: Vec<FileOp>,
         run: impl Fn(Vec<FileOp>) -> F,
     ) -> Result<T> {
-        let (fence, mut patience) = (self.fence(thread, None), 2 * STALL);
+        let (fence, mut patience) = (self.fence(thread, None), FIRST_DEADLINE);
         loop {
             let guards = fence.step()?.into_iter().chain([FileOp::Before(self.now().after(patience))]);
             match run(guards.chain(ops.clone()).collect()).await {

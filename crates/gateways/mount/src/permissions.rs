@@ -17,8 +17,8 @@ pub const WRITE: u16 = 2;
 /// For a file, the right to run it.
 pub const SEARCH: u16 = 1;
 const STICKY: u16 = 0o1000;
-const SET_GROUP: u16 = 0o2000;
-const SET_USER: u16 = 0o4000;
+pub const SET_GROUP: u16 = 0o2000;
+pub const SET_USER: u16 = 0o4000;
 
 /// Who has made a request.
 #[derive(Clone, Copy)]
@@ -70,7 +70,7 @@ impl User {
         allow_if(changes.user.is_none_or(|it| owns && (it == old.user || it == self.id)), Errno::EPERM)?;
         allow_if(changes.group.is_none_or(|it| owns && (it == old.group || self.is_in(it))), Errno::EPERM)?;
         if let Some(mode) = &mut changes.mode {
-            // Linux drops these bits in the name of whoever writes to the file.
+            // Before 5.12, Linux drops these bits in the name of whoever writes to the file.
             let only_drops =
                 *mode < old.mode && (*mode ^ old.mode) & !(old.mode & (SET_USER | SET_GROUP)) == 0;
             allow_if(owns || only_drops && self.require(entry, WRITE).is_ok(), Errno::EPERM)?;

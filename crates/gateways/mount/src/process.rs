@@ -136,26 +136,23 @@ impl Thread {
         !self.is_exiting() && self.system_call().is_none_or(|(number, _)| number == nix::libc::SYS_close)
     }
 
-    /// Whether the thread has called `pwritev2` with `RWF_NOAPPEND`, which FUSE does not pass on.
-    pub fn opts_out_of_appending(self) -> bool {
+    /// Whether the thread's `write` appends, if it has said so by a flag of `pwritev2`. FUSE does not pass those on.
+    pub fn asks_to_append(self) -> Option<bool> {
+        const RWF_APPEND: u64 = 0x10;
         const RWF_NOAPPEND: u64 = 0x20;
+        let (_, flags) = self.system_call().filter(|(number, _)| *number == nix::libc::SYS_pwritev2)?;
+        (flags & (RWF_APPEND | RWF_NOAPPEND) != 0).then_some(flags & RWF_APPEND != 0)
+    }
+
+    /// Whether the thread is known to wait in a call that writes several buffers.
+    pub fn is_in_writev(self) -> bool {
+        use nix::libc::{SYS_pwritev, SYS_pwritev2, SYS_writev};
         self.system_call()
-            .is_some_and(|(number, [_, last])| number == nix::libc::SYS_pwritev2 && last & RWF_NOAPPEND != 0)
+            .is_some_and(|(number, _)| [SYS_writev, SYS_pwritev, SYS_pwritev2].contains(&number))
     }
 
-    /// Whether the thread is known to wait in a call of the `write` family on this file.
-    pub fn is_writing_to(self, file: FileId) -> bool {
-        use nix::libc::{SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev};
-        self.system_call().is_some_and(|(number, [descriptor, _])| {
-            let link = PathBuf::from(format!("/proc/{}/fd/{descriptor}", self.0));
-            [SYS_write, SYS_writev, SYS_pwrite64, SYS_pwritev, SYS_pwritev2].contains(&number)
-                && Descriptor::at(&link).is_some_and(|it| it.is_of(file))
-        })
-    }
-
-    /// The number, and the first and sixth arguments, of the call in which the thread waits. Linux may show that only
-    /// to root.
-    fn system_call(self) -> Option<(nix::libc::c_long, [u64; 2])> {
+    /// The number and the sixth argument of the call in which the thread waits. Linux may show that only to root.
+    fn system_call(self) -> Option<(nix::libc::c_long, u64)> {
         let began = Instant::now();
         loop {
             let line = self.read_unless_in_exec(format!("task/{}/syscall", self.0))?;
@@ -164,9 +161,11 @@ impl Thread {
                 ["running"] if began.elapsed() < EXEC_PATIENCE => {
                     std::thread::sleep(Duration::from_micros(100))
                 }
-                [number, first, _, _, _, _, last, ..] => {
-                    let argument = |text: &str| u64::from_str_radix(text.strip_prefix("0x")?, 16).ok();
-                    return Some((number.parse().ok()?, [argument(first)?, argument(last)?]));
+                [number, _, _, _, _, _, last, ..] => {
+                    return Some((
+                        number.parse().ok()?,
+                        u64::from_str_radix(last.strip_prefix("0x")?, 16).ok()?,
+                    ));
                 }
                 _ => return None,
             }

@@ -309,18 +309,27 @@ fn a_kept_save_may_land_late_but_not_over_a_later_change() {
 }
 
 #[test]
-fn a_rewrite_yields_only_if_it_has_stalled_and_its_rival_may_have_landed() {
+fn a_rewrite_yields_only_to_a_rival_that_may_have_landed_meanwhile() {
     let refused = |how, paragraph| change(how, paragraph, Answer::Refused(Reason::FileChanged));
-    let stalled =
+    let overtaken =
         || honest().with("save", refused(How::Replace, 1)).lasting("save", 3).without("edit").without("open");
-    assert_eq!(stalled().broken_promises(), []);
-    stalled().with("append", refused(How::Edit, 2)).breaks(Promise::NeverAWrongAnswer);
-    stalled()
-        .with("append", change(How::Replace, 2, Answer::Done(vec![])))
-        .breaks(Promise::NeverAWrongAnswer);
-    let mut prompt = stalled();
-    prompt.event("save").began += 2 * SECOND;
-    prompt.breaks(Promise::NeverAWrongAnswer);
+    assert_eq!(overtaken().broken_promises(), []);
+    overtaken().with("append", refused(How::Edit, 2)).breaks(Promise::NeverAWrongAnswer);
+    overtaken().lasting("save", 1).breaks(Promise::NeverAWrongAnswer);
+}
+
+#[test]
+fn a_rewrite_wipes_no_append_that_has_followed_its_truncation() {
+    // The first look finds the file emptied and appended to, and the second finds only the rewrite.
+    let slow = || honest().lasting("save", 5).with("edit", open(&[2])).with("open", open(&[1]));
+    // The rewrite may have emptied the file only after the first look.
+    assert_eq!(slow().broken_promises(), []);
+    let mut wiped = slow();
+    let (began, ended) = (wiped.event("save").began, wiped.event("append").began);
+    let mut add = |what, began, ended| wiped.0.push(("more", Event { began, ended, what }));
+    add(change(How::Append, 9, Answer::Done(vec![])), began - 2, began - 1);
+    add(open(&[]), ended - 2, ended - 1);
+    wiped.breaks(Promise::SavesAreSeen);
 }
 
 #[test]

@@ -8,6 +8,7 @@ mod comparing;
 mod dates;
 mod inheriting;
 mod locking;
+mod logs;
 mod ordering;
 mod reading;
 mod saving;

@@ -9,11 +9,11 @@ import signal
 import subprocess
 import sys
 import tempfile
-import time
 from pathlib import Path
 
+from remote import Remote
 from scenarios import HERE, THERE, fails, outcome
-from sharing import APPEND, EMPTY, STALL, append, in_child, outage, patiently, until
+from sharing import APPEND, EMPTY, append, in_child, outage, patiently, until
 
 SCRATCH = HERE.parent / "scratch"
 
@@ -82,8 +82,6 @@ def late_save():
         attempt = program(f"os.write(os.open('{HERE / name}', {flags}), b'half')")
         with paused_mount():
             attempt.kill()
-            # Saves that are closer together count as simultaneous.
-            time.sleep(STALL + 0.5)
             (THERE / name).write_bytes(b"whole")
         attempt.wait()
         report = re.compile(rf"changes to /{name} are lost.* are in (\S+)")
@@ -94,13 +92,11 @@ def late_save():
 
 def order_of_writes():
     for closes_first in 0, 1:
-        earlier = program(f"os.write(os.open('{HERE}/out', {EMPTY}), b'earlier')")
-        time.sleep(STALL + 0.5)
-        later = program(f"os.write(os.open('{THERE}/out', {EMPTY}), b'later')")
-        time.sleep(STALL + 0.5)
-        for number in closes_first, 1 - closes_first:
-            [earlier, later][number].communicate("\n")
-        assert (HERE / "out").read_bytes() == (THERE / "out").read_bytes() == b"later"
+        texts = b"earlier", b"later"
+        writers = [Remote(root, f"out = os.open('out', {EMPTY}); os.write(out, {text})") for root, text in zip([HERE, THERE], texts)]
+        answers = [writers[number].ask("os.close(out)") for number in (closes_first, 1 - closes_first)]
+        assert answers == [None, "ESTALE"]
+        assert (HERE / "out").read_bytes() == (THERE / "out").read_bytes() == texts[closes_first]
 
 
 def last_gasp():

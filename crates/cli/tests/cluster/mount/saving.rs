@@ -19,7 +19,7 @@ fn nothing_that_a_script_does_next_overtakes_a_save_that_is_put_off() {
 }
 
 #[test]
-fn the_later_write_wins_whichever_is_closed_last() {
+fn of_two_rewrites_the_first_to_be_saved_stays_and_the_other_fails() {
     play_from("saving.py", "order_of_writes", &[]);
 }
 

@@ -254,7 +254,7 @@ def two_writers():
         path.write_text("second")
 
     assert race(os.O_APPEND, rewrite) == (None, "secondHE")
-    assert race(os.O_TRUNC, rewrite) == (None, "HE")
+    assert race(os.O_TRUNC, rewrite) == ("ESTALE", "second")
     assert race(0, rewrite) == ("ESTALE", "second")
     assert race(0, rewrite, before="") == ("ESTALE", "second")
 

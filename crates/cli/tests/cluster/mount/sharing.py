@@ -80,8 +80,8 @@ def own_timeout():
             patiently(os.fsync, log)
             os.write(log, line)
             written.extend(line)
-        # Or the save would fail at fetching the file's start.
-        assert patiently(os.pread, log, 4096, 0) == written
+        # Or the save would fail at fetching the file's start. To read any further would save the last line.
+        assert patiently(os.pread, log, len(written) - len(line), 0) == written[: -len(line)]
         with outage():
             fails(errno.EIO, os.fsync, log)
         # A new leader may have dropped it. The saves give it time.
@@ -186,28 +186,6 @@ def one_version():
     assert outcome(os.pread, reader, 1, size - 1) in [b"1", "ESTALE"]
 
 
-def whole_appends():
-    """A write that ends with a page is all that the mount can see of the first part of a longer one."""
-    first_part = b"a" * 4095
-    for number, shares_descriptor in enumerate([False, True]):
-        here, there = HERE / f"{number}", THERE / f"{number}"
-        mine, neighbours = os.open(here, APPEND), os.open(here, APPEND)
-        os.write(neighbours, b"n")
-        os.write(mine, first_part)
-        if shares_descriptor:
-            subprocess.run(["true"], pass_fds=[mine], check=True)
-        else:
-            os.close(neighbours)
-        append(there, b"t")
-        here.stat()
-        os.write(mine, b"a")
-        os.close(mine)
-        assert there.read_bytes() == b"nt" + first_part + b"a"
-
-    append(HERE / "page", bytes(4096))
-    assert (THERE / "page").read_bytes() == bytes(4096)
-
-
 def last_save():
     logger = os.open(HERE / "log", APPEND)
     expected = b""
@@ -226,8 +204,8 @@ def last_save():
         os.write(writer, b"mine")
         (THERE / "log").write_bytes(b"theirs")
         assert (HERE / "log").read_bytes() == b"theirs"
-        assert outcome(os.close, writer) == (None if flags == EMPTY else "ESTALE")
-        assert (HERE / "log").read_bytes() == (b"mine" if flags == EMPTY else b"theirs")
+        fails(errno.ESTALE, os.close, writer)
+        assert (HERE / "log").read_bytes() == b"theirs"
 
 
 def redirect():
@@ -236,9 +214,8 @@ def redirect():
         os.write(file, start)
         os.close(os.dup(file))
         (THERE / "file").write_bytes(b"theirs")
-        os.write(file, b"mine")
-        os.close(file)
-        assert (THERE / "file").read_bytes() == start + b"mine"
+        assert "ESTALE" in [outcome(os.write, file, b"mine"), outcome(os.close, file)]
+        assert (THERE / "file").read_bytes() == b"theirs"
 
 
 def in_child(action):
@@ -260,23 +237,17 @@ def busy_rival():
         until(lambda: append(THERE / "file", b"t") or done.exists(), pause=0)
         return True
 
-    def has_rewritten(size):
-        """Only a save that stalls is late, and must yield."""
-        began = time.monotonic()
-        found = outcome((HERE / "file").write_bytes, b"m" * size)
-        assert found == size or (found == "ESTALE" and time.monotonic() - began >= STALL), found
-        return found == size
-
-    rivals, saved = [in_child(keep_appending) for _ in range(2)], 0
+    rivals = [in_child(keep_appending) for _ in range(2)]
     try:
         for size in 10, 500_000, 3 << 20:
-            until(lambda: outcome(os.path.getsize, THERE / "file") not in ["ENOENT", saved])
-            until(lambda size=size: has_rewritten(size))
-            saved = size
+            append(HERE / "file", b"m" * size)
+            until(lambda: outcome((THERE / "file").read_bytes)[-1:] == b"t")
+            (HERE / "file").write_bytes(b"")
+            until(lambda: isinstance(found := outcome((THERE / "file").read_bytes), bytes) and found)
     finally:
         done.touch()
         assert all([has_lasted() for has_lasted in rivals])
-    assert (THERE / "file").read_bytes().rstrip(b"t") == b"m" * size
+    assert set((THERE / "file").read_bytes()) == set(b"t")
 
 
 def locks():

@@ -72,17 +72,12 @@ fn a_reader_keeps_its_version_when_a_neighbour_appends_to_another() {
 }
 
 #[test]
-fn no_machine_writes_into_the_middle_of_an_append() {
-    play("whole_appends", &[]);
-}
-
-#[test]
 fn a_new_open_shows_the_last_save_whatever_is_unsaved_here() {
     play("last_save", &[]);
 }
 
 #[test]
-fn a_writer_that_has_emptied_a_file_replaces_other_versions_until_it_leaves() {
+fn a_writer_that_has_emptied_a_file_replaces_no_later_version() {
     play("redirect", &[]);
 }
 
@@ -92,7 +87,7 @@ fn a_mapped_page_that_cannot_be_kept_fails_every_close() {
 }
 
 #[test]
-fn a_rewrite_does_not_lose_to_a_busy_writer_for_ever() {
+fn a_truncation_never_loses_to_busy_appenders() {
     play("busy_rival", &[]);
 }
 

@@ -4,9 +4,8 @@
 //! that takes a lock expects the newest bytes through the descriptor that it has. And a version that only appends has
 //! all the bytes of the old one, so readers can go on in it, as `tail -f` does.
 
-use super::appends::YIELD;
 use super::status::{Standing, Status};
-use super::{File, Locked, Occasion};
+use super::{File, Locked, Occasion, Writer};
 use crate::Volume;
 use crate::cache::Version;
 use crate::draft::Draft;
@@ -14,13 +13,30 @@ use crate::entries::Entry;
 use crate::errors::{Failure, Result};
 use crate::moves::Reach;
 use crate::process::Thread;
-use fuser::Errno;
-use std::sync::Arc;
+use fuser::{Errno, FileHandle};
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
-use tablestack_protocol::files::VersionId;
+use tablestack_protocol::files::{Node, VersionId};
 use tokio::runtime::Handle;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// How many open files the mount looks at each time, though nobody has asked.
+const LOOKS_AT_ONCE: usize = 16;
+/// The pause in which a neighbour's `write` can go on.
+const YIELD: Duration = Duration::from_millis(1);
+
+/// `sendfile`, `splice` and `copy_file_range` stop at the size that Linux remembers, and never ask the mount. So the mount
+/// looks for appends to the files that are open for reading, in turns.
+pub async fn keep_following(volume: Weak<Volume>) {
+    loop {
+        tokio::time::sleep(LOOK_EVERY).await;
+        let Some(volume) = volume.upgrade() else { return };
+        let mut open = volume.openers.being_read();
+        open.retain(|it| !it.has_changes_to_save() && !it.is_removed() && it.require_not_failed().is_ok());
+        open.sort_by_cached_key(|it| it.file().ok().map(|file| file.status.lock().looked_at));
+        open.iter().take(LOOKS_AT_ONCE).for_each(|entry| volume.watch_for_appends(entry, &Handle::current()));
+    }
+}
 
 impl Volume {
     /// Shows the newest version to a thread that is taking a lock.
@@ -41,8 +57,7 @@ impl Volume {
         };
         let shown = status.lock().version;
         match newest {
-            // A truncation that stayed unsaved would later undo what others have written under their locks.
-            Ok(node) if VersionId::of(&node) == shown && !entry.has_rewrite_to_save() => {}
+            Ok(node) if VersionId::of(&node) == shown => {}
             Ok(_) => {
                 // Pages that were changed through a map belong to the old version, and must reach the draft first.
                 self.drop_pages(entry).await?;
@@ -68,13 +83,9 @@ impl Volume {
         Ok(())
     }
 
-    /// Comes before Linux is told the size. Shows other machines' appends, and looks for more in the background, unless it
-    /// has done so lately.
+    /// Looks for other machines' appends in the background, unless it has done so lately.
     pub fn watch_for_appends(self: &Arc<Self>, entry: &Arc<Entry>, runtime: &Handle) {
-        let Ok(file @ File { status, readers, state, .. }) = entry.file() else { return };
-        if let Ok(state) = state.try_write() {
-            Locked { volume: self, entry, status, readers, state }.follow_later(file);
-        }
+        let Ok(File { status, .. }) = entry.file() else { return };
         let mut status = status.lock();
         if status.standing != Standing::Clean || status.looked_at.elapsed() < LOOK_EVERY {
             return;
@@ -83,15 +94,49 @@ impl Volume {
         let (volume, entry) = (self.clone(), entry.clone());
         runtime.spawn(async move {
             let node = volume.newest_version(&entry).await?;
-            *entry.file()?.later.lock() = Some(Version::new(&volume.client, &entry.last_path(), &node));
+            if !entry.shows(&node) {
+                volume.lock(&entry).await?.follow(Version::new(&volume.client, &entry.last_path(), &node));
+            }
             Ok::<_, Failure>(())
         });
     }
 
+    /// Has an entry show this machine's appends, and those in `node`. Returns whether it then has all of that version.
+    pub async fn catch_up_with(&self, thread: Thread, entry: &Entry, node: &Node) -> Result<bool> {
+        let (wanted, occasion) =
+            (Version::new(&self.client, &entry.last_path(), node), Occasion::Look(thread));
+        let turn = self.await_backlog(occasion.thread(), Some(entry)).await;
+        let mut file = self.lock(entry).await?;
+        match file.save(occasion, turn).await {
+            Err(failure) if failure.is_outage() => return Err(failure),
+            // A refusal concerns the writers.
+            Err(_) => return Ok(false),
+            Ok(()) => file.follow(wanted.clone()),
+        }
+        Ok(file.state.draft.base.id == wanted.id || file.state.draft.base.extends(&wanted))
+    }
+
+    /// Tells Linux of a size that no request has asked for. It takes one only together with some bytes.
+    async fn announce_size(&self, entry: &Entry) -> Result<()> {
+        let state = entry.file()?.state.read().await;
+        let last = state.draft.base.size().saturating_sub(1);
+        let byte = state.draft.read(self, last, 1).await;
+        drop(state);
+        self.drop_pages(entry).await?;
+        let (notifier, number, byte) = (self.notifier.get().cloned(), entry.number, byte?);
+        let _ = tokio::task::spawn_blocking(move || notifier.map(|it| it.store(number, last, &byte))).await;
+        // The byte may have been changed meanwhile.
+        self.drop_pages_from(entry, last).await
+    }
+
     /// Has Linux write back and forget its pages of a file. That makes requests, so the caller must not lock the file.
     pub async fn drop_pages(&self, entry: &Entry) -> Result<()> {
+        self.drop_pages_from(entry, 0).await
+    }
+
+    pub(super) async fn drop_pages_from(&self, entry: &Entry, offset: u64) -> Result<()> {
         let (Some(notifier), number) = (self.notifier.get().cloned(), entry.number) else { return Ok(()) };
-        match tokio::task::spawn_blocking(move || notifier.inval_inode(number, 0, 0)).await {
+        match tokio::task::spawn_blocking(move || notifier.inval_inode(number, offset as i64, 0)).await {
             Ok(Ok(())) => Ok(()),
             // The folder has been unmounted, and has no pages left.
             Ok(Err(error)) if error.raw_os_error() == Some(Errno::ENODEV.code()) => Ok(()),
@@ -104,17 +149,9 @@ impl Locked<'_> {
     /// Unsaved changes are saved first, which fails if they would undo another machine's. Returns false if another process
     /// is in the middle of an append.
     async fn catch_up(&mut self, thread: Thread) -> Result<bool> {
-        if self.entry.has_rewrite_to_save() && self.state.draft.size == 0 {
-            let newest = self.newest().await?;
-            if newest.id != self.state.draft.base.id && newest.was_written_after(self.state.written_at) {
-                // The file was only emptied here, and another machine has filled it since.
-                self.show(newest, 0);
-                self.note_all_saved();
-            }
-        }
         self.save(Occasion::Order(thread), Ok(())).await?;
         if self.entry.has_changes_to_save() {
-            if self.state.last_append.is_some_and(|it| it.has_visible_end()) {
+            if self.state.long_write.is_some_and(|it| it.has_visible_end()) {
                 return Ok(false);
             }
             self.save(Occasion::Sync(thread, None), Ok(())).await?;
@@ -128,41 +165,79 @@ impl Locked<'_> {
         Ok(true)
     }
 
-    pub(super) fn follow_later(&mut self, file: &File) {
-        let later = file.later.lock().take();
-        later.into_iter().for_each(|later| self.follow(later));
+    /// Shows the readers a later version, if it only appends to theirs.
+    fn follow(&mut self, later: Arc<Version>) {
+        let (base, writers) = (&self.state.draft.base, &self.state.writers);
+        let is_first =
+            base.size() == 0 && later.size() > 0 && writers.is_empty() && later.stamped_at > base.stamped_at;
+        if (is_first || later.extends(base)) && self.may_change_version() {
+            self.show_and_announce(later);
+        }
     }
 
-    /// Shows the readers a later version, if it only appends to theirs. This machine's own appends may have moved in it.
-    fn follow(&mut self, later: Arc<Version>) {
-        let (draft, writers) = (&self.state.draft, &self.state.writers);
-        let is_first = draft.size == 0 && writers.is_empty() && later.stamped_at > draft.base.stamped_at;
-        let has_own_appends = later.stamped_at >= self.state.saved_until;
-        if (is_first || later.extends(&draft.base) && has_own_appends)
-            && later.size() > draft.size
-            && self.standing() == Standing::Clean
+    /// These handles' appends have gone after another machine's bytes, in this version. The draft is clean.
+    pub(super) fn show_placed(&mut self, version: Arc<Version>, appenders: &[FileHandle]) {
+        // A map's changed pages fit no version but their own and its extensions.
+        let fits = version.extends(&self.state.draft.base) || !self.state.may_be_mapped();
+        if fits && self.may_change_version() {
+            return self.show_and_announce(version);
+        }
+        self.status.lock().size = self.state.draft.size;
+        appenders.iter().for_each(|handle| self.readers.lock().cut_off(*handle));
+    }
+
+    /// An editor that holds a lock keeps its version, on which its save decides whether its changes can be merged.
+    fn may_change_version(&self) -> bool {
+        let locks = self.volume.locks.all();
+        let is_locked = |writer: &Writer| {
+            locks
+                .iter()
+                .any(|(file, lock)| *file == self.entry.identity || writer.opener.descends_from(lock.holder))
+        };
+        self.standing() == Standing::Clean
             && !self.entry.is_removed()
-            && writers.values().all(|it| it.only_appends && !it.has_emptied)
-        {
-            self.show(later, draft.base.size());
+            && self.state.writers.values().all(|it| it.is_appending || !is_locked(it))
+    }
+
+    fn show_and_announce(&mut self, version: Arc<Version>) {
+        let base = &self.state.draft.base;
+        let kept = if version.extends(base) { base.size() } else { 0 };
+        self.show(version, kept);
+        let is_read = self.state.readers > 0 || self.state.may_be_mapped();
+        if let (true, Some(volume)) = (is_read, self.volume.itself.upgrade()) {
+            let number = self.entry.number;
+            tokio::spawn(async move {
+                let entry = volume.entries.lock().get(number)?;
+                volume.announce_size(&entry).await
+            });
         }
     }
 
     /// Replaces the draft, all of whose changes are saved, by a version with other machines' bytes from `kept` on.
     pub(super) fn show(&mut self, version: Arc<Version>, kept: u64) {
-        self.state.writers.values_mut().for_each(|writer| writer.has_emptied = false);
-        self.readers.lock().replace_from(kept);
+        self.note_growth(kept);
+        let mut readers = self.readers.lock();
+        readers.replace_from(kept);
+        readers.overtaken.extend(self.state.writers.keys());
+        drop(readers);
+        self.start_from(version);
+        self.status.lock().has_stale_pages = true;
+    }
+
+    /// Replaces the draft by a version.
+    pub(super) fn start_from(&mut self, version: Arc<Version>) {
         self.state.draft = Draft::new(version.clone());
         self.rest_on(version.clone());
         let mut status = self.status.lock();
         (status.size, status.time, status.changed_at) = (version.size(), version.time, version.changed_at);
-        (status.signature, status.has_stale_pages) = (None, true);
+        status.signature = None;
     }
 
     /// Makes `version` the one that the draft's next save replaces.
     pub(super) fn rest_on(&mut self, version: Arc<Version>) {
         let mut status = self.status.lock();
-        (status.version, status.saved_at) = (version.id, Some(Instant::now()));
+        (status.version, status.run, status.saved_at) =
+            (version.id, version.appends.since, Some(Instant::now()));
         self.state.draft.rest_on(version);
     }
 

@@ -4,9 +4,8 @@
 //! an outage the mount keeps the draft, and saves it when the cluster is back. If the cluster refuses the draft, the
 //! mount leaves it in the scratch folder, logs where, [stops the script](crate::script), and exits with 1 in the end.
 
-use super::due::Due;
 use super::status::{Change, Standing};
-use super::{Caller, Locked, RETRY, State, only_reads};
+use super::{Abandoned, Caller, Locked, RETRY, State, only_reads};
 use crate::Volume;
 use crate::draft::Draft;
 use crate::entries::Entry;
@@ -15,7 +14,6 @@ use crate::process::Thread;
 use crate::script::Notice;
 use fuser::{Errno, FileHandle, INodeNo};
 use std::sync::atomic::Ordering;
-use tablestack_protocol::Time;
 
 /// What asks for a save.
 #[derive(Clone, Copy)]
@@ -26,17 +24,17 @@ pub enum Occasion {
     Sync(Thread, Option<FileHandle>),
     /// Something else must come after the save: a lock, an unlock, a directory's move, or the rest of the backlog.
     Order(Thread),
-    /// A lookup is to show this machine's appends together with another's.
-    Lookup,
+    /// This thread is to see the appends, which have no place until they are saved. It does not answer for them.
+    Look(Thread),
 }
 
 impl Occasion {
-    fn thread(self) -> Thread {
+    pub(super) fn thread(self) -> Thread {
         match self {
             Occasion::Close(Caller { thread, .. }) | Occasion::Sync(thread, _) | Occasion::Order(thread) => {
                 thread
             }
-            Occasion::Lookup => Thread::UNKNOWN,
+            Occasion::Look(_) => Thread::UNKNOWN,
         }
     }
 
@@ -121,23 +119,34 @@ impl Locked<'_> {
             Occasion::Close(caller) => self.has_changes(caller.handle),
             Occasion::Sync(_, Some(handle)) if self.has_changes(handle) => true,
             Occasion::Sync(..) | Occasion::Order(_) => self.entry.has_changes_to_save(),
-            Occasion::Lookup => self.entry.has_appends_to_save(),
+            Occasion::Look(_) => self.entry.has_appends_to_save(),
         };
         let Some(change) = standing.change().filter(|_| is_wanted && !self.entry.is_removed()) else {
             return Ok(());
         };
         // Somebody may be in the middle of an append. That is left out, so that no other machine's bytes land inside it.
-        let left_out = self.state.unfinished_append(occasion).filter(|_| change == Change::Appended);
-        let mut due = self.due(thread);
+        let left_out = self.state.long_write.filter(|it| {
+            let is_anothers = match occasion {
+                Occasion::Close(caller) => it.caller.closes_apart_from(caller),
+                Occasion::Sync(..) => false,
+                Occasion::Order(thread) | Occasion::Look(thread) => it.caller.thread != thread,
+            };
+            change == Change::Appended && is_anothers && it.is_running()
+        });
+        let began = self.volume.now();
+        if matches!(occasion, Occasion::Close(_)) && (thread.was_killed() || thread.is_dying()) {
+            self.state.abandoned = Some(Abandoned { since: self.state.written_at, was_killed: true });
+        }
         if matches!(occasion, Occasion::Close(_) | Occasion::Sync(..)) {
             self.add_fence(self.volume.fence(thread, Some(self.entry.identity)));
         }
         let end = left_out.map_or(self.state.draft.size, |append| append.start);
         let saved = match self.require_savable(thread).and(turn) {
-            Ok(()) => self.race_to_save(change, end, &mut due).await,
+            Ok(()) => self.race_to_save(change, end).await,
             barred => barred,
         };
-        self.state.due = saved.is_err().then(|| Due::given_up(due));
+        let abandoned = self.state.abandoned.unwrap_or(Abandoned { since: began, was_killed: false });
+        self.state.abandoned = saved.is_err().then_some(abandoned);
         match (saved, left_out) {
             (Ok(()), None) => self.note_all_saved(),
             (Ok(()), Some(append)) => {
@@ -148,7 +157,7 @@ impl Locked<'_> {
                 }
             }
             (Err(failure), _) if failure.is_outage() => {
-                self.state.last_append = left_out;
+                self.state.long_write = left_out;
                 self.put_off(change, thread);
                 return Err(failure);
             }
@@ -221,54 +230,26 @@ impl Locked<'_> {
         for author in volume.drafts.history(number).unwrap_or_default().authors {
             volume.refusals.make_good(self.entry.identity, &author);
         }
+        volume.drafts.note_saved(number);
         if volume.drafts.remove(number) {
             tracing::warn!("{} has now been saved", self.entry.last_path());
         }
-        let state = &mut *self.state;
+        let appenders = Vec::from_iter(
+            self.state.writers.iter().filter(|(_, it)| it.has_changes).map(|(handle, _)| *handle),
+        );
+        let (is_locked, state) = (self.has_write_lock(), &mut *self.state);
         state.writers.values_mut().for_each(|writer| writer.has_changes = false);
-        (state.due, state.last_append, state.patches, state.has_truncation) = Default::default();
-        (state.in_doubt, state.signer) = Default::default();
-        // A writer that has emptied the file will save it again even if another machine has replaced this version.
-        let needs_own_bytes = state.writers.values().any(|writer| writer.has_emptied);
-        if state.draft.size == state.draft.base.size() && !needs_own_bytes {
+        (state.abandoned, state.long_write, state.patches, state.has_truncation) = Default::default();
+        (state.in_doubt, state.signer, state.drops_privileges) = Default::default();
+        // A lock's holder saves the whole file again if a rival has emptied it.
+        if !(is_locked && state.draft.is_local()) || state.placed_in.is_some() {
             state.draft = Draft::new(state.draft.base.clone());
         }
         self.status.lock().clean();
         volume.backlog.remove(number);
-        if let Ok(file) = self.entry.file() {
-            self.follow_later(file);
+        if let Some(version) = self.state.placed_in.take() {
+            self.show_placed(version, &appenders);
         }
-    }
-
-    /// Resizes and saves a file that the caller has not opened. If that fails, the draft is as it was.
-    pub async fn truncate(&mut self, thread: Thread, size: u64, time: Option<Time>) -> Result<()> {
-        let caller = Caller { handle: self.open(thread, true, false, false)?, thread };
-        let outcome = match self.entry.is_removed() {
-            true => self.resize(caller, size),
-            false => self.save_resized(caller, size, time).await,
-        };
-        self.forget(caller.handle);
-        outcome
-    }
-
-    async fn save_resized(&mut self, caller: Caller, size: u64, time: Option<Time>) -> Result<()> {
-        self.save(Occasion::Sync(caller.thread, None), Ok(())).await?;
-        let (status, trial) = (*self.status.lock(), Draft::new(self.state.draft.base.clone()));
-        let draft = std::mem::replace(&mut self.state.draft, trial);
-        let mut outcome = self.resize(caller, size);
-        if let Some(change) = self.standing().change() {
-            time.inspect(|time| self.status.lock().time = *time);
-            outcome = self.race_to_save(change, size, &mut self.due(caller.thread)).await;
-        }
-        match outcome {
-            Ok(()) => self.state.writers.values_mut().for_each(|writer| writer.has_emptied &= size == 0),
-            Err(_) => {
-                self.volume.drafts.remove(self.entry.number);
-                (self.state.draft, *self.status.lock()) = (draft, status);
-            }
-        }
-        self.note_all_saved();
-        outcome.map_err(|failure| failure.or_stale())
     }
 
     pub(super) fn standing(&self) -> Standing {
@@ -293,10 +274,6 @@ impl Locked<'_> {
             // Whoever writes next must not bring back what was reported as lost.
             *is_final |= self.state.writers.values().all(|it| !it.has_changes);
         }
-        if !self.state.writers.values().any(|it| it.has_emptied && it.has_changes) {
-            // Whoever writes next has not asked to replace what other machines have saved.
-            status.standing.change_mut().into_iter().for_each(|it| *it = Change::Edited.min(*it));
-        }
         if !self.state.is_open() {
             if self.state.is_awaited && self.entry.is_removed() {
                 self.volume.drafts.remove(self.entry.number);
@@ -308,7 +285,7 @@ impl Locked<'_> {
             drop(status);
             self.drop_fence();
             self.volume.drafts.remove(self.entry.number);
-            *self.readers.lock() = Default::default();
+            (*self.readers.lock(), *self.pages.lock()) = Default::default();
             *self.state = State { is_awaited: self.state.is_awaited, ..State::new(base) };
         }
     }

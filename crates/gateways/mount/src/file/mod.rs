@@ -3,37 +3,42 @@
 //! They share one draft, but each writer answers for its own changes: its `close` saves them, or fails. Changes
 //! that the cluster has refused for good are never saved on their own account.
 
-mod appends;
 mod backlog;
 mod catching_up;
 mod closing;
-mod due;
+mod long_writes;
+mod pages;
 mod patches;
 mod readers;
+mod reading;
 mod reopening;
 mod saving;
 mod status;
+mod truncating;
 mod turns;
 mod unsaved;
+mod writing;
 
-pub use appends::{Signers, UNDER_LOCK};
 pub use backlog::{Backlog, RETRY, keep_retrying};
+pub use catching_up::keep_following;
 pub use closing::Occasion;
-pub use due::STALL;
+pub use long_writes::Caller;
 pub use reopening::Reopeners;
 pub use unsaved::Drafts;
+pub use writing::Where;
 
 use crate::Volume;
 use crate::cache::Version;
 use crate::draft::Draft;
 use crate::entries::{Entry, Setting};
-use crate::errors::{Failure, Result};
+use crate::errors::Result;
 use crate::lease::Fence;
 use crate::process::Thread;
 use crate::script::Author;
-use appends::{Append, Signer};
-use due::Due;
+use crate::signatures::Signer;
 use fuser::{Errno, FileHandle};
+use long_writes::LongWrite;
+use pages::Pages;
 use parking_lot::Mutex;
 use patches::Patches;
 use readers::Readers;
@@ -55,8 +60,7 @@ pub fn only_reads(handle: FileHandle) -> bool {
 pub struct File {
     pub status: Mutex<Status>,
     pub readers: Mutex<Readers>,
-    /// A newer version, in which the readers will go on if it only appends to theirs.
-    later: Mutex<Option<Arc<Version>>>,
+    pages: Mutex<Pages>,
     state: RwLock<State>,
     /// Held while stale pages go, so that a second lock's taker waits for that too.
     dropping_pages: tokio::sync::Mutex<()>,
@@ -66,7 +70,7 @@ struct State {
     draft: Draft,
     readers: usize,
     writers: HashMap<FileHandle, Writer>,
-    last_append: Option<Append>,
+    long_write: Option<LongWrite>,
     patches: Patches,
     /// Whether the draft has been resized since its last save.
     has_truncation: bool,
@@ -78,9 +82,11 @@ struct State {
     changes: u64,
     /// When the draft was last changed.
     written_at: Time,
-    /// When the latest version with this draft's changes was saved.
-    saved_until: Time,
-    due: Option<Due>,
+    /// The latest version in which this draft's appends have gone after another machine's bytes.
+    placed_in: Option<Arc<Version>>,
+    abandoned: Option<Abandoned>,
+    /// Whether an unsaved change comes from a user who may not keep the set-user-ID and set-group-ID bits.
+    drops_privileges: bool,
     /// Why the draft lacks a page that was written through a map. Linux says so once, perhaps to nobody.
     lost_page: Option<Errno>,
     /// The saves that got no answer, since the last that did.
@@ -90,35 +96,39 @@ struct State {
     is_awaited: bool,
 }
 
+/// The writer has been killed, or has been told that its save has failed. So its work may be done again elsewhere.
+#[derive(Clone, Copy)]
+struct Abandoned {
+    since: Time,
+    was_killed: bool,
+}
+
+/// How a file is opened.
+#[derive(Clone, Copy)]
+pub struct Access {
+    pub reads: bool,
+    pub writes: bool,
+    /// With `O_APPEND`. The handle's reads and writes then bypass Linux's pages.
+    pub appends: bool,
+}
+
 struct Writer {
     opener: Arc<Author>,
-    has_emptied: bool,
-    /// Any other writer's edits may depend on where the file ended when it last looked.
-    only_appends: bool,
+    access: Access,
+    /// Whether its last write was an append or, before the first, whether it was opened for those.
+    is_appending: bool,
     /// Whether some of the unsaved changes are this writer's.
     has_changes: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Caller {
-    pub handle: FileHandle,
-    pub thread: Thread,
-}
-
-#[derive(Clone, Copy)]
-pub enum Where {
-    At(u64),
-    /// The file is open with `O_APPEND`, and Linux gives this offset.
-    End(u64),
-    /// The page was written through a map, and Linux does not know whose.
-    Mapped(u64),
 }
 
 impl File {
     pub fn new(version: Arc<Version>, asked_at: Instant, saved_at: Option<Instant>) -> File {
         let status = Status {
             version: version.id,
+            run: version.appends.since,
             signature: None,
+            has_chosen_time: false,
+            is_superseded: false,
             size: version.size(),
             time: version.time,
             changed_at: version.changed_at,
@@ -135,7 +145,7 @@ impl File {
             status: Mutex::new(status),
             state: RwLock::new(State::new(version)),
             readers: Mutex::default(),
-            later: Mutex::default(),
+            pages: Mutex::default(),
             dropping_pages: Default::default(),
         }
     }
@@ -147,15 +157,16 @@ impl State {
             draft: Draft::new(version),
             readers: 0,
             writers: HashMap::new(),
-            last_append: None,
+            long_write: None,
             patches: Patches::default(),
             has_truncation: false,
             fence: Fence::default(),
             fenced_for: None,
             changes: 0,
             written_at: Time::default(),
-            saved_until: Time::default(),
-            due: None,
+            placed_in: None,
+            abandoned: None,
+            drops_privileges: false,
             signer: None,
             is_awaited: false,
             lost_page: None,
@@ -166,13 +177,10 @@ impl State {
     fn is_open(&self) -> bool {
         self.readers > 0 || !self.writers.is_empty()
     }
-}
 
-impl Caller {
-    /// Whether `other` need not save what this caller has written, since this one has a `close` of its own to come.
-    fn closes_apart_from(self, other: Caller) -> bool {
-        let is_other_process = || !self.thread.has_ended() && self.thread.process() != other.thread.process();
-        self.handle != other.handle || other.thread != Thread::UNKNOWN && is_other_process()
+    /// Whether a handle is open through which the file could have a shared, writable map.
+    fn may_be_mapped(&self) -> bool {
+        self.writers.values().any(|it| it.access.reads)
     }
 }
 
@@ -182,49 +190,25 @@ pub struct Locked<'a> {
     entry: &'a Entry,
     status: &'a Mutex<Status>,
     readers: &'a Mutex<Readers>,
+    pages: &'a Mutex<Pages>,
     state: RwLockWriteGuard<'a, State>,
 }
 
 impl Volume {
-    pub async fn read(&self, entry: &Entry, offset: u64, len: u32) -> Result<Vec<u8>> {
-        loop {
-            let state = entry.file()?.state.read().await;
-            let version = state.draft.base.id;
-            let bytes = state.draft.read(self, offset, len.into()).await.map_err(Failure::from);
-            if let Ok(bytes @ [_, ..]) = bytes.as_deref() {
-                entry.file()?.readers.lock().note_served(offset + bytes.len() as u64);
-            }
-            drop(state);
-            match bytes {
-                Err(failure) if self.lock(entry).await?.recovers_from(&failure, version).await => {}
-                bytes => return bytes,
-            }
-        }
-    }
-
     pub async fn lock<'a>(&'a self, entry: &'a Entry) -> Result<Locked<'a>> {
-        let File { status, readers, state, .. } = entry.file()?;
-        Ok(Locked { volume: self, entry, status, readers, state: state.write().await })
+        let File { status, readers, pages, state, .. } = entry.file()?;
+        Ok(Locked { volume: self, entry, status, readers, pages, state: state.write().await })
     }
 }
 
 impl Locked<'_> {
-    pub fn open(
-        &mut self,
-        thread: Thread,
-        writes: bool,
-        empties: bool,
-        only_appends: bool,
-    ) -> Result<FileHandle> {
+    pub fn open(&mut self, thread: Thread, access: Access) -> Result<FileHandle> {
+        let writes = access.writes;
         let has_lost_bytes = self.entry.is_removed() && !self.state.is_open() && !self.state.draft.is_local();
         self.volume.reopeners.note_open(thread, has_lost_bytes);
         if has_lost_bytes || self.standing().is_refused() {
             // That has happened since it was looked up. Linux looks again.
             return Err(Errno::ESTALE.into());
-        }
-        if empties && self.state.draft.size > 0 && thread.is_dying() {
-            // The program was killed while it waited for the name, and its successor may have written the file since.
-            return Err(Errno::EINTR.into());
         }
         self.volume.require_no_writer_since_lock(thread, &self.state.draft.base)?;
         let handle =
@@ -234,90 +218,10 @@ impl Locked<'_> {
             return Ok(handle);
         }
         self.volume.charge(thread, handle, self.entry.number)?;
-        self.state.writers.insert(
-            handle,
-            Writer { opener: Author::of(thread), has_emptied: false, only_appends, has_changes: false },
-        );
-        if empties && let Err(failure) = self.resize(Caller { handle, thread }, 0) {
-            self.state.writers.remove(&handle);
-            self.volume.accounts.forget(handle);
-            return Err(failure);
-        }
+        let writer =
+            Writer { opener: Author::of(thread), access, is_appending: access.appends, has_changes: false };
+        self.state.writers.insert(handle, writer);
         Ok(handle)
-    }
-
-    pub async fn write(&mut self, caller: Caller, mut at: Where, bytes: &[u8]) -> Result<()> {
-        match at {
-            Where::End(offset) if offset == self.state.draft.size => {}
-            Where::End(offset) if caller.thread.opts_out_of_appending() => at = Where::At(offset),
-            // Linux names any one of the writers, so the page counts as written by them all.
-            Where::Mapped(_) => {
-                for opener in Vec::from_iter(self.state.writers.values().map(|it| it.opener.clone())) {
-                    let process = opener.process().map_or(Thread::UNKNOWN, |it| it.id);
-                    self.add_fence(self.volume.fence(process, None));
-                    self.volume.drafts.note_author(self.entry.number, opener);
-                }
-            }
-            // Linux has an old size, and has put the bytes into the wrong pages. A `read` drops those, and this does so
-            // for maps. Linux keeps them locked until this write is answered.
-            Where::End(_) => {
-                let (notifier, number) = (self.volume.notifier.get().cloned(), self.entry.number);
-                tokio::task::spawn_blocking(move || notifier.map(|it| it.inval_inode(number, 0, 0)));
-            }
-            Where::At(_) => {}
-        }
-        if let Where::At(start) = at {
-            self.require_leases(caller.thread)?;
-            self.note_overwritten(start..start + bytes.len() as u64).await;
-        }
-        let written = self.write_to_draft(caller.thread, at, bytes).await;
-        match at {
-            Where::At(_) => {
-                let start = written?;
-                let is_in_own_range = self.note_patch(start..start + bytes.len() as u64);
-                self.note_edit(caller.handle, is_in_own_range || start < self.state.draft.saved);
-            }
-            Where::End(_) => {
-                self.state.note_append(caller, written?);
-                self.state.patches.spoil();
-                self.note(caller.handle, Change::Appended);
-            }
-            Where::Mapped(_) => {
-                self.state.patches.spoil();
-                self.status.lock().has_mapped_change = true;
-                self.note_edit(caller.handle, true);
-                self.state.writers.values_mut().for_each(|writer| writer.has_changes = true);
-                written.map_err(|failure| *self.state.lost_page.insert(failure.report()))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns where the bytes begin.
-    async fn write_to_draft(&mut self, thread: Thread, at: Where, bytes: &[u8]) -> Result<u64> {
-        loop {
-            self.require_leases(thread)?;
-            let draft = &mut self.state.draft;
-            let start = if let Where::At(start) | Where::Mapped(start) = at { start } else { draft.size };
-            let version = draft.base.id;
-            match draft.write(self.volume, start, bytes).await.map_err(Failure::from) {
-                Err(failure) if self.recovers_from(&failure, version).await => {}
-                written => return written.map(|()| start),
-            }
-        }
-    }
-
-    pub fn resize(&mut self, Caller { handle, thread }: Caller, size: u64) -> Result<()> {
-        self.require_leases(thread)?;
-        self.state.draft.resize(self.volume, size)?;
-        if size == 0 {
-            (self.state.lost_page, self.state.due) = (None, None);
-            self.state.writers.entry(handle).and_modify(|writer| writer.has_emptied = true);
-        }
-        self.state.has_truncation = true;
-        self.state.patches.spoil();
-        self.note_edit(handle, false);
-        Ok(())
     }
 
     /// A mode or an owner is saved at once. Times that are set in the middle of writing, as `tar` and `cp -a` do, are
@@ -328,11 +232,12 @@ impl Locked<'_> {
             // The new rights are meant for the new bytes.
             self.save(Occasion::Sync(thread, None), Ok(())).await?;
         }
+        self.state.drops_privileges &= setting.attributes.mode.is_none();
         let (is_removed, now) = (self.entry.is_removed(), self.volume.date());
         if !self.entry.has_changes_to_save() && !is_removed {
             let node = self.volume.set(thread, self.entry, setting).await?;
             let mut status = self.status.lock();
-            (status.time, status.changed_at) = (node.created_at, node.changed_at());
+            (status.time, status.changed_at) = (node.created_at, node.ctime());
             return Ok(());
         }
         let attributes = Attributes { accessed_at: None, ..setting.attributes };
@@ -347,7 +252,7 @@ impl Locked<'_> {
         (status.accessed_at, status.changed_at) =
             (setting.attributes.accessed_at.or(status.accessed_at), now);
         if let Some(at) = setting.time {
-            status.time = at.unwrap_or(now);
+            (status.time, status.has_chosen_time) = (at.unwrap_or(now), at.is_some());
         }
         Ok(())
     }
@@ -390,20 +295,9 @@ impl Locked<'_> {
         }
     }
 
-    /// A writer that changes what it has saved, or a range that it has locked, is editing the file, even if it once
-    /// emptied it. Other machines may be editing other parts, and it must not undo those.
-    fn note_edit(&mut self, handle: FileHandle, is_in_place: bool) {
-        let is_editing = is_in_place && self.standing().change() != Some(Change::Rewritten);
-        let has_emptied = self.state.writers.get_mut(&handle).is_some_and(|writer| {
-            writer.has_emptied &= !is_editing;
-            writer.has_emptied
-        });
-        self.state.last_append = None;
-        self.note(handle, if has_emptied { Change::Rewritten } else { Change::Edited });
-    }
-
     fn note(&mut self, handle: FileHandle, change: Change) {
         self.state.writers.entry(handle).and_modify(|writer| writer.has_changes = true);
+        self.state.long_write.take_if(|_| change == Change::Edited);
         self.volume.drafts.note_change(self.entry.number, &self.state.draft);
         let mut status = self.status.lock();
         match status.standing.change_mut() {
@@ -412,6 +306,7 @@ impl Locked<'_> {
         }
         let now = self.volume.client.stamp();
         (status.size, status.time, status.changed_at) = (self.state.draft.size, now.date(), now.date());
+        status.has_chosen_time = false;
         (self.state.written_at, self.state.changes) = (now.time, self.state.changes + 1);
     }
 }

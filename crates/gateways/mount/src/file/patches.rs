@@ -91,8 +91,7 @@ impl Locked<'_> {
         }
     }
 
-    /// Notes a change in place, and returns whether this mount has locked all its bytes with `fcntl`.
-    pub(super) fn note_patch(&mut self, bytes: Range<u64>) -> bool {
+    pub(super) fn note_patch(&mut self, bytes: Range<u64>) {
         let cover = self.cover(&bytes);
         let patches = &mut self.state.patches;
         patches.weakest = patches.weakest.max(cover);
@@ -102,7 +101,10 @@ impl Locked<'_> {
             _ if has_room => patches.ranges.push(bytes),
             _ => patches.spoil(),
         }
-        cover == Cover::OwnRange
+    }
+
+    pub(super) fn has_write_lock(&self) -> bool {
+        self.locks().iter().any(|it| it.exclusive)
     }
 
     /// The locks on the file that the cluster has granted to this mount.

@@ -1,21 +1,23 @@
-//! Keeping each reader to one version and its later appends.
+//! Keeping each handle to one version and its later appends.
 //!
-//! All handles of an entry share Linux's pages, so they change versions together. A handle that may have read bytes which
-//! the new version lacks gets `ESTALE`. Linux asks for the attributes before each `read`, and names the handle, so the
-//! mount also hears of the reads that cached pages serve.
+//! All handles of an entry change versions together. A handle that may have read bytes which the new version lacks gets
+//! `ESTALE` for its next read. A handle that was not meant to append gets `ESTALE` for its next write, which might
+//! overwrite bytes that it has never seen.
 
 use crate::Volume;
 use crate::entries::Entry;
 use crate::errors::Result;
 use crate::process::Thread;
 use fuser::{Errno, FileHandle};
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 #[derive(Default)]
 pub struct Readers {
     by_handle: HashMap<FileHandle, Seen>,
     /// Linux has been given no byte beyond this offset.
     served: u64,
+    /// The writers that were open when the entry took in another machine's bytes.
+    pub(super) overtaken: HashSet<FileHandle>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -42,6 +44,12 @@ impl Readers {
     /// The handle is closed, or its process has asked for the newest version by taking a lock.
     pub fn forget(&mut self, handle: FileHandle) {
         self.by_handle.remove(&handle);
+        self.overtaken.remove(&handle);
+    }
+
+    /// The entry cannot show what this handle has appended.
+    pub(super) fn cut_off(&mut self, handle: FileHandle) {
+        self.by_handle.insert(handle, Seen::OtherVersion);
     }
 }
 

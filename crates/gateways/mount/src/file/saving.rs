@@ -1,28 +1,26 @@
 //! Making a draft its file's next version.
 //!
-//! Another machine may have saved a version since the draft began. What then happens depends on the [`Change`], so
-//! that nobody's saved bytes are undone by a writer who did not mean to.
-//!
-//! [`Due`] says which save comes first. The store enforces the order: every save names the one version that it is to
-//! replace, or else its file and a deadline.
+//! Every save names the one version that it is to replace, and the store refuses it if another has come since. Appends and
+//! changes under `fcntl` locks are then made again on the newest version. Any other draft fails with `ESTALE`.
 
-use super::due::{Due, STALL};
+use super::Locked;
 use super::status::Change;
 use super::turns::RACES_BEFORE_A_TURN;
-use super::{Locked, appends};
-use crate::cache::{BLOCK, Version};
+use crate::cache::Version;
+use crate::draft::Draft;
 use crate::entries::Setting;
 use crate::errors::{Failure, Result};
+use crate::lease::Fence;
 use crate::moves::Reach;
 use crate::process::Thread;
+use crate::signatures;
 use fuser::Errno;
-use futures::StreamExt;
+use futures::TryStreamExt;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tablestack_client::Error;
 use tablestack_client::files::Staged;
-use tablestack_protocol::Time;
 use tablestack_protocol::files::{FileError, FileOp};
 use tablestack_protocol::unix::Attributes;
 
@@ -47,30 +45,11 @@ pub struct Attempt {
 }
 
 impl Locked<'_> {
-    pub(super) fn due(&self, thread: Thread) -> Due {
-        let (state, now, is_exiting) = (&self.state, self.volume.now(), thread.is_exiting());
-        let only_appends = self.standing().change() == Some(Change::Appended);
-        let due = state.due.unwrap_or_else(|| {
-            // An append undoes nothing, so it may lie idle for any time.
-            let since = if only_appends { now } else { state.written_at };
-            let late_from = since.after(STALL);
-            Due {
-                since,
-                late_from,
-                waiter: (!is_exiting && now < late_from).then_some(thread),
-                was_killed: false,
-            }
-        });
-        if is_exiting && thread.was_killed() {
-            // A task's rerun may have written the file, even before this attempt woke up for its last write.
-            let since = if only_appends { due.since.min(state.written_at) } else { Time::default() };
-            return Due { since, was_killed: true, ..due.given_up() };
-        }
-        due
-    }
-
     /// Saves the draft up to `end`.
-    pub(super) async fn race_to_save(&mut self, mut change: Change, end: u64, due: &mut Due) -> Result<()> {
+    pub(super) async fn race_to_save(&mut self, change: Change, end: u64) -> Result<()> {
+        if change == Change::Appended && end <= self.state.draft.saved && self.state.in_doubt.is_empty() {
+            return Ok(());
+        }
         let (mut races, mut may_extend, mut turn) = (0, true, None);
         loop {
             let mut has_waited = false;
@@ -92,15 +71,7 @@ impl Locked<'_> {
                 // That save has landed, whatever has become of its locks or its file since.
                 return Ok(());
             }
-            due.note_progress(self.volume.now());
-            let is_whole = self.state.draft.is_local() && !self.state.patches.fit(&newest);
-            if change == Change::Edited && is_whole && self.was_emptied_by_rival(&newest) {
-                change = Change::Rewritten;
-            }
-            if !self.has_work(change, end, &newest, *due)? {
-                return Ok(());
-            }
-            match self.try_to_save(change, end, newest, due, looks, may_extend).await {
+            match self.try_to_save(change, end, newest, looks, may_extend).await {
                 Err(failure) if matches!(failure.refusal(), Some(FileError::NotExtensible(_))) => {
                     may_extend = false
                 }
@@ -116,51 +87,61 @@ impl Locked<'_> {
         }
     }
 
-    /// Whether a rival for this mount's lock has opened the file with `>`. That must not cost the holder its bytes.
-    fn was_emptied_by_rival(&self, newest: &Version) -> bool {
-        newest.id != self.state.draft.base.id
-            && newest.size() == 0
-            && self.locks().iter().any(|it| it.exclusive)
-    }
-
     /// Whether anything is left to save. Fails with `ESTALE` if the draft must not follow `newest`.
-    fn has_work(&mut self, change: Change, end: u64, newest: &Arc<Version>, due: Due) -> Result<bool> {
-        let (state, now) = (&self.state, self.volume.now());
-        let is_overtaken =
-            newest.appends.since != state.draft.base.appends.since && due.is_overtaken_by(newest, now);
-        let has_missed =
-            |it: &Attempt| appends::has_missed(it.signature, &it.replaces.appends, &newest.appends);
+    async fn has_work(&mut self, change: Change, end: u64, newest: &Arc<Version>) -> Result<bool> {
         let may_follow = match change {
-            Change::Appended if end <= state.draft.saved => return Ok(false),
-            _ if newest.id == state.draft.base.id => true,
-            // An unanswered append may lie under another machine's bytes, and nothing must be appended twice.
-            Change::Appended => {
-                // On a local disk, a later rewrite would have wiped the append, and a later edit would have kept it.
-                let is_wiped = is_overtaken && (due.was_killed || !newest.appends.follows_edit);
-                (due.is_awaited() || !due.is_late(now) || !is_wiped)
-                    && state.in_doubt.iter().all(|it| it.replaces.id == newest.id || has_missed(it))
+            Change::Appended if end <= self.state.draft.saved => return Ok(false),
+            _ if newest.id == self.state.draft.base.id => true,
+            Change::Appended => self.may_append_to(newest),
+            Change::Edited if self.state.patches.fit(newest) => true,
+            Change::Edited if self.may_fill(newest) => {
+                self.rest_on(newest.clone());
+                true
             }
-            Change::Edited => state.patches.fit(newest),
-            Change::Rewritten if !is_overtaken && !due.precedes_append_in(newest, now) => true,
-            // Both machines have only emptied the file, as users of a lock file do.
-            Change::Rewritten if end == 0 && newest.size() == 0 => {
-                self.show(newest.clone(), 0);
+            Change::Edited if self.is_written_already(newest).await? => {
+                self.rest_on(newest.clone());
                 return Ok(false);
             }
-            Change::Rewritten if self.was_emptied_by_rival(newest) => true,
-            // A later rewrite came while the caller waited. All is as if this save had arrived just before that one.
-            Change::Rewritten if due.is_awaited() && is_overtaken && !newest.appends.follows_edit => {
-                tracing::warn!(
-                    "{} was written again before its save arrived; the later version stays",
-                    self.entry.last_path()
-                );
-                self.state.in_doubt.clear();
-                self.state.draft.saved = end;
-                return Ok(false);
-            }
-            Change::Rewritten => false,
+            Change::Edited => false,
         };
         if may_follow { Ok(true) } else { Err(Errno::ESTALE.into()) }
+    }
+
+    fn may_append_to(&self, newest: &Version) -> bool {
+        let (state, run) = (&self.state, &newest.appends);
+        // On a local disk a later truncation would have wiped these bytes. They must not end up in a rerun's output.
+        let is_wiped = run.since != state.draft.base.appends.since
+            && state.abandoned.is_some_and(|it| run.since > it.since && (it.was_killed || !run.follows_edit));
+        // An unanswered append may lie under another machine's bytes, and nothing must be appended twice.
+        let has_missed = |it: &Attempt| {
+            it.replaces.id == newest.id || signatures::has_missed(it.signature, &it.replaces.appends, run)
+        };
+        !is_wiped && state.in_doubt.iter().all(has_missed)
+    }
+
+    /// Whether the draft may replace a version that has no bytes to lose. A rival for a lock often opens the file with `>`,
+    /// and that must not cost the holder its bytes. Anybody else must bring back nothing that the truncation has removed.
+    fn may_fill(&self, newest: &Version) -> bool {
+        let state = &self.state;
+        let is_first_save =
+            state.draft.base.size() == 0 && state.abandoned.is_none() && !self.status.lock().is_superseded;
+        newest.size() == 0 && state.draft.is_local() && (is_first_save || self.has_write_lock())
+    }
+
+    /// Whether another machine has filled the empty file with the very same bytes, as tasks do that all leave one marker.
+    async fn is_written_already(&self, newest: &Arc<Version>) -> Result<bool> {
+        let (ours, theirs) = (&self.state.draft, Draft::new(newest.clone()));
+        if ours.base.size() > 0 || ours.size != theirs.size {
+            return Ok(false);
+        }
+        let [ours, theirs] = [ours, &theirs].map(|it| it.blocks(self.volume, 0..it.size));
+        let (mut ours, mut theirs) = (std::pin::pin!(ours), std::pin::pin!(theirs));
+        while let Some(block) = ours.try_next().await? {
+            if theirs.try_next().await? != Some(block) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// `has_looked` says that `newest` was just found in the file's directory, wherever that is now.
@@ -169,10 +150,12 @@ impl Locked<'_> {
         change: Change,
         end: u64,
         newest: Arc<Version>,
-        due: &mut Due,
         has_looked: bool,
         may_extend: bool,
     ) -> Result<()> {
+        if !self.has_work(change, end, &newest).await? {
+            return Ok(());
+        }
         let (volume, draft, path) = (self.volume, &self.state.draft, self.entry.last_path());
         self.state.fence.step()?;
         let appended = draft.saved..end;
@@ -183,69 +166,67 @@ impl Locked<'_> {
                 self.require_no_clash(&newest).await?;
                 Some(draft.patched_onto(volume, newest.clone(), &self.state.patches.ranges).await?)
             }
-            Change::Rewritten => None,
         };
         let (sent, size) = rebased.as_ref().map_or((draft, end), |rebased| (rebased, rebased.size));
         let tail = sent.tail(size).filter(|_| may_extend && sent.base.id == newest.id);
         let blocks = sent.blocks(volume, tail.map_or(0, |tail| tail.start)..size);
-        let blocks = blocks.inspect(|_| due.note_progress(volume.now()));
         let staged = match tail {
             Some(tail) => volume.client.files().stage_tail(tail, blocks).await?,
             None => volume.client.files().stage(&path, size, blocks).await?,
         };
-        due.note_progress(volume.now());
 
         let has_only_grown = newest.id == draft.base.id && draft.extends_base() && !self.state.has_truncation;
         let extends = change == Change::Appended || has_only_grown;
-        // To name one version would have a rewrite lose to a busy writer for ever, and send all its bytes each time.
-        let over_any = !due.is_overtaken_by(&newest, volume.now())
-            && change == Change::Rewritten
-            && tail.is_none()
-            && !extends
-            && (has_looked || size > BLOCK)
-            && !due.is_late(volume.now());
-        let count = volume.saves.fetch_add(2, Ordering::Relaxed) % (1 << appends::COUNTER_BITS);
-        let is_locked = self.state.fence.0.iter().flat_map(|lease| lease.locks()).any(|lock| lock.exclusive);
-        let signer = self.state.signer.get_or_insert_with(|| volume.signers.take(self.entry.identity));
-        let name = volume.id.wrapping_add(signer.number);
-        let signature =
-            name << appends::COUNTER_BITS | count | if is_locked { appends::UNDER_LOCK } else { 0 };
         let (is_rebased, changes) = (rebased.is_some(), self.state.changes);
+        let signature = self.sign(&self.state.fence.clone());
         let attempt = Attempt { signature, change, replaces: newest, end, is_rebased, extends, changes };
-        self.link(staged, attempt, over_any.then_some(*due), has_looked).await
+        self.link(staged, attempt, has_looked).await?;
+        // Another machine may have set those bits since the write.
+        if self.state.drops_privileges
+            && self.entry.has_privileges()
+            && let Err(failure) = volume.drop_privileges(Thread::UNKNOWN, self.entry).await
+        {
+            tracing::error!(
+                "{path} was saved, but may have kept a set-user-ID or set-group-ID bit: {:?}",
+                failure.report()
+            );
+        }
+        Ok(())
     }
 
-    async fn link(
-        &mut self,
-        staged: Staged,
-        attempt: Attempt,
-        over_any: Option<Due>,
-        by_directory: bool,
-    ) -> Result<()> {
+    /// A new signature, for a change that is made under these leases.
+    pub(super) fn sign(&mut self, fence: &Fence) -> u64 {
+        let volume = self.volume;
+        let count = volume.saves.fetch_add(2, Ordering::Relaxed) % (1 << signatures::COUNTER_BITS);
+        let is_locked = fence.0.iter().flat_map(|lease| lease.locks()).any(|lock| lock.exclusive);
+        let signer = self.state.signer.get_or_insert_with(|| volume.signers.take(self.entry.identity));
+        let name = volume.id.wrapping_add(signer.number);
+        name << signatures::COUNTER_BITS | count | if is_locked { signatures::UNDER_LOCK } else { 0 }
+    }
+
+    async fn link(&mut self, staged: Staged, attempt: Attempt, by_directory: bool) -> Result<()> {
         let _paths = self.volume.paths.read().await;
         let (path, status, signature) = (self.entry.last_path(), *self.status.lock(), attempt.signature);
         let mut ops = Vec::from_iter(self.state.fence.step()?);
         ops.extend(
             self.entry.place().filter(|_| by_directory).map(|it| FileOp::InDirectory(it.parent.identity)),
         );
-        ops.push(match over_any {
-            Some(due) => FileOp::ExpectFile {
-                path: path.clone(),
-                first: self.entry.identity,
-                until: due.late_from,
-                unedited_since: Some(due.since.after(STALL)),
-            },
-            None => FileOp::ExpectVersion { path: path.clone(), version: attempt.replaces.id },
-        });
-        let (before, written_at) = (&attempt.replaces.appends, self.state.written_at);
-        let appends = Some(Box::new(match attempt.change {
-            _ if attempt.extends => appends::extended(before, signature),
-            change => appends::begun(before, written_at, change == Change::Edited),
+        ops.push(FileOp::ExpectVersion { path: path.clone(), version: attempt.replaces.id });
+        let appends = Some(Box::new(match attempt.extends {
+            true => signatures::extended(&attempt.replaces.appends, signature),
+            false => signatures::begun(&attempt.replaces.appends, self.volume.now()),
         }));
-        // The time is that of the last write, which may be another machine's.
-        let time = if attempt.is_rebased { status.time.max(attempt.replaces.time) } else { status.time };
+        // Other machines see the change only now. With the time of its write, `make` would take what they have built from
+        // the old version for up to date.
+        let time = match status.has_chosen_time {
+            true => Some(status.time),
+            false if self.volume.drafts.is_outrun(self.entry.number) => {
+                Some(if attempt.is_rebased { status.time.max(attempt.replaces.time) } else { status.time })
+            }
+            false => None,
+        };
         let attributes = Attributes { accessed_at: status.accessed_at, ..Attributes::default() };
-        let setting = Setting { attributes, time: Some(Some(time)) };
+        let setting = Setting { attributes, time: Some(time) };
         let is_tail = staged.is_tail;
         let ops = |content| {
             ops.push(match is_tail {
@@ -273,17 +254,15 @@ impl Locked<'_> {
             for (handle, _) in self.state.writers.iter().filter(|(_, it)| it.has_changes) {
                 self.readers.lock().forget(*handle);
             }
-        } else {
-            *self.entry.file()?.later.lock() = Some(version);
         }
         *self.entry.saved_attributes.lock() = node.attributes();
         let mut status = self.status.lock();
-        (status.time, status.changed_at) = (node.created_at, node.changed_at());
+        (status.time, status.changed_at) = (node.created_at, node.ctime());
         Ok(())
     }
 
     /// Another machine may have moved the file, as in the rotation of a log.
-    async fn newest_to_save(&mut self) -> Result<Arc<Version>> {
+    pub(super) async fn newest_to_save(&mut self) -> Result<Arc<Version>> {
         // A lock that could not find the file has shown old bytes, and what was written after that must not be merged.
         if self.status.lock().nameless_at.is_some() {
             return self.newest().await;
@@ -316,12 +295,14 @@ impl Locked<'_> {
         Ok(version)
     }
 
-    /// A version with another machine's bytes in it does not become the draft's, or a reader would get parts of both.
+    /// The draft takes in a version with another machine's bytes only once all its appends are saved.
     fn took_effect(&mut self, attempt: &Attempt, version: Arc<Version>) {
         self.state.in_doubt.clear();
-        (self.state.draft.saved, self.state.saved_until) = (attempt.end, version.stamped_at);
+        self.state.draft.saved = attempt.end;
         if !attempt.is_rebased {
             self.rest_on(version);
+        } else if attempt.change == Change::Appended {
+            self.state.placed_in = Some(version);
         }
     }
 }

@@ -12,16 +12,22 @@ use tablestack_protocol::{Inode, Time};
 pub struct Status {
     /// The version that the draft began from.
     pub version: VersionId,
+    /// Names that version's [run of appends](tablestack_protocol::files::Appends).
+    pub run: Time,
     /// That of the draft's latest save, which may have taken effect though no answer has come.
     pub signature: Option<u64>,
     pub size: u64,
     pub time: Time,
     pub changed_at: Time,
+    /// Whether a program has chosen `time` since the last write, so that the save must keep it.
+    pub has_chosen_time: bool,
     /// A time of access that the next save must set again, since a new version has none.
     pub accessed_at: Option<Time>,
     pub standing: Standing,
     /// Whether any unsaved change came through a map, and so may have no `close` to come.
     pub has_mapped_change: bool,
+    /// Whether this machine has emptied the file through another entry, after the unsaved changes were made.
+    pub is_superseded: bool,
     /// When it was found that another machine has taken away the file's name.
     pub nameless_at: Option<Instant>,
     /// Whether Linux may have pages of an earlier version.
@@ -37,6 +43,7 @@ pub struct Status {
 impl Status {
     pub(super) fn clean(&mut self) {
         (self.standing, self.accessed_at, self.has_mapped_change) = (Standing::Clean, None, false);
+        (self.has_chosen_time, self.is_superseded) = (false, false);
     }
 }
 
@@ -82,8 +89,6 @@ pub enum Change {
     Appended,
     /// In place. The draft can be saved only over the version that it began from.
     Edited,
-    /// By a writer that has emptied the file. Nothing is left of the old version, so the last to save wins.
-    Rewritten,
 }
 
 impl Entry {
@@ -107,7 +112,7 @@ impl Entry {
             status.nameless_at.take_if(|at| *at < asked_at);
             (status.looked_at, status.newest_at) = (Instant::now(), status.newest_at.max(asked_at));
             if status.standing == Standing::Clean && status.version == VersionId::of(node) {
-                (status.time, status.changed_at) = (node.created_at, node.changed_at());
+                (status.time, status.changed_at) = (node.created_at, node.ctime());
             }
         }
         self
@@ -134,8 +139,10 @@ impl Entry {
         self.change_to_save() == Some(Change::Appended)
     }
 
-    pub fn has_rewrite_to_save(&self) -> bool {
-        self.change_to_save() == Some(Change::Rewritten)
+    /// Whether the entry lacks only what has been appended elsewhere, or what has yet to be appended from here.
+    pub fn may_catch_up_with(&self, node: &Node) -> bool {
+        let is_in_run = |it: Status| it.standing == Standing::Clean && it.run == node.appends().since;
+        self.has_appends_to_save() || self.status().is_some_and(is_in_run)
     }
 
     fn change_to_save(&self) -> Option<Change> {

@@ -4,16 +4,19 @@
 //! therefore takes a lock in the cluster, and every append waits while another has that lock. The lock only makes the race
 //! fair. No byte depends on it, so whoever cannot reach it goes on without.
 
-use super::STALL;
 use crate::Volume;
 use crate::entries::Entry;
 use crate::lease::Lease;
 use std::sync::Arc;
+use std::time::Duration;
 use tablestack_protocol::Inode;
 use tablestack_protocol::locks::{FileLock, FindConflict, LockKind, LockLeaseId, LockRefusal};
 
 /// An append takes a turn once it has lost so many races.
 pub const RACES_BEFORE_A_TURN: u32 = 2;
+
+/// An append goes on without a turn if the lock's partition does not answer for this long.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 /// No partition makes so many inodes, so with this bit a file's turn conflicts with no program's lock.
 const OF_A_TURN: u64 = 1 << 47;
@@ -39,13 +42,14 @@ impl Volume {
         let (id, lock) =
             (LockLeaseId { file: locked_inode(entry), lease: 0 }, FileLock::whole(LockKind::Flock));
         let ask = |waits| self.client.wait_for(id.file.maker(), FindConflict { id, lock, waits });
-        let is_taken = matches!(tokio::time::timeout(STALL, ask(false)).await, Ok(Ok(Some(_))));
+        let is_taken = matches!(tokio::time::timeout(PATIENCE, ask(false)).await, Ok(Ok(Some(_))));
         is_taken && ask(true).await.is_ok()
     }
 
     pub(super) async fn take_turn(&self, entry: &Entry) -> Turn {
         let turn = Turn(Lease::new(&self.client, locked_inode(entry), &entry.last_path()));
-        let take = || tokio::time::timeout(STALL, turn.0.set(Some(vec![FileLock::whole(LockKind::Flock)])));
+        let take =
+            || tokio::time::timeout(PATIENCE, turn.0.set(Some(vec![FileLock::whole(LockKind::Flock)])));
         while matches!(take().await, Ok(Err(failure)) if failure.is(LockRefusal::Conflict)) {
             self.give_way(entry).await;
         }

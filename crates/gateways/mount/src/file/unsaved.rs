@@ -25,6 +25,8 @@ struct Unsaved {
     bytes: Option<(Arc<fs::File>, u64)>,
     /// The name under which those bytes outlive the mount.
     copy: Option<PathBuf>,
+    /// Whether its writer has since written and saved another file, which must stay the newer of the two.
+    is_outrun: bool,
 }
 
 /// The times are [`uptime`]s.
@@ -48,6 +50,22 @@ impl Drafts {
         let mut drafts = self.0.lock();
         let unsaved = drafts.entry(file).or_default();
         (unsaved.bytes, unsaved.history.wrote_at) = (draft.local_bytes(), uptime());
+        unsaved.is_outrun = false;
+    }
+
+    /// The file has been saved. Marks the drafts that its writers had changed before it.
+    pub(super) fn note_saved(&self, file: INodeNo) {
+        let Some(saved) = self.history(file) else { return };
+        let has_written_it =
+            |author: &Arc<Author>| saved.authors.iter().any(|it| it.process() == author.process());
+        for (_, other) in self.0.lock().iter_mut().filter(|(number, _)| **number != file) {
+            let History { authors, wrote_at, .. } = &other.history;
+            other.is_outrun |= *wrote_at < saved.wrote_at && authors.iter().any(has_written_it);
+        }
+    }
+
+    pub(super) fn is_outrun(&self, file: INodeNo) -> bool {
+        self.0.lock().get(&file).is_some_and(|it| it.is_outrun)
     }
 
     pub(super) fn note_put_off(&self, file: INodeNo) {

@@ -80,6 +80,14 @@ impl Openers {
         self.by_handle.lock().iter().filter(|(_, it)| is_wanted(it)).map(|(handle, _)| *handle).collect()
     }
 
+    pub fn being_read(&self) -> Vec<Arc<Entry>> {
+        self.entries(|it| it.reads)
+    }
+
+    pub fn is_open(&self, entry: &Entry) -> bool {
+        self.by_handle.lock().values().any(|it| it.entry.number == entry.number)
+    }
+
     /// The open files in a directory, at any depth.
     pub fn within(&self, directory: &Path) -> Vec<Arc<Entry>> {
         self.entries(|it| it.entry.path().is_ok_and(|path| directory.contains(&path)))
@@ -142,6 +150,7 @@ impl Volume {
         let was_missed = self.openers.shown_at.lock().peek(&process).is_some_and(|at| *at > newest_at);
         if was_missed && (edits || self.locks.lease(entry.identity).is_some()) {
             self.catch_up_all(thread, None, std::slice::from_ref(entry)).await?;
+            entry.file()?.readers.lock().forget(handle);
         }
         Ok(())
     }
@@ -238,10 +247,9 @@ impl Volume {
         locked: Option<&Entry>,
         companions: &[Arc<Entry>],
     ) -> Result<()> {
-        let shown = companions.iter().filter(|it| !it.has_rewrite_to_save());
         let (own, others) = tokio::join!(
             join_all(locked.map(|it| self.catch_up(thread, it))),
-            join_all(shown.map(|it| self.catch_up(thread, it)))
+            join_all(companions.iter().map(|it| self.catch_up(thread, it)))
         );
         others
             .into_iter()

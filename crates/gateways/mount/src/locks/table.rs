@@ -132,7 +132,7 @@ impl Locks {
     }
 
     /// The locks whose files are still open.
-    pub(super) fn all(&self) -> Vec<(Inode, Lock)> {
+    pub fn all(&self) -> Vec<(Inode, Lock)> {
         let files = self.files.lock();
         let held = files.iter().flat_map(|(file, record)| record.held.iter().map(|lock| (*file, *lock)));
         held.filter(|(_, lock)| !lock.is_leaving).collect()

@@ -6,10 +6,11 @@ use super::*;
 
 impl Filesystem for Requests {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        for capability in [InitFlags::FUSE_ATOMIC_O_TRUNC, InitFlags::FUSE_PARALLEL_DIROPS] {
+        for capability in [InitFlags::FUSE_HANDLE_KILLPRIV_V2, InitFlags::FUSE_PARALLEL_DIROPS] {
             // An older Linux does the same in more steps.
             let _ = config.add_capabilities(capability);
         }
+        self.maps_direct_handles = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP).is_ok();
         // Linux queues reads and releases behind this many others, which may all wait for one store that is down. It
         // lowers the number to `max_user_bgreq` unless the mount runs as root.
         let _ = config.set_max_background(u16::MAX);
@@ -52,13 +53,20 @@ impl Filesystem for Requests {
         // Linux names a handle before a `read` or a seek to the end, and not for `fstat`.
         let may_be_under_directory_lock =
             handle.is_some_and(|it| self.volume.directories.is_any_open() && self.volume.openers.edits(it));
+        let is_for_reading = handle.is_some_and(|it| self.volume.openers.reads(it));
+        let must_wait =
+            |entry: &Entry| may_be_under_directory_lock || is_for_reading && entry.has_appends_to_save();
         match self.entry(number) {
-            Ok(entry) if may_be_under_directory_lock && entry.file().is_ok() => answer!(
+            Ok(entry) if must_wait(&entry) && entry.file().is_ok() => answer!(
                 self,
                 request,
                 reply,
                 |volume, thread| {
-                    volume.await_directory_locks(thread).await?;
+                    if may_be_under_directory_lock {
+                        volume.await_directory_locks(thread).await?;
+                    }
+                    // The read may be served from pages that an append has gone through.
+                    volume.save(&entry, Occasion::Look(thread)).await?;
                     file_attributes(&volume, &Handle::current(), thread, &entry, handle)
                 },
                 |attributes| reply.attr(&Duration::ZERO, &attributes)
@@ -94,10 +102,10 @@ impl Filesystem for Requests {
         &self, request: &Request, number: INodeNo, mode: Option<u32>, user: Option<u32>, group: Option<u32>,
         size: Option<u64>, accessed: Option<TimeOrNow>, time: Option<TimeOrNow>, _: Option<SystemTime>,
         handle: Option<FileHandle>, _: Option<SystemTime>, _: Option<SystemTime>, _: Option<SystemTime>,
-        _: Option<BsdFileFlags>, _: bool, reply: ReplyAttr,
+        _: Option<BsdFileFlags>, drops_privileges: bool, reply: ReplyAttr,
     ) {
         let mode = mode.map(|mode| mode as u16 & 0o7777);
-        let mut changes = Changes { mode, user, group, size, accessed, time, handle };
+        let mut changes = Changes { mode, user, group, size, accessed, time, handle, drops_privileges };
         let (entry, user) = (self.entry(number), self.user(request));
         answer!(
             self,
@@ -199,7 +207,7 @@ impl Filesystem for Requests {
         &self, request: &Request, parent: INodeNo, name: &OsStr, mode: u32, _: u32, flags: i32, _: bool, _: Owner,
         reply: ReplyCreate,
     ) {
-        let (place, user) = (self.place(parent, name), self.user(request));
+        let (place, user, caching) = (self.place(parent, name), self.user(request), self.caching(flags));
         answer!(
             self,
             request,
@@ -210,13 +218,13 @@ impl Filesystem for Requests {
                 let place = place?;
                 let attributes = user.attributes_in(&place.parent, mode, false)?;
                 let (entry, is_new) = volume.make_file(thread, &place, attributes, has(flags, OFlags::EXCL)).await?;
-                let opened = match user.require(&entry, if is_new { 0 } else { rights_to_open(flags) }) {
-                    Ok(()) => open(&volume, thread, &entry, flags).await,
-                    Err(failure) => Err(failure),
+                let opened = match is_new {
+                    true => open(&volume, thread, &entry, flags).await,
+                    false => open_found(&volume, user, &entry, flags).await,
                 };
                 Ok((opened.inspect_err(|_| volume.entries.lock().forget(entry.number, 1))?, entry.introduction()))
             },
-            |(handle, attributes)| reply.created(&Duration::ZERO, &attributes, Generation(0), handle, FopenFlags::empty())
+            |(handle, attributes)| reply.created(&Duration::ZERO, &attributes, Generation(0), handle, caching)
         )
     }
 
@@ -228,21 +236,23 @@ impl Filesystem for Requests {
         _: bool,
         reply: ReplyOpen,
     ) {
-        let entry = self.entry_for(request, number, rights_to_open(flags));
+        let (entry, caching) = (self.entry_for(request, number, rights_to_open(flags)), self.caching(flags));
         answer!(
             self,
             request,
             reply,
             |volume, thread| open(&volume, thread, &entry?, flags).await,
-            |handle| reply.opened(handle, FopenFlags::empty())
+            |handle| reply.opened(handle, caching)
         )
     }
 
     #[rustfmt::skip]
     fn read(
         &self, request: &Request, number: INodeNo, handle: FileHandle, offset: u64, len: u32, _: OpenFlags,
-        _: Option<LockOwner>, reply: ReplyData,
+        owner: Option<LockOwner>, reply: ReplyData,
     ) {
+        // Linux names no owner when it reads into its pages.
+        let is_direct = owner.is_some();
         let entry = self.entry(number).and_then(|entry| require_locks(&self.volume, &entry, handle).map(|()| entry));
         answer!(
             self,
@@ -250,12 +260,13 @@ impl Filesystem for Requests {
             reply,
             |volume, thread| {
                 let entry = entry?;
-                let bytes = volume.read(&entry, offset, len).await?;
-                // `sendfile` and maps do not ask for the attributes first. A writable map is memory that all share.
-                if only_reads(handle) {
-                    volume.admit_read(thread, &entry, handle)?;
+                if is_direct {
+                    if volume.directories.is_any_open() && volume.openers.edits(handle) {
+                        volume.await_directory_locks(thread).await?;
+                    }
+                    volume.watch_for_appends(&entry, &Handle::current());
                 }
-                Ok(bytes)
+                volume.read(&entry, Caller { handle, thread }, offset..offset + u64::from(len), is_direct).await
             },
             |bytes| reply.data(&bytes)
         )
@@ -273,7 +284,8 @@ impl Filesystem for Requests {
             false if has(flags, OFlags::APPEND) => Where::End(offset),
             false => Where::At(offset),
         };
-        answer!(self, request, reply, |volume, _| volume.lock(&*entry?).await?.write(caller, at, &bytes).await, |()| reply.written(len))
+        let drops_privileges = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
+        answer!(self, request, reply, |volume, _| volume.write(&*entry?, caller, at, &bytes, drops_privileges).await, |()| reply.written(len))
     }
 
     fn flush(

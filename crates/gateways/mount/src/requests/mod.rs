@@ -5,7 +5,7 @@ use crate::attributes::Changes;
 use crate::directory_times::PATIENCE;
 use crate::entries::{ChildName, Entry, Kind};
 use crate::errors::Result;
-use crate::file::{Caller, Occasion, Where, only_reads};
+use crate::file::{Access, Caller, Occasion, Where, only_reads};
 use crate::locks::Lock;
 use crate::permissions::{READ, SEARCH, User, WRITE};
 use crate::process::Thread;
@@ -38,6 +38,8 @@ pub struct Requests {
     /// The listing of each open directory that has been read from. A program may open one long before it reads it.
     listings: Arc<Mutex<HashMap<FileHandle, Listing>>>,
     directories_opened: AtomicU64,
+    /// Whether Linux can map a handle whose reads bypass its pages, as it can since 6.6.
+    maps_direct_handles: bool,
 }
 
 /// Runs `$work` as a task with `$volume` and the calling `$thread`, and then gives `$reply` the answer or the errno.
@@ -61,7 +63,21 @@ mod dispatch;
 impl Requests {
     pub fn new(volume: Arc<Volume>) -> Requests {
         let (listings, directories_opened) = Default::default();
-        Requests { volume, runtime: Handle::current(), listings, directories_opened }
+        Requests {
+            volume,
+            runtime: Handle::current(),
+            listings,
+            directories_opened,
+            maps_direct_handles: false,
+        }
+    }
+
+    /// An append bypasses Linux's pages, since it has no offset until it is saved. So does a reader, since Linux shows the
+    /// zeros after a page's old end for a moment when a file grows. An editor keeps them, for its maps.
+    fn caching(&self, flags: i32) -> FopenFlags {
+        let Access { writes, appends, .. } = access(flags);
+        let is_direct = if writes { appends } else { self.maps_direct_handles && flags & FMODE_EXEC == 0 };
+        if is_direct { FopenFlags::FOPEN_DIRECT_IO } else { FopenFlags::empty() }
     }
 
     /// The mount does not end before this work has.
@@ -180,23 +196,37 @@ fn rights_to_open(flags: i32) -> u16 {
     if flags & FMODE_EXEC == 0 { reads | writes } else { SEARCH }
 }
 
+fn access(flags: i32) -> Access {
+    let writes = has(flags, OFlags::WRONLY | OFlags::RDWR);
+    Access { reads: !has(flags, OFlags::WRONLY), writes, appends: has(flags, OFlags::APPEND) }
+}
+
 async fn open(volume: &Volume, thread: Thread, entry: &Arc<Entry>, flags: i32) -> Result<FileHandle> {
-    let writes = rights_to_open(flags) & WRITE != 0;
-    if writes && !volume.may_write {
+    let access = access(flags);
+    if access.writes && !volume.may_write {
         return Err(Errno::EACCES.into());
     }
-    let empties = has(flags, OFlags::TRUNC);
-    let mut file =
-        if empties { volume.lock_between_appends(entry, thread).await? } else { volume.lock(entry).await? };
-    let handle = file.open(thread, writes, empties, has(flags, OFlags::APPEND))?;
-    drop(file);
-    let reads = !has(flags, OFlags::WRONLY);
-    if let Err(failure) = volume.note_open(handle, thread, entry, reads, has(flags, OFlags::RDWR)).await {
+    let handle = volume.lock(entry).await?.open(thread, access)?;
+    if let Err(failure) =
+        volume.note_open(handle, thread, entry, access.reads, has(flags, OFlags::RDWR)).await
+    {
         volume.openers.remove(handle);
         volume.lock(entry).await?.forget(handle);
         return Err(failure);
     }
     Ok(handle)
+}
+
+/// Opens a file that another program has made since Linux found its name free.
+async fn open_found(volume: &Volume, user: User, entry: &Arc<Entry>, flags: i32) -> Result<FileHandle> {
+    user.require(entry, rights_to_open(flags))?;
+    if has(flags, OFlags::TRUNC) {
+        if user.id != 0 && entry.has_privileges() {
+            volume.drop_privileges(user.thread, entry).await?;
+        }
+        volume.lock(entry).await?.empty_found(user.thread).await?;
+    }
+    open(volume, user.thread, entry, flags).await
 }
 
 /// A process that closes any descriptor of a file loses its `fcntl` locks on that file.

@@ -2,9 +2,10 @@
 //! happens at one instant before its `close`, `fsync` or `rename` returns.
 //!
 //! The model is written from `docs/mount.md`. It takes a missing file for an empty one, since a new file
-//! is empty until its first save.
+//! is empty until its first save. A mount's rewrite has two steps: its `open` empties the file, and its save
+//! fills the file only if that is empty.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use porcupine_rs::Model;
 
@@ -13,7 +14,7 @@ use crate::record::{Answer, Change, Door, Event, How, Micros, Reason, SECOND, Wh
 
 /// The timeout of the patient clients. The loss of a store must cost them a pause, and no error.
 const PATIENCE: Micros = 30 * SECOND;
-/// A rewrite that has stalled for this long fails rather than undo a later append or edit.
+/// A save that an outage has put off must undo no change that began this long after its caller gave up.
 const LATE: Micros = 2 * SECOND;
 
 #[derive(Clone)]
@@ -23,6 +24,15 @@ struct Document;
 enum Claim {
     Holds(Vec<u64>),
     Replaced(u64),
+    /// The first step of a mount's rewrite with this paragraph.
+    Emptied(u64),
+    /// The second step. Without an answer, it may have been refused.
+    Filled {
+        paragraph: u64,
+        is_answered: bool,
+    },
+    /// A refused rewrite may not have taken its first step, which has no effect if it comes after this.
+    Withdrawn(u64),
     /// Also an edit without an answer, of which it is not known what it had read.
     Appended(u64),
     /// It was changed in place, so nobody else may have saved it since it was read.
@@ -39,7 +49,7 @@ pub fn check(record: &[Event], findings: &mut Findings) {
     for (file, events) in files {
         let mut history = Vec::new();
         for event in &events {
-            let What::Document { change, answer, .. } = &event.what else { continue };
+            let What::Document { door, change, answer, .. } = &event.what else { continue };
             if !is_excused(event, &events) {
                 findings.add(Promise::NeverAWrongAnswer, event, format!("{:?}", event.what));
             }
@@ -50,12 +60,27 @@ pub fn check(record: &[Event], findings: &mut Findings) {
                     format!("its late save has undone {:?}", later.what),
                 );
             }
-            history.extend(claim(*change, answer).map(|it| operation(event, *answer != Answer::Unknown, it)));
+            let claims = claims(*door, *change, answer).into_iter();
+            history.extend(claims.map(|it| operation(event, *answer != Answer::Unknown, it)));
         }
         if let Some(why) = search::<Document>(&history) {
             findings.add(Promise::SavesAreSeen, events[0], format!("document {file}: {why}"));
         }
     }
+}
+
+fn claims(door: Door, change: Option<Change>, answer: &Answer<Vec<u64>>) -> Vec<Claim> {
+    let Some(Change { paragraph, .. }) = change.filter(|it| it.how == How::Replace && door != Door::Fsspec)
+    else {
+        return Vec::from_iter(claim(change, answer));
+    };
+    let second = match answer {
+        Answer::Done(_) => Claim::Filled { paragraph, is_answered: true },
+        Answer::Unknown => Claim::Filled { paragraph, is_answered: false },
+        Answer::Refused(Reason::FileChanged) => Claim::Withdrawn(paragraph),
+        _ => return Vec::new(),
+    };
+    vec![Claim::Emptied(paragraph), second]
 }
 
 fn claim(change: Option<Change>, answer: &Answer<Vec<u64>>) -> Option<Claim> {
@@ -107,10 +132,8 @@ fn is_excused(event: &Event, all: &[&Event]) -> bool {
     match (answer, change.map(|change| change.how)) {
         (Answer::Done(_), _) | (Answer::Refused(Reason::NotFound), None) => true,
         (Answer::Refused(Reason::FileChanged), None | Some(How::Edit)) => rivals.next().is_some(),
-        (Answer::Refused(Reason::FileChanged), Some(How::Replace))
-            if event.length() >= LATE && *door != Door::Fsspec =>
-        {
-            rivals.any(|(how, may_have_landed)| how != How::Replace && may_have_landed)
+        (Answer::Refused(Reason::FileChanged), Some(How::Replace)) if *door != Door::Fsspec => {
+            rivals.any(|(_, may_have_landed)| may_have_landed)
         }
         (Answer::Refused(Reason::FileChanged), Some(How::Replace | How::Append)) => {
             rivals.any(|(how, _)| how == How::RenameOver)
@@ -123,21 +146,42 @@ fn is_excused(event: &Event, all: &[&Event]) -> bool {
 }
 
 impl Model for Document {
-    type State = Vec<u64>;
+    /// The paragraphs, and the rewrites that have taken one of their two steps.
+    type State = (Vec<u64>, BTreeSet<u64>);
     type Op = Claim;
     type Metadata = ();
 
-    fn init() -> Vec<u64> {
-        Vec::new()
+    fn init() -> Self::State {
+        Default::default()
     }
 
-    fn step(paragraphs: &Vec<u64>, claim: &Claim) -> (bool, Vec<u64>) {
-        let with = |paragraph: &u64| [&paragraphs[..], &[*paragraph]].concat();
-        match claim {
-            Claim::Holds(seen) => (seen == paragraphs, paragraphs.clone()),
-            Claim::Replaced(paragraph) => (true, vec![*paragraph]),
-            Claim::Appended(paragraph) => (true, with(paragraph)),
-            Claim::Edited(seen, paragraph) => (seen == paragraphs, with(paragraph)),
+    fn step(state: &Self::State, claim: &Claim) -> (bool, Self::State) {
+        let (mut paragraphs, mut begun) = state.clone();
+        let mut holds = true;
+        match *claim {
+            Claim::Holds(ref seen) => holds = *seen == paragraphs,
+            Claim::Replaced(paragraph) => paragraphs = vec![paragraph],
+            Claim::Emptied(paragraph) | Claim::Withdrawn(paragraph) if begun.contains(&paragraph) => {
+                begun.remove(&paragraph);
+            }
+            Claim::Emptied(paragraph) => {
+                begun.insert(paragraph);
+                paragraphs.clear();
+            }
+            Claim::Withdrawn(paragraph) => _ = begun.insert(paragraph),
+            Claim::Filled { paragraph, is_answered } => {
+                let has_emptied = begun.remove(&paragraph);
+                holds = has_emptied && (paragraphs.is_empty() || !is_answered);
+                if paragraphs.is_empty() {
+                    paragraphs.push(paragraph);
+                }
+            }
+            Claim::Appended(paragraph) => paragraphs.push(paragraph),
+            Claim::Edited(ref seen, paragraph) => {
+                holds = *seen == paragraphs;
+                paragraphs.push(paragraph);
+            }
         }
+        (holds, (paragraphs, begun))
     }
 }

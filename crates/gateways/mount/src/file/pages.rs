@@ -1,0 +1,46 @@
+//! The last page of a file, which Linux pads with zeros.
+//!
+//! Appends bypass Linux's pages. So a page that Linux already has can hold zeros where the file has since got bytes. Those
+//! zeros must be neither shown to a reader, nor saved when a map has changed another part of the page.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+#[derive(Default)]
+pub struct Pages {
+    /// The file's earliest end that Linux has read into a page, and may still have.
+    pub padded_from: Option<u64>,
+    /// For each page that a map may have changed, where the bytes begin that were appended behind Linux's back.
+    unseen: BTreeSet<u64>,
+}
+
+fn page_of(offset: u64) -> Range<u64> {
+    let page = rustix::param::page_size() as u64;
+    offset / page * page..(offset / page + 1) * page
+}
+
+impl Pages {
+    /// Linux has asked for `len` bytes for its pages, and has got this range.
+    pub fn note_filled(&mut self, filled: Range<u64>, len: u64) {
+        if filled.end - filled.start < len {
+            self.padded_from = Some(self.padded_from.unwrap_or(u64::MAX).min(filled.end));
+        }
+        self.unseen.retain(|start| !filled.contains(start));
+    }
+
+    /// The file, which may have a writable map, has grown from this size.
+    pub fn note_growth(&mut self, from: u64) {
+        if self.unseen.range(page_of(from)).next().is_none() && from != page_of(from).start {
+            self.unseen.insert(from);
+        }
+    }
+
+    pub fn note_resized(&mut self, size: u64) {
+        self.unseen.split_off(&size);
+    }
+
+    /// The parts of pages that Linux writes back in which a zero is only its padding.
+    pub fn padding_in(&self, written: Range<u64>) -> Vec<Range<u64>> {
+        self.unseen.range(written.clone()).map(|&start| start..page_of(start).end.min(written.end)).collect()
+    }
+}

@@ -1,0 +1,82 @@
+//! Reading a draft.
+//!
+//! An append has no place in the file until it is saved, since another machine's may come first. So a read that would reach
+//! this machine's unsaved appends saves them.
+
+use super::status::Change;
+use super::{Caller, Occasion, State, only_reads};
+use crate::Volume;
+use crate::entries::Entry;
+use crate::errors::{Failure, Result};
+use std::ops::Range;
+
+impl Volume {
+    /// A read that `is_direct` goes straight to the program. Any other fills Linux's pages.
+    pub async fn read(
+        &self,
+        entry: &Entry,
+        caller: Caller,
+        range: Range<u64>,
+        is_direct: bool,
+    ) -> Result<Vec<u8>> {
+        let mut has_failed = false;
+        loop {
+            let mut state = entry.file()?.state.read().await;
+            if entry.has_appends_to_save() && (has_failed || range.end > state.draft.base.size()) {
+                drop(state);
+                let turn = self.await_backlog(Occasion::Look(caller.thread).thread(), Some(entry)).await;
+                let mut file = self.lock(entry).await?;
+                file.save(Occasion::Look(caller.thread), turn).await?;
+                state = file.state.downgrade();
+            }
+            let version = state.draft.base.id;
+            let bytes = self.serve(entry, &state, caller, range.clone(), is_direct).await;
+            drop(state);
+            match bytes {
+                // A draft with unsaved appends cannot take in the version that has replaced its own.
+                Err(failure) if failure.was_replaced() && entry.has_appends_to_save() && !has_failed => {
+                    has_failed = true
+                }
+                Err(failure) if self.lock(entry).await?.recovers_from(&failure, version).await => {
+                    has_failed = false
+                }
+                bytes => return bytes,
+            }
+        }
+    }
+
+    async fn serve(
+        &self,
+        entry: &Entry,
+        state: &State,
+        caller: Caller,
+        range: Range<u64>,
+        is_direct: bool,
+    ) -> Result<Vec<u8>> {
+        let (file, len) = (entry.file()?, range.end - range.start);
+        let lacks_places =
+            file.status.lock().standing.change() == Some(Change::Appended) && !entry.is_removed();
+        // What is left unsaved is a `write` that has not ended. A page must have it, or Linux would show zeros there.
+        let end = if is_direct && lacks_places { state.draft.base.size().min(range.end) } else { range.end };
+        if end < range.end {
+            entry.require_not_failed()?;
+        }
+        let bytes = state
+            .draft
+            .read(self, range.start, end.saturating_sub(range.start))
+            .await
+            .map_err(Failure::from)?;
+        let served = range.start..range.start + bytes.len() as u64;
+        if !served.is_empty() {
+            file.readers.lock().note_served(served.end);
+        }
+        // A writable map is memory that all share.
+        if is_direct || only_reads(caller.handle) {
+            self.admit_read(caller.thread, entry, caller.handle)?;
+        }
+        if !is_direct {
+            file.pages.lock().note_filled(served, len);
+        }
+        Ok(bytes)
+    }
+}

@@ -1,0 +1,172 @@
+//! Writing to a draft.
+
+use super::long_writes::LongWrite;
+use super::status::Change;
+use super::{Caller, Locked};
+use crate::Volume;
+use crate::entries::Entry;
+use crate::errors::{Failure, Result};
+use crate::process::Thread;
+use fuser::Errno;
+
+#[derive(Clone, Copy)]
+pub enum Where {
+    At(u64),
+    /// The file is open with `O_APPEND`, and Linux gives this offset.
+    End(u64),
+    /// The page was written through a map, and Linux does not know whose.
+    Mapped(u64),
+}
+
+impl Volume {
+    /// With `drops_privileges`, the caller has no right to keep the file's set-user-ID and set-group-ID bits.
+    pub async fn write(
+        &self,
+        entry: &Entry,
+        caller: Caller,
+        at: Where,
+        bytes: &[u8],
+        drops_privileges: bool,
+    ) -> Result<()> {
+        if drops_privileges && entry.has_privileges() {
+            self.drop_privileges(caller.thread, entry).await?;
+        }
+        let mut file = self.lock(entry).await?;
+        file.state.drops_privileges |= drops_privileges;
+        let stale_from = match at {
+            Where::Mapped(offset) => return file.write_page(caller, offset, bytes).await,
+            Where::At(offset) => file.write(caller, offset, false, bytes).await?,
+            Where::End(offset) => file.write(caller, offset, true, bytes).await?,
+        };
+        drop(file);
+        match stale_from {
+            Some(offset) => self.drop_pages_from(entry, offset).await,
+            None => Ok(()),
+        }
+    }
+}
+
+impl Locked<'_> {
+    /// Returns the offset from which Linux must forget its pages before it hears the answer, if there is one.
+    async fn write(
+        &mut self,
+        caller: Caller,
+        offset: u64,
+        has_o_append: bool,
+        bytes: &[u8],
+    ) -> Result<Option<u64>> {
+        let (size, thread) = (self.state.draft.size, caller.thread);
+        let is_direct = self.state.writers.get(&caller.handle).is_some_and(|it| it.access.appends);
+        // An edited draft is saved as one version, so the kind of a write at its end makes no difference.
+        let may_matter =
+            if has_o_append { offset != size } else { self.standing().change() != Some(Change::Edited) };
+        let appends = may_matter.then(|| thread.asks_to_append()).flatten().unwrap_or(has_o_append);
+        self.state.writers.entry(caller.handle).and_modify(|it| it.is_appending = appends);
+        if !appends {
+            self.overwrite(caller, offset, bytes).await?;
+            return Ok(is_direct.then_some(offset));
+        }
+
+        let start = self.write_to_draft(thread, None, bytes, |_| Ok(())).await?;
+        self.state.long_write =
+            LongWrite::after(self.state.long_write, caller, start, bytes.len(), is_direct);
+        self.state.patches.spoil();
+        self.note(caller.handle, Change::Appended);
+        if is_direct {
+            self.note_growth(start);
+            return Ok(self.pages.lock().padded_from.take());
+        }
+        self.readers.lock().note_served(self.state.draft.size);
+        if offset != start {
+            // Linux has an old size, and has put the bytes into the wrong pages. It keeps them locked until this write
+            // is answered.
+            let (notifier, number) = (self.volume.notifier.get().cloned(), self.entry.number);
+            tokio::task::spawn_blocking(move || notifier.map(|it| it.inval_inode(number, 0, 0)));
+        }
+        Ok(None)
+    }
+
+    async fn overwrite(&mut self, caller: Caller, offset: u64, bytes: &[u8]) -> Result<()> {
+        let range = offset..offset + bytes.len() as u64;
+        self.require_not_overtaken(caller)?;
+        self.require_leases(caller.thread)?;
+        self.note_overwritten(range.clone()).await;
+        self.write_to_draft(caller.thread, Some(offset), bytes, |file| file.require_not_overtaken(caller))
+            .await?;
+        self.note_patch(range);
+        self.note(caller.handle, Change::Edited);
+        Ok(())
+    }
+
+    /// Linux names any one of the writers, so the page counts as written by them all.
+    async fn write_page(&mut self, caller: Caller, offset: u64, bytes: &[u8]) -> Result<()> {
+        for opener in Vec::from_iter(self.state.writers.values().map(|it| it.opener.clone())) {
+            let process = opener.process().map_or(Thread::UNKNOWN, |it| it.id);
+            self.add_fence(self.volume.fence(process, None));
+            self.volume.drafts.note_author(self.entry.number, opener);
+        }
+        let written = match self.without_padding(offset, bytes).await {
+            Ok(bytes) => self.write_to_draft(caller.thread, Some(offset), &bytes, |_| Ok(())).await,
+            Err(failure) => Err(failure),
+        };
+        self.state.patches.spoil();
+        self.status.lock().has_mapped_change = true;
+        self.note(caller.handle, Change::Edited);
+        self.state.writers.values_mut().for_each(|writer| writer.has_changes = true);
+        written.map_err(|failure| *self.state.lost_page.insert(failure.report()))?;
+        Ok(())
+    }
+
+    /// These pages, with the draft's bytes in place of [Linux's padding](super::pages).
+    async fn without_padding(&self, offset: u64, bytes: &[u8]) -> Result<Vec<u8>> {
+        let (mut pages, padding) =
+            (bytes.to_vec(), self.pages.lock().padding_in(offset..offset + bytes.len() as u64));
+        for part in padding {
+            let appended = self.state.draft.read(self.volume, part.start, part.end - part.start).await?;
+            let pairs = pages[(part.start - offset) as usize..].iter_mut().zip(appended);
+            pairs.filter(|(byte, _)| **byte == 0).for_each(|(byte, appended)| *byte = appended);
+        }
+        Ok(pages)
+    }
+
+    /// Without an offset, the bytes go to the end. Returns where they begin. If the draft's version has gone, and
+    /// it has taken in a newer one, `check` says whether the write may go on.
+    async fn write_to_draft(
+        &mut self,
+        thread: Thread,
+        offset: Option<u64>,
+        bytes: &[u8],
+        check: impl Fn(&Self) -> Result<()>,
+    ) -> Result<u64> {
+        loop {
+            self.require_leases(thread)?;
+            let draft = &mut self.state.draft;
+            let (start, version) = (offset.unwrap_or(draft.size), draft.base.id);
+            match draft.write(self.volume, start, bytes).await.map_err(Failure::from) {
+                Err(failure) if self.recovers_from(&failure, version).await => check(self)?,
+                written => return written.map(|()| start),
+            }
+        }
+    }
+
+    /// The file has grown from this size, and not through Linux's pages.
+    pub(super) fn note_growth(&self, from: u64) {
+        if self.state.may_be_mapped() {
+            self.pages.lock().note_growth(from);
+        }
+    }
+
+    /// Comes before a change in place. See [`readers`](super::readers).
+    pub(super) fn require_not_overtaken(&self, Caller { handle, thread }: Caller) -> Result<()> {
+        let is_overtaken = self.readers.lock().overtaken.contains(&handle);
+        if !is_overtaken || self.volume.reads_under_lock(thread, self.entry, handle) {
+            return Ok(());
+        }
+        tracing::warn!(
+            "a write to {} fails, since another machine has changed the file; to share a log, open it with `>>`",
+            self.entry.last_path()
+        );
+        self.volume.accounts.note_refusal(handle);
+        Err(Errno::ESTALE.into())
+    }
+}
