@@ -1,9 +1,9 @@
 //! What `stat` says, and what of it can be set.
 
-use crate::Volume;
-use crate::entries::{Entry, Kind, Setting};
 use crate::errors::Result;
 use crate::process::Thread;
+use crate::state::entries::{Entry, Kind, Setting};
+use crate::volume::Volume;
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, TimeOrNow};
 use rustix::process::{getegid, geteuid};
 use std::time::{Duration, UNIX_EPOCH};

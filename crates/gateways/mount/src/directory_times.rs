@@ -4,45 +4,22 @@
 //! directory, and compares a digest of the names with the one that the cluster has on record. If the two differ, the
 //! present becomes the directory's time. That is never before the real change, so `make` and `tar` miss nothing.
 
-use crate::Volume;
 use crate::errors::Result;
+use crate::state::directory::{Directory, Seen};
+use crate::volume::Volume;
 use futures::TryStreamExt;
-use parking_lot::Mutex;
 use std::pin::pin;
 use std::time::{Duration, Instant};
+use tablestack_protocol::Time;
 use tablestack_protocol::files::{DateDirectory, DirectoryTimes, GetDirectoryTimes};
 use tablestack_protocol::ids::stable_hash;
-use tablestack_protocol::{Inode, Time};
 
 /// After a listing has failed, the mount rests this many times as long as it took.
 const REST: u32 = 10;
 /// `stat` gives up a listing after this long, and shows the present.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
-pub struct Directory {
-    inode: Inode,
-    created_at: Time,
-    seen: Mutex<Seen>,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Seen {
-    times: Option<DirectoryTimes>,
-    /// The last listing failed, and the next is due then. Meanwhile the names may be changing unseen.
-    blind_until: Option<Instant>,
-}
-
 impl Directory {
-    pub fn new(inode: Inode, created_at: Time) -> Directory {
-        Directory { inode, created_at, seen: Mutex::default() }
-    }
-
-    /// The times of modification and of change.
-    pub fn times(&self) -> (Time, Time) {
-        let times = self.seen.lock().times;
-        times.map_or((self.created_at, self.created_at), |times| (times.modified_at, times.changed_at))
-    }
-
     pub async fn update(&self, volume: &Volume) {
         let began = Instant::now();
         if self.seen.lock().blind_until.is_none_or(|until| until <= began) {

@@ -5,24 +5,21 @@
 //! up in the cluster at every open, so whoever opens it next gets that version. This is close-to-open consistency,
 //! as in NFS.
 //!
+//! - `state` has all that the mount remembers, and `volume` holds one of each. The other modules are what the volume does.
 //! - `requests` takes what Linux asks, and answers.
-//! - `names` looks up, makes, moves and removes names, and `entries` holds those that Linux knows. `walks` saves round trips.
-//! - `file` is one file: opening, writing and closing it, and `file::saving` makes its next version. Its bytes are in
-//!   its `draft`, or in the `cache`.
-//! - `locks` are those of `flock` and `fcntl`, which the mount holds in the cluster under a `lease`.
+//! - `names` looks up, makes, moves and removes names. `walks` saves round trips, and `moves` finds a file that has moved.
+//! - `file` opens, reads, writes, truncates and closes a file, and `file::saving` makes its next version.
+//! - `locks` are those of `flock` and `fcntl`, which the mount holds in the cluster under a lease.
 //! - `process` reads what `/proc` says of a caller, and `accounts` tells workers whether their tasks' writes are saved.
 //! - `script` stops a script whose output was refused.
-//! - `attributes` and `directory_times` are what `stat` says, `permissions` what modes allow, and `errors` chooses each errno.
+//! - `attributes` and `directory_times` are what `stat` says, `permissions` and `privileges` what modes allow, and `errors`
+//!   chooses each errno.
 
 mod accounts;
 mod attributes;
-mod cache;
 mod directory_times;
-mod draft;
-mod entries;
 mod errors;
 mod file;
-mod lease;
 mod locks;
 mod moves;
 mod names;
@@ -31,28 +28,31 @@ mod privileges;
 mod process;
 mod requests;
 mod script;
-mod signatures;
+mod state;
+mod volume;
 mod walks;
 
-use accounts::Accounts;
-use cache::Cache;
-use entries::Entries;
-use file::{Backlog, Drafts, Reopeners};
-use fuser::{Config, MountOption, Notifier, Session, SessionACL, SessionUnmounter};
-use locks::{Directories, Locks, Openers};
+use fuser::{Config, MountOption, Session, SessionACL, SessionUnmounter};
 use parking_lot::Mutex;
-use process::{Descriptor, Device};
+use process::Descriptor;
 use requests::Requests;
-use script::Refusals;
-use signatures::Signers;
+use state::accounts::Accounts;
+use state::backlog::Backlog;
+use state::cache::Cache;
+use state::draft::Space;
+use state::entries::{Entries, Entry};
+use state::open_directories::Directories;
+use state::refusals::Refusals;
+use state::reopeners::Reopeners;
+use state::signatures::Signers;
+use state::unsaved::Drafts;
+use state::walks::Walks;
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
 use tablestack_client::Client;
-use tablestack_protocol::Time;
-use tokio::sync::RwLock;
-use walks::Walks;
+use volume::Volume;
 
 pub struct Settings {
     /// Where drafts are kept.
@@ -66,52 +66,6 @@ pub struct Settings {
     pub keeps_owners: bool,
     /// Whether the credentials may write files.
     pub may_write: bool,
-}
-
-/// What all requests share.
-struct Volume {
-    itself: Weak<Volume>,
-    client: Client,
-    /// A random number, which tells this mount's saves from others'.
-    id: u64,
-    may_write: bool,
-    keeps_owners: bool,
-    walks: Walks,
-    scratch: PathBuf,
-    cache: Cache,
-    entries: Mutex<Entries>,
-    /// Shared by whoever sends a path to the cluster, so that no rename from here changes it on the way.
-    /// A file's own lock is taken first.
-    paths: RwLock<()>,
-    /// Shared by the requests that are being answered.
-    answering: Arc<RwLock<()>>,
-    locks: Locks,
-    directories: Directories,
-    openers: Openers,
-    backlog: Backlog,
-    accounts: Accounts,
-    drafts: Drafts,
-    refusals: Refusals,
-    signers: Signers,
-    reopeners: Reopeners,
-    device: OnceLock<Device>,
-    notifier: OnceLock<Notifier>,
-    saves: AtomicU64,
-    files_opened: AtomicU64,
-    /// How many drafts the cluster has refused for good.
-    losses: AtomicUsize,
-}
-
-impl Volume {
-    /// The present, by the cluster's clock.
-    fn now(&self) -> Time {
-        self.client.stamp().time
-    }
-
-    /// The present, as files show it.
-    fn date(&self) -> Time {
-        self.client.stamp().date()
-    }
 }
 
 /// A folder that is mounted. Requests wait until it is [served](Mount::serve).
@@ -143,8 +97,7 @@ impl Mount {
             device: OnceLock::new(),
             notifier,
             saves,
-            scratch,
-            cache,
+            space: Space { cache, scratch },
             entries,
             paths,
             answering,
@@ -203,9 +156,8 @@ impl Unsaved {
     /// The mount is ending. Keeps the bytes that are still unsaved, and returns how many files have lost changes in all.
     pub fn report(&self) -> usize {
         let mut files = self.0.entries.lock().files();
-        let is_refused = |it: &entries::Entry| {
-            it.require_not_failed().is_err() && self.0.drafts.history(it.number).is_some()
-        };
+        let is_refused =
+            |it: &Entry| it.require_not_failed().is_err() && self.0.drafts.history(it.number).is_some();
         files.retain(|entry| entry.has_changes_to_save() || is_refused(entry));
         for entry in &files {
             self.0.report_loss(entry, "the mount was stopped");

@@ -3,10 +3,10 @@
 //! There is no index from inodes to names. So the mount lists directories, the nearest first, until it meets the file's
 //! identity.
 
-use crate::Volume;
-use crate::directory_times::Directory;
-use crate::entries::{ChildName, Entry, Kind};
 use crate::errors::Result;
+use crate::state::directory::Directory;
+use crate::state::entries::{ChildName, Entry, Kind};
+use crate::volume::Volume;
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::HashSet;
 use std::pin::pin;

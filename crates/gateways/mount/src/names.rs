@@ -3,14 +3,15 @@
 //! Another machine may have moved the directory, and made a new one at its path. And the cluster makes a new name's
 //! missing parents, which a file system must not. So each transaction first looks whether the directory is there.
 
-use crate::Volume;
 use crate::attributes::{USUAL_MODE, type_of_file};
-use crate::cache::Version;
-use crate::directory_times::Directory;
-use crate::entries::{ChildName, Entry, Kind, Setting};
 use crate::errors::{Failure, Result, unless_stale};
-use crate::file::{File, Locked, Occasion};
+use crate::file::{Locked, Occasion};
 use crate::process::Thread;
+use crate::state::cache::Version;
+use crate::state::directory::Directory;
+use crate::state::entries::{ChildName, Entry, Kind, Setting};
+use crate::state::file::File;
+use crate::volume::Volume;
 use fuser::{Errno, FileType, INodeNo};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;

@@ -5,9 +5,9 @@
 //! user counts as the owner of everything.
 
 use crate::attributes::{Changes, Ownership};
-use crate::entries::{ChildName, Entry};
 use crate::errors::Result;
 use crate::process::Thread;
+use crate::state::entries::{ChildName, Entry};
 use fuser::{Errno, TimeOrNow};
 use std::sync::Arc;
 use tablestack_protocol::unix::Attributes;

@@ -2,12 +2,12 @@
 //!
 //! Linux would do that by setting the whole mode that it last heard of, and so undo another machine's `chmod`.
 
-use crate::Volume;
 use crate::attributes::USUAL_MODE;
-use crate::entries::{Entry, Setting};
 use crate::errors::Result;
 use crate::permissions::{SET_GROUP, SET_USER};
 use crate::process::Thread;
+use crate::state::entries::{Entry, Setting};
+use crate::volume::Volume;
 use fuser::Errno;
 use tablestack_protocol::Time;
 use tablestack_protocol::files::{FileOp, Node};

@@ -5,47 +5,20 @@
 //! walk: any other request of the thread ends it, and so does a pause. A file's own name is never read ahead, and the call
 //! that reads it checks its directory's path again.
 
-use crate::Volume;
-use crate::entries::{ChildName, Entry};
 use crate::errors::Result;
 use crate::process::Thread;
-use lru::LruCache;
-use parking_lot::Mutex;
+use crate::state::entries::{ChildName, Entry};
+use crate::state::walks::Walk;
+use crate::volume::Volume;
 use std::iter;
-use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tablestack_protocol::files::{FileOp, Node};
 
-const MOST_THREADS: usize = 256;
 const MOST_DIRECTORIES: usize = 64;
 const PAUSE: Duration = Duration::from_millis(5);
 /// The thread may be going elsewhere, so it must not wait long for a partition on its last path.
 const PATIENCE: Duration = Duration::from_millis(100);
-
-pub struct Walks(Mutex<LruCache<Thread, Walk>>);
-
-struct Walk {
-    /// The last directory that the thread has looked up.
-    at: Arc<Entry>,
-    arrived_at: Instant,
-    /// The directories below it that were found in place, the deepest first.
-    ahead: Vec<(Arc<Entry>, Node)>,
-}
-
-impl Default for Walks {
-    fn default() -> Walks {
-        Walks(Mutex::new(LruCache::new(NonZeroUsize::MIN.saturating_add(MOST_THREADS))))
-    }
-}
-
-impl Walks {
-    pub fn end(&self, thread: Thread) {
-        if let Some(walk) = self.0.lock().peek_mut(&thread) {
-            walk.ahead.clear();
-        }
-    }
-}
 
 impl Volume {
     /// Answers a lookup at once, if it is the next step of the thread's walk.

@@ -4,14 +4,14 @@
 //! change from that session waits for the session's backlog, up to the timeout. Other sessions do not wait,
 //! since their files may be on healthy partitions.
 
-use super::Occasion;
-use crate::Volume;
-use crate::entries::Entry;
+use super::occasion::Occasion;
 use crate::errors::{Failure, Result};
 use crate::process::Thread;
+use crate::state::backlog::PutOff;
+use crate::state::entries::Entry;
+use crate::volume::Volume;
 use fuser::INodeNo;
 use futures::future::join_all;
-use parking_lot::Mutex;
 use std::collections::HashSet;
 use std::sync::Weak;
 use std::time::{Duration, Instant};
@@ -19,36 +19,6 @@ use std::time::{Duration, Instant};
 /// The pause between two tries during an outage.
 pub const RETRY: Duration = Duration::from_millis(500);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
-
-#[derive(Default)]
-pub struct Backlog(Mutex<Vec<PutOff>>);
-
-#[derive(Clone, Copy)]
-struct PutOff {
-    file: INodeNo,
-    session: Thread,
-}
-
-impl Backlog {
-    pub fn is_empty(&self) -> bool {
-        self.0.lock().is_empty()
-    }
-
-    pub(super) fn remove(&self, file: INodeNo) {
-        self.0.lock().retain(|it| it.file != file);
-    }
-
-    /// The first save that must come before these sessions' next change, or before the save of `file`.
-    fn first_before(&self, sessions: impl FnOnce() -> Vec<Thread>, file: Option<INodeNo>) -> Option<INodeNo> {
-        if self.is_empty() {
-            return None;
-        }
-        let (sessions, saves) = (sessions(), self.0.lock());
-        let own = saves.iter().position(|it| Some(it.file) == file);
-        let is_related = |it: &&PutOff| sessions.contains(&it.session);
-        saves[..own.unwrap_or(saves.len())].iter().find(is_related).map(|it| it.file)
-    }
-}
 
 impl Volume {
     /// Has the later changes of the thread's session, and of those that wrote the file, wait for the file's save.

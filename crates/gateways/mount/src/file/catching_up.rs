@@ -4,15 +4,17 @@
 //! that takes a lock expects the newest bytes through the descriptor that it has. And a version that only appends has
 //! all the bytes of the old one, so readers can go on in it, as `tail -f` does.
 
-use super::status::{Standing, Status};
-use super::{File, Locked, Occasion, Writer};
-use crate::Volume;
-use crate::cache::Version;
-use crate::draft::Draft;
-use crate::entries::Entry;
+use super::locked::Locked;
+use super::occasion::Occasion;
 use crate::errors::{Failure, Result};
 use crate::moves::Reach;
 use crate::process::Thread;
+use crate::state::cache::Version;
+use crate::state::draft::Draft;
+use crate::state::entries::Entry;
+use crate::state::file::{File, Writer};
+use crate::state::status::{Standing, Status};
+use crate::volume::Volume;
 use fuser::{Errno, FileHandle};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -120,7 +122,7 @@ impl Volume {
     async fn announce_size(&self, entry: &Entry) -> Result<()> {
         let state = entry.file()?.state.read().await;
         let last = state.draft.base.size().saturating_sub(1);
-        let byte = state.draft.read(self, last, 1).await;
+        let byte = state.draft.read(&self.space, last, 1).await;
         drop(state);
         self.drop_pages(entry).await?;
         let (notifier, number, byte) = (self.notifier.get().cloned(), entry.number, byte?);
@@ -175,15 +177,15 @@ impl Locked<'_> {
         }
     }
 
-    /// These handles' appends have gone after another machine's bytes, in this version. The draft is clean.
-    pub(super) fn show_placed(&mut self, version: Arc<Version>, appenders: &[FileHandle]) {
+    /// This version has these handles' changes together with another machine's. The draft is clean.
+    pub(super) fn show_placed(&mut self, version: Arc<Version>, writers: &[FileHandle]) {
         // A map's changed pages fit no version but their own and its extensions.
         let fits = version.extends(&self.state.draft.base) || !self.state.may_be_mapped();
         if fits && self.may_change_version() {
             return self.show_and_announce(version);
         }
         self.status.lock().size = self.state.draft.size;
-        appenders.iter().for_each(|handle| self.readers.lock().cut_off(*handle));
+        writers.iter().for_each(|handle| self.readers.lock().cut_off(*handle));
     }
 
     /// An editor that holds a lock keeps its version, on which its save decides whether its changes can be merged.

@@ -4,49 +4,19 @@
 //! an outage the mount keeps the draft, and saves it when the cluster is back. If the cluster refuses the draft, the
 //! mount leaves it in the scratch folder, logs where, [stops the script](crate::script), and exits with 1 in the end.
 
-use super::status::{Change, Standing};
-use super::{Abandoned, Caller, Locked, RETRY, State, only_reads};
-use crate::Volume;
-use crate::draft::Draft;
-use crate::entries::Entry;
+use super::backlog::RETRY;
+use super::locked::Locked;
+use super::occasion::Occasion;
 use crate::errors::Result;
 use crate::process::Thread;
-use crate::script::Notice;
+use crate::state::draft::Draft;
+use crate::state::entries::Entry;
+use crate::state::file::{Abandoned, State, only_reads};
+use crate::state::long_writes::Caller;
+use crate::state::status::{Change, Standing};
+use crate::volume::Volume;
 use fuser::{Errno, FileHandle, INodeNo};
 use std::sync::atomic::Ordering;
-
-/// What asks for a save.
-#[derive(Clone, Copy)]
-pub enum Occasion {
-    /// One copy of a writer's descriptor is being closed.
-    Close(Caller),
-    /// An `fsync` of this handle, or a rename. Linux lets no `write` be half done meanwhile.
-    Sync(Thread, Option<FileHandle>),
-    /// Something else must come after the save: a lock, an unlock, a directory's move, or the rest of the backlog.
-    Order(Thread),
-    /// This thread is to see the appends, which have no place until they are saved. It does not answer for them.
-    Look(Thread),
-}
-
-impl Occasion {
-    pub(super) fn thread(self) -> Thread {
-        match self {
-            Occasion::Close(Caller { thread, .. }) | Occasion::Sync(thread, _) | Occasion::Order(thread) => {
-                thread
-            }
-            Occasion::Look(_) => Thread::UNKNOWN,
-        }
-    }
-
-    /// Who hears of a refusal.
-    fn notice(self) -> Notice {
-        match self {
-            Occasion::Close(caller) if caller.thread.is_failing() => Notice::Script(None),
-            Occasion::Close(caller) if !caller.thread.is_in_close() => Notice::Nobody,
-            _ => self.thread().script().first().map_or(Notice::Nobody, |it| Notice::Caller(*it)),
-        }
-    }
-}
 
 impl Volume {
     /// Saves a file, after the saves that must come before it.
@@ -105,7 +75,7 @@ impl Volume {
 
     pub fn report_loss(&self, entry: &Entry, why: &str) {
         self.losses.fetch_add(1, Ordering::Relaxed);
-        let (path, kept) = (entry.last_path(), self.drafts.keep(entry.number, &self.scratch));
+        let (path, kept) = (entry.last_path(), self.drafts.keep(entry.number, &self.space.scratch));
         self.drafts.abandon(entry.number);
         tracing::error!("the last changes to {path} are lost: {why}; {kept}");
     }
@@ -188,7 +158,7 @@ impl Locked<'_> {
         volume.drafts.note_put_off(number);
         volume.add_to_backlog(number, thread);
         if !matches!(before, Standing::PutOff(_)) {
-            let (path, kept) = (self.entry.last_path(), volume.drafts.keep(number, &volume.scratch));
+            let (path, kept) = (self.entry.last_path(), volume.drafts.keep(number, &volume.space.scratch));
             tracing::warn!("{path} will be saved when the cluster is back; until then {kept}");
         }
     }
@@ -205,7 +175,7 @@ impl Locked<'_> {
         volume.note_refusal(self.entry, occasion.notice());
         volume.backlog.remove(number);
         if !before.is_refused() {
-            let (path, kept) = (self.entry.last_path(), volume.drafts.keep(number, &volume.scratch));
+            let (path, kept) = (self.entry.last_path(), volume.drafts.keep(number, &volume.space.scratch));
             let why = match errno {
                 Errno::ESTALE => "another machine has changed its name or its bytes".into(),
                 _ => std::io::Error::from_raw_os_error(errno.code()).to_string(),
@@ -234,7 +204,7 @@ impl Locked<'_> {
         if volume.drafts.remove(number) {
             tracing::warn!("{} has now been saved", self.entry.last_path());
         }
-        let appenders = Vec::from_iter(
+        let writers = Vec::from_iter(
             self.state.writers.iter().filter(|(_, it)| it.has_changes).map(|(handle, _)| *handle),
         );
         let (is_locked, state) = (self.has_write_lock(), &mut *self.state);
@@ -248,7 +218,7 @@ impl Locked<'_> {
         self.status.lock().clean();
         volume.backlog.remove(number);
         if let Some(version) = self.state.placed_in.take() {
-            self.show_placed(version, &appenders);
+            self.show_placed(version, &writers);
         }
     }
 

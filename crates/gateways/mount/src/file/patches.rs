@@ -1,9 +1,10 @@
 //! Changes in place that were made under locks, and so can be made again on another machine's version.
 
-use super::Locked;
-use crate::cache::Version;
-use crate::draft::Draft;
+use super::locked::Locked;
 use crate::errors::Result;
+use crate::state::cache::Version;
+use crate::state::draft::Draft;
+use crate::state::patches::Cover;
 use fuser::Errno;
 use std::ops::Range;
 use std::sync::Arc;
@@ -11,36 +12,6 @@ use tablestack_protocol::locks::{FileLock, LockKind};
 
 const MOST_PATCHES: usize = 1 << 16;
 const MOST_OVERWRITTEN_BYTES: usize = 1 << 20;
-
-#[derive(Default)]
-pub struct Patches {
-    pub ranges: Vec<Range<u64>>,
-    weakest: Cover,
-    /// What was overwritten under a lock on some other range, which other machines may know nothing of.
-    overwritten: Vec<(Range<u64>, Vec<u8>)>,
-    overwritten_bytes: usize,
-}
-
-/// What has protected a change, from the strongest to the weakest.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Cover {
-    #[default]
-    OwnRange,
-    /// A lock on some other range, such as a byte of a lock file that stands for a record.
-    OtherRange,
-    Nothing,
-}
-
-impl Patches {
-    /// The draft has a change that is no patch.
-    pub fn spoil(&mut self) {
-        self.weakest = Cover::Nothing;
-    }
-
-    pub fn fit(&self, version: &Version) -> bool {
-        self.weakest == Cover::OwnRange || self.weakest == Cover::OtherRange && version.was_saved_under_lock
-    }
-}
 
 impl Locked<'_> {
     /// Comes before a change in place.
@@ -53,7 +24,7 @@ impl Locked<'_> {
         {
             return;
         }
-        let old = self.state.draft.read(self.volume, bytes.start, bytes.end - bytes.start).await;
+        let old = self.state.draft.read(&self.volume.space, bytes.start, bytes.end - bytes.start).await;
         let patches = &mut self.state.patches;
         patches.overwritten_bytes += (bytes.end - bytes.start) as usize;
         match old {
@@ -68,7 +39,7 @@ impl Locked<'_> {
     pub(super) async fn require_no_clash(&self, newest: &Arc<Version>) -> Result<()> {
         let theirs = Draft::new(newest.clone());
         for (bytes, old) in &self.state.patches.overwritten {
-            if theirs.read(self.volume, bytes.start, bytes.end - bytes.start).await? != *old {
+            if theirs.read(&self.volume.space, bytes.start, bytes.end - bytes.start).await? != *old {
                 return Err(Errno::ESTALE.into());
             }
         }

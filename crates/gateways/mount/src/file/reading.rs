@@ -3,11 +3,13 @@
 //! An append has no place in the file until it is saved, since another machine's may come first. So a read that would reach
 //! this machine's unsaved appends saves them.
 
-use super::status::Change;
-use super::{Caller, Occasion, State, only_reads};
-use crate::Volume;
-use crate::entries::Entry;
+use super::occasion::Occasion;
 use crate::errors::{Failure, Result};
+use crate::state::entries::Entry;
+use crate::state::file::{State, only_reads};
+use crate::state::long_writes::Caller;
+use crate::state::status::Change;
+use crate::volume::Volume;
 use std::ops::Range;
 
 impl Volume {
@@ -63,7 +65,7 @@ impl Volume {
         }
         let bytes = state
             .draft
-            .read(self, range.start, end.saturating_sub(range.start))
+            .read(&self.space, range.start, end.saturating_sub(range.start))
             .await
             .map_err(Failure::from)?;
         let served = range.start..range.start + bytes.len() as u64;

@@ -3,17 +3,18 @@
 //! Every save names the one version that it is to replace, and the store refuses it if another has come since. Appends and
 //! changes under `fcntl` locks are then made again on the newest version. Any other draft fails with `ESTALE`.
 
-use super::Locked;
-use super::status::Change;
+use super::locked::Locked;
 use super::turns::RACES_BEFORE_A_TURN;
-use crate::cache::Version;
-use crate::draft::Draft;
-use crate::entries::Setting;
 use crate::errors::{Failure, Result};
-use crate::lease::Fence;
 use crate::moves::Reach;
 use crate::process::Thread;
-use crate::signatures;
+use crate::state::cache::Version;
+use crate::state::draft::Draft;
+use crate::state::entries::Setting;
+use crate::state::file::Attempt;
+use crate::state::lease::Fence;
+use crate::state::signatures;
+use crate::state::status::Change;
 use fuser::Errno;
 use futures::TryStreamExt;
 use std::sync::Arc;
@@ -27,22 +28,6 @@ use tablestack_protocol::unix::Attributes;
 /// A save that has lost a race waits up to this long, times the races lost, so that one of them wins.
 const BACK_OFF: Duration = Duration::from_millis(4);
 const MOST_BACK_OFFS: u32 = 64;
-
-/// One try at a save.
-#[derive(Clone)]
-pub struct Attempt {
-    signature: u64,
-    change: Change,
-    replaces: Arc<Version>,
-    /// How far into the draft it goes.
-    end: u64,
-    /// Whether it has another machine's bytes besides the draft's changes.
-    is_rebased: bool,
-    /// Whether it keeps all the bytes that it replaces, and so goes on with their run of appends.
-    extends: bool,
-    /// The draft's count of changes then.
-    changes: u64,
-}
 
 impl Locked<'_> {
     /// Saves the draft up to `end`.
@@ -94,6 +79,7 @@ impl Locked<'_> {
             _ if newest.id == self.state.draft.base.id => true,
             Change::Appended => self.may_append_to(newest),
             Change::Edited if self.state.patches.fit(newest) => true,
+            Change::Edited if self.state.placed_in.is_some() => false,
             Change::Edited if self.may_fill(newest) => {
                 self.rest_on(newest.clone());
                 true
@@ -134,7 +120,7 @@ impl Locked<'_> {
         if ours.base.size() > 0 || ours.size != theirs.size {
             return Ok(false);
         }
-        let [ours, theirs] = [ours, &theirs].map(|it| it.blocks(self.volume, 0..it.size));
+        let [ours, theirs] = [ours, &theirs].map(|it| it.blocks(&self.volume.space, 0..it.size));
         let (mut ours, mut theirs) = (std::pin::pin!(ours), std::pin::pin!(theirs));
         while let Some(block) = ours.try_next().await? {
             if theirs.try_next().await? != Some(block) {
@@ -161,15 +147,15 @@ impl Locked<'_> {
         let appended = draft.saved..end;
         let rebased = match change {
             _ if newest.id == draft.base.id => None,
-            Change::Appended => Some(draft.appended_to(volume, newest.clone(), appended).await?),
+            Change::Appended => Some(draft.appended_to(&volume.space, newest.clone(), appended).await?),
             Change::Edited => {
                 self.require_no_clash(&newest).await?;
-                Some(draft.patched_onto(volume, newest.clone(), &self.state.patches.ranges).await?)
+                Some(draft.patched_onto(&volume.space, newest.clone(), &self.state.patches.ranges).await?)
             }
         };
         let (sent, size) = rebased.as_ref().map_or((draft, end), |rebased| (rebased, rebased.size));
         let tail = sent.tail(size).filter(|_| may_extend && sent.base.id == newest.id);
-        let blocks = sent.blocks(volume, tail.map_or(0, |tail| tail.start)..size);
+        let blocks = sent.blocks(&volume.space, tail.map_or(0, |tail| tail.start)..size);
         let staged = match tail {
             Some(tail) => volume.client.files().stage_tail(tail, blocks).await?,
             None => volume.client.files().stage(&path, size, blocks).await?,
@@ -249,6 +235,7 @@ impl Locked<'_> {
         if !attempt.is_rebased {
             self.state.draft.note_same_as_base();
         } else if attempt.change == Change::Edited {
+            self.state.placed_in = None;
             self.show(version, 0);
             // Those who have written under locks have asked for the merged version.
             for (handle, _) in self.state.writers.iter().filter(|(_, it)| it.has_changes) {
@@ -295,13 +282,13 @@ impl Locked<'_> {
         Ok(version)
     }
 
-    /// The draft takes in a version with another machine's bytes only once all its appends are saved.
+    /// The draft takes in a version with another machine's bytes only once all its changes are saved.
     fn took_effect(&mut self, attempt: &Attempt, version: Arc<Version>) {
         self.state.in_doubt.clear();
         self.state.draft.saved = attempt.end;
         if !attempt.is_rebased {
             self.rest_on(version);
-        } else if attempt.change == Change::Appended {
+        } else {
             self.state.placed_in = Some(version);
         }
     }

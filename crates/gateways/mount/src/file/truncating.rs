@@ -4,12 +4,15 @@
 //! Whoever then writes to the file is an editor like any other. Linux sends the `O_TRUNC` of an `open` as a truncation, and
 //! lets no `write` be half done meanwhile.
 
-use super::status::{Change, Standing};
-use super::{Access, Caller, Locked, Occasion};
-use crate::cache::Version;
-use crate::draft::Draft;
+use super::locked::Locked;
+use super::occasion::Occasion;
 use crate::errors::Result;
 use crate::process::Thread;
+use crate::state::cache::Version;
+use crate::state::draft::Draft;
+use crate::state::file::Access;
+use crate::state::long_writes::Caller;
+use crate::state::status::{Change, Standing};
 use fuser::{Errno, FileHandle};
 use tablestack_protocol::Time;
 use tablestack_protocol::content::NewContent;
@@ -45,7 +48,7 @@ impl Locked<'_> {
     fn resize(&mut self, caller: Caller, size: u64) -> Result<()> {
         self.require_not_overtaken(caller)?;
         self.require_leases(caller.thread)?;
-        self.state.draft.resize(self.volume, size)?;
+        self.state.draft.resize(&self.volume.space, size)?;
         self.pages.lock().note_resized(size);
         self.state.has_truncation = true;
         self.state.patches.spoil();

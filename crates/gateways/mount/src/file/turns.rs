@@ -4,9 +4,9 @@
 //! therefore takes a lock in the cluster, and every append waits while another has that lock. The lock only makes the race
 //! fair. No byte depends on it, so whoever cannot reach it goes on without.
 
-use crate::Volume;
-use crate::entries::Entry;
-use crate::lease::Lease;
+use crate::state::entries::Entry;
+use crate::state::lease::Lease;
+use crate::volume::Volume;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::Inode;
@@ -14,10 +14,8 @@ use tablestack_protocol::locks::{FileLock, FindConflict, LockKind, LockLeaseId, 
 
 /// An append takes a turn once it has lost so many races.
 pub const RACES_BEFORE_A_TURN: u32 = 2;
-
 /// An append goes on without a turn if the lock's partition does not answer for this long.
 const PATIENCE: Duration = Duration::from_secs(2);
-
 /// No partition makes so many inodes, so with this bit a file's turn conflicts with no program's lock.
 const OF_A_TURN: u64 = 1 << 47;
 

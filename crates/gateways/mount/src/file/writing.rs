@@ -1,12 +1,12 @@
 //! Writing to a draft.
 
-use super::long_writes::LongWrite;
-use super::status::Change;
-use super::{Caller, Locked};
-use crate::Volume;
-use crate::entries::Entry;
+use super::locked::Locked;
 use crate::errors::{Failure, Result};
 use crate::process::Thread;
+use crate::state::entries::Entry;
+use crate::state::long_writes::{Caller, LongWrite};
+use crate::state::status::Change;
+use crate::volume::Volume;
 use fuser::Errno;
 
 #[derive(Clone, Copy)]
@@ -117,12 +117,13 @@ impl Locked<'_> {
         Ok(())
     }
 
-    /// These pages, with the draft's bytes in place of [Linux's padding](super::pages).
+    /// These pages, with the draft's bytes in place of [Linux's padding](crate::state::pages).
     async fn without_padding(&self, offset: u64, bytes: &[u8]) -> Result<Vec<u8>> {
         let (mut pages, padding) =
             (bytes.to_vec(), self.pages.lock().padding_in(offset..offset + bytes.len() as u64));
         for part in padding {
-            let appended = self.state.draft.read(self.volume, part.start, part.end - part.start).await?;
+            let appended =
+                self.state.draft.read(&self.volume.space, part.start, part.end - part.start).await?;
             let pairs = pages[(part.start - offset) as usize..].iter_mut().zip(appended);
             pairs.filter(|(byte, _)| **byte == 0).for_each(|(byte, appended)| *byte = appended);
         }
@@ -142,7 +143,7 @@ impl Locked<'_> {
             self.require_leases(thread)?;
             let draft = &mut self.state.draft;
             let (start, version) = (offset.unwrap_or(draft.size), draft.base.id);
-            match draft.write(self.volume, start, bytes).await.map_err(Failure::from) {
+            match draft.write(&self.volume.space, start, bytes).await.map_err(Failure::from) {
                 Err(failure) if self.recovers_from(&failure, version).await => check(self)?,
                 written => return written.map(|()| start),
             }

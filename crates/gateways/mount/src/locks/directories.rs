@@ -3,30 +3,19 @@
 //! Linux grants such a lock by itself, and never tells the mount. But `/proc` shows it. So the holder's first lookup, or its
 //! first read of a file that it has open for editing, takes the lock in the cluster, and waits for it there.
 
-use super::Lock;
-use crate::Volume;
-use crate::entries::Entry;
 use crate::errors::{Failure, Result};
 use crate::process::Thread;
+use crate::state::entries::Entry;
+use crate::state::locks::Lock;
+use crate::volume::Volume;
 use fuser::{Errno, FileHandle, LockOwner};
-use parking_lot::Mutex;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use tablestack_protocol::Time;
 use tablestack_protocol::locks::{FileLock, LockKind};
-use tablestack_protocol::{Inode, Time};
 
 const LOOK_EVERY: Duration = Duration::from_millis(20);
-
-#[derive(Default)]
-pub struct Directories {
-    /// Each open directory, with the process that opened it. Once that has ended, its heirs take its place.
-    open: Mutex<HashMap<FileHandle, Open>>,
-    /// Those that Linux has locked. Each has a task that waits for the end of that.
-    locked: Mutex<HashMap<Inode, Arc<tokio::sync::Mutex<Holders>>>>,
-}
-
-type Open = (Vec<Thread>, Arc<Entry>);
 
 /// A lock that Linux has granted.
 struct Held {
@@ -34,37 +23,6 @@ struct Held {
     holder: Thread,
     entry: Arc<Entry>,
     exclusive: bool,
-}
-
-#[derive(Default)]
-struct Holders {
-    /// Those that act under the cluster's lock.
-    admitted: HashSet<FileHandle>,
-    /// Those that have waited in vain. They have missed a read, so they must not go on to write.
-    refused: HashSet<FileHandle>,
-}
-
-impl Directories {
-    pub fn open(&self, handle: FileHandle, thread: Thread, entry: Arc<Entry>) {
-        let opener = thread.process();
-        self.open.lock().insert(handle, (vec![opener], entry));
-    }
-
-    pub fn close(&self, handle: FileHandle) {
-        self.open.lock().remove(&handle);
-    }
-
-    pub fn is_any_open(&self) -> bool {
-        !self.open.lock().is_empty()
-    }
-
-    /// How often these processes have opened a directory.
-    pub(super) fn count(&self, directory: Inode, processes: &[Thread]) -> usize {
-        let is_wanted = |(users, entry): &&Open| {
-            entry.identity == directory && users.iter().any(|it| processes.contains(it))
-        };
-        self.open.lock().values().filter(is_wanted).count()
-    }
 }
 
 impl Volume {

@@ -3,11 +3,11 @@
 //! A `flock` belongs to its open file, so whoever has a descriptor of that file holds it, whichever process took it. FUSE
 //! does not say who that is. `/proc` shows each process's files, by device and inode.
 
-use super::Lock;
-use crate::Volume;
-use crate::entries::Entry;
-use crate::lease::Fence;
 use crate::process::{FileId, Thread};
+use crate::state::entries::Entry;
+use crate::state::lease::Fence;
+use crate::state::locks::Lock;
+use crate::volume::Volume;
 use fuser::FileHandle;
 use std::cell::LazyCell;
 use std::collections::HashSet;

@@ -11,23 +11,18 @@ mod directories;
 mod holders;
 mod observers;
 mod showing;
-mod table;
 
-pub use directories::Directories;
-pub use showing::Openers;
-pub use table::{Lock, Locks};
-
-use crate::Volume;
-use crate::entries::Entry;
 use crate::errors::Result;
 use crate::file::{Occasion, RETRY};
-use crate::lease::Lease;
 use crate::process::Thread;
+use crate::state::entries::Entry;
+use crate::state::lease::Lease;
+use crate::state::locks::{Changing, Lock};
+use crate::volume::Volume;
 use fuser::{Errno, INodeNo, RequestId};
 use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
-use table::Changing;
 use tablestack_protocol::limits::MAX_LOCKS_ON_FILE;
 use tablestack_protocol::locks::{FileLock, FindConflict, LockKind, LockLeaseId, LockRefusal};
 

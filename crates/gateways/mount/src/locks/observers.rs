@@ -3,10 +3,10 @@
 //! An observer may change no row, so its lock keeps no writer out. Instead, the holder gets an error for whatever a
 //! writer may have changed since, which might not fit what it has read before.
 
-use crate::Volume;
-use crate::cache::Version;
 use crate::errors::Result;
 use crate::process::Thread;
+use crate::state::cache::Version;
+use crate::volume::Volume;
 use fuser::Errno;
 use tablestack_protocol::locks::HasHadWriter;
 use tablestack_protocol::{Format, Time};

@@ -254,22 +254,17 @@ impl Filesystem for Requests {
         // Linux names no owner when it reads into its pages.
         let is_direct = owner.is_some();
         let entry = self.entry(number).and_then(|entry| require_locks(&self.volume, &entry, handle).map(|()| entry));
-        answer!(
-            self,
-            request,
-            reply,
-            |volume, thread| {
-                let entry = entry?;
-                if is_direct {
-                    if volume.directories.is_any_open() && volume.openers.edits(handle) {
-                        volume.await_directory_locks(thread).await?;
-                    }
-                    volume.watch_for_appends(&entry, &Handle::current());
-                }
-                volume.read(&entry, Caller { handle, thread }, offset..offset + u64::from(len), is_direct).await
-            },
-            |bytes| reply.data(&bytes)
-        )
+        let (volume, caller) = (self.volume.clone(), Caller { handle, thread: Thread(request.pid()) });
+        volume.walks.end(caller.thread);
+        // A save reads `/proc`, which may wait for another request's answer.
+        let is_quick = is_direct && entry.as_ref().is_ok_and(|it| !it.has_appends_to_save());
+        let work = async move {
+            match async { read(&volume, &entry?, caller, offset..offset + u64::from(len), is_direct).await }.await {
+                Ok(bytes) => reply.data(&bytes),
+                Err(failure) => reply.error(failure.report()),
+            }
+        };
+        if is_quick { self.try_at_once(work) } else { self.spawn(work) }
     }
 
     #[rustfmt::skip]
@@ -455,7 +450,7 @@ impl Filesystem for Requests {
 
     /// The room for drafts, which is the most that one file can take.
     fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
-        match rustix::fs::statvfs(&self.volume.scratch) {
+        match rustix::fs::statvfs(&self.volume.space.scratch) {
             Ok(room) => {
                 let (unit, free) = (room.f_frsize as u32, room.f_bavail);
                 reply.statfs(room.f_blocks, free, free, 0, 0, unit, MAX_PART_BYTES as u32, unit)

@@ -1,20 +1,24 @@
 //! What Linux asks. Each request becomes a task, so none waits behind another's round trip.
 
-use crate::Volume;
 use crate::attributes::Changes;
 use crate::directory_times::PATIENCE;
-use crate::entries::{ChildName, Entry, Kind};
 use crate::errors::Result;
-use crate::file::{Access, Caller, Occasion, Where, only_reads};
-use crate::locks::Lock;
+use crate::file::{Occasion, Where};
 use crate::permissions::{READ, SEARCH, User, WRITE};
 use crate::process::Thread;
+use crate::state::entries::{ChildName, Entry, Kind};
+use crate::state::file::{Access, only_reads};
+use crate::state::locks::Lock;
+use crate::state::long_writes::Caller;
+use crate::volume::Volume;
 use fuser::*;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use std::collections::HashMap;
 use std::ffi::OsStr;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
@@ -87,6 +91,14 @@ impl Requests {
             let _answering = answering;
             work.await
         });
+    }
+
+    /// Spares work that need not wait the change of threads, which takes longer than a small read from the cache.
+    fn try_at_once(&self, work: impl Future<Output = ()> + Send + 'static) {
+        let (mut work, _runtime) = (Box::pin(work), self.runtime.enter());
+        if work.as_mut().now_or_never().is_none() {
+            self.spawn(work);
+        }
     }
 
     fn set_lock(
@@ -227,6 +239,23 @@ async fn open_found(volume: &Volume, user: User, entry: &Arc<Entry>, flags: i32)
         volume.lock(entry).await?.empty_found(user.thread).await?;
     }
     open(volume, user.thread, entry, flags).await
+}
+
+async fn read(
+    volume: &Arc<Volume>,
+    entry: &Arc<Entry>,
+    caller: Caller,
+    range: Range<u64>,
+    is_direct: bool,
+) -> Result<Vec<u8>> {
+    // Linux asks for the attributes before any other read, and this is done then.
+    if is_direct {
+        if volume.directories.is_any_open() && volume.openers.edits(caller.handle) {
+            volume.await_directory_locks(caller.thread).await?;
+        }
+        volume.watch_for_appends(entry, &Handle::current());
+    }
+    volume.read(entry, caller, range, is_direct).await
 }
 
 /// A process that closes any descriptor of a file loses its `fcntl` locks on that file.

@@ -3,7 +3,7 @@
 //! Linux would keep them itself, but by FUSE's node number, and a file gets a new number whenever another machine saves
 //! it. So they are kept here, by the file's identity.
 
-use crate::lease::Lease;
+use super::lease::Lease;
 use crate::process::Thread;
 use fuser::{FileHandle, INodeNo, LockOwner, RequestId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -21,7 +21,7 @@ pub struct Lock {
     pub handle: FileHandle,
     /// The handle's entry.
     pub entry: INodeNo,
-    /// This process and its descendants act under the lock. So do [those who inherit it](super::holders).
+    /// This process and its descendants act under the lock. So do those who inherit it.
     pub holder: Thread,
     /// The thread that asked for it.
     pub thread: Thread,
@@ -78,7 +78,7 @@ struct Waiter {
 pub struct Locks {
     files: Mutex<HashMap<Inode, Record>>,
     waiters: Mutex<HashMap<RequestId, Waiter>>,
-    pub(super) changed: Notify,
+    pub changed: Notify,
     grants: AtomicU64,
 }
 
@@ -90,7 +90,7 @@ pub struct Changing<'a> {
 }
 
 impl Locks {
-    pub(super) async fn change(&self, file: Inode) -> Changing<'_> {
+    pub async fn change(&self, file: Inode) -> Changing<'_> {
         let mutex = self.files.lock().entry(file).or_default().mutex.clone();
         Changing { locks: self, file, _guard: mutex.lock_owned().await }
     }
@@ -99,7 +99,7 @@ impl Locks {
         self.files.lock().get(&file)?.held.iter().copied().find(is_it)
     }
 
-    pub(super) fn obstacle(&self, file: Inode, wanted: &Lock) -> Option<Lock> {
+    pub fn obstacle(&self, file: Inode, wanted: &Lock) -> Option<Lock> {
         self.find(file, |held| held.owner != wanted.owner && held.range.conflicts_with(&wanted.range))
     }
 
@@ -111,12 +111,12 @@ impl Locks {
         self.files.lock().values().filter_map(|record| record.lease.clone()).collect()
     }
 
-    pub(super) fn holders(&self, file: Inode) -> HashSet<Thread> {
+    pub fn holders(&self, file: Inode) -> HashSet<Thread> {
         let files = self.files.lock();
         files.get(&file).into_iter().flat_map(|it| &it.held).flat_map(|it| [it.holder, it.taker()]).collect()
     }
 
-    pub(super) fn sharers_of_maps(&self) -> HashSet<Thread> {
+    pub fn sharers_of_maps(&self) -> HashSet<Thread> {
         let files = self.files.lock();
         files.values().filter(|it| it.mapped.is_some()).flat_map(|it| &it.held).map(|it| it.holder).collect()
     }
@@ -126,7 +126,7 @@ impl Locks {
         self.lease(file).is_some_and(|it| it.is_lost()) && self.find(file, |it| it.handle == handle).is_some()
     }
 
-    /// Rises whenever the answer of [`fence`](crate::Volume::fence) may have grown.
+    /// Rises whenever the answer of [`fence`](crate::volume::Volume::fence) may have grown.
     pub fn grants(&self) -> u64 {
         self.grants.load(Ordering::SeqCst)
     }
@@ -160,7 +160,7 @@ impl Locks {
 
     /// Notes what a request waits for, and returns what will interrupt it. Returns `None` if the owners that wait for
     /// each other would form a circle. Linux looks for that among `fcntl` locks only.
-    pub(super) fn begin_wait(&self, request: RequestId, file: Inode, wanted: Lock) -> Option<Arc<Notify>> {
+    pub fn begin_wait(&self, request: RequestId, file: Inode, wanted: Lock) -> Option<Arc<Notify>> {
         let mut waiters = self.waiters.lock();
         let holder = |(file, lock): (Inode, Lock)| {
             self.obstacle(file, &lock).filter(|it| it.range.kind == LockKind::Fcntl).map(|it| it.owner)

@@ -7,9 +7,9 @@
 //! number, so that Linux never mixes their pages. So one place can have several entries, while the older are open.
 //! Programs never see these numbers: `stat` and listings give the identity as the inode number.
 
-use crate::directory_times::Directory;
+use super::directory::Directory;
+use super::file::File;
 use crate::errors::Result;
-use crate::file::File;
 use fuser::{Errno, INodeNo};
 use parking_lot::Mutex;
 use std::collections::HashMap;

@@ -1,7 +1,7 @@
 //! Reading saved versions. Linux asks for far less than a block at a time, so blocks are kept for a
 //! while, and fetched ahead of a reader that goes from one to the next.
 
-use crate::signatures::UNDER_LOCK;
+use super::signatures::UNDER_LOCK;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use lru::LruCache;

@@ -1,9 +1,9 @@
 //! Who has written each unsaved draft, and where its bytes are. None of this needs a file's lock, which a save holds
 //! for as long as an outage lasts.
 
-use crate::draft::Draft;
+use super::draft::Draft;
+use super::refusals::Author;
 use crate::process::{Thread, uptime};
-use crate::script::Author;
 use fuser::INodeNo;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, CWD, linkat};
@@ -38,7 +38,7 @@ pub struct History {
 }
 
 impl Drafts {
-    pub(super) fn note_author(&self, file: INodeNo, author: Arc<Author>) {
+    pub fn note_author(&self, file: INodeNo, author: Arc<Author>) {
         let mut drafts = self.0.lock();
         let authors = &mut drafts.entry(file).or_default().history.authors;
         if authors.iter().all(|it| it.process() != author.process()) {
@@ -46,7 +46,7 @@ impl Drafts {
         }
     }
 
-    pub(super) fn note_change(&self, file: INodeNo, draft: &Draft) {
+    pub fn note_change(&self, file: INodeNo, draft: &Draft) {
         let mut drafts = self.0.lock();
         let unsaved = drafts.entry(file).or_default();
         (unsaved.bytes, unsaved.history.wrote_at) = (draft.local_bytes(), uptime());
@@ -54,7 +54,7 @@ impl Drafts {
     }
 
     /// The file has been saved. Marks the drafts that its writers had changed before it.
-    pub(super) fn note_saved(&self, file: INodeNo) {
+    pub fn note_saved(&self, file: INodeNo) {
         let Some(saved) = self.history(file) else { return };
         let has_written_it =
             |author: &Arc<Author>| saved.authors.iter().any(|it| it.process() == author.process());
@@ -64,11 +64,11 @@ impl Drafts {
         }
     }
 
-    pub(super) fn is_outrun(&self, file: INodeNo) -> bool {
+    pub fn is_outrun(&self, file: INodeNo) -> bool {
         self.0.lock().get(&file).is_some_and(|it| it.is_outrun)
     }
 
-    pub(super) fn note_put_off(&self, file: INodeNo) {
+    pub fn note_put_off(&self, file: INodeNo) {
         self.0.lock().entry(file).or_default().history.put_off_at.get_or_insert_with(uptime);
     }
 
@@ -76,7 +76,7 @@ impl Drafts {
         self.0.lock().get(&file).map(|it| it.history.clone())
     }
 
-    pub(super) fn sessions(&self, file: INodeNo) -> Vec<Thread> {
+    pub fn sessions(&self, file: INodeNo) -> Vec<Thread> {
         self.history(file).unwrap_or_default().authors.iter().map(|it| it.session).collect()
     }
 
@@ -101,12 +101,12 @@ impl Drafts {
     }
 
     /// The draft will never be saved. Its copy stays.
-    pub(super) fn abandon(&self, file: INodeNo) {
+    pub fn abandon(&self, file: INodeNo) {
         self.0.lock().remove(&file);
     }
 
     /// The draft has been saved, or its file deleted. Returns whether it had a copy.
-    pub(super) fn remove(&self, file: INodeNo) -> bool {
+    pub fn remove(&self, file: INodeNo) -> bool {
         let copy = self.0.lock().remove(&file).and_then(|it| it.copy);
         copy.map(fs::remove_file).is_some()
     }

@@ -1,0 +1,39 @@
+//! Why a draft is saved.
+
+use crate::process::Thread;
+use crate::state::long_writes::Caller;
+use crate::state::refusals::Notice;
+use fuser::FileHandle;
+
+/// What asks for a save.
+#[derive(Clone, Copy)]
+pub enum Occasion {
+    /// One copy of a writer's descriptor is being closed.
+    Close(Caller),
+    /// An `fsync` of this handle, or a rename. Linux lets no `write` be half done meanwhile.
+    Sync(Thread, Option<FileHandle>),
+    /// Something else must come after the save: a lock, an unlock, a directory's move, or the rest of the backlog.
+    Order(Thread),
+    /// This thread is to see the appends, which have no place until they are saved. It does not answer for them.
+    Look(Thread),
+}
+
+impl Occasion {
+    pub fn thread(self) -> Thread {
+        match self {
+            Occasion::Close(Caller { thread, .. }) | Occasion::Sync(thread, _) | Occasion::Order(thread) => {
+                thread
+            }
+            Occasion::Look(_) => Thread::UNKNOWN,
+        }
+    }
+
+    /// Who hears of a refusal.
+    pub fn notice(self) -> Notice {
+        match self {
+            Occasion::Close(caller) if caller.thread.is_failing() => Notice::Script(None),
+            Occasion::Close(caller) if !caller.thread.is_in_close() => Notice::Nobody,
+            _ => self.thread().script().first().map_or(Notice::Nobody, |it| Notice::Caller(*it)),
+        }
+    }
+}
