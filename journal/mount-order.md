@@ -1,6 +1,7 @@
 # The order of a mount's saves
 
-> Since then, [each file has one state](mount-one-state.md), and a save [follows a rename within its directory](bugs/mount-loses-the-save-of-a-renamed-file.md).
+> The clocks that are described here have gone: [the store now orders truncations and appends](mount-truncations-and-appends.md).
+> Before that, [each file has one state](mount-one-state.md), and a save [follows a rename within its directory](bugs/mount-loses-the-save-of-a-renamed-file.md).
 
 **Problem.** Three scripts lost a program's output while every exit code was 0: a killed attempt's save replaced its rerun's result, an outage
 of 40 s left a file empty for good, and so did a move of its directory. The mount trusted that an error from `close` is heard. Linux drops that error at an exit,

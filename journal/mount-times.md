@@ -1,5 +1,7 @@
 # `ctime`, and the times of directories
 
+> Since format 14 [a task's move is dated too](bugs/mount-times-miss-some-changes.md), and a file [is dated by its save](mount-truncations-and-appends.md#the-time-of-a-late-close).
+
 **Problem.** An incremental `tar` restored the old version of a file that `cp -p` had replaced, and `make` missed a directory's new file.
 A file had one time, and a directory's never moved. The choices rest on reasoning.
 

@@ -73,9 +73,9 @@ impl Entry {
         let (kind, size, times, is_nameless) = match &self.kind {
             Kind::Directory(directory) => (FileType::Directory, 0, directory.times(), false),
             Kind::File(file) => {
-                let status = file.status.lock();
-                let size =
-                    self.special.as_ref().and_then(Special::target).map_or(status.size, |it| it.len() as u64);
+                let status = *file.status.lock();
+                let size = file.pages.lock().hold.map_or(status.size, |it| it.size.min(status.size));
+                let size = self.special.as_ref().and_then(Special::target).map_or(size, |it| it.len() as u64);
                 (
                     type_of_file(self.special.as_ref()),
                     size,

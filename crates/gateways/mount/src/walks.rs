@@ -47,6 +47,10 @@ impl Volume {
             self.entries.lock().forget(entry.number, 1);
             entry = self.look_up(thread, place).await?;
         }
+        if let Err(failure) = self.release_size(&entry).await {
+            self.entries.lock().forget(entry.number, 1);
+            return Err(failure);
+        }
         // All threads outside the mount's PID namespace have one number.
         if entry.file().is_err() && thread != Thread::UNKNOWN {
             stand_at(&entry, Vec::new());

@@ -127,6 +127,23 @@ def busy_logs():
         assert reader.ask("seen") == final
 
 
+def readers_of_pages():
+    """Descriptors that may write read through Linux's pages, whose last has zeros after the end."""
+    append(HERE / "log", b"start\n")
+    appender = Remote(THERE, f"log = os.open('log', {APPEND})")
+    readers = [Remote(HERE, "log = os.open('log', O_RDWR); seen = b''") for _ in range(4)]
+    for reader in readers:
+        keep_doing(reader, "seen += os.read(log, 1 << 16)")
+    for number in range(200):
+        appender.do(f"os.write(log, b'line {number}\\n'); os.fsync(log)")
+        # The lookup shows the line to the readers.
+        (HERE / "log").stat()
+    STOP.touch()
+    for reader in readers:
+        assert isinstance(reader.answer(), int)
+        assert reader.ask("seen + os.read(log, 1 << 16)") == (THERE / "log").read_bytes()
+
+
 def mapped_last_page():
     for number, opening in enumerate(["a+b", "r+b"]):
         (HERE / f"{number}").write_bytes(b"0 header\n")

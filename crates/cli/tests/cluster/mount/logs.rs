@@ -39,6 +39,11 @@ fn readers_of_a_busy_log_see_exactly_the_final_log() {
 }
 
 #[test]
+fn readers_of_linuxs_pages_see_no_zeros_where_a_log_has_grown() {
+    play_from("logs.py", "readers_of_pages", &[]);
+}
+
+#[test]
 fn a_mapped_last_page_saves_no_zeros_over_an_append() {
     play_from("logs.py", "mapped_last_page", &[]);
 }

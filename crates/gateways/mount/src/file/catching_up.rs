@@ -75,6 +75,7 @@ impl Volume {
             Err(failure) if failure.is_stale() => status.lock().nameless_at = Some(Instant::now()),
             Err(failure) => return Err(failure),
         }
+        self.release_size(entry).await?;
         let _dropping = dropping_pages.lock().await;
         if std::mem::take(&mut status.lock().has_stale_pages) {
             self.drop_pages(entry).await?;
@@ -118,13 +119,23 @@ impl Volume {
         Ok(file.state.draft.base.id == wanted.id || file.state.draft.base.extends(&wanted))
     }
 
+    /// Returns once Linux may hear of the size that the file has now.
+    pub async fn release_size(&self, entry: &Entry) -> Result<()> {
+        let Ok(File { status, pages, .. }) = entry.file() else { return Ok(()) };
+        let size = status.lock().size;
+        let Some(hold) = pages.lock().hold else { return Ok(()) };
+        self.drop_pages_from(entry, hold.stale_from).await?;
+        pages.lock().release(hold, size);
+        Ok(())
+    }
+
     /// Tells Linux of a size that no request has asked for. It takes one only together with some bytes.
     async fn announce_size(&self, entry: &Entry) -> Result<()> {
         let state = entry.file()?.state.read().await;
         let last = state.draft.base.size().saturating_sub(1);
         let byte = state.draft.read(&self.space, last, 1).await;
         drop(state);
-        self.drop_pages(entry).await?;
+        self.release_size(entry).await?;
         let (notifier, number, byte) = (self.notifier.get().cloned(), entry.number, byte?);
         let _ = tokio::task::spawn_blocking(move || notifier.map(|it| it.store(number, last, &byte))).await;
         // The byte may have been changed meanwhile.
@@ -204,8 +215,12 @@ impl Locked<'_> {
     fn show_and_announce(&mut self, version: Arc<Version>) {
         let base = &self.state.draft.base;
         let kept = if version.extends(base) { base.size() } else { 0 };
-        self.show(version, kept);
         let is_read = self.state.readers > 0 || self.state.may_be_mapped();
+        if is_read {
+            let size = self.status.lock().size;
+            self.pages.lock().hold_at(size, kept);
+        }
+        self.show(version, kept);
         if let (true, Some(volume)) = (is_read, self.volume.itself.upgrade()) {
             let number = self.entry.number;
             tokio::spawn(async move {

@@ -130,7 +130,10 @@ impl Locked<'_> {
 
     pub(super) fn note(&mut self, handle: FileHandle, change: Change) {
         self.state.writers.entry(handle).and_modify(|writer| writer.has_changes = true);
-        self.state.long_write.take_if(|_| change == Change::Edited);
+        if change == Change::Edited {
+            // An editor must be told of its own size, or Linux would cut off its pages.
+            (self.state.long_write, self.pages.lock().hold) = (None, None);
+        }
         self.volume.drafts.note_change(self.entry.number, &self.state.draft);
         let mut status = self.status.lock();
         match status.standing.change_mut() {

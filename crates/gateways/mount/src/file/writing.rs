@@ -41,7 +41,7 @@ impl Volume {
         drop(file);
         match stale_from {
             Some(offset) => self.drop_pages_from(entry, offset).await,
-            None => Ok(()),
+            None => self.release_size(entry).await,
         }
     }
 }
@@ -71,11 +71,13 @@ impl Locked<'_> {
         self.state.long_write =
             LongWrite::after(self.state.long_write, caller, start, bytes.len(), is_direct);
         self.state.patches.spoil();
-        self.note(caller.handle, Change::Appended);
         if is_direct {
             self.note_growth(start);
-            return Ok(self.pages.lock().padded_from.take());
+            self.pages.lock().note_append(start);
+            self.note(caller.handle, Change::Appended);
+            return Ok(None);
         }
+        self.note(caller.handle, Change::Appended);
         self.readers.lock().note_served(self.state.draft.size);
         if offset != start {
             // Linux has an old size, and has put the bytes into the wrong pages. It keeps them locked until this write

@@ -54,8 +54,12 @@ impl Filesystem for Requests {
         let may_be_under_directory_lock =
             handle.is_some_and(|it| self.volume.directories.is_any_open() && self.volume.openers.edits(it));
         let is_for_reading = handle.is_some_and(|it| self.volume.openers.reads(it));
-        let must_wait =
-            |entry: &Entry| may_be_under_directory_lock || is_for_reading && entry.has_appends_to_save();
+        let has_unread_appends = move |entry: &Entry| is_for_reading && entry.has_appends_to_save();
+        let must_wait = |entry: &Entry| {
+            may_be_under_directory_lock
+                || has_unread_appends(entry)
+                || entry.file().is_ok_and(|it| it.pages.lock().hold.is_some())
+        };
         match self.entry(number) {
             Ok(entry) if must_wait(&entry) && entry.file().is_ok() => answer!(
                 self,
@@ -66,7 +70,10 @@ impl Filesystem for Requests {
                         volume.await_directory_locks(thread).await?;
                     }
                     // The read may be served from pages that an append has gone through.
-                    volume.save(&entry, Occasion::Look(thread)).await?;
+                    if has_unread_appends(&entry) {
+                        volume.save(&entry, Occasion::Look(thread)).await?;
+                    }
+                    volume.release_size(&entry).await?;
                     file_attributes(&volume, &Handle::current(), thread, &entry, handle)
                 },
                 |attributes| reply.attr(&Duration::ZERO, &attributes)

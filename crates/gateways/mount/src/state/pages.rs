@@ -9,9 +9,20 @@ use std::ops::Range;
 #[derive(Default)]
 pub struct Pages {
     /// The file's earliest end that Linux has read into a page, and may still have.
-    pub padded_from: Option<u64>,
+    padded_from: Option<u64>,
     /// For each page that a map may have changed, where the bytes begin that were appended behind Linux's back.
     unseen: BTreeSet<u64>,
+    pub hold: Option<Hold>,
+    holds: u64,
+}
+
+/// The file has grown, but Linux is to keep its old size until it has dropped its stale pages. Given a new size, it drops
+/// them only afterwards, and a reader can come in between.
+#[derive(Clone, Copy)]
+pub struct Hold {
+    pub size: u64,
+    pub stale_from: u64,
+    serial: u64,
 }
 
 fn page_of(offset: u64) -> Range<u64> {
@@ -33,6 +44,27 @@ impl Pages {
         if self.unseen.range(page_of(from)).next().is_none() && from != page_of(from).start {
             self.unseen.insert(from);
         }
+    }
+
+    /// Keeps Linux at this size, unless it is held already.
+    pub fn hold_at(&mut self, size: u64, stale_from: u64) {
+        self.holds += 1;
+        let earlier = self.hold.unwrap_or(Hold { size, stale_from, serial: 0 });
+        self.hold =
+            Some(Hold { stale_from: earlier.stale_from.min(stale_from), serial: self.holds, ..earlier });
+    }
+
+    /// An append has bypassed the pages of a file of this size.
+    pub fn note_append(&mut self, size: u64) {
+        if let Some(stale_from) = self.padded_from.take() {
+            self.hold_at(size, stale_from);
+        }
+    }
+
+    /// The stale pages of this hold have gone. The file had `size` before they went.
+    pub fn release(&mut self, hold: Hold, size: u64) {
+        self.hold.take_if(|it| it.serial == hold.serial);
+        self.hold.iter_mut().for_each(|later| later.size = later.size.max(size));
     }
 
     pub fn note_resized(&mut self, size: u64) {

@@ -1,0 +1,61 @@
+# The store orders a mount's truncations and appends
+
+**Problem.** `O_TRUNC` waited in a draft, and [clocks decided](mount-order.md) whether that draft replaced what other machines had saved meanwhile.
+Three scripts lost confirmed appends that way, and every call succeeded. Appends also went through Linux's pages. So a reader saw a line before it had its place, and a mapped page was saved with zeros over another machine's line.
+
+## Truncations
+
+A truncation to 0 is one commit, which names the file and no version, so it cannot lose to a busy appender. Whoever writes afterwards is an editor: its save names one version, or fails.
+That deleted `due.rs`, the 2 s after which a save was late, `Change::Rewritten`, `has_emptied`, and the saves that named no version.
+
+The mount no longer asks for `FUSE_ATOMIC_O_TRUNC`. Linux then sends an `open`'s truncation as a `setattr`, under the inode's lock, which every `write` holds from its first request to its last.
+That replaced a loop which read `/proc` to wait for the end of a `write`, and gave up on an asynchronous one after 2 s.
+
+| when two machines run `> file` at once | verdict |
+| --- | --- |
+| the last save wins | the bug |
+| the last truncation wins, and the other writer fails | tasks that all run `echo done > marker` would fail at random |
+| drop the earlier writer's bytes, as a local disk does | needs clocks to know that they were earlier, and loses bytes in silence if those are wrong |
+| a first save may replace an empty version, and succeeds if the file has its bytes already | chosen. The second to save fails, unless the two agree |
+
+So a write counts from its save, as on NFS: bytes that are still unsaved can follow another machine's truncation. A truncation on the writer's own machine removes them.
+
+The price is that other machines see an empty file between the `open` and the first save, and that a refused save leaves it empty. A local disk does the same.
+
+## Appends
+
+| option | verdict |
+| --- | --- |
+| commit each `write` before it returns | not built. A save takes about 6 ms below, so 20,000 lines would take two minutes in place of one second. Each would resend up to 1 MiB, and a `write` of over 1 MiB would be torn |
+| a new procedure that places an append | not built. Blocks are whole mebibytes, so the store would have to rewrite the last one. Formats 12 and 13 would need the present way as well |
+| keep appends until `close`, `fsync` or a read, and keep them out of Linux's pages | chosen. It needs nothing new from the store |
+
+Each save of appends names the version that it follows, so the store gives it its place. Three things stayed, and no confirmed byte depends on the first two.
+
+- `turns.rs` keeps a large append from losing every race. It could go only with the second option.
+- One comparison of dates refuses the appends of a killed or failed writer if the file was emptied afterwards. Otherwise they would land in a rerun's output. A wrong clock there costs an error or an extra line.
+- Linux does not mark the last request of a `write`. A direct request of under 256 bytes is always the last, so short lines read nothing from `/proc`. For longer ones, a neighbour's save still asks whether the writer's count of calls has moved.
+
+Two guesses were wrong.
+
+- **Direct appends do not suffice.** Linux drops the last page before it sends an append. A reader can fetch that page again before the append arrives, and then finds zeros in it. So readers bypass the pages too where Linux can still map such a handle, and the mount drops a short page before it answers an append. This is from reading Linux's source.
+- **An empty `FUSE_NOTIFY_STORE` sets no size.** `sendfile`, `splice` and `copy_file_range` stop at the size that Linux remembers, and send no request. So the mount looks at 16 open files twice a second, and announces a new size by storing the last byte.
+
+An open file now follows appends even while an editor has it open, so that one machine's users of a log share one entry. The editor's next write then fails, unless it takes a lock first.
+A page that a map has changed keeps the appended bytes wherever it has Linux's padding.
+
+## The time of a late close
+
+A file had the time of its last write. If another machine ran `make` before the `close`, it built from the old version, and never built again.
+The time of the save mends that, but makes a data file newer than an index that its writer has closed first.
+To save the data before the index would be right in both cases, but could resend a large file for each small one.
+So a file has the time of its save, unless its writer has since written and saved another file. In that case alone, another machine's `make` can still miss the change.
+
+## The set-user-ID bit
+
+Before a user's write, Linux set the whole mode that it remembered, less that bit, and so undid another machine's `chmod`.
+With `FUSE_HANDLE_KILLPRIV_V2` the mount takes the bit from the cluster's mode. The same commit reads the mode that it replaces, so a `chmod` that came in between is seen and made again.
+
+## Cost
+
+COST
