@@ -5,6 +5,7 @@ import os
 import sys
 import tempfile
 import time
+from functools import partial
 from pathlib import Path
 
 from appending import STOP, keep_doing
@@ -66,7 +67,11 @@ def killed_before_its_truncation():
     with contextlib.ExitStack() as afterwards:
         with outage():
             attempt.begin("os.ftruncate(out, 0)")
-            until(lambda: Path(f"/proc/{attempt.process.pid}/syscall").read_text().split()[1:3] == ["0x3", "0x0"])
+            until(
+                lambda: (
+                    Path(f"/proc/{attempt.process.pid}/syscall").read_text().split()[1:3] == ["0x3", "0x0"]
+                )
+            )
             attempt.process.kill()
             afterwards.enter_context(paused_mount())
         # No rerun begins as soon as this. The stores' clocks must have passed the truncation's deadline.
@@ -105,7 +110,9 @@ def unsaved_append():
 def busy_logs():
     """Readers on both machines follow appenders on both, some of which keep the log open."""
     append(HERE / "log", b"start\n")
-    appenders = [Remote(root, f"log = os.open('log', {APPEND}); who = os.getpid()") for root in [HERE, THERE] * 2]
+    appenders = [
+        Remote(root, f"log = os.open('log', {APPEND}); who = os.getpid()") for root in [HERE, THERE] * 2
+    ]
     readers = [Remote(root, "log = open('log', 'rb', 0); seen = b''") for root in [HERE, THERE] * 2]
     line = "os.write(log, b'%d-%d %s\\n' % (who, n, b'x' * (n % 7 * 100)))"
     for appender, then in zip(appenders, ["time.sleep(0.002)"] * 2 + ["os.fsync(log)"] * 2):
@@ -195,6 +202,10 @@ def copies():
     def by_splice(source, target):
         os.write(target, os.read(pipe[0], size) if (size := os.splice(source, pipe[1], 1 << 16)) else b"")
 
+    def has_copied_all(copy, source, target):
+        copy(source, target)
+        return os.fstat(target).st_size == 10_000
+
     pipe = os.pipe()
     ways = [
         lambda source, target: os.sendfile(target, source, None, 1 << 16),
@@ -206,7 +217,7 @@ def copies():
         source, target = os.open(HERE / f"{number}", os.O_RDONLY), os.open(HERE / f"{number}.copy", EMPTY)
         copy(source, target)
         append(THERE / f"{number}", b"2" * 5000)
-        until(lambda: (copy(source, target), os.fstat(target).st_size)[1] == 10_000)
+        until(partial(has_copied_all, copy, source, target))
         os.close(target)
         assert (THERE / f"{number}.copy").read_bytes() == b"1" * 5000 + b"2" * 5000
 

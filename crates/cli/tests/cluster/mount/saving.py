@@ -93,7 +93,10 @@ def late_save():
 def order_of_writes():
     for closes_first in 0, 1:
         texts = b"earlier", b"later"
-        writers = [Remote(root, f"out = os.open('out', {EMPTY}); os.write(out, {text})") for root, text in zip([HERE, THERE], texts)]
+        writers = [
+            Remote(root, f"out = os.open('out', {EMPTY}); os.write(out, {text})")
+            for root, text in zip([HERE, THERE], texts)
+        ]
         answers = [writers[number].ask("os.close(out)") for number in (closes_first, 1 - closes_first)]
         assert answers == [None, "ESTALE"]
         assert (HERE / "out").read_bytes() == (THERE / "out").read_bytes() == texts[closes_first]
