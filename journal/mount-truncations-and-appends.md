@@ -26,7 +26,7 @@ The price is that other machines see an empty file between the `open` and the fi
 
 | option | verdict |
 | --- | --- |
-| commit each `write` before it returns | not built. A save takes about 6 ms below, so 20,000 lines would take two minutes in place of one second. Each would resend up to 1 MiB, and a `write` of over 1 MiB would be torn |
+| commit each `write` before it returns | not built. A save takes over 10 ms below, so 20,000 lines would take minutes in place of 2 s. Each would resend up to 1 MiB, and a `write` of over 1 MiB would be torn |
 | a new procedure that places an append | not built. Blocks are whole mebibytes, so the store would have to rewrite the last one. Formats 12 and 13 would need the present way as well |
 | keep appends until `close`, `fsync` or a read, and keep them out of Linux's pages | chosen. It needs nothing new from the store |
 
@@ -36,10 +36,12 @@ Each save of appends names the version that it follows, so the store gives it it
 - One comparison of dates refuses the appends of a killed or failed writer if the file was emptied afterwards. Otherwise they would land in a rerun's output. A wrong clock there costs an error or an extra line.
 - Linux does not mark the last request of a `write`. A direct request of under 256 bytes is always the last, so short lines read nothing from `/proc`. For longer ones, a neighbour's save still asks whether the writer's count of calls has moved.
 
-Two guesses were wrong.
+Four guesses were wrong.
 
 - **Direct appends do not suffice.** Linux drops the last page before it sends an append. A reader can fetch that page again before the append arrives, and then finds zeros in it. So readers bypass the pages too where Linux can still map such a handle, and the mount drops a short page before it answers an append. This is from reading Linux's source.
 - **An empty `FUSE_NOTIFY_STORE` sets no size.** `sendfile`, `splice` and `copy_file_range` stop at the size that Linux remembers, and send no request. So the mount looks at 16 open files twice a second, and announces a new size by storing the last byte.
+- **Linux takes a new size before it drops the old pages.** One of three readers with `O_RDWR` got 3,379 zeros in 8 s beside a busy appender on another machine. So the mount now reports the old size until it has dropped the page itself.
+- **An answer that follows such a drop is ignored.** With the last fix, a `read` ended at the old size in 2 of 6 runs of a test. So the size is announced before the answer.
 
 An open file now follows appends even while an editor has it open, so that one machine's users of a log share one entry. The editor's next write then fails, unless it takes a lock first.
 A page that a map has changed keeps the appended bytes wherever it has Linux's padding.
@@ -58,4 +60,20 @@ With `FUSE_HANDLE_KILLPRIV_V2` the mount takes the bit from the cluster's mode. 
 
 ## Cost
 
-COST
+Seconds, as the range of three alternating runs against one build's stores of format 13. The old mount is a release build, and the new one an optimized debug build.
+The machine had 32 cores and a load of about 100, so only large differences count.
+
+| | old | new |
+| --- | --- | --- |
+| 20,000 lines through one `>>` | 0.97–2.40 | 1.38–2.05 |
+| `echo >> log`, 200 times | 1.94–2.36 | 2.68–2.72 |
+| the same, 100 times on each of two mounts at once | 1.83–2.54 | 1.74–2.58 |
+| `echo > file`, 200 times | 2.68–3.15 | 2.93–4.70 |
+| 64 MiB through `>>` | 1.02–1.28 | 1.10–2.07 |
+| reading them, 4 KiB at a time | 0.55–0.64 | 0.30–0.47 |
+| 50 commits of SQLite | 4.31–6.25 | 4.22–7.44 |
+| `tar x` of a crate's sources | 1.25–2.17 | 1.51–2.26 |
+| `rsync -a` of them | 3.53–3.82 | 3.62–4.85 |
+| `make`, which copies each | 5.42–6.26 | 5.79–7.97 |
+
+A `>` on an existing file costs one more commit. Direct reads of 4 KiB first took 1.11 s against 0.30 s, because each changed threads. They are now tried on the thread that receives them.

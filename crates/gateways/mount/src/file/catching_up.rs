@@ -15,7 +15,7 @@ use crate::state::entries::Entry;
 use crate::state::file::{File, Writer};
 use crate::state::status::{Standing, Status};
 use crate::volume::Volume;
-use fuser::{Errno, FileHandle};
+use fuser::{Errno, FileHandle, INodeNo};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 use tablestack_protocol::files::{Node, VersionId};
@@ -119,27 +119,45 @@ impl Volume {
         Ok(file.state.draft.base.id == wanted.id || file.state.draft.base.extends(&wanted))
     }
 
-    /// Returns once Linux may hear of the size that the file has now.
+    /// Ends a [hold](crate::state::pages::Hold). Linux then has no stale page, and knows of all saved bytes.
     pub async fn release_size(&self, entry: &Entry) -> Result<()> {
-        let Ok(File { status, pages, .. }) = entry.file() else { return Ok(()) };
-        let size = status.lock().size;
-        let Some(hold) = pages.lock().hold else { return Ok(()) };
-        self.drop_pages_from(entry, hold.stale_from).await?;
-        pages.lock().release(hold, size);
-        Ok(())
+        let Ok(File { pages, state, releasing_size, .. }) = entry.file() else { return Ok(()) };
+        if pages.lock().hold.is_none() {
+            return Ok(());
+        }
+        let _releasing = releasing_size.lock().await;
+        loop {
+            let state = state.read().await;
+            let Some(hold) = pages.lock().hold else { return Ok(()) };
+            let (size, version, last) =
+                (state.draft.size, state.draft.base.id, state.draft.base.size().saturating_sub(1));
+            let byte =
+                if hold.is_news { state.draft.read(&self.space, last, 1).await } else { Ok(Vec::new()) };
+            drop(state);
+            let byte = match byte.map_err(Failure::from) {
+                Err(failure) if self.lock(entry).await?.recovers_from(&failure, version).await => continue,
+                byte => byte.unwrap_or_default(),
+            };
+            self.drop_pages_from(entry, hold.stale_from).await?;
+            if !byte.is_empty() {
+                // Linux ignores the size in the answer to any request during which it has dropped pages. It takes one
+                // unasked, but only together with some bytes. Those may have been changed meanwhile, so they go again.
+                let (notifier, number) = (self.notifier.get().cloned(), entry.number);
+                let _ = tokio::task::spawn_blocking(move || notifier.map(|it| it.store(number, last, &byte)))
+                    .await;
+                self.drop_pages_from(entry, last).await?;
+            }
+            pages.lock().release(hold, size);
+            return Ok(());
+        }
     }
 
-    /// Tells Linux of a size that no request has asked for. It takes one only together with some bytes.
-    async fn announce_size(&self, entry: &Entry) -> Result<()> {
-        let state = entry.file()?.state.read().await;
-        let last = state.draft.base.size().saturating_sub(1);
-        let byte = state.draft.read(&self.space, last, 1).await;
-        drop(state);
-        self.release_size(entry).await?;
-        let (notifier, number, byte) = (self.notifier.get().cloned(), entry.number, byte?);
-        let _ = tokio::task::spawn_blocking(move || notifier.map(|it| it.store(number, last, &byte))).await;
-        // The byte may have been changed meanwhile.
-        self.drop_pages_from(entry, last).await
+    fn release_size_soon(&self, number: INodeNo) {
+        let Some(volume) = self.itself.upgrade() else { return };
+        tokio::spawn(async move {
+            let entry = volume.entries.lock().get(number)?;
+            volume.release_size(&entry).await
+        });
     }
 
     /// Has Linux write back and forget its pages of a file. That makes requests, so the caller must not lock the file.
@@ -218,15 +236,11 @@ impl Locked<'_> {
         let is_read = self.state.readers > 0 || self.state.may_be_mapped();
         if is_read {
             let size = self.status.lock().size;
-            self.pages.lock().hold_at(size, kept);
+            self.pages.lock().hold_at(size, kept, true);
         }
         self.show(version, kept);
-        if let (true, Some(volume)) = (is_read, self.volume.itself.upgrade()) {
-            let number = self.entry.number;
-            tokio::spawn(async move {
-                let entry = volume.entries.lock().get(number)?;
-                volume.announce_size(&entry).await
-            });
+        if is_read {
+            self.volume.release_size_soon(self.entry.number);
         }
     }
 

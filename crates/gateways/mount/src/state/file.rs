@@ -31,6 +31,8 @@ pub struct File {
     pub state: RwLock<State>,
     /// Held while stale pages go, so that a second lock's taker waits for that too.
     pub dropping_pages: tokio::sync::Mutex<()>,
+    /// Held while a [hold](super::pages::Hold) is being ended.
+    pub releasing_size: tokio::sync::Mutex<()>,
 }
 
 pub struct State {
@@ -114,6 +116,7 @@ impl File {
             readers: Mutex::default(),
             pages: Mutex::default(),
             dropping_pages: Default::default(),
+            releasing_size: Default::default(),
         }
     }
 }

@@ -22,6 +22,8 @@ pub struct Pages {
 pub struct Hold {
     pub size: u64,
     pub stale_from: u64,
+    /// Whether Linux has had no part in the growth, and must be told of it.
+    pub is_news: bool,
     serial: u64,
 }
 
@@ -47,17 +49,17 @@ impl Pages {
     }
 
     /// Keeps Linux at this size, unless it is held already.
-    pub fn hold_at(&mut self, size: u64, stale_from: u64) {
+    pub fn hold_at(&mut self, size: u64, stale_from: u64, is_news: bool) {
         self.holds += 1;
-        let earlier = self.hold.unwrap_or(Hold { size, stale_from, serial: 0 });
-        self.hold =
-            Some(Hold { stale_from: earlier.stale_from.min(stale_from), serial: self.holds, ..earlier });
+        let hold = self.hold.get_or_insert(Hold { size, stale_from, is_news, serial: 0 });
+        (hold.stale_from, hold.serial) = (hold.stale_from.min(stale_from), self.holds);
+        hold.is_news |= is_news;
     }
 
     /// An append has bypassed the pages of a file of this size.
     pub fn note_append(&mut self, size: u64) {
         if let Some(stale_from) = self.padded_from.take() {
-            self.hold_at(size, stale_from);
+            self.hold_at(size, stale_from, false);
         }
     }
 
