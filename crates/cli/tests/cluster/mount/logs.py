@@ -175,6 +175,18 @@ def late_ways_to_append():
             for writer in writers:
                 writer.do("os.fsync(log)")
         assert (THERE / name).read_bytes() == (HERE / name).read_bytes() == b"00 01 10 11 20 21 "
+    cached_appends_beside_a_follower()
+
+
+def cached_appends_beside_a_follower():
+    """Linux keeps a page locked during such an append, while the mount wants to drop it for another machine's."""
+    append(HERE / "log", b"start\n")
+    opening = "import fcntl; log = os.open('log', O_RDWR); fcntl.fcntl(log, fcntl.F_SETFL, O_APPEND)"
+    writers = [Remote(root, opening) for root in (HERE, THERE)]
+    for writer in writers:
+        writer.begin("for n in range(100): os.write(log, b'line\\n'); os.fsync(log)")
+    assert [it.answer() for it in writers] == [None, None]
+    assert (THERE / "log").read_bytes() == b"start\n" + b"line\n" * 200
 
 
 def larger_than_the_cache():

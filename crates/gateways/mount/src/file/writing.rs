@@ -33,30 +33,33 @@ impl Volume {
         }
         let mut file = self.lock(entry).await?;
         file.state.drops_privileges |= drops_privileges;
-        let stale_from = match at {
+        let is_direct = file.state.writers.get(&caller.handle).is_some_and(|it| it.access.appends);
+        let at = match at {
             Where::Mapped(offset) => return file.write_page(caller, offset, bytes).await,
-            Where::At(offset) => file.write(caller, offset, false, bytes).await?,
-            Where::End(offset) => file.write(caller, offset, true, bytes).await?,
+            Where::At(offset) => file.write(caller, offset, false, is_direct, bytes).await?,
+            Where::End(offset) => file.write(caller, offset, true, is_direct, bytes).await?,
         };
         drop(file);
-        match stale_from {
-            Some(offset) => self.drop_pages_from(entry, offset).await,
-            None => self.release_size(entry).await,
+        match at {
+            // Linux keeps this write's pages locked until it is answered, so none can be dropped.
+            _ if !is_direct => Ok(()),
+            Where::At(offset) => self.drop_pages_from(entry, offset).await,
+            _ => self.release_size(entry).await,
         }
     }
 }
 
 impl Locked<'_> {
-    /// Returns the offset from which Linux must forget its pages before it hears the answer, if there is one.
+    /// Returns what kind of write it has turned out to be.
     async fn write(
         &mut self,
         caller: Caller,
         offset: u64,
         has_o_append: bool,
+        is_direct: bool,
         bytes: &[u8],
-    ) -> Result<Option<u64>> {
+    ) -> Result<Where> {
         let (size, thread) = (self.state.draft.size, caller.thread);
-        let is_direct = self.state.writers.get(&caller.handle).is_some_and(|it| it.access.appends);
         // An edited draft is saved as one version, so the kind of a write at its end makes no difference.
         let may_matter =
             if has_o_append { offset != size } else { self.standing().change() != Some(Change::Edited) };
@@ -64,7 +67,7 @@ impl Locked<'_> {
         self.state.writers.entry(caller.handle).and_modify(|it| it.is_appending = appends);
         if !appends {
             self.overwrite(caller, offset, bytes).await?;
-            return Ok(is_direct.then_some(offset));
+            return Ok(Where::At(offset));
         }
 
         let start = self.write_to_draft(thread, None, bytes, |_| Ok(())).await?;
@@ -75,7 +78,7 @@ impl Locked<'_> {
             self.note_growth(start);
             self.pages.lock().note_append(start);
             self.note(caller.handle, Change::Appended);
-            return Ok(None);
+            return Ok(Where::End(start));
         }
         self.note(caller.handle, Change::Appended);
         self.readers.lock().note_served(self.state.draft.size);
@@ -85,7 +88,7 @@ impl Locked<'_> {
             let (notifier, number) = (self.volume.notifier.get().cloned(), self.entry.number);
             tokio::task::spawn_blocking(move || notifier.map(|it| it.inval_inode(number, 0, 0)));
         }
-        Ok(None)
+        Ok(Where::End(start))
     }
 
     async fn overwrite(&mut self, caller: Caller, offset: u64, bytes: &[u8]) -> Result<()> {
