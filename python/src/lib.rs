@@ -32,4 +32,6 @@ mod _native {
     const MAX_ID_BYTES: usize = tablestack_protocol::limits::MAX_ID_BYTES;
     #[pymodule_export]
     const LEFTOVER_SECONDS: u64 = tablestack_worker::sandbox::LEFTOVER_WAIT.as_secs();
+    #[pymodule_export]
+    const EXIT_WITHOUT_LEFTOVERS: u8 = tablestack_worker::sandbox::EXIT_WITHOUT_LEFTOVERS;
 }

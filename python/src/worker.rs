@@ -216,10 +216,10 @@ impl Worker {
     }
 
     /// The caller must exit next. Its keeper then judges it like any program.
-    fn end_by_exit(&mut self, value: &[u8]) -> io::Result<()> {
+    fn end_by_exit(&mut self, error: Option<String>, value: &[u8]) -> io::Result<()> {
         let (size, usage) = (value.len() as u64, self.meter.lap());
         self.tell(&ToWorker::End {
-            error: None,
+            error,
             size,
             sequel: Sequel::Exits,
             handles_sigterm: false,

@@ -7,7 +7,7 @@
 use crate::attempt::{Attempt, AttemptError};
 use crate::relay::Relay;
 use crate::sandbox::{
-    Duplex, Ended, Exit, LEFTOVER_WAIT, Printout, Resident, SLOTS_VARIABLE, SandboxError, Sandboxes, Saves,
+    Duplex, EXIT_WITHOUT_LEFTOVERS, Ended, Exit, LEFTOVER_WAIT, Printout, Resident, SLOTS_VARIABLE, SandboxError, Sandboxes, Saves,
     Secrets, Unfinished, Watchdog,
 };
 use bytes::Bytes;
@@ -180,7 +180,7 @@ impl Interpreter {
                 Ended { leftovers: Some(Unfinished::Failed(exit)), .. } => {
                     return Err(AttemptError::Failed(format!("the function left a process that {exit}")));
                 }
-                Ended { exit: Exit::Code(0), .. } => return Ok(()),
+                Ended { exit: Exit::Code(0 | EXIT_WITHOUT_LEFTOVERS), .. } => return Ok(()),
                 ended => return Err(self.death(ended)),
             },
             Err(_) => "its interpreter".into(),

@@ -27,6 +27,8 @@ pub const MEMORY_VARIABLE: &str = "TABLESTACK_MEMORY_MB";
 pub const GPU_VARIABLES: [&str; 2] = ["CUDA_VISIBLE_DEVICES", "TABLESTACK_GPUS"];
 /// How long the processes that a program leaves may run on, if it has no time limit.
 pub const LEFTOVER_WAIT: Duration = Duration::from_secs(60);
+/// An interpreter exits with this if its task's other processes are to be killed, as a keeper does after any code but 0.
+pub const EXIT_WITHOUT_LEFTOVERS: u8 = 113;
 /// When all of a worker's processes are told to stop, the last may hear of it this much later than the first.
 pub const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
 

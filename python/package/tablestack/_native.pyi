@@ -20,12 +20,14 @@ __all__ = [
     "hash_of_none",
     "VERSION",
     "MAX_ID_BYTES",
+    "EXIT_WITHOUT_LEFTOVERS",
     "LEFTOVER_SECONDS",
 ]
 
 VERSION: str
 MAX_ID_BYTES: int
 LEFTOVER_SECONDS: int
+EXIT_WITHOUT_LEFTOVERS: int
 
 _Stat: TypeAlias = tuple[int | None, int, float]
 _Report: TypeAlias = tuple[str, str | None, int, int, int, int, str, int]
@@ -169,4 +171,4 @@ class Worker:
     def add_constant(self, id: bytes, bytes: bytes) -> None: ...
     def add(self, id: str, what: bytes | str, after: list[str], needs: Needs) -> None: ...
     def end(self, error: str | None, value: bytes, is_spent: bool, handles_sigterm: bool) -> None: ...
-    def end_by_exit(self, value: bytes) -> None: ...
+    def end_by_exit(self, error: str | None, value: bytes) -> None: ...

@@ -68,6 +68,8 @@ class _Rewrite(LocalTempFile, exits.Wrappable):  # type: ignore[misc]
 
     def write(self, data: Any) -> int:
         """The local copy's own method would not keep this object alive during `open(...).write(...)`."""
+        if self.closed and len(data):
+            self._report_late_write()
         return self.fh.write(data)  # type: ignore[no-any-return]
 
     def writelines(self, lines: Any) -> None:

@@ -107,8 +107,7 @@ def _is_the_interpreters(frame: FrameType) -> bool:
 
 
 def _library_of(frame: FrameType) -> str | None:
-    is_installed = any(f"/{it}-packages/" in frame.f_code.co_filename for it in ("site", "dist"))
-    return _package(frame.f_globals.get("__name__")) if is_installed else None
+    return _package(frame.f_globals.get("__name__")) if exits.is_installed(frame.f_code.co_filename) else None
 
 
 def _library_being_imported(caller: FrameType) -> str | None:

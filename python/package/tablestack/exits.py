@@ -3,22 +3,19 @@
 from __future__ import annotations
 
 import atexit
-import collections
 import contextlib
 import functools
 import gc
-import itertools
 import os
-import posixpath
 import sys
 import threading
 import traceback
 import weakref
-from collections.abc import Callable, Iterable, Iterator
-from types import GeneratorType
+from collections.abc import Callable, Iterator
+from types import ModuleType
 from typing import Any
 
-from . import signals
+from . import signals, wrappers
 from .errors import Error
 
 # What Python exits with if it cannot flush a standard stream.
@@ -76,7 +73,9 @@ def report_loss(file: Any, error: BaseException) -> None:
 class Wrappable:
     """The finalizers of Python's streams hide errors, so a file that is closed by one must report its own."""
 
+    path: str
     _is_abandoned = False
+    _LOSS_EXIT_CODE = LOSS_EXIT_CODE
 
     def _dealloc_warn(self, wrapper: object) -> None:
         """The streams that are written in C call this as they are finalized. The others get `_finalizing` set."""
@@ -90,6 +89,15 @@ class Wrappable:
     def _report_if_unheard(self, error: BaseException) -> None:
         if self._is_closed_unawares():
             report_loss(self, error)
+
+    def _report_late_write(
+        self, say: Any = os.write, leave: Any = os._exit, is_finalizing: Any = sys.is_finalizing
+    ) -> None:
+        """For a write to a closed file. Late in Python's exit, globals may have gone, and so has the last hook."""
+        if self._is_abandoned:
+            why = f"{self.path} was saved before its writer had finished; close the writer, and then the file"
+            say(2, f"tablestack: {why}\n".encode())
+            leave(self._LOSS_EXIT_CODE) if is_finalizing() else note_loss(Error(why))
 
 
 @contextlib.contextmanager
@@ -126,90 +134,69 @@ def open_files(cluster: str | None = None) -> list[Any]:
 
 
 def save_open_files(cluster: str | None = None) -> bool:
-    """Closes the open files of one cluster, or of all. Returns whether there were any."""
-    for file in (files := open_files(cluster)):
-        file._is_abandoned = True
-    return close_all(with_wrappers(files))
+    """Closes the open files of one cluster, or those of all at the end of a program or task. Returns whether there were any.
 
-
-def close_all(items: list[Any]) -> bool:
-    """Returns whether there were any."""
-    for item in items:
-        try:
-            item.close()
-        except Exception as error:
-            report_loss(item, error)
-    return bool(items)
-
-
-def with_wrappers(files: list[Any]) -> list[Any]:
-    """The files and all that is wrapped around them, in the order in which they must be closed."""
-    wrappers = _find_wrappers(files) if files else {}
-    return list(_outermost_first(files, wrappers, set()))
-
-
-def _outermost_first(items: list[Any], wrappers: dict[int, list[Any]], met: set[int]) -> Iterator[Any]:
-    for item in items:
-        if id(item) not in met:
-            met.add(id(item))
-            yield from _outermost_first(wrappers.get(id(item), []), wrappers, met)
-            yield item
-
-
-def _find_wrappers(files: list[Any]) -> dict[int, list[Any]]:
-    """Maps an object's id to the objects that hold it and that Python would close on collecting them.
-
-    A `GzipFile`, `ZipFile` or `TextIOWrapper` keeps its last bytes until it is closed, so it must be closed before its file.
+    Compiled code that holds a file may have bytes for it. That code is destroyed with the globals that keep it, as at
+    Python's exit. A file that it still holds then is not saved.
     """
-    wrappers = collections.defaultdict(list)
-    for item in _self_closing(gc.get_objects()):
-        for part in _parts(item):
-            wrappers[id(part)].append(item)
-        if path := _path_of_parquet_writer(item):
-            for file in files:
-                if id(file) in _writers and file.path == path:
-                    wrappers[id(file)].append(item)
-    return wrappers
+    if not open_files(cluster):
+        return False
+    _close_what_is_free(cluster)
+    if cluster is None and open_files():
+        _drop_own_globals()
+        _close_what_is_free(cluster)
+    for file in open_files(cluster):
+        file.discard()
+        report_loss(file, Error(f"compiled code may hold bytes for {file.path}; close its writer, and then the file"))
+    return True
 
 
-def _path_of_parquet_writer(item: Any) -> str | None:
-    """It holds its file through compiled code, where the collector cannot look."""
-    kind = getattr(sys.modules.get("pyarrow.parquet"), "ParquetWriter", None)
-    if (
-        kind
-        and issubclass(type(item), kind)
-        and isinstance(where := vars(item).get("where"), (str, os.PathLike))
-    ):
-        return posixpath.normpath("/" + os.fsdecode(where).rpartition("://")[2].lstrip("/"))
-    return None
+def _close_what_is_free(cluster: str | None) -> None:
+    for file in open_files(cluster):
+        file._is_abandoned = True
+    for layer in wrappers.closable(open_files(cluster)):
+        try:
+            layer.close()
+        except Exception as error:
+            report_loss(layer, error)
+            forget(layer)
 
 
-def _self_closing(objects: list[Any]) -> list[Any]:
-    kinds = list(map(type, objects))
+def own_namespaces() -> list[dict[str, Any]]:
+    """The globals of the modules that are neither Python's nor installed, the latest first."""
+    modules = [module for module in sys.modules.copy().values() if type(module) is ModuleType]
+    return [vars(module) for module in reversed(modules) if _is_own(vars(module))]
+
+
+def _is_own(namespace: dict[str, Any]) -> bool:
+    package = str(namespace.get("__package__") or namespace.get("__name__")).partition(".")[0]
+    if package == __package__ or package in sys.stdlib_module_names:
+        return False
+    file = str(namespace.get("__file__"))
+    return package == "__main__" or (file.endswith(".py") and not is_installed(file))
+
+
+def is_installed(file: str) -> bool:
+    return "/site-packages/" in file or "/dist-packages/" in file
+
+
+def _drop_own_globals() -> None:
+    """The latest name goes first, since an object's finalizer may use the names that came before it."""
+    hook, sys.unraisablehook = sys.unraisablehook, lambda it: report_loss(it.object, it.exc_value or Error())
     try:
-        distinct: Iterable[type] = set(kinds)
-    except TypeError:
-        distinct = dict(zip(map(id, kinds), kinds)).values()
-    if not (closing := {id(kind) for kind in distinct if _closes_itself(kind)}):
-        return []
-    found = itertools.compress(objects, map(closing.__contains__, map(id, kinds)))
-    return [item for item in found if not (isinstance(item, GeneratorType) and item.gi_running)]
-
-
-def _closes_itself(kind: type) -> bool:
-    """From Python 3.12 on, a `GzipFile` has a buffer within it that refers back to it."""
-    return hasattr(kind, "__del__") and hasattr(kind, "close") and kind.__name__ != "_WriteBufferStream"
-
-
-def _parts(item: Any) -> list[Any]:
-    parts = gc.get_referents(item)
-    return parts + gc.get_referents(*(part for part in parts if type(part) is dict))
+        for namespace in own_namespaces():
+            for name in reversed(list(namespace)):
+                if not str(name).startswith("__"):
+                    namespace.pop(name, None)
+        gc.collect()
+    finally:
+        sys.unraisablehook = hook
 
 
 def _layers_beneath(item: Any, depth: int = _LAYERS) -> list[Any]:
     """The files that are being written through `item`, and the wrappers in between."""
     layers = []
-    for part in _self_closing(_parts(item)) if depth else []:
+    for part in wrappers.self_closing(wrappers.parts(item)) if depth else []:
         if id(part) in _writers:
             layers.append(part)
         elif lower := _layers_beneath(part, depth - 1):
@@ -226,7 +213,7 @@ def _spare_inner_layers(phase: str, collection: dict[str, int]) -> None:
         _spared.clear()
     elif _writers and open_files():
         for generation in range(collection["generation"] + 1):
-            for item in _self_closing(gc.get_objects(generation)):
+            for item in wrappers.self_closing(gc.get_objects(generation)):
                 _spared.extend(_layers_beneath(item))
 
 

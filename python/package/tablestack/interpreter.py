@@ -23,6 +23,7 @@ from . import _native, client, exit_hooks, exits, forks, leftovers, own_modules,
 from .errors import Error
 from .hashes import settle_hash_of_none
 from .loading import Loader, read_row
+from .outputs import Outputs
 from .unpickling import forget_classes
 
 _SUMMARY_CHARACTERS = 1000
@@ -164,11 +165,11 @@ class _Interpreter:
     def __init__(self, worker: _native.Worker, log: _Log) -> None:
         self._worker, self._log, self._process = worker, log, os.getpid()
         self._loader = Loader(worker)
-        self._garbage, self._local_files = _Garbage(), leftovers.LocalFiles()
+        self._garbage, self._outputs = _Garbage(), Outputs()
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
         self._processes, self._hooks = leftovers.Processes(), exit_hooks.ExitHooks()
         self._threads = leftovers.Threads()
-        self._is_spent = self._kills_leftovers = False
+        self._is_spent = self._kills_leftovers = self._has_left_files = False
         # The task's function and arguments, until its open files have been found.
         self._in_use: object = None
 
@@ -180,11 +181,9 @@ class _Interpreter:
                 # The keeper sees the same when the interpreter has ended, and another worker then tries the task.
                 sys.exit(f"its folder has gone: {error}")
             has_processes = self._processes.need_the_keeper()
-            if has_processes and error is None and not self._kills_leftovers:
-                # The interpreter exits as a program does, which stops the helpers of libraries such as
-                # `multiprocessing`. Its keeper then waits for the other processes, as for any program's.
-                self._worker.end_by_exit(value)
-                return
+            waits = error is None and not self._kills_leftovers
+            if (has_processes and waits) or self._has_left_files or self._outputs.need_an_exit:
+                return self._end_by_exit(error, value, waits)
             self._is_spent = self._is_spent or has_processes or self._log.is_displaced()
             # Nobody can tell whose objects print in a sweep.
             self._log.close()
@@ -192,6 +191,16 @@ class _Interpreter:
             self._log.open()
             is_spent = self._is_spent or leftovers.has_thread_or_alarm() or not self._surroundings.restore()
             self._worker.end(error, value, is_spent, self._surroundings.has_handled_sigterm)
+
+    def _end_by_exit(self, error: str | None, value: bytes, waits: bool) -> None:
+        """A program's exit flushes all its writers, and stops the helpers of libraries such as `multiprocessing`.
+
+        The task is done only after that, and after the keeper has waited for the other processes or killed them.
+        """
+        exits.last_steps.append(self._outputs.finish)
+        self._worker.end_by_exit(error, value)
+        if not waits:
+            leftovers.exit_without_them()
 
     def _run(self, next_task: tuple[str, int, int, bytes, list[int]]) -> tuple[str | None, bytes]:
         """Returns the task's error, if any, and its value."""
@@ -244,18 +253,16 @@ class _Interpreter:
             self._hooks.run()
         exit_hooks.flush_logging()
 
+    def _drop_garbage(self) -> None:
+        self._in_use = None
+        self._garbage.collect()
+
     def _save_what_is_open(self) -> None:
         try:
-            # The collector finalizes a cycle in any order, and might close a file before what buffers for it.
-            local, _spared = self._local_files.find(), exits.with_wrappers(exits.open_files())
+            self._outputs.flush(self._drop_garbage)
         finally:
-            self._in_use = None
-            self._garbage.collect()
-        # A module that has kept one of these files would find it closed in the next task.
-        self._is_spent |= exits.save_open_files()
-        try:
-            self._is_spent |= leftovers.write_out(local)
-        finally:
+            # A module that has kept one of these files would find it closed in the next task.
+            self._has_left_files = exits.save_open_files()
             loss = exits.take_loss()
         if loss is not None:
             raise Error(f"a file that the function left open cannot be saved: {loss}") from loss

@@ -1,35 +1,31 @@
 """What a function leaves behind in its interpreter. The next task must find none of it.
 
-The task's folder is emptied, and its buffers are flushed. Anything that cannot safely be undone ends the interpreter.
+The task's folder is emptied. Anything that cannot safely be undone ends the interpreter.
 """
 
 from __future__ import annotations
 
 import _thread
+import atexit
 import contextlib
 import functools
-import gc
-import io
 import os
 import resource
 import signal
-import stat
 import sys
 import tempfile
 import threading
 import time
 import traceback
-import weakref
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NoReturn
 
-from . import _native, exits, forks
+from . import _native, forks
 from .errors import Error
 
 # How long the threads and processes that a function leaves may go on.
 SECONDS = _native.LEFTOVER_SECONDS
 _LIMITS = [value for name, value in vars(resource).items() if name.startswith("RLIMIT_")]
-_BUFFERED = frozenset(map(id, [io.TextIOWrapper, io.BufferedWriter, io.BufferedRandom]))
 
 
 def _has_threads_to_join() -> bool:
@@ -70,6 +66,13 @@ def join() -> None:
     while forks.are_left():
         time.sleep(0.01)
     signal.alarm(0)
+
+
+def exit_without_them() -> NoReturn:
+    """Exits as a program does, but joins nothing. The exit code has the keeper kill the processes that are left."""
+    threading._shutdown = lambda: None  # type: ignore[attr-defined]
+    atexit.unregister(sys.modules["multiprocessing.util"]._exit_function)
+    sys.exit(_native.EXIT_WITHOUT_LEFTOVERS)
 
 
 class Threads:
@@ -138,41 +141,6 @@ class Processes:
             return has_had_children and self._faults_of_reaped() != self._reaped
         except OSError:
             return True
-
-
-class LocalFiles:
-    """The local files that tasks keep open. An idle interpreter is killed, which would lose their buffers."""
-
-    def __init__(self) -> None:
-        self._open: weakref.WeakSet[Any] = weakref.WeakSet()
-
-    def find(self) -> list[Any]:
-        """The files, each after all that is wrapped around it."""
-        # The objects of earlier tasks are mostly frozen, and so are not listed again.
-        self._open.update([item for item in gc.get_objects() if id(type(item)) in _BUFFERED])
-        self._open -= [file for file in self._open if not _writes_to_disk(file)]
-        return exits.with_wrappers(list(self._open))
-
-
-def write_out(files: list[Any]) -> bool:
-    """Takes what `LocalFiles.find` gave. Returns whether it had to close them, as a compressor or an archive needs."""
-    if any(_needs_closing(it) for it in files):
-        return exits.close_all(files)
-    for file in files:
-        if id(type(file)) in _BUFFERED and _writes_to_disk(file):
-            file.flush()
-    return False
-
-
-def _needs_closing(item: Any) -> bool:
-    return id(type(item)) not in _BUFFERED and not getattr(item, "closed", False)
-
-
-def _writes_to_disk(file: Any) -> bool:
-    """To flush into a pipe might wait for ever."""
-    with contextlib.suppress(OSError, ValueError, AttributeError):
-        return bool(file.writable()) and stat.S_ISREG(os.fstat(file.fileno()).st_mode)
-    return False
 
 
 def _is_importing() -> bool:

@@ -127,8 +127,8 @@ class File(exits.Wrappable, AbstractBufferedFile):  # type: ignore[misc]
 
     def write(self, data: Any) -> int:
         with self._lock:
-            if self.closed and self._is_abandoned and not self._has_failed and len(data):
-                exits.note_loss(Error(f"{self.path} was saved before its writer had finished"))
+            if self.closed and not self._has_failed and len(data):
+                self._report_late_write()
             return super().write(data)  # type: ignore[no-any-return]
 
     def flush(self, force: bool = False) -> None:

@@ -132,6 +132,6 @@ pub enum Sequel {
     Stays,
     /// The task has left something that the next must not find. The worker kills the interpreter and all its processes.
     IsSpent,
-    /// The task has left processes. The interpreter exits, and the task is done once the last of them has ended.
+    /// The task has left processes or open output. The interpreter exits, and the task is done once all have ended.
     Exits,
 }

@@ -72,7 +72,10 @@ async fn serve(
                 let (has_raised, wait) = (error.is_some(), signal_wait(began.elapsed(), handles_sigterm));
                 let outcome = end(attempt, interpreter, error, size).await?;
                 let mut settled = match sequel {
-                    Sequel::Exits => Box::pin(interpreter.await_exit()).await,
+                    Sequel::Exits => match Box::pin(interpreter.await_exit()).await {
+                        Err(AttemptError::Failed(_)) if has_raised => Ok(()),
+                        exited => exited,
+                    },
                     _ if wait.is_zero() => Ok(()),
                     Sequel::Stays | Sequel::IsSpent => Box::pin(interpreter.outlast(wait, sequel)).await,
                 };
