@@ -18,9 +18,12 @@ pub struct Delivery(mail::Delivery);
 
 #[pymethods]
 impl Mailbox {
-    fn send(&self, python: Python<'_>, sender: &str, bodies: Vec<PyBackedBytes>) -> PyResult<()> {
+    fn send(&self, python: Python<'_>, sender: Option<&str>, bodies: Vec<PyBackedBytes>) -> PyResult<()> {
         let bodies: Vec<_> = bodies.iter().map(|body| Bytes::copy_from_slice(body)).collect();
-        self.home.wait(python, self.mailbox.send_all(sender, &bodies))
+        match sender {
+            Some(sender) => self.home.wait(python, self.mailbox.send_all(sender, &bodies)),
+            None => self.home.wait(python, self.mailbox.post("python", &bodies)),
+        }
     }
 
     fn peek(&self, python: Python<'_>, limit: u32) -> PyResult<Delivery> {

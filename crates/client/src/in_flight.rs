@@ -1,27 +1,26 @@
-//! A step returns before its messages have arrived, so that a receiver that is down stalls no sender. Later
-//! calls must not overtake them.
+//! Messages that are still on their way, which later calls must not overtake.
+//!
+//! A step returns before its messages have arrived, so that a receiver that is down stalls no sender. And a send that
+//! got no answer may yet arrive.
 
-use crate::task::Owned;
-use crate::{Client, Driver, Error, Result};
-use futures::FutureExt;
-use std::collections::BTreeMap;
+use crate::{Client, Error, Result};
+use bytes::Bytes;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::delivery::{AwaitMark, MarkSent};
+use tablestack_protocol::mail::SendMail;
+use tablestack_protocol::procedure::CallId;
+use tablestack_protocol::{Name, PartitionId};
 use tokio::time::timeout;
 
 /// For each receiving partition and sending one: how many steps have sent that way, and how many of those have arrived.
 type Steps = BTreeMap<(PartitionId, PartitionId), (u64, u64)>;
 
-/// Most senders' names are no mailbox's, so a send does not wait longer than this for the home of its sender's name.
-const PATIENCE: Duration = Duration::from_secs(1);
-
 #[derive(Default)]
 pub(crate) struct InFlight {
     steps: Mutex<Steps>,
-    /// A partition is not asked about another sender while such a question is open.
-    overdue: Mutex<BTreeMap<PartitionId, Owned<Result<u64>>>>,
+    /// The mailbox and id of each send whose caller has stopped waiting for the answer.
+    unanswered: Mutex<BTreeSet<(Name, CallId)>>,
 }
 
 impl InFlight {
@@ -33,31 +32,51 @@ impl InFlight {
         self.steps.lock().expect("nothing panics with this lock")
     }
 
-    fn overdue(&self) -> MutexGuard<'_, BTreeMap<PartitionId, Owned<Result<u64>>>> {
-        let mut overdue = self.overdue.lock().expect("nothing panics with this lock");
-        overdue.retain(|_, question| question.now_or_never().is_none());
-        overdue
+    fn unanswered(&self) -> MutexGuard<'_, BTreeSet<(Name, CallId)>> {
+        self.unanswered.lock().expect("nothing panics with this lock")
+    }
+}
+
+/// A send under way. It counts as unanswered if it is dropped with its id.
+struct Sending<'a> {
+    in_flight: &'a InFlight,
+    mailbox: Name,
+    id: Option<CallId>,
+}
+
+impl Drop for Sending<'_> {
+    fn drop(&mut self) {
+        if let Some(id) = self.id {
+            self.in_flight.unanswered().insert((self.mailbox.clone(), id));
+        }
     }
 }
 
 impl Client {
-    /// Waits for what the steps of the mailbox `sender`, if there is one, have sent to a partition. Those of other
-    /// clients count only if its home answers.
+    /// Sends, once none of this client's unanswered sends to that mailbox can arrive any more.
+    pub(crate) async fn send_in_order(&self, home: PartitionId, send: SendMail, blob: Bytes) -> Result<()> {
+        let mailbox = send.mailbox.clone();
+        let earlier =
+            Vec::from_iter(self.in_flight.unanswered().iter().filter(|it| it.0 == mailbox).cloned());
+        for unanswered in earlier {
+            let blank =
+                SendMail { sender: send.sender.clone(), mailbox: mailbox.clone(), bodies: Vec::new() };
+            self.withdraw(home, unanswered.1, blank).await?;
+            self.in_flight.unanswered().remove(&unanswered);
+        }
+        let mut sending = Sending { in_flight: &self.in_flight, mailbox, id: None };
+        let outcome = self.call_noting_id(home, send, blob, |id| sending.id = Some(id)).await;
+        sending.id.take_if(|_| !matches!(outcome, Err(Error::OutcomeUnknown { .. })));
+        outcome
+    }
+
+    /// Waits for what the steps of the mailbox `sender`, if there is or was one, have sent to a partition.
     pub(crate) async fn await_mail_of(&self, sender: &str, to: PartitionId) -> Result<()> {
-        let from = self.map().home_of(sender);
-        self.await_own_mail(to, Some(from)).await?;
-        if !self.map().format().has::<13>() || self.in_flight.overdue().contains_key(&from) {
+        if !self.map().format().has::<13>() {
             return Ok(());
         }
-        let (driver, ask) = (Driver::clone(self), MarkSent { to, by: Some(sender.into()) });
-        let mut question = Owned::spawn(async move { driver.read(from, ask).await });
-        match timeout(PATIENCE, &mut question).await {
-            Ok(Ok(mark)) => self.await_mark(from, to, mark).await?,
-            Ok(Err(error)) if !error.is_unavailable() => return Err(error),
-            Ok(Err(_)) => {}
-            Err(_) => drop(self.in_flight.overdue().insert(from, question)),
-        }
-        Ok(())
+        let from = self.map().home_of(sender);
+        self.await_mark(from, to, self.read(from, MarkSent { to, by: Some(sender.into()) }).await?).await
     }
 
     async fn await_mark(&self, from: PartitionId, to: PartitionId, mark: u64) -> Result<()> {
@@ -69,12 +88,12 @@ impl Client {
         arrival.await.map_err(|_| Error::Unavailable { partition: from, cause })?
     }
 
-    /// Waits for what this client's steps have sent to a partition: from one other, or from all.
-    pub(crate) async fn await_own_mail(&self, to: PartitionId, only_from: Option<PartitionId>) -> Result<()> {
+    /// Waits for what this client's steps have sent to a partition.
+    pub(crate) async fn await_own_mail(&self, to: PartitionId) -> Result<()> {
         if !self.map().format().has::<13>() {
             return Ok(());
         }
-        let (first, last) = only_from.map_or((PartitionId::MAP, PartitionId(!0)), |it| (it, it));
+        let (first, last) = (PartitionId::MAP, PartitionId(!0));
         let ways = Vec::from_iter(
             self.in_flight.steps().range((to, first)..=(to, last)).map(|(way, it)| (way.1, *it)),
         );

@@ -93,25 +93,32 @@ impl Client {
 
 impl Mailbox {
     /// Returns once the message is saved. A sender's messages arrive in the order of these returns.
+    ///
+    /// It also comes after what a mailbox of the sender's name has sent by its steps. So it needs that name's partition.
     pub async fn send(&self, sender: &str, body: impl Into<Bytes>) -> Result<()> {
         self.send_all(sender, &[body.into()]).await
     }
 
     /// Sends many messages in order, about a megabyte to a transaction. An error after the first
     /// transaction is [`Halfway`](Error::Halfway), and those that were saved are then the first so many.
-    pub async fn send_all(&self, sender: &str, mut bodies: &[Bytes]) -> Result<()> {
-        limits::NAME.check(self.name.len())?;
-        limits::NAME.check(sender.len())?;
-        bodies.iter().try_for_each(|body| limits::MESSAGE.check(body.len()))?;
+    pub async fn send_all(&self, sender: &str, bodies: &[Bytes]) -> Result<()> {
+        self.check_sizes(sender, bodies)?;
         self.client.await_mail_of(sender, self.home()).await?;
+        self.post(sender, bodies).await
+    }
+
+    /// Like [`send_all`](Mailbox::send_all), for a caller that speaks for no mailbox. It waits for no step's messages,
+    /// and needs only this mailbox's partition. Receivers see `label` as the sender.
+    pub async fn post(&self, label: &str, mut bodies: &[Bytes]) -> Result<()> {
+        self.check_sizes(label, bodies)?;
         let mut has_saved = false;
         while !bodies.is_empty() {
             let batch;
             (batch, bodies) = bodies.split_at(batch_len(bodies.iter().map(Bytes::len)));
             let mut blob = Blob::default();
             let bodies = batch.iter().map(|body| self.client.pack_body(&mut blob, body.clone())).collect();
-            let send = SendMail { sender: sender.into(), mailbox: self.name.clone(), bodies };
-            let sent = self.client.call_with(self.home(), send, blob.into_bytes()).await;
+            let send = SendMail { sender: label.into(), mailbox: self.name.clone(), bodies };
+            let sent = self.client.send_in_order(self.home(), send, blob.into_bytes()).await;
             sent.map_err(|error| if has_saved { Error::Halfway(error.into()) } else { error })?;
             has_saved = true;
         }
@@ -152,8 +159,14 @@ impl Mailbox {
 
     /// Deletes the mailbox, with its state and messages.
     pub async fn remove(&self) -> Result<()> {
-        self.client.await_own_mail(self.home(), None).await?;
+        self.client.await_own_mail(self.home()).await?;
         self.client.call(self.home(), RemoveMailbox { mailbox: self.name.clone() }).await
+    }
+
+    fn check_sizes(&self, sender: &str, bodies: &[Bytes]) -> Result<()> {
+        limits::NAME.check(self.name.len())?;
+        limits::NAME.check(sender.len())?;
+        Ok(bodies.iter().try_for_each(|body| limits::MESSAGE.check(body.len()))?)
     }
 
     /// A restore can change it.

@@ -98,11 +98,14 @@ class Mailbox:
     def __init__(self, name: str, mailbox: _native.Mailbox) -> None:
         self.name, self._mailbox = name, mailbox
 
-    def send(self, body: bytes | str, *, sender: str = "python") -> None:
-        """Returns once the message is saved."""
+    def send(self, body: bytes | str, *, sender: str | None = None) -> None:
+        """Returns once the message is saved. Without a `sender`, receivers see "python".
+
+        With one, the message comes after those of that mailbox's steps, so the send needs that name's partition too.
+        """
         self.send_all([body], sender=sender)
 
-    def send_all(self, bodies: Iterable[bytes | str], *, sender: str = "python") -> None:
+    def send_all(self, bodies: Iterable[bytes | str], *, sender: str | None = None) -> None:
         """Sends many in order. After an error, those that were saved are the first so many."""
         if isinstance(bodies, (str, bytes)):
             raise TypeError("`bodies` is a list of messages; for one, use `send`")

@@ -24,9 +24,9 @@ enum Verb {
         mailbox: String,
         /// `-` for standard input
         body: String,
-        /// The sender's name
-        #[arg(long, default_value = "cli")]
-        from: String,
+        /// The sender's name. The send then needs that name's partition too. Without it, receivers see `cli`
+        #[arg(long)]
+        from: Option<String>,
     },
     /// Wait for messages, print each on a line, and then consume them
     Receive {
@@ -57,7 +57,11 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         let client = global.client().await?;
         match args.verb {
             Verb::Send { mailbox, body, from } => {
-                Ok(client.mailbox(&mailbox).send(&from, read_body(body)?).await?)
+                let (mailbox, bodies) = (client.mailbox(&mailbox), [read_body(body)?.into()]);
+                match from {
+                    Some(sender) => Ok(mailbox.send_all(&sender, &bodies).await?),
+                    None => Ok(mailbox.post("cli", &bodies).await?),
+                }
             }
             Verb::Receive { mailbox, limit, peek: true } => {
                 print(&client.mailbox(&mailbox).peek(limit).await?.letters, global)

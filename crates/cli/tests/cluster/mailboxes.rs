@@ -209,12 +209,8 @@ fn a_send_does_not_overtake_the_messages_of_another_clients_step() {
             let to = format!("to{round}");
             let step = (0..BURST).fold(relay.peek(0).await?.step(), |step, _| step.send(&to, vec![0; 100]));
             relay.commit(step).await?;
-            let began = std::time::Instant::now();
             other.mailbox(&to).send("relay", "last").await?;
-            // A send gives up on a home that is silent for a second.
-            if began.elapsed().as_secs() == 0 {
-                assert_eq!(drain(&other.mailbox(&to), BURST + 1).await?[BURST], "last");
-            }
+            assert_eq!(drain(&other.mailbox(&to), BURST + 1).await?[BURST], "last");
         }
         Ok(())
     });
@@ -236,7 +232,7 @@ fn the_oldest_messages_are_received_though_the_bodies_of_later_ones_are_out_of_r
         while receiver.peek(0).await?.waiting < 3 {}
         cluster.kill(&[store_of(&from)]);
         assert_eq!(drain(&receiver, 2).await?, older);
-        client.sibling().mailbox(&to).send(&from, "its name's home is down").await?;
+        client.sibling().mailbox(&to).post(&from, &["its label's home is down".into()]).await?;
         assert_eq!(receiver.peek(0).await?.waiting, 2);
         Ok(())
     });

@@ -89,9 +89,34 @@ impl Driver {
             drop(call);
             Errand::new(self, partition).of_class(class).run(ask).await
         } else {
-            self.send_with_id(partition, class, call, envelope).await
+            self.send_with_id(partition, class, call, envelope, |_| {}).await
         };
         self.take_answer::<C>(partition, answer)
+    }
+
+    /// Like [`call_with`](Driver::call_with), and tells `note` each id before it is used. Only the last can take effect.
+    pub async fn call_noting_id<C: Call>(
+        &self,
+        partition: PartitionId,
+        call: C,
+        blob: Bytes,
+        note: impl FnMut(CallId),
+    ) -> Result<C::Output> {
+        let (class, envelope) = (Class::of(&call, blob.len()), Envelope { blob, ..Envelope::default() });
+        self.take_answer::<C>(partition, self.send_with_id(partition, class, call, envelope, note).await)
+    }
+
+    /// Returns once a call that got no answer has taken effect, or never will. `blank` is a call without any effect.
+    /// It is made under the same id, and a partition runs only the first call that comes with an id.
+    pub async fn withdraw(&self, partition: PartitionId, id: CallId, blank: impl Call) -> Result<()> {
+        let id = if id.is_unsure() { id.reassured() } else { id };
+        let ask = Envelope::default().around(partition, self.invocation(Some(id), &blank));
+        match Errand::new(self, partition).run(ask).await {
+            Err(Error::Refused(refusal @ Refusal::Full(_))) => Err(refusal.into()),
+            // This may be the saved answer of the first call.
+            Ok(_) | Err(Error::Refused(_)) => Ok(()),
+            Err(error) => Err(error.harmless()),
+        }
     }
 
     /// Like [`send`](Driver::send), for an idempotent call that holds times by this client's clock. If the clock is set
@@ -140,6 +165,7 @@ impl Driver {
         class: Class,
         call: impl Call,
         envelope: Envelope,
+        mut note: impl FnMut(CallId),
     ) -> Result<Bytes> {
         let is_sure =
             class == Class::Lookup || partition == PartitionId::MAP || catch_up_with_epoch(self).await;
@@ -147,6 +173,7 @@ impl Driver {
         errand.is_unsure = !is_sure;
         loop {
             let id = if errand.is_unsure { self.new_call_id().unsure() } else { self.new_call_id() };
+            note(id);
             let ask = |id| envelope.clone().around(partition, self.invocation(Some(id), &call));
             let mut answer = errand.run(ask(id)).await;
             // Queries can hold an unsure save back again and again, so it stays one no longer than it must.
@@ -329,7 +356,7 @@ mod tests {
         let driver =
             Driver::connect(Arc::new(HoldsUnsureSaves::default()), &["store".into()], options).await.unwrap();
         driver
-            .send_with_id(PartitionId(1), Class::Growth, HoldUnsureSaves, Envelope::default())
+            .send_with_id(PartitionId(1), Class::Growth, HoldUnsureSaves, Envelope::default(), |_| {})
             .await
             .unwrap();
     }

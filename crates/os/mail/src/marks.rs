@@ -7,7 +7,9 @@ use tablestack_protocol::{Refusal, ensure};
 
 impl Query<Mail> for MarkSent {
     fn answer(&self, mail: &Mail, system: &System) -> Result<u64, Refusal> {
-        let has_sent = |name| mail.mailboxes.get(name).is_some_and(|mailbox| mailbox.sent > 0);
+        // A mailbox that was removed leaves no row, but has raised `first_version`.
+        let has_sent =
+            |name| mail.first_version > 0 || mail.mailboxes.get(name).is_some_and(|it| it.sent > 0);
         let outbox = system.streams.outboxes.get(&self.to).filter(|_| self.by.as_ref().is_none_or(has_sent));
         Ok(outbox.filter(|it| !it.is_empty()).map_or(0, |it| it.end()))
     }

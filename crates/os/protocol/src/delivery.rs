@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MarkSent {
     pub to: PartitionId,
-    /// If the steps of this mailbox have never sent anything, the mark is 0.
+    /// The mark is 0 if no mailbox of this name can have sent anything.
     pub by: Option<Name>,
 }
 

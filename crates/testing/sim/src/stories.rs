@@ -2,6 +2,7 @@
 
 mod backups;
 mod holders;
+mod mail;
 mod needs;
 mod reassignment;
 mod slots;

@@ -35,7 +35,7 @@ fn mailboxes(trial: &Trial, client: &Client, prefix: &str) -> Vec<(u16, String)>
 async fn pulse(trial: &Trial, client: &Client, (partition, mailbox): (u16, String)) {
     while trial.goes_on() {
         let began = trial.recorder.now();
-        let answered = client.mailbox(&mailbox).send("pulse", "").await.is_ok();
+        let answered = client.mailbox(&mailbox).post("pulse", &[Default::default()]).await.is_ok();
         trial.recorder.add(began, What::Pulse { partition, answered });
         sleep_ms(100).await;
     }
@@ -48,8 +48,11 @@ async fn witness(trial: &Trial, store: usize) -> Result<()> {
         let mailbox = client.mailbox(&mailbox);
         while trial.goes_on() {
             let began = trial.recorder.now();
-            let answered =
-                if write { mailbox.send("witness", "").await.is_ok() } else { mailbox.peek(1).await.is_ok() };
+            let answered = if write {
+                mailbox.post("witness", &[Default::default()]).await.is_ok()
+            } else {
+                mailbox.peek(1).await.is_ok()
+            };
             trial.recorder.add(began, What::Witness { store, write, answered });
             sleep_ms(300).await;
         }
