@@ -3,10 +3,11 @@
 
 use crate::Global;
 use serde::Deserialize;
-use std::fs::{self, File};
-use std::os::unix::fs::{MetadataExt, chown};
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
 use tablestack_client::discovery::check_map;
-use tablestack_net::private;
 use tablestack_protocol::Name;
 use tablestack_protocol::cluster::ClusterMap;
 
@@ -17,7 +18,7 @@ struct Listing {
 
 /// Adds the members of `map` to the file, if it lists a removed store.
 pub fn list_in_access_file(global: &Global, map: &ClusterMap) -> anyhow::Result<()> {
-    let path = global.access_file()?.canonicalize()?;
+    let path = global.access_file()?;
     let mut text = tablestack_text::read(&path)?;
     let stores = toml::from_str::<Listing>(&text)?.stores;
     let (span, mut listed) = (stores.span(), stores.into_inner());
@@ -32,11 +33,17 @@ pub fn list_in_access_file(global: &Global, map: &ClusterMap) -> anyhow::Result<
     }
     listed.extend(missing);
     text.replace_range(span, &toml::Value::try_from(listed)?.to_string());
-    let before = File::options().write(true).open(&path)?.metadata()?;
-    let give_back = || chown(&path, Some(before.uid()), Some(before.gid()));
-    // Whoever may not do that must not replace the file.
-    give_back()?;
-    private::write(&path, text.as_bytes())?;
-    give_back()?;
-    Ok(fs::set_permissions(&path, before.permissions())?)
+    Ok(overwrite(&path, text)?)
+}
+
+/// A worker hides a credential by its inode, so running programs could read a new file that took its name.
+/// The file grows first, by blank lines, so that a crash cannot cut off its end.
+fn overwrite(path: &Path, text: String) -> io::Result<()> {
+    let file = File::options().write(true).open(path)?;
+    let (old_len, mut bytes) = (file.metadata()?.len() as usize, text.into_bytes());
+    bytes.resize(bytes.len().max(old_len), b'\n');
+    file.write_all_at(&vec![b'\n'; bytes.len() - old_len], old_len as u64)?;
+    file.sync_all()?;
+    file.write_all_at(&bytes, 0)?;
+    file.sync_all()
 }

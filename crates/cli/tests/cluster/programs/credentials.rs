@@ -80,7 +80,7 @@ fn a_credential_that_is_issued_while_a_program_runs_is_hidden_from_it() {
 }
 
 #[test]
-fn the_access_files_stay_hidden_from_a_running_program_when_stores_are_added() {
+fn the_access_files_stay_hidden_from_a_running_program_when_stores_are_added_and_removed() {
     if !has_namespaces() {
         return report_untested("user namespaces");
     }
@@ -90,6 +90,9 @@ fn the_access_files_stay_hidden_from_a_running_program_when_stores_are_added() {
     cluster.with_job("submit", "early", [script("thief", &text, json!({"env": env}))]).ok();
     eventually("the program runs", || Path::new(&cluster.path("note")).exists());
     cluster.up_with(&["--add-stores=2"]).ok();
+    let before = fs::read(cluster.path("access.toml")).unwrap();
+    cluster.run(&["node", "remove", "store-1"]).ok();
+    assert!(fs::read(cluster.path("access.toml")).unwrap() != before, "the file lists the new stores");
     fs::write(cluster.path("note.go"), "").unwrap();
     cluster.run(&["job", "wait", "early"]).ok();
     assert_eq!(log(&cluster, "early", "thief")["stdout"], "end\n");

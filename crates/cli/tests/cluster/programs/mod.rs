@@ -7,6 +7,7 @@ pub mod credentials;
 mod folders;
 mod leases;
 mod leftovers;
+mod like_a_shell;
 mod litter;
 mod live_logs;
 mod panics;
