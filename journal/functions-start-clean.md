@@ -49,7 +49,7 @@ So a call pays about 55 µs, or twice that with numpy. The rate of a whole clust
 
 ## The rules in detail
 
-An interpreter ends with a task that leaves a thread, a process, an alarm, a file in `TMPDIR`, a file that has to be closed, a changed environment variable, signal handler, signal mask, niceness, affinity or resource limit, an `atexit` hook, or a redirected descriptor 1 or 2.
+An interpreter ends with a task that leaves a thread, a process, an alarm, a file in `TMPDIR`, [open output](open-output.md), a changed environment variable, signal handler, signal mask, niceness, affinity or resource limit, an `atexit` hook, or a redirected descriptor 1 or 2.
 It also ends after a function that had a GPU, after one that stated its memory and used over 256 MB, and when the worker's mounts have changed.
 Variables and signal handlers that a module's import has set last from task to task. Twice as many interpreters as may run stay idle, and at least 8.
 

@@ -218,13 +218,7 @@ impl Worker {
     /// The caller must exit next. Its keeper then judges it like any program.
     fn end_by_exit(&mut self, error: Option<String>, value: &[u8]) -> io::Result<()> {
         let (size, usage) = (value.len() as u64, self.meter.lap());
-        self.tell(&ToWorker::End {
-            error,
-            size,
-            sequel: Sequel::Exits,
-            handles_sigterm: false,
-            usage,
-        })?;
+        self.tell(&ToWorker::End { error, size, sequel: Sequel::Exits, handles_sigterm: false, usage })?;
         self.pour(value)?;
         self.writer.flush()
     }

@@ -7,8 +7,8 @@
 use crate::attempt::{Attempt, AttemptError};
 use crate::relay::Relay;
 use crate::sandbox::{
-    Duplex, EXIT_WITHOUT_LEFTOVERS, Ended, Exit, LEFTOVER_WAIT, Printout, Resident, SLOTS_VARIABLE, SandboxError, Sandboxes, Saves,
-    Secrets, Unfinished, Watchdog,
+    Duplex, EXIT_WITHOUT_LEFTOVERS, Ended, Exit, LEFTOVER_WAIT, Printout, Resident, SLOTS_VARIABLE,
+    SandboxError, Sandboxes, Saves, Secrets, Unfinished, Watchdog,
 };
 use bytes::Bytes;
 use std::num::NonZeroU32;

@@ -147,7 +147,9 @@ def save_open_files(cluster: str | None = None) -> bool:
         _close_what_is_free(cluster)
     for file in open_files(cluster):
         file.discard()
-        report_loss(file, Error(f"compiled code may hold bytes for {file.path}; close its writer, and then the file"))
+        report_loss(
+            file, Error(f"compiled code may hold bytes for {file.path}; close its writer, and then the file")
+        )
     return True
 
 

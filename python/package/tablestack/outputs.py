@@ -83,7 +83,9 @@ class Outputs:
     def _unaccounted(self) -> set[int]:
         """Flushes the lone files, and returns the other descriptors of output."""
         descriptors = self._descriptors()
-        if any(number not in self._lone or _lone_file(*self._lone[number]) != number for number in descriptors):
+        if any(
+            number not in self._lone or _lone_file(*self._lone[number]) != number for number in descriptors
+        ):
             self._lone = {number: place for place in _places() if (number := _lone_file(*place)) is not None}
         self._lone = {number: place for number, place in self._lone.items() if number in descriptors}
         for namespace, name in self._lone.values():

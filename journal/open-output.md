@@ -1,0 +1,36 @@
+# A function's open output is written by a real exit
+
+**The problem.** An interpreter outlives its task, and is killed when it is idle. So whatever a kept writer still held was lost, though the task was done.
+The interpreter searched the heap for three exact types of Python's files. It missed C's `fopen`, a `ParquetWriter` on a path, a `GzipFile` on an unbuffered file, subclasses of `TextIOWrapper` and `shelve`.
+And it saved a cluster file under an Arrow stream, which it could not see, as 0 bytes.
+
+| option | verdict |
+| --- | --- |
+| Add each kind of writer to the search | Tried twice. Each time another writer in compiled code was lost |
+| Fail a task that leaves any file open | Simple, but unclosed files of the standard library were saved rightly |
+| Only exit, and leave all to Python | Python finalizes a module's garbage in any order, so it can close a file before the `GzipFile` around it. Its finalizers also hide a full disk |
+| **Descriptors decide, and the interpreter exits before the task is done. Python's own layers are closed in order first** | Chosen |
+
+## Local files
+
+After each call the interpreter lists its descriptors. One that is open for writing on a regular file with a name, outside the task's folder, makes it exit as a program does.
+That flushes C's and Fortran's buffers, runs libraries' hooks, and destroys compiled writers. The heap is searched only then, and only to order the layers and to hear their errors.
+
+- **A lone file keeps the interpreter.** Otherwise every module with a log would pay for its imports in each task, and `open(path, "w")` on import would empty that log each time.
+  A file is lone if it is a global of the task's own module or a handler's stream, and the reference counts of its layers show no other holder.
+- **`dbm.dumb` is the one named exception.** It is the default behind `shelve` on many systems, and keeps changes without any descriptor.
+  To exit for every kept object with a finalizer would cover it, but would also unload each cached model.
+- **A shared map** of Python's has a descriptor. One of C's may have none, but its pages are the file's, and the mount saves them before a task is done.
+- **A task that has raised, or that kills its leftovers,** exits with a code of its own. The keeper kills all processes after any code but 0, so the interpreter needs no list of them.
+
+The price is a new interpreter after each task that keeps any other writable descriptor, such as SQLite's, which is opened for writing by default.
+
+## Cluster files
+
+These must be saved while the task still has its line, so an exit cannot do it. A file whose reference count is higher than Python's objects and frames explain is held by compiled code.
+The task's own modules then lose their globals, which destroys that code, and it closes the file. A file that is still held fails the task. A program's end does the same, and exits with 120.
+The interpreter then exits too, and a write that comes after the save fails the task, whose effects are not yet recorded.
+
+## What it costs
+
+COSTS
