@@ -24,6 +24,9 @@ FOOTER = """
 class Footer:
     def __init__(self, file): self.file = file
     def __del__(self): self.file.write(b"le")
+class Closer(Footer):
+    def close(self): self.file.write(b"le")
+    def __del__(self): self.close()
 class Shouting(io.TextIOWrapper): pass
 def stream(path): return fsspec.open(path, "wb").open() if "://" in path else open(path, "wb")
 """
@@ -46,6 +49,7 @@ WRITERS = {
         "out = [stream(path)]; out.append(gzip.open(out[0], 'wt')); out[1].write('whole')",
         gzip.decompress,
     ),
+    "own wrapper": ("out = Closer(stream(path)); out.file.write(b'who')", bytes),
     "zip": ("out = zipfile.ZipFile(stream(path), 'w'); out.writestr('a', 'whole')", unzip),
     "arrow": (
         ARROW + "out = pyarrow.CompressedOutputStream(stream(path), 'gzip'); out.write(b'whole')",
@@ -117,7 +121,9 @@ def mount(cluster, tmp_path_factory):
             assert folder.is_mount()
             yield folder
         finally:
-            process.terminate()
+            # An idle interpreter may still have a file open there.
+            process.kill()
+            subprocess.run(["fusermount3", "-uz", folder], check=True)
 
 
 @pytest.mark.parametrize("keeper", KEEPERS)

@@ -139,29 +139,53 @@ def save_open_files(cluster: str | None = None) -> bool:
     Compiled code that holds a file may have bytes for it. That code is destroyed with the globals that keep it, as at
     Python's exit. A file that it still holds then is not saved.
     """
-    if not open_files(cluster):
+    if not (files := open_files(cluster)):
         return False
-    _close_what_is_free(cluster)
-    if cluster is None and open_files():
-        _drop_own_globals()
-        _close_what_is_free(cluster)
+    for file in files:
+        file._is_abandoned = True
+    close_in_order(lambda: open_files(cluster), _close, may_drop_globals=cluster is None)
     for file in open_files(cluster):
         file.discard()
-        report_loss(
-            file, Error(f"compiled code may hold bytes for {file.path}; close its writer, and then the file")
-        )
+        report_held(file)
     return True
 
 
-def _close_what_is_free(cluster: str | None) -> None:
-    for file in open_files(cluster):
-        file._is_abandoned = True
-    for layer in wrappers.closable(open_files(cluster)):
-        try:
-            layer.close()
-        except Exception as error:
-            report_loss(layer, error)
-            forget(layer)
+def _close(layer: Any) -> None:
+    try:
+        layer.close()
+    finally:
+        forget(layer)
+
+
+def close_in_order(
+    files: Callable[[], list[Any]], close: Callable[[Any], None], may_drop_globals: bool = True
+) -> list[Any]:
+    """Closes files after their wrappers, and reports each failure. Returns the layers that compiled code still holds."""
+    try_to_close = functools.partial(close_or_report, close=close)
+    held = wrappers.close_free_layers(files(), try_to_close)
+    if held and may_drop_globals:
+        _drop_own_globals()
+        held = wrappers.close_free_layers(files(), try_to_close)
+    return held
+
+
+def close_or_report(layer: Any, close: Callable[[Any], None]) -> None:
+    try:
+        close(layer)
+    except Exception as error:
+        report_loss(layer, error)
+    kind = type(layer)
+    if _is_own(getattr(getattr(kind, "__del__", None), "__globals__", {})):
+        # Left alone, it would have been closed only once, by its finalizer. A second `close` might write again.
+        with contextlib.suppress(Exception):
+            nothing = dict.fromkeys(["close", "__del__"], lambda _: None)
+            layer.__class__ = type(kind.__name__, (kind,), {"__slots__": (), **nothing})
+
+
+def report_held(file: Any) -> None:
+    report_loss(
+        file, Error(f"compiled code may hold bytes for {file!r}; close its writer, and then the file")
+    )
 
 
 def own_namespaces() -> list[dict[str, Any]]:

@@ -52,12 +52,21 @@ class Outputs:
     def finish(self) -> None:
         """For the interpreter's exit, after its hooks. Finalizers would hide an error, and might run in a bad order."""
         gc.unfreeze()
-        for layer in wrappers.closable(self._files()):
-            try:
-                _flush(layer) if id(type(layer)) in _PLAIN else layer.close()
-            except Exception as error:
-                exits.report_loss(layer, error)
-        self._layers, self._lone = [], {}
+        self._lone = {}
+        for layer in exits.close_in_order(self._files, self._finish_layer):
+            if id(type(layer)) in _PLAIN:
+                exits.close_or_report(layer, _flush)
+            elif not _is_closed(layer):
+                exits.report_held(layer)
+
+    def _finish_layer(self, layer: Any) -> None:
+        """A plain layer stays open, since a finalizer may yet write to it."""
+        # The caller now holds the layers. A closed one must not keep a compiled writer alive.
+        self._layers = []
+        if id(type(layer)) in _PLAIN:
+            _flush(layer)
+        else:
+            layer.close()
 
     def _files(self) -> list[Any]:
         descriptors = self._descriptors()

@@ -12,7 +12,7 @@ import inspect
 import itertools
 import sys
 import traceback
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from types import GeneratorType
 from typing import Any
 
@@ -57,10 +57,10 @@ def parts(item: Any) -> list[Any]:
     return found + gc.get_referents(*(part for part in found if type(part) is dict))
 
 
-def closable(files: list[Any]) -> list[Any]:
-    """Like `with_wrappers`, but without the layers that compiled code holds, and those beneath them.
+def close_free_layers(files: list[Any], close: Callable[[Any], None]) -> list[Any]:
+    """Closes the files and their wrappers in order. Returns the layers that compiled code holds, and those beneath them.
 
-    Such code may have bytes for them, which it writes only when it is destroyed.
+    They stay open, since such code may have bytes for them which it writes only when it is destroyed.
     """
     gc.unfreeze()
     layers = with_wrappers(files)
@@ -68,7 +68,9 @@ def closable(files: list[Any]) -> list[Any]:
     for layer in layers:
         if id(layer) in held:
             held.update(map(id, parts(layer)))
-    return [layer for layer in layers if id(layer) not in held]
+        else:
+            close(layer)
+    return [layer for layer in layers if id(layer) in held]
 
 
 def _held_by_compiled_code(items: list[Any]) -> set[int]:
