@@ -18,6 +18,7 @@ from typing import Any
 
 from . import exits, wrappers
 
+_STANDARD = (0, 1, 2)
 _BUFFERS = (io.BufferedWriter, io.BufferedRandom)
 # A flush leaves nothing in these. They are told by `id`, since a class may have no hash.
 _PLAIN = frozenset(map(id, [io.TextIOWrapper, *_BUFFERS, io.FileIO]))
@@ -74,7 +75,9 @@ class Outputs:
         return [file for file in raw if not file.closed and file.fileno() in descriptors] + _shelves()
 
     def _descriptors(self) -> set[int]:
-        numbers = map(int, set(os.listdir("/proc/self/fd")) - self._own)
+        # From Linux 6.2 on, this size is the number of open descriptors. It spares most tasks the listing.
+        has_no_more = os.stat("/proc/self/fd").st_size == len(self._own) + 3 and all(map(_is_open, _STANDARD))
+        numbers = _STANDARD if has_no_more else map(int, set(os.listdir("/proc/self/fd")) - self._own)
         return {number for number in numbers if self._is_output(number)}
 
     def _is_output(self, descriptor: int) -> bool:
@@ -92,6 +95,9 @@ class Outputs:
     def _unaccounted(self) -> set[int]:
         """Flushes the lone files, and returns the other descriptors of output."""
         descriptors = self._descriptors()
+        if not descriptors:
+            self._lone.clear()
+            return descriptors
         if any(
             number not in self._lone or _lone_file(*self._lone[number]) != number for number in descriptors
         ):

@@ -85,14 +85,16 @@ fn the_access_files_stay_hidden_from_a_running_program_when_stores_are_added_and
         return report_untested("user namespaces");
     }
     let cluster = Cluster::start(&["--workers=1"]);
+    let admin = cluster.path("admin.toml");
+    fs::copy(cluster.path("access.toml"), &admin).unwrap();
     let env = json!({"ACCESS": cluster.path("access.toml"), "NOTE": cluster.path("note")});
     let text = format!(r#"touch "$NOTE"; until [ -e "$NOTE.go" ]; do sleep 0.05; done; {THIEF}"#);
     cluster.with_job("submit", "early", [script("thief", &text, json!({"env": env}))]).ok();
     eventually("the program runs", || Path::new(&cluster.path("note")).exists());
     cluster.up_with(&["--add-stores=2"]).ok();
-    let before = fs::read(cluster.path("access.toml")).unwrap();
-    cluster.run(&["node", "remove", "store-1"]).ok();
-    assert!(fs::read(cluster.path("access.toml")).unwrap() != before, "the file lists the new stores");
+    let before = fs::read(&admin).unwrap();
+    cluster.run(&["node", "remove", "store-1", "--cluster", &admin]).ok();
+    assert!(fs::read(&admin).unwrap() != before, "the file lists the new stores");
     fs::write(cluster.path("note.go"), "").unwrap();
     cluster.run(&["job", "wait", "early"]).ok();
     assert_eq!(log(&cluster, "early", "thief")["stdout"], "end\n");
