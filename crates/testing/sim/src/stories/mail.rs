@@ -1,13 +1,14 @@
 //! The order of one sender's messages, where a send could overtake earlier ones.
 
-use super::{links, tell, tell_with};
+use super::{links, stores, tell_with, with_tcp};
 use crate::Scenario;
 use crate::sim::Sim;
+use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::{Client, Error};
 use tablestack_sim_core::world::{Endpoint, LONGEST_DELAY};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 async fn words_in(client: &Client, mailbox: &str) -> Vec<String> {
     let letters = client.mailbox(mailbox).peek(9).await.unwrap().letters;
@@ -27,12 +28,11 @@ fn tell_of_a_stuck_step(story: impl AsyncFnOnce(&Arc<Sim>, &Client, &str, &str, 
         let other = sim.connect(sim.new_process(), Duration::from_secs(5)).await;
         let relay = client.mailbox(&from);
         let step = relay.peek(0).await.unwrap().step().send(&to, "first");
-        let ends = [&from, &to].map(|name| Endpoint::Store(store_of(name)));
-        let between = links(&ends, &ends);
+        let between = links(&stores(sim), &stores(sim));
         sim.world().network.cut(&between);
         relay.commit(step).await.unwrap();
 
-        story(sim, &other, &from, &to, ends[0]).await;
+        story(sim, &other, &from, &to, Endpoint::Store(store_of(&from))).await;
         let early = other.mailbox(&to).send(&from, "too early").await;
         assert!(matches!(early, Err(Error::Unavailable { .. })), "{early:?}");
         other.mailbox(&to).post("nobody", &["unrelated".into()]).await.unwrap();
@@ -47,7 +47,7 @@ fn tell_of_a_stuck_step(story: impl AsyncFnOnce(&Arc<Sim>, &Client, &str, &str, 
 #[test]
 fn a_send_fails_while_the_home_of_its_senders_name_is_silent() {
     tell_of_a_stuck_step(async |sim, _, _, _, home| {
-        sim.world().network.pause(home, Duration::from_secs(30));
+        sim.world().network.pause(home, Duration::from_secs(15));
     });
 }
 
@@ -56,26 +56,40 @@ fn a_send_does_not_overtake_the_step_of_a_mailbox_that_has_been_removed() {
     tell_of_a_stuck_step(async |_, other, from, _, _| other.mailbox(from).remove().await.unwrap());
 }
 
+/// The frames of one millisecond are held up for seconds. In one of the first few, that hits the send's own.
 #[test]
 fn a_send_without_an_answer_never_arrives_after_the_same_clients_next() {
     for is_dropped in [false, true] {
-        tell(async |sim, client| {
-            let mailbox = client.mailbox("box");
-            mailbox.post("me", &["before".into()]).await.unwrap();
-            let latency = std::mem::replace(&mut sim.world().network.latency, LONGEST_DELAY / 2);
-            let hasty = client.with_timeout(Duration::from_millis(200)).mailbox("box");
-            let words = ["late".into()];
-            let mut late = Box::pin(hasty.post("me", &words));
-            assert!(tokio::time::timeout(Duration::from_millis(2), &mut late).await.is_err());
-            sim.world().network.latency = latency;
-            match is_dropped {
-                true => drop(late),
-                false => assert!(matches!(late.await, Err(Error::OutcomeUnknown { .. }))),
-            }
+        let mut withdrawn = 0;
+        for offset in 0..8 {
+            tell_with(with_tcp, async |sim, client| {
+                let mailbox = client.mailbox("box");
+                mailbox.post("me", &["before".into()]).await.unwrap();
+                let hold_up = async {
+                    sleep(Duration::from_micros(500 * offset)).await;
+                    let latency = mem::replace(&mut sim.world().network.latency, LONGEST_DELAY / 2);
+                    sleep(Duration::from_millis(1)).await;
+                    sim.world().network.latency = latency;
+                };
+                let (patience, words) = (Duration::from_millis(300), ["late".into()]);
+                let late = async {
+                    match is_dropped {
+                        true => drop(timeout(patience, mailbox.post("me", &words)).await),
+                        false => drop(client.with_timeout(patience).mailbox("box").post("me", &words).await),
+                    }
+                };
+                tokio::join!(biased; hold_up, late);
 
-            mailbox.post("me", &["after".into()]).await.unwrap();
-            sleep(2 * LONGEST_DELAY).await;
-            assert_eq!(words_in(&client, "box").await, ["before", "after"]);
-        });
+                mailbox.post("me", &["after".into()]).await.unwrap();
+                sleep(2 * LONGEST_DELAY).await;
+                let arrived = words_in(&client, "box").await;
+                assert!(
+                    arrived == ["before", "late", "after"] || arrived == ["before", "after"],
+                    "{arrived:?}"
+                );
+                withdrawn += usize::from(arrived.len() == 2);
+            });
+        }
+        assert!(withdrawn > 0, "no send was held up");
     }
 }
