@@ -18,5 +18,5 @@ The rest were not fixed then, and were [settled later](leads-settled.md).
 | `mixed-restore-serves-without-partition-0` | It takes a majority of old disks. Waiting for partition 0 would make every partition depend on it. |
 | `clients-outlive-a-folder-restore` | All disks are old, and the runbook stops all clients first. |
 | `log-end-damage-passes-for-torn-tail` | It takes damage to the only replica, or to a majority. [Torn and damaged entries leave the same bytes](bugs/log-end-damage-passes-for-torn-tail.md). |
-| `unanswered-send-arrives-late` | The late send had confirmed nothing, and its error says that it may yet take effect. |
+| `unanswered-send-arrives-late` | The same client's next send now [withdraws it](bugs/send-overtakes-another-clients-step.md). For other clients, the late send had confirmed nothing, and its error says that it may yet take effect. |
 | `procedures-depend-on-the-process` | No service asks for the process's agreed format, and the guide to formats no longer advises it. The cache of paths was not examined. |

@@ -33,4 +33,14 @@ The interpreter then exits too, and a write that comes after the save fails the 
 
 ## What it costs
 
-COSTS
+One interpreter ran 5,000 calls, five times for each build, in turn. These were debug builds at a load of about 100. Runs in which another mount on the machine replaced the interpreter are left out.
+
+| the function | the interpreter's CPU before, µs a call | after |
+| --- | --- | --- |
+| does nothing | 406, 408, 416, 426, 427 | 403, 407, 417, 420 |
+| writes and closes a file | 470, 484, 498 | 418, 475, 485, 516, 533 |
+| uses the imported pandas | 516, 531, 537, 539, 584 | 522, 525, 568, 584, 588 |
+
+The first version listed `/proc/self/fd` after every call, and its medians were up to 12% above the old ones. Now the folder's size, which is the count of descriptors, spares most calls that.
+
+The first version also left a Python file under a closed `ParquetWriter` to Python's exit, and that file stayed empty. So a local file that compiled code holds now makes the task's modules lose their globals too, and is flushed in any case.
