@@ -1,8 +1,8 @@
 //! The order of one sender's messages, where a send could overtake earlier ones.
 
 use super::{links, stores, tell_with, with_tcp};
-use crate::Scenario;
 use crate::sim::Sim;
+use crate::{Climate, Scenario};
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +18,7 @@ async fn words_in(client: &Client, mailbox: &str) -> Vec<String> {
 /// Tells a story in which the stores cannot reach each other, and a step of `from` has sent "first" to `to`. Then the
 /// network mends, and a second client's "second" must come after it.
 fn tell_of_a_stuck_step(story: impl AsyncFnOnce(&Arc<Sim>, &Client, &str, &str, Endpoint)) {
-    let apart = |scenario| Scenario { work_partitions: 3, replicas: 1, ..scenario };
+    let apart = |scenario| Scenario { work_partitions: 3, replicas: 1, climate: Climate::Storm, ..scenario };
     tell_with(apart, async |sim, client| {
         let map = client.map();
         let store_of = |name: &String| map.partitions[&map.home_of(name)].replicas[0];
