@@ -6,6 +6,7 @@ import itertools
 import multiprocessing
 import os
 import pickle
+import random
 import subprocess
 import sys
 import tempfile
@@ -261,6 +262,26 @@ def test_a_map_refuses_an_unknown_keyword(executor):
         with pytest.raises(error, match="buffersize"):
             executor.map(abs, [1], buffersize=size)
     assert executor.wait().tasks == 0
+
+
+@pytest.mark.parametrize("kind", [random.Random, numpy.random.default_rng, numpy.random.RandomState])
+def test_a_passed_generator_is_a_copy_even_if_the_function_holds_it(executor, kind):
+    own, rngs = kind(9), [kind(seed) for seed in range(3)]
+
+    def draw(rng):
+        assert rng in rngs
+        return rng.random(), own.random()
+
+    drawn = [*executor.map(draw, rngs), *(executor.submit(draw, rng=rng).result() for rng in rngs)]
+    passed, brought = zip(*drawn)
+    assert list(passed) == [kind(seed).random() for seed in range(3)] * 2
+    assert len(set(brought)) == 6
+
+
+def test_a_functions_generator_has_streams_though_the_arguments_refer_to_it(executor):
+    rng = random.Random(1)
+    agents = [{"rng": rng} for _ in range(4)]
+    assert len(set(executor.map(lambda _: rng.random(), agents))) == 4
 
 
 def test_a_map_reads_only_its_buffer_ahead(executor):

@@ -199,7 +199,7 @@ class Caller:
             (*used,),
             options.reads,
             options.leftovers == "kill",
-            function.generators and randomness.next_labels(function.generators),
+            function.generators and randomness.next_labels(function.generators, (*args, *kwargs.values())),
             generators and randomness.next_labels(generators),
             function.modules,
             self.resumes,

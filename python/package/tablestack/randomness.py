@@ -5,6 +5,7 @@ its calls would draw the same numbers. Each call therefore gets a *label* for ea
 new stream from the copy's state and the label. The result depends only on the seed and on the order of the calls.
 
 A generator in the data of an argument is *passed*. It has no label, and is left as it is.
+One that the function brings too is passed only if it is itself an argument, since an object may merely refer to it.
 
 A `SeedSequence` counts as a generator of the children that it spawns. What it seeds directly never changes.
 """
@@ -211,14 +212,18 @@ def stream_of(generator: Any) -> object:
     return generator if isinstance(generator, random.Random) else _bits(generator).lock
 
 
-def next_labels(generators: Sequence[object]) -> list[bytes]:
-    """The first call to take a generator along gets an empty label, and draws what a local call would."""
-    labels = []
+def next_labels(generators: Sequence[object], arguments: Sequence[object] = ()) -> list[bytes]:
+    """The first call to take a generator along gets an empty label, and draws what a local call would.
+
+    So does a call that has the generator itself among its `arguments`.
+    """
+    kinds, labels = generator_types(), []
+    passed = {stream_of(it) for it in arguments if issubclass(type(it), kinds) and not _is_sequence(it)}
     for generator in generators:
-        own, count = _uses.setdefault(stream_of(generator), (b"", itertools.count()))
+        own, count = _uses.setdefault(stream := stream_of(generator), (b"", itertools.count()))
         number = next(count)
         digest = hashlib.blake2b(own + number.to_bytes(8, "big"), digest_size=_SEED_BYTES).digest()
-        labels.append(digest if own or number else b"")
+        labels.append(digest if (own or number) and stream not in passed else b"")
     return labels
 
 
