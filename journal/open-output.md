@@ -15,6 +15,7 @@ And it saved a cluster file under an Arrow stream, which it could not see, as 0 
 
 After each call the interpreter lists its descriptors. One that is open for writing on a regular file with a name, outside the task's folder, makes it exit as a program does.
 That flushes C's and Fortran's buffers, runs libraries' hooks, and destroys compiled writers. The heap is searched only then, and only to order the layers and to hear their errors.
+The task's own modules then lose their globals. Python's exit alone did not always destroy them: a daemon thread or a handler of `logging` kept a `ParquetWriter` alive, and its file had no footer.
 
 - **A lone file keeps the interpreter.** Otherwise every module with a log would pay for its imports in each task, and `open(path, "w")` on import would empty that log each time.
   A file is lone if it is a global of the task's own module or a handler's stream, and the reference counts of its layers show no other holder.
@@ -43,4 +44,4 @@ One interpreter ran 5,000 calls, five times for each build, in turn. These were 
 
 The first version listed `/proc/self/fd` after every call, and its medians were up to 12% above the old ones. Now the folder's size, which is the count of descriptors, spares most calls that.
 
-The first version also left a Python file under a closed `ParquetWriter` to Python's exit, and that file stayed empty. So a local file that compiled code holds now makes the task's modules lose their globals too, and is flushed in any case.
+The first version also left a Python file under a closed `ParquetWriter` to Python's exit, and that file stayed empty. Such a file is now flushed last.

@@ -88,6 +88,8 @@ LOCAL_WRITERS = {
 }
 KEEPERS = {
     "module": "def write(path):\n global out\n {}",
+    "thread": "def idle(): threading.Event().wait()\n"
+    "def write(path):\n global out\n threading.Thread(target=idle, daemon=True).start()\n {}",
     "cache": "@functools.cache\ndef made(path):\n {}\n return out\ndef write(path): made(path)",
 }
 
@@ -134,6 +136,28 @@ def test_a_kept_writer_leaves_a_whole_local_file(cluster, load, tmp_path, kind, 
     with cluster.executor() as executor:
         executor.submit(module.write, str(tmp_path / "out")).result()
         assert read((tmp_path / "out").read_bytes()) == b"whole"
+
+
+def test_an_installed_packages_kept_writer_is_finished_though_logging_keeps_its_globals(lone, tmp_path):
+    handler = (
+        "\nclass Handler(logging.Handler):\n def emit(self, _): pass\nlogging.root.addHandler(Handler())"
+    )
+    (installed := tmp_path / "site-packages").mkdir()
+    (installed / "installed_writer.py").write_text(module_with(WRITERS["parquet on a path"][0]) + handler)
+
+    class Write:
+        """Stands for the function, which this program cannot import."""
+
+        def __reduce__(self):
+            return eval, (
+                f"__import__('sys').path.append('{installed}') or __import__('installed_writer').write",
+            )
+
+        def __call__(self): ...
+
+    with lone.executor() as executor:
+        executor.submit(Write(), str(tmp_path / "out")).result()
+        assert parquet((tmp_path / "out").read_bytes()) == b"whole"
 
 
 @pytest.mark.parametrize("kind", ["parquet on a path", "c", "map", "map of c", "plain"])

@@ -31,7 +31,6 @@ class ExitHooks:
         self._hooks: list[_Hook] = []
         # Each with the installed package that made it.
         self._finalizers: list[tuple[Any, str | None]] = []
-        self._own_packages: set[str | None] = {None}
         add: Any = atexit.register
         remove = atexit.unregister
         make_finalizer: Any = weakref.finalize.__init__
@@ -59,23 +58,22 @@ class ExitHooks:
         weakref.finalize.__init__ = note_finalizer  # type: ignore[method-assign]
 
     def adopt_package_of(self, function: object) -> None:
-        """A task's own package is no library, even if it is installed."""
         inner = function.func if isinstance(function, functools.partial) else function
-        self._own_packages.add(_package(getattr(inner, "__module__", None)))
+        exits.own_packages.add(_package(getattr(inner, "__module__", None)))
 
     def are_due(self) -> bool:
-        return bool(self._due_finalizers()) or any(hook.library in self._own_packages for hook in self._hooks)
+        return bool(self._due_finalizers()) or any(hook.library in exits.own_packages for hook in self._hooks)
 
     def _due_finalizers(self) -> list[Any]:
         self._finalizers = [it for it in self._finalizers if it[0].alive]
-        return [it for it, library in self._finalizers if it.atexit and library in self._own_packages]
+        return [it for it, library in self._finalizers if it.atexit and library in exits.own_packages]
 
     def run(self) -> None:
         """Calls them all, the latest first, even if one raises."""
         with contextlib.ExitStack() as calls:
             for finalizer in self._due_finalizers():
                 calls.callback(_call, finalizer)
-            for hook in [hook for hook in self._hooks if hook.library in self._own_packages]:
+            for hook in [hook for hook in self._hooks if hook.library in exits.own_packages]:
                 atexit.unregister(hook.function)
                 calls.callback(_call, hook.call)
 

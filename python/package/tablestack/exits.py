@@ -12,7 +12,7 @@ import threading
 import traceback
 import weakref
 from collections.abc import Callable, Iterator
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any
 
 from . import signals, wrappers
@@ -22,6 +22,7 @@ from .errors import Error
 LOSS_EXIT_CODE = 120
 # How many wrappers deep a file is looked for.
 _LAYERS = 5
+_CODE_AND_CONSTANTS = (ModuleType, FunctionType, type, str, bytes, int, float, os.PathLike, type(None))
 
 # The files that `close` would save, each with its cluster.
 # They are kept by id, since fsspec hashes some files by their details.
@@ -32,6 +33,8 @@ _spared: list[Any] = []
 _loss: BaseException | None = None
 # Called at the very end of the program, after its files are saved.
 last_steps: list[Callable[[], None]] = []
+# The packages of this interpreter's functions. They are no libraries, even if they are installed.
+own_packages: set[str | None] = {None}
 
 
 def is_clean_exit(error: BaseException | None) -> bool:
@@ -143,7 +146,9 @@ def save_open_files(cluster: str | None = None) -> bool:
         return False
     for file in files:
         file._is_abandoned = True
-    close_in_order(lambda: open_files(cluster), _close, may_drop_globals=cluster is None)
+    if close_in_order(files, _close) and cluster is None:
+        drop_own_globals()
+        close_in_order(open_files(), _close)
     for file in open_files(cluster):
         file.discard()
         report_held(file)
@@ -157,16 +162,9 @@ def _close(layer: Any) -> None:
         forget(layer)
 
 
-def close_in_order(
-    files: Callable[[], list[Any]], close: Callable[[Any], None], may_drop_globals: bool = True
-) -> list[Any]:
-    """Closes files after their wrappers, and reports each failure. Returns the layers that compiled code still holds."""
-    try_to_close = functools.partial(close_or_report, close=close)
-    held = wrappers.close_free_layers(files(), try_to_close)
-    if held and may_drop_globals:
-        _drop_own_globals()
-        held = wrappers.close_free_layers(files(), try_to_close)
-    return held
+def close_in_order(files: list[Any], close: Callable[[Any], None]) -> list[Any]:
+    """Closes files after their wrappers, and reports each failure. Returns the layers that compiled code holds."""
+    return wrappers.close_free_layers(files, functools.partial(close_or_report, close=close))
 
 
 def close_or_report(layer: Any, close: Callable[[Any], None]) -> None:
@@ -189,7 +187,7 @@ def report_held(file: Any) -> None:
 
 
 def own_namespaces() -> list[dict[str, Any]]:
-    """The globals of the modules that are neither Python's nor installed, the latest first."""
+    """The globals of the modules that are neither Python's nor a library's, the latest first."""
     modules = [module for module in sys.modules.copy().values() if type(module) is ModuleType]
     return [vars(module) for module in reversed(modules) if _is_own(vars(module))]
 
@@ -199,22 +197,28 @@ def _is_own(namespace: dict[str, Any]) -> bool:
     if package == __package__ or package in sys.stdlib_module_names:
         return False
     file = str(namespace.get("__file__"))
-    return package == "__main__" or (file.endswith(".py") and not is_installed(file))
+    return package == "__main__" or (
+        file.endswith(".py") and (package in own_packages or not is_installed(file))
+    )
 
 
 def is_installed(file: str) -> bool:
     return "/site-packages/" in file or "/dist-packages/" in file
 
 
-def _drop_own_globals() -> None:
-    """The latest name goes first, since an object's finalizer may use the names that came before it."""
+def drop_own_globals() -> None:
+    """Destroys what they keep. Python's exit might not, since a thread or a library can keep a module's globals alive.
+
+    Finalizers use globals too. So code and constants go last, and later names go before earlier ones.
+    """
     hook, sys.unraisablehook = sys.unraisablehook, lambda it: report_loss(it.object, it.exc_value or Error())
     try:
-        for namespace in own_namespaces():
-            for name in reversed(list(namespace)):
-                if not str(name).startswith("__"):
-                    namespace.pop(name, None)
-        gc.collect()
+        for spared in _CODE_AND_CONSTANTS, ():
+            for namespace in own_namespaces():
+                for name in reversed(list(namespace)):
+                    if not str(name).startswith("__") and not issubclass(type(namespace.get(name)), spared):
+                        namespace.pop(name, None)
+            gc.collect()
     finally:
         sys.unraisablehook = hook
 

@@ -54,16 +54,22 @@ class Outputs:
         """For the interpreter's exit, after its hooks. Finalizers would hide an error, and might run in a bad order."""
         gc.unfreeze()
         self._lone = {}
-        for layer in exits.close_in_order(self._files, self._finish_layer):
+        held = exits.close_in_order(self._files(), self._finish_layer)
+        if self.need_an_exit and self._descriptors():
+            # These must outlive the finalizers that write to them.
+            held += [layer for layer in wrappers.with_wrappers(self._files()) if id(type(layer)) in _PLAIN]
+            self._layers = []
+            exits.drop_own_globals()
+            held = exits.close_in_order(self._files(), self._finish_layer)
+        for layer in held:
             if id(type(layer)) in _PLAIN:
                 exits.close_or_report(layer, _flush)
             elif not _is_closed(layer):
                 exits.report_held(layer)
 
-    def _finish_layer(self, layer: Any) -> None:
+    @staticmethod
+    def _finish_layer(layer: Any) -> None:
         """A plain layer stays open, since a finalizer may yet write to it."""
-        # The caller now holds the layers. A closed one must not keep a compiled writer alive.
-        self._layers = []
         if id(type(layer)) in _PLAIN:
             _flush(layer)
         else:
