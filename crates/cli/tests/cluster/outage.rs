@@ -3,6 +3,7 @@
 use crate::driving::Background;
 use crate::harness::*;
 use serde_json::{Value, json};
+use std::fs::{self, File};
 use std::io::Write;
 use std::process::Stdio;
 use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
@@ -26,6 +27,8 @@ fn jobs_go_on_beside_a_partition_that_is_down() {
     let cluster = Cluster::start(&["--stores=5"]);
     let victims = cluster.with_client(async |client| Ok(victims(&client.map())));
     let mut submit = cluster.command(&["submit", "-", "--name=early", "--rate=6400", "--timeout=8"]);
+    let log = cluster.path("submitter.log");
+    submit.env("TABLESTACK_LOG", "info,tablestack_client::submit=debug").stderr(File::create(&log).unwrap());
     let mut submitter = Background::start(submit.stdin(Stdio::piped()).stdout(Stdio::null()));
     let mut input = submitter.0.stdin.take().unwrap();
     let mut feed = |numbers| tasks(numbers).for_each(|task| writeln!(input, "{task}").unwrap());
@@ -43,8 +46,9 @@ fn jobs_go_on_beside_a_partition_that_is_down() {
     cluster.with_job("run", "late", tasks(0..1000)).ok();
     cluster.verify("late");
 
-    // By now the early job's calls to the partitions that are down have timed out.
-    std::thread::sleep(std::time::Duration::from_secs(5));
+    eventually("the early job's call to a partition that is down has timed out", || {
+        fs::read_to_string(&log).unwrap().contains("a chunk got no answer")
+    });
     let before = cluster.done("early");
     feed(2000..6000);
     eventually("the early job goes on", || cluster.done("early") > before.map(|done| done + 1000));

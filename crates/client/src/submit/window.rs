@@ -145,7 +145,10 @@ impl<'a> Window<'a> {
         let may_repeat = may_repeat || lane.saved_at.is_some_and(|at| at.elapsed() < self.client.timeout());
         match answer {
             Ok(sighting) => lane.saved(chunk, sighting),
-            Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) if may_repeat => lane.repeat(chunk),
+            Err(Error::Unavailable { .. } | Error::OutcomeUnknown { .. }) if may_repeat => {
+                tracing::debug!(%partition, "a chunk got no answer, and is sent again");
+                lane.repeat(chunk)
+            }
             Err(error) if self.room.waits_after(&error) => lane.repeat(chunk),
             Err(error) => return Err(error),
         }
