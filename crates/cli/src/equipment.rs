@@ -1,6 +1,6 @@
 //! The flags that say what a worker has, and how they combine with what its machine has.
 
-use crate::commands::store::size;
+use crate::global::size;
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;

@@ -1,6 +1,5 @@
 //! The options that every command takes, and how a command finds its cluster.
 
-use crate::local::LocalCluster;
 use crate::{Exit, OrExit};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -13,6 +12,8 @@ use tablestack_net::{Access, Connector};
 
 /// The name of the access file in a cluster's folder.
 pub const ACCESS_FILE: &str = "access.toml";
+/// Only the folder of a local cluster has this.
+pub const SHAPE_FILE: &str = "shape.json";
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Global options")]
@@ -54,7 +55,7 @@ impl Global {
             return Ok(chosen.into());
         }
         let (folder, file) = (self.folder()?, self.access_file()?);
-        if LocalCluster::is_in(&folder) || default_folder().is_ok_and(|default| default == folder) {
+        if folder.join(SHAPE_FILE).exists() || default_folder().is_ok_and(|default| default == folder) {
             return Ok(folder);
         }
         let advice = "name a folder with --dir, or leave out --cluster and TABLESTACK_CLUSTER";
@@ -102,4 +103,17 @@ pub fn seconds(text: &str) -> Result<Duration, String> {
         Ok(seconds) if seconds > 0.0 => Ok(Duration::from_secs_f64(seconds.min(YEAR))),
         _ => Err("expected a positive number of seconds".into()),
     }
+}
+
+/// Parses a number of bytes, with an optional K, M, G or T for a power of 1,024.
+pub fn size(text: &str) -> Result<u64, String> {
+    let unit = text.trim_start_matches(|letter: char| letter.is_ascii_digit() || letter == '.');
+    let number = text[..text.len() - unit.len()].parse::<f64>().ok();
+    let unit = unit.to_ascii_uppercase();
+    let power = ["", "K", "M", "G", "T"].iter().position(|&name| name == unit.trim_end_matches(['I', 'B']));
+    let bytes = number.zip(power).map(|(number, power)| number * 1024f64.powi(power as i32));
+    bytes
+        .filter(|&bytes| bytes < u64::MAX as f64)
+        .map(|bytes| bytes as u64)
+        .ok_or_else(|| "expected a size such as 512M or 8G".into())
 }

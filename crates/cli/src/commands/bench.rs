@@ -86,9 +86,13 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     if args.existing {
         return block_on(bench_existing(&args, global, &parent));
     }
-    local::temporarily(&parent, "tablestack-bench-", &args.cluster, global.timeout, async |cluster| {
-        bench_all(&args, cluster, global.timeout).await
-    })
+    local::temporary::temporarily(
+        &parent,
+        "tablestack-bench-",
+        &args.cluster,
+        global.timeout,
+        async |cluster| bench_all(&args, cluster, global.timeout).await,
+    )
 }
 
 async fn bench_existing(args: &Args, global: &Global, parent: &Path) -> anyhow::Result<()> {

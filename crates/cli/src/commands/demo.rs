@@ -33,7 +33,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         suggest(&cluster, args.dir.as_deref(), seed);
     } else {
         let work = async |cluster: &LocalCluster| night(cluster, global).await.map(drop);
-        local::temporarily(&env::temp_dir(), "tablestack-demo-", &shape, global.timeout, work)?;
+        local::temporary::temporarily(&env::temp_dir(), "tablestack-demo-", &shape, global.timeout, work)?;
         eprintln!("\nThe cluster is stopped and removed. For one to look around in, try:\n");
         eprintln!("    {} demo --keep", program());
     }

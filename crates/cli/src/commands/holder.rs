@@ -1,7 +1,8 @@
 //! `tablestack holder`
 
-use super::store::{DEFAULT_DISK_RESERVE, DEFAULT_SCRUB_REST, beyond_loopback, size};
-use crate::global::seconds;
+use super::store::beyond_loopback;
+use crate::global::{seconds, size};
+use crate::local::tuning::{DEFAULT_DISK_RESERVE, DEFAULT_SCRUB_REST};
 use crate::{Exit, Global, OrExit};
 use std::path::PathBuf;
 use std::time::Duration;

@@ -6,6 +6,7 @@
 use super::keeper::Programs;
 use crate::equipment::{EquipmentFlags, Machine};
 use crate::global::{connect, seconds};
+use crate::local::tuning::threads_for;
 use crate::{Exit, Global, OrExit};
 use anyhow::anyhow;
 use futures::future::{BoxFuture, Shared, join_all};
@@ -20,9 +21,6 @@ use tablestack_worker::{Host, Outfit, Settings};
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, oneshot};
-
-/// One thread serves at least this many slots, unless told otherwise.
-const SLOTS_A_THREAD: usize = 64;
 
 /// One worker's run, given the signal on which it leaves.
 type Life = Box<dyn FnOnce(BoxFuture<'static, ()>) -> BoxFuture<'static, ()> + Send>;
@@ -136,12 +134,6 @@ impl Args {
         let default = || threads_for(self.workers.get().saturating_mul(self.slots.get() as usize), 1);
         self.threads.map_or_else(default, NonZeroUsize::get).min(self.workers.get())
     }
-}
-
-/// The threads of a process with so many slots, which is one of `processes` that share the machine.
-pub fn threads_for(slots: usize, processes: usize) -> usize {
-    let cores = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-    slots.div_ceil(SLOTS_A_THREAD).min(cores.div_ceil(processes))
 }
 
 /// A worker may well be started before the stores, so it does not give up on them.

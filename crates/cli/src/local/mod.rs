@@ -22,16 +22,15 @@ mod joined;
 mod ports;
 mod processes;
 mod shape;
-mod temporary;
+pub mod temporary;
+pub mod tuning;
 
 pub use ports::choose as choose_ports;
 pub use processes::{Node, Role};
 pub use shape::Shape;
-pub use temporary::temporarily;
 
 use crate::bootstrap::{self, OBSERVER_FILE, STORE_FILE, StoreFile, WORKER_FILE};
-use crate::commands::worker::threads_for;
-use crate::global::ACCESS_FILE;
+use crate::global::{ACCESS_FILE, SHAPE_FILE};
 use crate::survey::{Health, Survey};
 use crate::{Exit, block_on};
 use anyhow::{Context, bail};
@@ -44,7 +43,6 @@ use std::time::{Duration, Instant};
 use tablestack_net::{Access, Gate, private};
 use tablestack_store::StoreError;
 
-const SHAPE_FILE: &str = "shape.json";
 const NODES_FILE: &str = "nodes.json";
 /// How long `up` waits for a restarted cluster to serve. After that, `status` says what the cluster waits for.
 const ELECTIONS: Duration = Duration::from_secs(20);
@@ -280,7 +278,7 @@ fn store(folder: &Path, shape: &Shape, number: u32, addresses: [String; 3]) -> N
 fn worker(folder: &Path, shape: &Shape, number: u32, workers: u32) -> Node {
     let name = format!("worker-{number}");
     let naming = ["worker", "--cluster", &text(folder, WORKER_FILE), "--name", &name].map(String::from);
-    let threads = threads_for(workers as usize * shape.slots as usize, shape.crews().count());
+    let threads = tuning::threads_for(workers as usize * shape.slots as usize, shape.crews().count());
     let before: u32 = shape.crews().take(number as usize - 1).sum();
     let mut arguments = vec![
         format!("--workers={workers}"),

@@ -1,7 +1,7 @@
 //! What a local cluster is made of.
 
+use super::tuning::Tuning;
 use crate::bootstrap::Partitioning;
-use crate::commands::store::Tuning;
 use crate::equipment::EquipmentFlags;
 use crate::output::counted;
 use clap::value_parser;

@@ -127,7 +127,7 @@ async fn await_starts(global: &Global) -> anyhow::Result<Survey> {
         if !std::mem::replace(&mut told, true) {
             eprintln!("waiting, since {} is still starting", starting.node);
         }
-        tokio::time::sleep(super::POLL).await;
+        tokio::time::sleep(super::waiting::POLL).await;
     }
 }
 

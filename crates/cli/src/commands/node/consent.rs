@@ -1,6 +1,6 @@
 //! Giving the stores of this machine the operator's consent to an unsafe recovery, and following the repair.
 
-use super::POLL;
+use super::waiting::POLL;
 use crate::survey::{Health, RepairState, RepairView, Survey};
 use crate::{Exit, Global};
 use std::path::PathBuf;

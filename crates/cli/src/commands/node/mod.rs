@@ -9,15 +9,12 @@ mod waiting;
 use crate::survey::{Survey, explaining};
 use crate::{Exit, Global, block_on, output};
 use holders::{Named, Until};
-use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::SetStoreState;
 use tablestack_protocol::cluster::{GetMap, Health, Partition, StoreState};
 use tablestack_protocol::holders::SetHolderState;
 use waiting::{await_bytes, await_news, await_none, await_safety, once_drained};
-
-const POLL: Duration = Duration::from_millis(200);
 
 /// List, drain and remove stores and holders, and recover partitions that lost their majority. A store joins with `store --join`
 #[derive(clap::Args)]

@@ -1,14 +1,16 @@
 //! What `drain`, `remove` and `settle` wait for. Each wait fails once nothing has moved for the timeout.
 
-use super::POLL;
 use crate::survey::{self, Survey};
 use crate::{Exit, Global};
+use std::time::Duration;
 use std::time::Instant;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::cluster::{ClusterMap, GetMap, Health};
 use tablestack_protocol::holders::HolderRefusal;
 use tablestack_protocol::procedure::Call;
+
+pub(super) const POLL: Duration = Duration::from_millis(200);
 
 /// Waits until the map has none of something. It gives up only while nothing at all is moving.
 pub async fn await_none(
