@@ -1,9 +1,12 @@
-//! The modules of each crate of the database and the operating system can be listed from the bottom up.
+//! The modules of each crate of the database and the operating system, and of [some others](OTHERS), can be listed
+//! from the bottom up.
 
 use crate::imports::{Imports, Module};
 use crate::{crates_in, root};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::path::Path;
+
+const OTHERS: [&str; 3] = ["crates/cli", "crates/gateways/mount", "crates/jobfile"];
 
 type Graph = BTreeMap<String, BTreeSet<String>>;
 
@@ -43,11 +46,16 @@ fn cycle_through<'a>(graph: &'a Graph, start: &'a str) -> Option<Vec<&'a str>> {
 #[test]
 fn no_modules_import_each_other_in_a_circle() {
     assert!(graph(Path::new("crates/db/tables"))["tree"].contains("page"), "this test cannot read imports");
-    let mut cycles = Vec::new();
-    for folder in [crates_in("crates/db"), crates_in("crates/os")].concat() {
-        let graph = graph(&folder);
+    let lines = include_str!("upward.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
+    let (mut unused, mut cycles) = (BTreeSet::from_iter(lines), Vec::new());
+    for folder in [crates_in("crates/db"), crates_in("crates/os"), OTHERS.map(Into::into).into()].concat() {
+        let mut graph = graph(&folder);
+        for (from, arrows) in &mut graph {
+            arrows.retain(|to| !unused.remove(&*format!("{}: {from} -> {to}", folder.display())));
+        }
         let found = graph.keys().filter_map(|module| cycle_through(&graph, module));
         cycles.extend(found.map(|cycle| format!("{}: {}", folder.display(), cycle.join(" -> "))));
     }
     assert!(cycles.is_empty(), "move what these modules share into one below them:\n{}", cycles.join("\n"));
+    assert!(unused.is_empty(), "these imports have gone, so delete them from upward.txt: {unused:#?}");
 }
