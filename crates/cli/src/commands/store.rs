@@ -51,7 +51,14 @@ pub struct Args {
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let file = StoreFile::load(&args.config).or_exit(Exit::Usage)?;
-    let (node, news) = joining::identify(&args, &file, global)?;
+    let claim = joining::Claim {
+        data: args.data.clone(),
+        node: args.node,
+        join: args.join.clone(),
+        zone: args.zone.clone(),
+        bootstrap: args.bootstrap,
+    };
+    let (node, news) = joining::identify(&claim, &file, global)?;
     let known_as = args.join.as_ref().or_else(|| file.access.stores.get((node.0 as usize).checked_sub(1)?));
     let moved_to = file.moved().remove(&node);
     let listen = args

@@ -4,11 +4,13 @@
 //! replicas stand behind it; what is said of any other partition is marked as stale.
 
 mod advice;
+mod health;
 mod lost;
 mod repair;
 pub mod roll_call;
 mod volumes;
 
+pub use health::Health;
 pub use repair::{RepairState, RepairView};
 pub use volumes::VolumesView;
 
@@ -55,16 +57,6 @@ pub struct Survey {
     /// The newest that any store has.
     #[serde(skip)]
     pub map: ClusterMap,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Health {
-    /// It has a leader, and all its replicas vote and have caught up.
-    Healthy,
-    /// It has a leader.
-    Degraded,
-    Unavailable,
 }
 
 #[derive(Serialize)]

@@ -1,11 +1,11 @@
 //! The formulas of `docs/jobs.md`. No message or file is ever kept: its bytes are derived from its
 //! maker's result at the moment when they are hashed.
 
-use super::Expected;
 use crate::graph::Index;
 use crate::line::Definition;
 use blake3::Hasher;
 use std::ops::Range;
+use tablestack_protocol::Name;
 use tablestack_protocol::jobs::Digest;
 use tablestack_protocol::tasks::Work;
 
@@ -16,7 +16,29 @@ pub(super) struct Letter {
     pub bytes: u32,
 }
 
-/// A task, with all that it is given. Files are positions in [`Expected::written`].
+#[derive(Clone, Default)]
+pub(crate) struct ExpectedTask {
+    pub id: Name,
+    pub result: [u8; 32],
+    pub sleep_ms: u64,
+    pub slots: u32,
+    /// The wave in which it is hashed.
+    pub(super) wave: u32,
+}
+
+pub(super) struct Written {
+    pub writer: Index,
+    pub size: u64,
+    pub hash: [u8; 32],
+}
+
+/// The tasks and files of the earlier waves have their hashes.
+pub(super) struct Known<'a> {
+    pub tasks: &'a [ExpectedTask],
+    pub written: &'a [Written],
+}
+
+/// A task, with all that it is given. Files are positions in [`Known::written`].
 pub(super) struct Sum {
     pub index: Index,
     pub task: Box<Definition>,
@@ -34,7 +56,7 @@ pub(super) struct Outcome {
 }
 
 impl Sum {
-    pub fn work_out(mut self, known: &Expected) -> Outcome {
+    pub fn work_out(mut self, known: &Known) -> Outcome {
         let mut hasher = Hasher::new();
         hasher.update(self.task.id.as_bytes()).update(&[0]);
         match self.task.work {
@@ -72,7 +94,7 @@ impl Sum {
 }
 
 impl Letter {
-    fn record_into(&self, hasher: &mut Hasher, known: &Expected) {
+    fn record_into(&self, hasher: &mut Hasher, known: &Known) {
         let sender = &known.tasks[self.sender as usize];
         hasher.update(sender.id.as_bytes()).update(&[0]).update(&self.bytes.to_le_bytes());
         derive_into(hasher, &sender.result, b'm', self.send, self.bytes.into());

@@ -14,7 +14,7 @@ use crate::line::Definition;
 use crate::names::{Key, Names};
 use crate::{BLOCK_LINES, Error, source};
 use foldhash::{HashMap, HashSet};
-use hashing::{Letter, Sum};
+use hashing::{ExpectedTask, Known, Letter, Sum, Written};
 use rayon::prelude::*;
 use std::io::Read;
 use std::mem;
@@ -39,22 +39,6 @@ pub struct Expected {
     /// Every file that was ever written.
     written: Vec<Written>,
     tree: Tree,
-}
-
-#[derive(Clone, Default)]
-pub(crate) struct ExpectedTask {
-    pub id: Name,
-    pub result: [u8; 32],
-    pub sleep_ms: u64,
-    pub slots: u32,
-    /// The wave in which it is hashed.
-    wave: u32,
-}
-
-struct Written {
-    writer: Index,
-    size: u64,
-    hash: [u8; 32],
 }
 
 /// A file that the job leaves behind.
@@ -193,7 +177,8 @@ impl Player {
     fn hash(&mut self) {
         let expected = &mut self.expected;
         for wave in self.waves.drain(..) {
-            let outcomes: Vec<_> = wave.into_par_iter().map(|sum| sum.work_out(expected)).collect();
+            let known = Known { tasks: &expected.tasks, written: &expected.written };
+            let outcomes: Vec<_> = wave.into_par_iter().map(|sum| sum.work_out(&known)).collect();
             for outcome in outcomes {
                 expected.tasks[outcome.index as usize].result = outcome.result;
                 expected.digest.add(outcome.share);

@@ -46,16 +46,11 @@ fn cycle_through<'a>(graph: &'a Graph, start: &'a str) -> Option<Vec<&'a str>> {
 #[test]
 fn no_modules_import_each_other_in_a_circle() {
     assert!(graph(Path::new("crates/db/tables"))["tree"].contains("page"), "this test cannot read imports");
-    let lines = include_str!("upward.txt").lines().filter(|line| !line.is_empty() && !line.starts_with('#'));
-    let (mut unused, mut cycles) = (BTreeSet::from_iter(lines), Vec::new());
+    let mut cycles = Vec::new();
     for folder in [crates_in("crates/db"), crates_in("crates/os"), OTHERS.map(Into::into).into()].concat() {
-        let mut graph = graph(&folder);
-        for (from, arrows) in &mut graph {
-            arrows.retain(|to| !unused.remove(&*format!("{}: {from} -> {to}", folder.display())));
-        }
+        let graph = graph(&folder);
         let found = graph.keys().filter_map(|module| cycle_through(&graph, module));
         cycles.extend(found.map(|cycle| format!("{}: {}", folder.display(), cycle.join(" -> "))));
     }
     assert!(cycles.is_empty(), "move what these modules share into one below them:\n{}", cycles.join("\n"));
-    assert!(unused.is_empty(), "these imports have gone, so delete them from upward.txt: {unused:#?}");
 }

@@ -3,7 +3,7 @@
 //! Drivers ask for a table's indexes, constraints and defaults, with arrays and functions that this dialect lacks. The
 //! catalogs of those objects are empty. So a join with one has no rows, and a left join with one adds only nulls.
 
-use super::empty::CATALOGS;
+use super::empty::{CATALOGS, alias_of, last_word};
 use crate::dialect::headings::{folded, name_of};
 use crate::dialect::is_scalar_function;
 use crate::dialect::parser_of;
@@ -191,20 +191,6 @@ fn put_nulls(query: &mut Query, gone: &[String]) -> ControlFlow<Infallible> {
 
 fn null_as(alias: Ident) -> SelectItem {
     SelectItem::ExprWithAlias { expr: Expr::value(Value::Null), alias }
-}
-
-pub fn last_word(name: &ObjectName) -> String {
-    name.0.last().and_then(ObjectNamePart::as_ident).map(folded).unwrap_or_default()
-}
-
-pub fn alias_of(table: &TableFactor) -> Option<String> {
-    match table {
-        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
-            Some(folded(&alias.name))
-        }
-        TableFactor::Table { name, .. } => Some(last_word(name)),
-        _ => None,
-    }
 }
 
 /// Collects the names by which a query and its subqueries know their tables.

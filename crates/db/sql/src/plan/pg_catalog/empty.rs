@@ -1,7 +1,6 @@
 //! The catalogs of objects that this database never has. They have no rows, but their columns are known, so that a
 //! misspelt one is an error even in a part of a query that is [taken out](super::absence).
 
-use super::absence::{alias_of, last_word};
 use crate::dialect::headings::folded;
 use crate::error::{Error, Result};
 use crate::visiting::{visit, visit_expressions};
@@ -118,5 +117,19 @@ impl Visitor for Names {
             _ => None,
         }));
         ControlFlow::Continue(())
+    }
+}
+
+pub fn last_word(name: &ObjectName) -> String {
+    name.0.last().and_then(ObjectNamePart::as_ident).map(folded).unwrap_or_default()
+}
+
+pub fn alias_of(table: &TableFactor) -> Option<String> {
+    match table {
+        TableFactor::Table { alias: Some(alias), .. } | TableFactor::Derived { alias: Some(alias), .. } => {
+            Some(folded(&alias.name))
+        }
+        TableFactor::Table { name, .. } => Some(last_word(name)),
+        _ => None,
     }
 }
