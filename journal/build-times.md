@@ -15,7 +15,7 @@ The figures before are of a cold build on a shared machine, which agreed within 
 | the same after an edit of the scheduler | | 120 s | 44 s |
 | the same for the store | | 120 s | 29 s |
 
-Of each run of `scripts/quick`, 24 s are the 546 tests themselves. [The whole run](test-time.md) has its own file.
+Of each run of `scripts/quick`, 24 s are the 546 tests themselves. [The whole run](named-steps.md) has its own file.
 
 ## What each change gained
 
@@ -56,6 +56,7 @@ Nine errors of the compiler were trivial. Two changes of behaviour gave none:
 - **`WITH … AS MATERIALIZED` now gets a kind of operator that our rules do not know.** We found that by reading, and drop the word, as version 55 did. Such a query's rows are shared anyway.
 
 Stores send each other parts of plans, so both versions meet during a rolling upgrade. Between them the protocol only gains fields.
+We asked each of three stores 14 queries with filters, sorts and aggregates, with none, one and two of them on the new build. The answers were the same, but for the last digit of an average of floats.
 
 ## Not done
 

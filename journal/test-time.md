@@ -1,5 +1,7 @@
 # How long the tests take
 
+[The steps now have names](named-steps.md), and [the build is shorter](build-times.md). Those files overturn the order of the steps below.
+
 **The problem.** `scripts/test` took 1,594 s in a fresh clone on 32 cores, and 35 minutes on 16. Twice the cores saved only a quarter, because the steps ran
 in a row and most of them wait for timeouts and elections. The aim is 15 minutes on 32 cores, with no test dropped or shortened.
 

@@ -1,8 +1,8 @@
 //! Rewrites the idioms of a query that reads only the catalog, such as `'jobs'::regclass`. No other query is touched.
 
 use super::absence;
-use super::empty::last_word;
 use super::empty::check_columns;
+use super::empty::last_word;
 use super::rows::{CLASS_OID, NAME, tables};
 use crate::dialect::headings::folded;
 use crate::dialect::{parser_of, text_of};
