@@ -69,7 +69,7 @@ def test_a_function_does_not_merge_the_part_of_a_dropped_task(cluster, name):
             return job.options(after=parts).submit(merge).result()
 
     assert run("ab") == run("ab") == [b"a", b"b"]
-    with pytest.raises(tablestack.TaskFailed, match=f"also /{name}/b, which an earlier job left"):
+    with pytest.raises(tablestack.TaskFailed, match=f"it reads /{name}/b, which an earlier job left"):
         run("a")
     cluster.files.rm(f"/{name}/b")
     assert run("a") == [b"a"]
@@ -86,7 +86,7 @@ def test_a_function_does_not_merge_a_dropped_part_in_a_subfolder(cluster, name, 
         return b"".join(map(files.cat_file, [reference, *paths]))
 
     def run(words):
-        with cluster.executor(reuse=True) as job:
+        with cluster.executor(reuse=True, given=[reference]) as job:
             parts = [
                 job.run(["sh", "-c", f"printf {it} > o"], outputs={"o": f"{top}/{it}/out"}) for it in words
             ]
@@ -95,7 +95,59 @@ def test_a_function_does_not_merge_a_dropped_part_in_a_subfolder(cluster, name, 
     with cluster.executor() as job:
         job.run(["sh", "-c", "printf : > o"], outputs={"o": reference})
     assert run("ab") == run("ab") == b":ab"
-    with pytest.raises(tablestack.TaskFailed, match=f"also {top}/a/out, which an earlier job left"):
+    with pytest.raises(tablestack.TaskFailed, match=f"it reads {top}/a/out, which an earlier job left"):
         run("b")
     cluster.files.rm(f"{top}/a", recursive=True)
     assert run("b") == b":b"
+
+
+LOOKS = {
+    "counts": lambda files, top: len(files.ls(f"{top}/b")),
+    "counts folders": lambda files, top: len(files.ls(top)),
+    "opens": lambda files, top: files.cat_file(f"{top}/b/out"),
+    "asks": lambda files, top: files.exists(f"{top}/b/out"),
+}
+
+
+@pytest.mark.parametrize("look", LOOKS.values(), ids=LOOKS)
+def test_a_function_is_not_shown_a_dropped_tasks_output(cluster, name, look):
+    def write(word):
+        tablestack.current_task().write(f"/{name}/{word}/out", word)
+
+    def run(words):
+        with cluster.executor(reuse=True) as job:
+            parts = [job.submit(write, it) for it in words]
+            return job.options(after=parts).submit(lambda: look(fsspec.filesystem("tablestack"), f"/{name}")).result()
+
+    assert run("ab") == run("ab")
+    with pytest.raises(tablestack.TaskFailed, match=f"it reads /{name}/b.*which an earlier job left"):
+        run("a")
+
+
+def test_a_function_reads_another_jobs_output_and_rewrites_its_own(cluster, name):
+    def convert():
+        files = fsspec.filesystem("tablestack")
+        files.pipe_file(f"/{name}/first", files.cat_file(f"/{name}/reference"))
+
+    def finish():
+        files = fsspec.filesystem("tablestack")
+        files.exists(f"/{name}/second")
+        files.pipe_file(f"/{name}/second", files.cat_file(f"/{name}/first") + files.cat_file(f"/{name}/reference"))
+
+    with cluster.executor() as job:
+        job.run(["sh", "-c", "printf r > o"], outputs={"o": f"/{name}/reference"})
+    for _ in range(2):
+        with cluster.executor(reuse=True) as job:
+            job.options(after=[job.submit(convert)]).submit(finish).result()
+        assert cluster.files.cat_file(f"/{name}/second") == b"rr"
+
+
+def test_a_function_that_lists_the_root_may_change_no_file(cluster, name):
+    def look(writes):
+        count = len(fsspec.filesystem("tablestack").ls("/"))
+        if writes:
+            tablestack.current_task().write(f"/{name}", str(count))
+
+    with cluster.executor() as job:
+        assert job.submit(look, False).exception() is None
+        assert "use a folder below it" in str(job.submit(look, True).exception())

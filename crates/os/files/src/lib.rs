@@ -24,7 +24,7 @@ mod temporaries;
 mod transaction;
 
 pub use messages::{FileMessage, Walk};
-pub use namespace::{Attempt, Committed, Inputs, Namespace, Starter, Unapplied};
+pub use namespace::{Attempt, Committed, Inputs, Namespace, Reuse, Starter, Unapplied};
 pub use repair::RepairMessage;
 pub use tables::*;
 pub use temporaries::Removal;

@@ -5,10 +5,9 @@
 
 use crate::sharing::likely_readers;
 use crate::tables::{Files, Purpose, ReadSet, Temporary, Trail, TxnTimestamp, Woken};
-use crate::transaction::{Changes, Foreign, Plan, Stop};
+use crate::transaction::{Changes, Plan, Stop};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use tablestack_engine::Txn;
 use tablestack_protocol::content::Content;
@@ -17,6 +16,7 @@ use tablestack_protocol::{
     Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber, TaskRef, Time, path,
 };
 use tablestack_tables::{Persist, Sweep};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// If a commit has more new files than this, their names are not sent home at once. They go later, as idle loans.
 const FILES_SENT_HOME: usize = 1 << 10;
@@ -48,8 +48,10 @@ pub enum Unapplied {
     /// Something else that the attempt has [seen](FileOp::is_observation) is no longer so.
     /// The path is given if a function had opened or looked at what it named.
     Outdated(Option<tablestack_protocol::Name>),
-    /// The program reads this output of its own earlier run's job, and its present job has neither made nor reused that.
+    /// Before format 14: the program reads this output of its own earlier run, which its job has neither made nor reused.
     Remnant(String),
+    /// The task has seen a [remnant](tablestack_protocol::remnants), and fails with this error.
+    Objection(String),
     /// The program reads this file, which a later job has put in the place of its own job's.
     Overtaken(String),
 }
@@ -90,8 +92,19 @@ pub struct Attempt<'a, D> {
     pub reuses: bool,
     /// Whether it comes after a program or a function.
     pub has_lineage: bool,
+    /// Set if its job reuses, and it is a program or a function that has succeeded.
+    pub reuse: Option<Reuse<'a>>,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
     pub dependants: Option<D>,
+}
+
+/// What the check for [remnants](tablestack_protocol::remnants) needs to know of a task.
+#[derive(Clone, Copy)]
+pub struct Reuse<'a> {
+    pub given: &'a [Path],
+    /// Whether it waits for other tasks or for their messages.
+    pub waits: bool,
+    pub is_reused: bool,
 }
 
 impl<'a> From<&'a mut Files> for Namespace<'a> {
@@ -110,13 +123,13 @@ impl Namespace<'_> {
         consumed: impl FnOnce() -> Vec<Path>,
     ) -> Result<Inputs, Unapplied> {
         let (mut found, mut times) = (SmallVec::<[_; 8]>::new(), Vec::new());
-        let mut overtaken = None;
+        let (mut overtaken, refuses_all_overtaken) = (None, txn.format().has::<14>());
         let mut planned = self.0.plan(txn, parked, None, Some(trails), |plan| {
             found.clear();
             times.clear();
             for path in reads() {
                 let Some((inode, content, time)) = plan.read(path, job) else { continue };
-                if is_program && plan.displaced == Some(job) {
+                if plan.is_overtaken && (is_program || refuses_all_overtaken) {
                     overtaken = Some(path);
                 }
                 found.push((inode, content));
@@ -154,16 +167,19 @@ impl Namespace<'_> {
         reads: impl Fn() -> R,
         ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
     ) -> Result<Committed, Unapplied> {
-        let Attempt { job, task, session, lease_id, parked, inputs, trails, reuses, has_lineage, dependants } =
+        let Attempt { job, task, session, lease_id, parked, inputs, trails, reuses, has_lineage, reuse, dependants } =
             attempt;
         let inputs_stand = self.0.names.cache().holds(&inputs.read_set, txn.ticks())
             && !self.0.names.has_expired(inputs.read_set.oldest_walk);
         let writer = (job, TaskRef { partition: txn.here(), number: task });
         let validates_all = txn.format().has::<13>();
         let is_observation = move |op: &&FileOp<Content>| validates_all && op.is_observation();
-        let is_program = reuses && ops.clone().any(|op| matches!(op, FileOp::Seal { .. }));
+        let (has_seals, is_before14) = (ops.clone().any(|op| matches!(op, FileOp::Seal { .. })), !txn.format().has::<14>());
+        let is_program = reuses && has_seals;
+        let reads_hash = (has_seals && !is_before14).then(|| reads().fold(0, |hash, path| xxh3_64_with_seed(path.as_bytes(), hash)));
         let mut invalid = None;
         let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
+            plan.reads_hash = reads_hash;
             if reuses {
                 plan.replace_stale(inputs.files.iter().map(|(inode, _)| *inode).collect(), is_program);
             }
@@ -183,8 +199,12 @@ impl Namespace<'_> {
                     _ => Unapplied::Outdated(None),
                 });
             }
-            if validates_all && is_program && invalid.is_none() {
-                invalid = find_foreign_input(plan, job, has_lineage, reads(), ops.clone());
+            if invalid.is_none() {
+                invalid = match is_before14 {
+                    false => reuse.and_then(|reuse| plan.find_remnant(job, reuse, reads(), ops.clone())),
+                    true if validates_all && is_program => plan.find_foreign_input(job, has_lineage, reads(), ops.clone()),
+                    true => None,
+                };
             }
             let changes = ops.clone().take_while(|_| invalid.is_none()).filter(|op| !is_observation(op));
             changes.for_each(|op| plan.add(op));
@@ -300,32 +320,6 @@ fn find_changed_input<'p>(
     reads.zip(&*inputs.files).position(|(path, (given, _))| {
         plan.read(path, job).is_none_or(|(inode, ..)| inode != *given) && !plan.is_blocked()
     })
-}
-
-/// Marks what a program has read of earlier jobs' outputs, and finds an input that a fresh run would not have had.
-fn find_foreign_input<'p>(
-    plan: &mut Plan<'_, 'p>,
-    job: JobId,
-    has_lineage: bool,
-    reads: impl Iterator<Item = &'p str>,
-    ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
-) -> Option<Unapplied> {
-    let sealed = ops.clone().filter(|op| matches!(op, FileOp::Seal { .. }));
-    let outputs = BTreeSet::from_iter(sealed.flat_map(FileOp::paths).map(Path::as_str));
-    let mut seen = ops.filter(|op| op.is_observation()).flat_map(FileOp::paths);
-    let earlier_run =
-        seen.find(|path| outputs.contains(path.as_str())).and_then(|path| plan.job_of_output(path));
-    let mut foreign = None;
-    for path in reads {
-        match plan.read_foreign_output(path, job) {
-            Some(Foreign::Overtaking) => foreign = Some(Unapplied::Overtaken(path.into())),
-            Some(Foreign::Earlier(earlier)) if has_lineage && Some(earlier) == earlier_run => {
-                foreign.get_or_insert_with(|| Unapplied::Remnant(path.into()));
-            }
-            _ => {}
-        }
-    }
-    foreign.filter(|_| !plan.is_blocked())
 }
 
 /// Who is likely to read a commit's new files. The list is empty if their names should only go home, and `None` means

@@ -3,6 +3,7 @@
 use crate::content::{Content, Extent, NewContent};
 use crate::ids::stable_hash;
 use crate::path::any_length;
+use crate::remnants::Sight;
 use crate::seals::{Imprint, Sealed};
 use crate::unix::{Attributes, Special, Unix};
 use crate::{
@@ -197,6 +198,21 @@ impl Node {
     /// See [`Imprint::displaced`].
     pub fn displaced(&self) -> Option<JobId> {
         self.sealed()?.imprint.displaced
+    }
+
+    /// Whether a later job has put it in the place of an output of `job`, which does not reuse.
+    pub fn has_replaced_output_of(&self, job: JobId) -> bool {
+        self.sealed().is_some_and(|it| [it.imprint.displaced, it.imprint.first_displaced].contains(&Some(job)))
+    }
+
+    /// Whether it is a file, and no untouched output of `job`.
+    pub fn is_file_of_other_than(&self, job: JobId) -> bool {
+        !self.is_directory() && (self.is_users() || self.last_job() != Some(job))
+    }
+
+    /// Whether it is a file or an output folder that a task has made, and no user has touched.
+    pub fn is_output(&self) -> bool {
+        !self.is_users() && (!self.is_directory() || self.sealed().is_some())
     }
 
     /// The latest job that has made or reused it.
@@ -548,6 +564,13 @@ pub enum FileOp<C = NewContent> {
     WatchNames { path: Path },
     /// Fails unless that watch on the directory's names still lasts. It needs format 13.
     ExpectNames { path: Path, watch: u64 },
+    /// Tells the commit of a job that reuses of an output that the task has seen, which may be a
+    /// [remnant](crate::remnants). It needs format 14.
+    Saw {
+        #[serde(deserialize_with = "any_length")]
+        path: Path,
+        sight: Sight,
+    },
 }
 
 /// One version of a file. A cluster that has been restored from a backup gives out inodes again, so the bytes have a part in it.
@@ -591,6 +614,7 @@ impl<C> FileOp<C> {
                 | FileOp::ExpectVersion { .. }
                 | FileOp::ExpectNothing { .. }
                 | FileOp::ExpectNames { .. }
+                | FileOp::Saw { .. }
         )
     }
 
@@ -637,6 +661,7 @@ impl<C> FileOp<C> {
             | FileOp::ExpectNothing { path }
             | FileOp::WatchNames { path }
             | FileOp::ExpectNames { path, .. }
+            | FileOp::Saw { path, .. }
             | FileOp::DeleteWatched { path, .. } => (Some(path), None),
         };
         first.into_iter().chain(second)
@@ -670,6 +695,7 @@ impl<C> FileOp<C> {
             FileOp::Watch { path } => FileOp::Watch { path },
             FileOp::ExpectNothing { path } => FileOp::ExpectNothing { path },
             FileOp::WatchNames { path } => FileOp::WatchNames { path },
+            FileOp::Saw { path, sight } => FileOp::Saw { path, sight },
             FileOp::ExpectNames { path, watch } => FileOp::ExpectNames { path, watch },
             FileOp::DeleteWatched { path, watch } => FileOp::DeleteWatched { path, watch },
         })

@@ -32,6 +32,7 @@ pub mod path;
 pub mod planted;
 pub mod procedures;
 pub mod programs;
+pub mod remnants;
 pub mod resources;
 pub mod seals;
 pub mod sections;

@@ -47,6 +47,12 @@ pub struct Imprint {
     /// A seal from before format 13 does not cover the executable. This is the hash of the one with which it was first reused.
     #[serde(with = "Since::<13>")]
     pub executable: Option<u64>,
+    /// The job that first wrote this path, if its output has been replaced. A job that does not reuse is always the first.
+    #[serde(with = "Since::<14>")]
+    pub first_displaced: Option<JobId>,
+    /// How many files the program's input folders held, without those of its own job.
+    #[serde(with = "Since::<14>")]
+    pub folder_files: Option<u32>,
 }
 
 impl Imprint {
@@ -83,6 +89,26 @@ pub struct Sealed {
     /// See [`Node::temporary_of`](crate::files::Node::temporary_of).
     #[serde(with = "Since::<14>")]
     pub temporary_of: Option<JobId>,
+    /// The latest few other jobs that have read it as `read_by` has. They may still be running.
+    #[serde(with = "Since::<14>")]
+    pub also_read_by: Box<[JobId]>,
+    /// A hash of the paths of the program's input files.
+    #[serde(with = "Since::<14>")]
+    pub reads: Option<u64>,
+}
+
+impl Sealed {
+    const OTHER_READERS: usize = 31;
+
+    pub fn is_read_by(&self, job: JobId) -> bool {
+        self.read_by == Some(job) || self.also_read_by.contains(&job)
+    }
+
+    /// It needs format 14.
+    pub fn note_reader(&mut self, job: JobId) {
+        let others = self.read_by.replace(job).into_iter().chain(self.also_read_by.iter().copied());
+        self.also_read_by = others.take(Sealed::OTHER_READERS).collect();
+    }
 }
 
 /// How a program's task has come to be done.

@@ -37,6 +37,8 @@ pub(super) fn size_of_path(path: &Path) -> usize {
 #[derive(Default)]
 pub(super) struct Draft {
     part: u32,
+    /// Whether an earlier part has changed files.
+    has_changed_files: bool,
     /// Tells when the part before this one has been saved.
     earlier: Option<oneshot::Receiver<()>>,
     pub effects: Effects,
@@ -52,6 +54,7 @@ pub(super) struct Draft {
 
 impl Draft {
     fn cut(&mut self, lease_id: LeaseId, outcome: Option<Outcome>, receipt: Receipt) -> Piece {
+        self.has_changed_files = self.changes_files();
         let report = Report {
             lease_id,
             part: self.part,
@@ -61,6 +64,10 @@ impl Draft {
         };
         self.part += 1;
         Piece { report, blob: mem::take(&mut self.blob), size: mem::take(&mut self.size), receipt }
+    }
+
+    fn changes_files(&self) -> bool {
+        self.has_changed_files || self.effects.files.iter().any(|op| !op.is_observation())
     }
 
     pub fn finish(mut self, lease_id: LeaseId, outcome: Outcome) -> Piece {
@@ -131,6 +138,10 @@ impl Attempt {
             Printed { size, start, end }
         });
         self.draft.log = Some(Box::new(Log { attempt: self.assignment.attempt, exit_code, stdout, stderr }));
+    }
+
+    pub fn has_changed_files(&self) -> bool {
+        self.draft.changes_files()
     }
 
     /// Adds a step that has no content.

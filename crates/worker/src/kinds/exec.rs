@@ -2,7 +2,7 @@
 //! out. The outputs become files when the task's result is recorded. That result is a hash of them.
 
 use super::derived::declare_temporary;
-use super::input_folders::InputFolder;
+use super::input_folders::{InputFolder, ROOT_ADVICE};
 use super::recipe::{Product, Recipe, maker};
 use super::remnants::Remnants;
 use super::reuse::OldOutputs;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use tablestack_protocol::exchange::Outcome;
 use tablestack_protocol::programs::{Command, Program, is_local_name};
 use tablestack_protocol::seals::Imprint;
-use tablestack_protocol::{Format, Path};
+use tablestack_protocol::Path;
 
 const SIGKILL: u8 = 9;
 /// How much of the last line of standard error an error quotes.
@@ -37,6 +37,9 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
         return Err(AttemptError::Failed("it was submitted without a good name for each file".into()));
     }
+    if input_folders.iter().any(|(_, path)| *path == Path::root()) && !(outputs.is_empty() && deletes.is_empty()) {
+        return Err(AttemptError::Failed(format!("it has / as an input, and changes files; {ROOT_ADVICE}")));
+    }
     let (job, maker) = (attempt.assignment.job, maker(&attempt.assignment, &input_folders));
     let executable = match &attempt.host().settings.sandboxes {
         Some(sandboxes) => sandboxes.identify(&command).await,
@@ -55,18 +58,23 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     if attempt.assignment.reuses {
         // The seal tells whether the earlier run saw the folders in one of these ways.
         for hides_later in [false, true].into_iter().take(1 + folders.len()) {
-            let as_before = folders.iter().map(|folder| remnants.as_before(folder, hides_later));
-            let Some(as_before) = as_before.collect::<Option<Vec<_>>>() else { continue };
-            inputs.extend(as_before);
+            let hidden = folders.iter().map(|folder| remnants.hidden_before(folder, hides_later));
+            let Some(hidden) = hidden.collect::<Option<Vec<_>>>() else { continue };
+            inputs.extend(folders.iter().zip(&hidden).map(|(folder, hidden)| folder.input(hidden)));
             let recipe = Recipe::new(&attempt.assignment, &command, &inputs);
             inputs.truncate(files);
             if let Some(reused) = old_outputs.reuse(attempt, &recipe, executable, &folders, maker).await? {
+                for (folder, hidden) in folders.iter().zip(&hidden) {
+                    remnants.tell_commit(attempt, folder, hidden).await?;
+                }
                 return Ok(Outcome::Sealed(reused.into()));
             }
         }
     }
     for folder in &folders {
-        inputs.push(remnants.as_if_fresh(folder)?);
+        let hidden = remnants.hidden_from_run(folder)?;
+        remnants.tell_commit(attempt, folder, &hidden).await?;
+        inputs.push(folder.input(&hidden));
     }
     let recipe = Recipe::new(&attempt.assignment, &command, &inputs).run_by(executable);
     old_outputs.require_stale(job, inputs.iter().flat_map(program_inputs::Input::contents))?;
@@ -86,9 +94,12 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
         maker: Some(maker),
         displaced: old_outputs.last_job(),
         executable: None,
+        first_displaced: None,
+        folder_files: Some(folders.iter().map(|folder| folder.count_files(job)).sum()),
     };
     for product in &products {
-        product.seal(attempt, imprint).await?;
+        let first_displaced = old_outputs.first_writer(&product.path);
+        product.seal(attempt, Imprint { first_displaced, ..imprint }).await?;
     }
     Ok(Outcome::Sealed(sealed.into()))
 }
@@ -105,13 +116,9 @@ async fn run_in_sandbox(
     let mut sandbox = attempt.open_sandbox().await?;
     program_inputs::give(attempt, &mut *sandbox, inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;
-    // An earlier format checks steps in their order. Otherwise the later a folder is looked at, the less can arrive unseen.
-    let (early, late) = folders.split_at(if Format::agreed().has::<13>() { 0 } else { folders.len() });
-    for folder in early {
-        folder.expect_with_arrivals(attempt).await?;
-    }
     let products = program_outputs::save(attempt, &mut *sandbox, outputs).await?;
-    for folder in late {
+    // The later a folder is looked at, the less can arrive unseen.
+    for folder in folders {
         folder.expect_with_arrivals(attempt).await?;
     }
     Ok(products)

@@ -17,10 +17,13 @@ use std::mem;
 use tablestack_client::files::Entry;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::files::{FileError, FileOp, Node, VersionId};
-use tablestack_protocol::{Format, Inode, Path, Time, exchange};
+use tablestack_protocol::{Format, Inode, JobId, Path, Time, exchange};
 
 /// How many directories are listed at a time.
 const WINDOW: usize = 16;
+
+/// The root has no row that could bear a watch. A task that changes no file counts as having run when it listed the root.
+pub const ROOT_ADVICE: &str = "no commit can check the names in /, so use a folder below it";
 
 /// All that a folder holds, by [suffix](Item::suffix).
 pub type Tree = BTreeMap<String, Node>;
@@ -81,11 +84,19 @@ impl InputFolder {
 
     /// Has the commit check that the folder is as it was listed. It comes before the attempt's changes.
     pub async fn expect(&self, attempt: &mut Attempt) -> Result<(), AttemptError> {
-        // Before format 13, a commit that finds a change fails the attempt. And no watch guards the root.
+        // Before format 13, a commit that found a change would fail the task, so only the worker looks. No watch guards the root.
         if !Format::agreed().has::<13>() || self.path == Path::root() {
             self.require(attempt.client(), |tree| inodes(&self.tree).eq(inodes(tree))).await?;
         }
-        expect_tree(attempt, &self.path, &self.tree).await
+        match Format::agreed().has::<13>() {
+            true => expect_tree(attempt, &self.path, &self.tree).await,
+            false => Ok(()),
+        }
+    }
+
+    /// See [`Imprint::folder_files`](tablestack_protocol::seals::Imprint::folder_files).
+    pub fn count_files(&self, job: JobId) -> u32 {
+        self.tree.values().filter(|node| node.is_file_of_other_than(job)).count() as u32
     }
 
     /// Like [`expect`](Self::expect), for a program that has run. The commit expects clients' new files too.
@@ -130,7 +141,7 @@ impl InputFolder {
             let is_new = |since| {
                 if node.is_directory() { node.moved_at().is_none() } else { node.stamped_at() >= since }
             };
-            node.is_users() && self.open_since.is_some_and(is_new)
+            node.is_users() && node.renamed_at().is_none() && self.open_since.is_some_and(is_new)
         };
         let rest =
             later.iter().filter(|(suffix, node)| self.tree.contains_key(*suffix) || !has_arrived(node));

@@ -10,7 +10,9 @@ mod python;
 mod python_files;
 mod recipe;
 mod remnants;
+mod remnants_before14;
 mod reuse;
+mod sights;
 mod sim;
 mod symptoms;
 

@@ -4,15 +4,18 @@
 //!
 //! An attempt sees one version of each path, and its commit checks that the path still has that version.
 
-use super::remnants::ListedRemnants;
+use super::input_folders::ROOT_ADVICE;
+use super::remnants_before14::ListedRemnants;
+use super::sights::Sights;
 use crate::attempt::{Attempt, AttemptError};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use std::collections::{BTreeMap, BTreeSet};
 use tablestack_client::Error;
-use tablestack_protocol::exchange::Input;
+use tablestack_protocol::exchange::{Assignment, Input};
 use tablestack_protocol::files::{FileError, FileOp, Node};
 use tablestack_protocol::interpreter::{Look, Looked, Seen};
+use tablestack_protocol::remnants::Sight;
 use tablestack_protocol::{Format, Inode, Name, Path, codec};
 
 /// The most files that one attempt may open, and the most names in one of its listings.
@@ -25,7 +28,8 @@ pub struct Opened {
     /// What each path named when the function first looked at it.
     seen: BTreeMap<Path, Option<Inode>>,
     listed: BTreeMap<Path, Listing>,
-    remnants: ListedRemnants,
+    sights: Sights,
+    remnants_before14: ListedRemnants,
 }
 
 /// How to tell that a directory still has the names that were listed.
@@ -59,7 +63,13 @@ impl Opened {
 
     /// Has the task run again if what the function has seen is no longer so at its commit.
     pub async fn expect(self, attempt: &mut Attempt) -> Result<(), AttemptError> {
-        self.remnants.require_none(self.files.iter().map(|(path, _)| path))?;
+        if self.listed.contains_key(&Path::root()) && attempt.has_changed_files() {
+            return Err(AttemptError::Failed(format!("it has listed / and changed files; {ROOT_ADVICE}")));
+        }
+        match Format::agreed().has::<14>() {
+            true => self.sights.tell_commit(attempt).await?,
+            false => self.remnants_before14.require_none(self.files.iter().map(|(path, _)| path))?,
+        }
         for (path, listing) in self.listed {
             match listing {
                 Listing::Watched(watch) => attempt.add_step(FileOp::ExpectNames { path, watch }).await?,
@@ -78,6 +88,34 @@ impl Opened {
                 Some(inode) => attempt.add_step(FileOp::Expect { path, inode }).await?,
                 None => attempt.add_step(FileOp::ExpectNothing { path }).await?,
             }
+        }
+        Ok(())
+    }
+
+    /// A look at `path` has found a `node`, or has listed `entries`.
+    fn note_outputs(
+        &mut self,
+        &Assignment { job, reuses, .. }: &Assignment,
+        path: &Path,
+        look: Look,
+        node: Option<&Node>,
+        entries: &[(Name, Node)],
+    ) -> Result<(), AttemptError> {
+        match (look, node) {
+            (Look::Open, Some(node)) if node.has_replaced_output_of(job) => {
+                return Err(AttemptError::Failed(format!("it reads {path}, which a later job has replaced")));
+            }
+            _ if !reuses => {}
+            (Look::Within, _) => {
+                self.sights.note_listing(job, path, entries)?;
+                self.remnants_before14.note_listing(job, path, entries);
+            }
+            (Look::Open, Some(node)) => {
+                self.sights.note(job, path, node, Sight::File);
+                self.remnants_before14.note(job, path.to_string(), node);
+            }
+            (Look::At, Some(node)) => self.sights.note(job, path, node, Sight::Name),
+            (Look::ToEnsure, _) | (_, None) => {}
         }
         Ok(())
     }
@@ -105,7 +143,7 @@ impl Opened {
             inode: node.inode,
             time: node.created_at,
         };
-        let (mut listing, mut inode) = (None, None);
+        let (mut listing, mut found_node, mut nodes) = (None, None, Vec::new());
         let found = async {
             let mut all = Vec::new();
             if let Look::Within = look {
@@ -117,7 +155,6 @@ impl Opened {
                     false => None,
                 };
                 listing = watched.as_ref().and_then(Node::names_watch).map(Listing::Watched);
-                let mut nodes = Vec::new();
                 let mut entries = std::pin::pin!(match watched {
                     // The path may lead to another directory by now.
                     Some(directory) => client.files().list_found(&path, directory.inode).left_stream(),
@@ -127,21 +164,17 @@ impl Opened {
                     nodes.extend(attempt.assignment.reuses.then(|| (entry.name.clone(), entry.node.clone())));
                     all.push(seen(entry.name, &entry.node));
                 }
-                self.remnants.note_listing(attempt.assignment.job, &path, &nodes);
                 listing.get_or_insert_with(|| {
                     Listing::Unwatched(all.iter().map(|it| it.name.clone()).collect())
                 });
                 return Ok(all);
             }
             let node = client.files().stat(&path).await?;
-            inode = Some(node.inode);
+            found_node = Some(node.clone());
             all.push(seen(Name::default(), &node));
             if let Look::Open = look {
                 node.require_not_temporary(path.as_str(), Some(attempt.assignment.job))
                     .map_err(Error::refused)?;
-                if attempt.assignment.reuses {
-                    self.remnants.note(attempt.assignment.job, path.to_string(), &node);
-                }
                 let content = node.into_bytes(path.as_str()).map_err(Error::refused)?;
                 self.files.push((path.clone(), Input { content, bytes: None }));
             }
@@ -161,6 +194,8 @@ impl Opened {
                 error => Err(error),
             },
         };
+        self.note_outputs(&attempt.assignment, &path, look, found_node.as_ref(), &nodes)?;
+        let inode = found_node.map(|node| node.inode);
         match (listing, &answer) {
             (Some(listing), _) => {
                 if *self.listed.entry(path.clone()).or_insert_with(|| listing.clone()) != listing {

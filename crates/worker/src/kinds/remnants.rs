@@ -1,54 +1,96 @@
-//! What an earlier run has left in the folders that a task reads, and a fresh run would not find there.
+//! What a program's input folders show it of earlier runs.
 //!
-//! A program's own old outputs are hidden from it. Any other remnant fails it: the task that made that one may have been
-//! dropped from the job or be yet to run, or the file may be meant as an input. Only the user can tell.
+//! Its own old outputs are hidden from it. The commit is told of all other jobs' outputs, and decides whether any is a
+//! [remnant](tablestack_protocol::remnants).
 
 use super::input_folders::{InputFolder, path_within};
-use super::program_inputs::Input;
 use super::reuse::OldOutputs;
-use crate::attempt::AttemptError;
+use crate::attempt::{Attempt, AttemptError};
 use std::collections::BTreeSet;
+use std::ops::Bound;
 use tablestack_protocol::exchange::Assignment;
-use tablestack_protocol::files::Node;
-use tablestack_protocol::path::ancestors;
-use tablestack_protocol::{Inode, JobId, Name, Path};
+use tablestack_protocol::files::{FileOp, Node};
+use tablestack_protocol::remnants::{Reader, Sight, is_given};
+use tablestack_protocol::{Format, Inode, JobId, Path};
+
+/// The suffixes of a folder's nodes that a program is not shown.
+pub type Hidden<'f> = BTreeSet<&'f str>;
 
 pub struct Remnants<'a> {
-    job: JobId,
-    reuses: bool,
+    pub(super) job: JobId,
+    pub(super) reuses: bool,
     /// Whether the task comes after a program or a function.
-    has_lineage: bool,
+    pub(super) has_lineage: bool,
+    pub(super) old: &'a OldOutputs,
+    given: Box<[Path]>,
     maker: u32,
-    old: &'a OldOutputs,
+    is_before14: bool,
 }
 
 impl<'a> Remnants<'a> {
     pub fn new(task: &Assignment, old: &'a OldOutputs, maker: u32) -> Remnants<'a> {
-        Remnants { job: task.job, reuses: task.reuses, has_lineage: task.lineage.is_some(), maker, old }
+        let (has_lineage, is_before14) = (task.lineage.is_some(), !Format::agreed().has::<14>());
+        Remnants { job: task.job, reuses: task.reuses, has_lineage, old, given: task.given.clone(), maker, is_before14 }
     }
 
-    /// The folder as the run that made the old outputs may have seen it. That run lacked what its job added later,
-    /// but an output that was made again can be later too. No program is given this: only its seal is compared.
-    pub fn as_before(&self, folder: &InputFolder, hides_later: bool) -> Option<Input> {
+    /// What the run that made the old outputs may have lacked. That run lacked what its job added later, but an output
+    /// that was made again can be later too. No program is shown this view: only its seal is compared.
+    pub fn hidden_before<'f>(&self, folder: &'f InputFolder, hides_later: bool) -> Option<Hidden<'f>> {
         let (own, first) = (self.own_nodes(|_| true), self.old.sealed().next()?.top());
         let writer = |node: &Node| node.writer().map(|(job, _)| job);
         let runs = [writer(first), first.last_job()];
-        let is_later = |node: &Node| {
-            let is_output = !node.is_users() && (!node.is_directory() || node.sealed().is_some());
-            is_output && runs.contains(&writer(node)) && node.stamped_at() >= first.stamped_at()
+        let is_later = |suffix: &str, node: &Node| {
+            node.is_output()
+                && runs.contains(&writer(node))
+                && node.stamped_at() >= first.stamped_at()
+                && !path_within(&folder.path, suffix).is_ok_and(|path| is_given(&self.given, path.as_str()))
         };
-        let hidden = hide(folder, |node| own.contains(&node.inode) || hides_later && is_later(node));
-        self.find(folder, &hidden).is_none().then(|| folder.input(&hidden))
+        let hidden = hide(folder, |suffix, node| own.contains(&node.inode) || hides_later && is_later(suffix, node));
+        (!self.is_before14 || self.require_none_before14(folder, &hidden).is_ok()).then_some(hidden)
     }
 
-    /// The folder as the program is to see it.
-    pub fn as_if_fresh(&self, folder: &InputFolder) -> Result<Input, AttemptError> {
+    /// What a program that runs is not shown. If its commit is sure to find a remnant, it fails before its work.
+    pub fn hidden_from_run<'f>(&self, folder: &'f InputFolder) -> Result<Hidden<'f>, AttemptError> {
         let own = self.own_nodes(|maker| maker == Some(self.maker));
-        let hidden = hide(folder, |node| own.contains(&node.inode));
-        match self.find(folder, &hidden) {
-            None => Ok(folder.input(&hidden)),
-            Some(suffix) => Err(left_over(path_within(&folder.path, suffix)?.as_str())),
+        let hidden = hide(folder, |_, node| own.contains(&node.inode));
+        if self.is_before14 {
+            self.require_none_before14(folder, &hidden)?;
         }
+        let reader = Reader {
+            job: self.job,
+            given: &self.given,
+            is_first: !self.has_lineage,
+            old_output: self.old.sealed().next().map(|old| old.top()),
+            has_same_inputs: true,
+            is_reused: false,
+        };
+        let shown = self.outputs_shown(folder, &hidden)?;
+        let objection = reader.objection(shown.iter().map(|(path, node)| (path.as_str(), *node, Sight::InFolder)));
+        objection.map_or(Ok(hidden), |why| Err(AttemptError::Failed(why)))
+    }
+
+    pub async fn tell_commit(&self, attempt: &mut Attempt, folder: &InputFolder, hidden: &Hidden<'_>) -> Result<(), AttemptError> {
+        for (path, _) in self.outputs_shown(folder, hidden)? {
+            attempt.add_step(FileOp::Saw { path, sight: Sight::InFolder }).await?;
+        }
+        Ok(())
+    }
+
+    /// The other jobs' outputs and empty directories, and one output of this job if there is any.
+    fn outputs_shown<'f>(&self, folder: &'f InputFolder, hidden: &Hidden) -> Result<Vec<(Path, &'f Node)>, AttemptError> {
+        if !self.reuses || self.is_before14 {
+            return Ok(Vec::new());
+        }
+        let is_empty_directory = |suffix: &str| {
+            let next = folder.tree.range::<str, _>((Bound::Excluded(suffix), Bound::Unbounded)).next();
+            suffix.ends_with('/') && next.is_none_or(|(next, _)| !next.starts_with(suffix))
+        };
+        let shown = folder.tree.iter().filter(|(suffix, node)| !node.is_users() && !hidden.contains(suffix.as_str()));
+        let own = shown.clone().find(|(_, node)| node.is_output() && node.last_job() == Some(self.job));
+        let others = shown.filter(|(suffix, node)| {
+            node.last_job() != Some(self.job) && (node.is_output() || is_empty_directory(suffix))
+        });
+        others.chain(own).map(|(suffix, node)| Ok((path_within(&folder.path, suffix)?, node))).collect()
     }
 
     /// Fails if a later job has replaced something in the folder that this job may have made. The task's own outputs are
@@ -57,7 +99,7 @@ impl<'a> Remnants<'a> {
         let own = self.own_nodes(|_| true);
         let is_overtaken = |node: &Node| match self.reuses {
             true => node.sealed().is_some_and(|it| it.imprint.has_overtaken(self.job)),
-            false => node.displaced() == Some(self.job),
+            false => node.has_replaced_output_of(self.job),
         };
         let found = folder.tree.iter().find(|(_, node)| is_overtaken(node) && !own.contains(&node.inode));
         let Some((suffix, _)) = found else { return Ok(()) };
@@ -71,101 +113,16 @@ impl<'a> Remnants<'a> {
             self.old.sealed().filter(|old| old.top().sealed().is_some_and(|it| is_own(it.imprint.maker)));
         own.flat_map(|old| old.tree.values()).map(|node| node.inode).collect()
     }
-
-    /// A remnant that is not hidden.
-    fn find<'f>(&self, folder: &'f InputFolder, hidden: &BTreeSet<&str>) -> Option<&'f str> {
-        if !self.reuses {
-            return None;
-        }
-        let outputs = folder.tree.iter().filter(|(suffix, node)| {
-            (!node.is_directory() || node.sealed().is_some()) && !hidden.contains(suffix.as_str())
-        });
-        let mut earlier = outputs.clone().filter(|(_, node)| node.last_job().is_some_and(|it| it < self.job));
-
-        // A task that waits for nothing may be run alone, on what came before it in its earlier job.
-        let own = self.old.sealed().next().map(|old| old.top());
-        let is_of_earlier_run = |node: &Node| {
-            own.is_some_and(|own| {
-                node.last_job() == own.last_job()
-                    && (self.has_lineage || node.stamped_at() > own.stamped_at())
-            })
-        };
-        let of_earlier_run = earlier.clone().find(|(_, node)| is_of_earlier_run(node));
-
-        // If the folder is itself a program's output, what that program put into it is meant.
-        let seal = |node: &Node| node.sealed().map(|it| it.imprint.seal);
-        let folders_seal = folder.tree.get("").and_then(seal);
-        let is_written_to =
-            !hidden.is_empty() || outputs.clone().any(|(_, node)| node.last_job() == Some(self.job));
-        let beside_new =
-            earlier.find(|(_, node)| is_written_to && (folders_seal.is_none() || seal(node) != folders_seal));
-        of_earlier_run.or(beside_new).map(|(suffix, _)| suffix.as_str())
-    }
-}
-
-/// The outputs that a function has come upon by listing directories. Libraries list the directories that they write into,
-/// so an earlier job's output fails the task only if it was opened.
-#[derive(Default)]
-pub struct ListedRemnants {
-    directories: BTreeSet<String>,
-    own: BTreeSet<String>,
-    earlier: BTreeSet<String>,
-}
-
-impl ListedRemnants {
-    pub fn note_listing(&mut self, job: JobId, directory: &Path, entries: &[(Name, Node)]) {
-        let directory = directory.as_str().trim_end_matches('/');
-        self.directories.insert(directory.into());
-        entries.iter().for_each(|(name, node)| self.note(job, format!("{directory}/{name}"), node));
-    }
-
-    pub fn note(&mut self, job: JobId, path: String, node: &Node) {
-        let is_output = !node.is_users() && (!node.is_directory() || node.sealed().is_some());
-        match node.last_job().filter(|_| is_output) {
-            Some(last) if last == job => _ = self.own.insert(path),
-            Some(last) if last < job => _ = self.earlier.insert(path),
-            _ => {}
-        }
-    }
-
-    /// Fails if one search has led both to outputs of this job and to an earlier job's that was opened.
-    pub fn require_none<'a>(&self, opened: impl Iterator<Item = &'a Path>) -> Result<(), AttemptError> {
-        let fruitful = BTreeSet::from_iter(self.own.iter().flat_map(|path| self.searches(path)));
-        let mut earlier =
-            opened.flat_map(|path| ancestors(path.as_str())).filter(|it| self.earlier.contains(*it));
-        let remnant = earlier.find(|path| self.searches(path).iter().any(|it| fruitful.contains(it)));
-        remnant.map_or(Ok(()), |path| Err(left_over(path)))
-    }
-
-    /// The searches that lead to `path`: a listed directory, and what follows the names that listings have given.
-    /// So `/parts/*/out` is `("/parts", "/out")`, and a walk through `/parts` is `("/parts", "")`.
-    fn searches<'p>(&self, path: &'p str) -> Vec<(&'p str, &'p str)> {
-        let (mut searches, mut listed_to) = (Vec::new(), path.len());
-        for (slash, _) in path.rmatch_indices('/') {
-            match self.directories.contains(&path[..slash]) {
-                true => searches.push((&path[..slash], &path[listed_to..])),
-                false => listed_to = slash,
-            }
-        }
-        searches
-    }
-}
-
-fn left_over(path: &str) -> AttemptError {
-    AttemptError::Failed(format!(
-        "its input folder holds what a fresh run would find, and also {path}, which an earlier job left there; \
-         remove that, or have this task wait for one that makes it"
-    ))
 }
 
 /// The suffixes of the nodes to hide, and of the directories that tasks have made only for those.
-fn hide(folder: &InputFolder, is_hidden: impl Fn(&Node) -> bool) -> BTreeSet<&str> {
+fn hide(folder: &InputFolder, is_hidden: impl Fn(&str, &Node) -> bool) -> Hidden<'_> {
     let (mut hidden, mut emptied, mut needed) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     // In this order, a directory comes after all that it holds.
     for (suffix, node) in folder.tree.iter().rev().filter(|(suffix, _)| !suffix.is_empty()) {
         let suffix = suffix.as_str();
         let parent = &suffix[..suffix.trim_end_matches('/').rfind('/').map_or(0, |slash| slash + 1)];
-        if is_hidden(node) || emptied.contains(suffix) && !needed.contains(suffix) && !node.is_users() {
+        if is_hidden(suffix, node) || emptied.contains(suffix) && !needed.contains(suffix) && !node.is_users() {
             hidden.insert(suffix);
             emptied.insert(parent);
         } else {

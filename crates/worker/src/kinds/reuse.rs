@@ -7,13 +7,14 @@ use super::input_folders::{InputFolder, Tree, expect_tree, list_within, path_wit
 use super::recipe::{Product, Recipe};
 use crate::attempt::{Attempt, AttemptError};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use tablestack_client::Error;
 use tablestack_protocol::capture::Captured;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::path::ancestors;
 use tablestack_protocol::seals::{Imprint, SealedResult};
-use tablestack_protocol::{JobId, Path, codec};
+use tablestack_protocol::{Format, JobId, Path, codec};
 
 /// How many outputs are looked up at a time.
 const WINDOW: usize = 64;
@@ -24,6 +25,8 @@ const LOG: &str = "tablestack: the program did not run, since its outputs were r
 pub struct OldOutputs {
     found: Vec<OldOutput>,
     are_all_there: bool,
+    /// The position of each in `found`, by its path.
+    positions: BTreeMap<String, usize>,
 }
 
 pub struct OldOutput {
@@ -41,7 +44,9 @@ impl OldOutputs {
         let lookups = stream::iter(outputs.to_vec()).map(|(name, path)| OldOutput::find(attempt, name, path));
         let found: Vec<_> = lookups.buffered(WINDOW).try_collect().await?;
         let are_all_there = found.iter().all(Option::is_some);
-        Ok(OldOutputs { found: found.into_iter().flatten().collect(), are_all_there })
+        let found = Vec::from_iter(found.into_iter().flatten());
+        let positions = found.iter().enumerate().map(|(at, old)| (old.path.to_string(), at)).collect();
+        Ok(OldOutputs { found, are_all_there, positions })
     }
 
     /// Those that are as some program left them.
@@ -54,19 +59,33 @@ impl OldOutputs {
         self.found.iter().filter_map(|old| old.top().last_job()).max()
     }
 
+    /// The old node at `path`, or else the old folder in which `path` lies.
+    fn node_at(&self, path: &Path) -> Option<&Node> {
+        let old = &self.found[*ancestors(path.as_str()).find_map(|it| self.positions.get(it))?];
+        let suffix = path.as_str()[old.path.as_str().len()..].trim_start_matches('/');
+        old.tree.get(suffix).or(Some(old.top()))
+    }
+
+    /// The first of the jobs whose outputs have replaced each other at `path`.
+    pub fn first_writer(&self, path: &Path) -> Option<JobId> {
+        let node = self.node_at(path)?;
+        let first = node.sealed().and_then(|it| it.imprint.first_displaced);
+        first.or(node.displaced()).or(node.writer().map(|(job, _)| job))
+    }
+
     /// Makes the old outputs this attempt's, if they came from this recipe and are as they were left.
     pub async fn reuse(
         &self,
         attempt: &mut Attempt,
         recipe: &Recipe,
-        executable: Option<[u8; 32]>,
+        present: Option<[u8; 32]>,
         folders: &[InputFolder],
         maker: u32,
     ) -> Result<Option<SealedResult>, AttemptError> {
         let Some(products) = self.products() else { return Ok(None) };
         let imprints = || self.found.iter().map(|old| old.top().sealed().map(|it| it.imprint));
         // The outputs of an earlier release are trusted to have come from the executable with which they are first reused.
-        let trusted = executable.and_then(|hash| Some(u64::from_le_bytes(*hash.first_chunk()?)));
+        let trusted = present.and_then(|hash| Some(u64::from_le_bytes(*hash.first_chunk()?)));
         let fitting = |recipe: &Recipe, executable: Option<u64>| {
             let sealed = recipe.conclude(&attempt.assignment.id, &products);
             let fits = |it: Imprint| {
@@ -74,15 +93,21 @@ impl OldOutputs {
             };
             imprints().all(|it| it.is_some_and(fits)).then_some((sealed, executable))
         };
-        let found = fitting(&recipe.run_by(executable), None).or_else(|| fitting(recipe, trusted));
+        let found = fitting(&recipe.run_by(present), None).or_else(|| fitting(recipe, trusted));
         let Some((sealed, executable)) = found else { return Ok(None) };
         for folder in folders {
             folder.expect(attempt).await?;
         }
         self.expect(attempt).await?;
         let displaced = imprints().find_map(|it| it?.displaced);
-        let imprint = Imprint { seal: sealed.seal, hash: None, maker: Some(maker), displaced, executable };
+        // Format 12 has no field for the executable that is trusted, so the seal must cover it from now on.
+        let seal = match Format::agreed().has::<13>() {
+            true => sealed.seal,
+            false => recipe.run_by(present).conclude(&attempt.assignment.id, &products).seal,
+        };
         for product in &products {
+            let first_displaced = self.node_at(&product.path).and_then(|it| it.sealed()?.imprint.first_displaced);
+            let imprint = Imprint { seal, hash: None, maker: Some(maker), displaced, executable, first_displaced, folder_files: None };
             product.seal(attempt, imprint).await?;
         }
         let captured = |text: &'static str| Captured { size: text.len() as u64, kept: text.into() };
@@ -135,7 +160,7 @@ impl OldOutputs {
                 _ if tree.values().any(|node| node.last_job() >= Some(job)) => {
                     "it holds an output of this job or a later one"
                 }
-                _ if tree.values().filter_map(Node::sealed).any(|it| it.read_by == Some(job)) => {
+                _ if tree.values().filter_map(Node::sealed).any(|it| it.is_read_by(job)) => {
                     "another task of this job has read the old one; have that task come `after` this one"
                 }
                 _ => {

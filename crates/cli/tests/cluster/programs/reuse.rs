@@ -1,5 +1,6 @@
 //! `--reuse`: what runs again, what does not, and what is never replaced.
 
+mod chains;
 mod ownership;
 mod remnants;
 mod validation;
@@ -246,7 +247,7 @@ fn what_an_earlier_run_left_in_an_input_folder_is_not_read() {
     assert_eq!(resume(cluster, &job(&["1", "2", "3"])), "3 merge");
     assert_eq!(cluster.get("/parts/all"), b"1\n2\n3\n");
     reusing(cluster, "run", "fewer", &job(&["1", "3"])).fails(1, "failed");
-    assert!(error(cluster, "fewer", "merge").contains("also /parts/2, which an earlier job left"));
+    assert!(error(cluster, "fewer", "merge").contains("it reads /parts/2, which an earlier job left"));
     cluster.run(&["fs", "rm", "/parts/2"]).ok();
     assert_eq!(resume(cluster, &job(&["1", "3"])), "merge");
     assert_eq!(cluster.get("/parts/all"), b"1\n3\n");

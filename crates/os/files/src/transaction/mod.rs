@@ -12,7 +12,7 @@ mod parked;
 mod plan;
 
 pub(crate) use changes::Changes;
-pub(crate) use plan::{Foreign, Plan, Stop};
+pub(crate) use plan::{Plan, Stop};
 
 use crate::tables::{Files, PathCache, Trail, TxnTimestamp};
 use tablestack_engine::System;

@@ -9,10 +9,11 @@ use crate::tables::{Finished, Lease, PartMut, Pending, Scheduler, Stopped};
 use std::mem;
 use std::time::Duration;
 use tablestack_engine::{OrBroken, System, invariant};
-use tablestack_files::{Attempt, Committed, Unapplied};
+use tablestack_files::{Attempt, Committed, Reuse, Unapplied};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome, Worked};
 use tablestack_protocol::mail::Body;
+use tablestack_protocol::tasks::Kind;
 use tablestack_protocol::{LeaseId, Name, SessionId};
 
 /// Whether an attempt's changes to files have been made.
@@ -75,6 +76,12 @@ impl Scheduler {
         let lease = self.lease(session, lease_id).or_broken("an attempt that commits has a lease")?;
         let (part, _, pending) = self.leased_task(lease)?;
         let is_done = matches!(finished.outcome, Some(Outcome::Done { .. } | Outcome::Sealed(_)));
+        let is_checked = part.reuses && is_done && matches!(Kind::of(&pending.spec.work), Some(Kind::Exec | Kind::Python));
+        let reuse = is_checked.then(|| Reuse {
+            given: &part.given,
+            waits: pending.spec.after > 0 || pending.spec.messages > 0,
+            is_reused: matches!(&finished.outcome, Some(Outcome::Sealed(sealed)) if sealed.is_reused),
+        });
         let attempt = Attempt {
             job: lease.job,
             task: lease.task,
@@ -85,6 +92,7 @@ impl Scheduler {
             trails: &pending.trails,
             reuses: part.reuses,
             has_lineage: part.seal(lease.task).is_some(),
+            reuse,
             dependants: is_done.then(|| pending.dependants().map(|task| task.partition)),
         };
         let staged = self.staged.of(session, lease_id, finished);
@@ -176,6 +184,7 @@ impl PartMut<'_> {
             (Err(Unapplied::Overtaken(path)), _) => {
                 self.fail_attempt(cx.txn, number, &format!("it reads {path}, which a later job has replaced"))
             }
+            (Err(Unapplied::Objection(error)), _) => self.fail_attempt(cx.txn, number, &error),
             (Err(Unapplied::Remnant(path)), _) => {
                 let error = format!(
                     "it reads {path}, which an earlier run left, and which no task before it has made or reused; \

@@ -197,7 +197,7 @@ impl PartMut<'_> {
                 );
                 Some(Found::Refused)
             }
-            Err(Unapplied::InputChanged(_) | Unapplied::Outdated(_) | Unapplied::Remnant(_)) => {
+            Err(Unapplied::InputChanged(_) | Unapplied::Outdated(_) | Unapplied::Remnant(_) | Unapplied::Objection(_)) => {
                 None.or_broken("only a commit finds an input changed")
             }
         }

@@ -20,7 +20,7 @@ use tablestack_protocol::logs::AttemptLog;
 use tablestack_protocol::programs::Log;
 use tablestack_protocol::seals::Seal;
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{PartitionId, TaskNumber};
+use tablestack_protocol::{Path, PartitionId, TaskNumber};
 use tablestack_tables::{Fold, Row, Tables, Tree};
 
 /// Only a part with at most this many tasks is folded. In a larger one, the rows outweigh the tables that hold them.
@@ -130,6 +130,9 @@ pub struct Part {
     /// The partitions to whose mailboxes its tasks' messages are on their way, and the batch before which those lie.
     #[since(13)]
     pub(crate) mail_marks: BTreeMap<PartitionId, u64>,
+    /// The paths at and below which earlier jobs' outputs are inputs of this job.
+    #[since(14)]
+    pub(crate) given: Vec<Path>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
@@ -215,6 +218,7 @@ impl Part {
     pub(crate) fn is_empty(&self) -> bool {
         self.tasks.end() == 0
             && self.chunks.is_empty()
+            && self.given.is_empty()
             && self.growth.values.is_empty()
             && self.temporaries.is_idle()
     }

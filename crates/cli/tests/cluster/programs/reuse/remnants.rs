@@ -1,6 +1,7 @@
 //! `--reuse` gives what a fresh run would give, or fails.
 
 use super::super::error;
+use super::chains::giving;
 use super::{Gate, copies, refusal, resume, reusing, step};
 use crate::harness::{Cluster, Outcome};
 use serde_json::{Value, json};
@@ -62,7 +63,7 @@ fn a_dropped_tasks_part_is_not_merged_whatever_made_it_and_its_folder() {
             let merge = step(cluster, "merge", parts, "ls in > out", gathers(&folder, &merged));
             Vec::from_iter(parts.iter().map(part).chain([merge]))
         };
-        resume(cluster, &job(&["1", "2"]));
+        giving(cluster, &folder, &job(&["1", "2"])).ok();
         assert!(refusal(cluster, &job(&["1"]), "merge").contains(&format!("{folder}/2")));
         cluster.run(&["fs", "rm", &format!("{folder}/2")]).ok();
         resume(cluster, &job(&["1"]));

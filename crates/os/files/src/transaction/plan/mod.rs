@@ -3,6 +3,8 @@
 mod listings;
 mod mounts;
 mod paths;
+mod remnants;
+mod remnants_before14;
 mod seals;
 mod temporaries;
 mod trails;
@@ -32,13 +34,6 @@ pub(crate) enum Stop {
 struct Found {
     node: Node,
     fresh_until: u64,
-}
-
-/// Whose output a job has read, if not its own.
-pub(crate) enum Foreign {
-    Earlier(JobId),
-    /// See [`Imprint::has_overtaken`](tablestack_protocol::seals::Imprint::has_overtaken).
-    Overtaking,
 }
 
 /// A directory that a plan has gone through, and whose names are watched.
@@ -85,8 +80,10 @@ pub(crate) struct Plan<'a, 'p> {
     may_walk: bool,
     /// Whether the present step reads a task's input.
     is_reading: bool,
-    /// The job whose output was replaced by the input that was read last.
-    pub displaced: Option<JobId>,
+    /// Whether the input that was read last has replaced an output of the reader's job.
+    pub is_overtaken: bool,
+    /// See [`Sealed::reads`](tablestack_protocol::seals::Sealed::reads).
+    pub reads_hash: Option<u64>,
     changes: Changes,
     missing: Missing,
     /// How many steps the plan has been given, and how many of the first it skips because it is looking ahead.
@@ -131,7 +128,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             trails: Trails::default(),
             may_walk: false,
             is_reading: false,
-            displaced: None,
+            is_overtaken: false,
+            reads_hash: None,
             steps: 0,
             left_out: 0,
             files,
@@ -196,7 +194,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     /// Reads the file at `path`, which is an input of a task of `job`. A task's inputs must be the plan's first steps. If this
     /// returns `None`, [`run`](Plan::run) says why. The file's time is returned too.
     pub fn read(&mut self, path: &'p str, job: JobId) -> Option<(Inode, Content, Time)> {
-        (self.is_reading, self.displaced) = (true, None);
+        (self.is_reading, self.is_overtaken) = (true, false);
         let file = self.step(|plan| {
             let key = plan.locate(path, (Need::Read, Need::Read))?;
             if let Some((inode, step)) = plan.follow_trail(key.directory, &key.name)
@@ -211,7 +209,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             let found = found.ok_or_else(|| FileError::NotFound(path.into()))?;
             plan.changes.read_set.rely_on(&key, found.fresh_until);
             found.node.require_not_temporary(path, Some(job))?;
-            plan.displaced = found.node.displaced();
+            plan.is_overtaken = found.node.has_replaced_output_of(job);
             let Node { inode, created_at, .. } = found.node;
             Ok((inode, found.node.into_bytes(path)?, created_at))
         });
@@ -259,6 +257,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             FileOp::ExpectNothing { path } => plan.expect_nothing(path),
             FileOp::WatchNames { path } => plan.watch_names(path),
             FileOp::ExpectNames { path, watch } => plan.expect_names(path, *watch),
+            FileOp::Saw { .. } => Ok(()),
             FileOp::Stat { path } => plan.stat(path),
             FileOp::Peek { directory, name } => plan.peek(Key { directory: *directory, name: name.clone() }),
         });

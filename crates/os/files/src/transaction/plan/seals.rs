@@ -1,12 +1,12 @@
 //! What only a task does to its outputs: sealing them, and replacing stale ones.
 
-use super::{Foreign, Found, Halt, Plan};
+use super::{Found, Halt, Plan};
 use crate::tables::{Key, Need};
 use std::collections::BTreeSet;
 use tablestack_engine::OrBroken;
 use tablestack_protocol::files::{Mark, Node};
 use tablestack_protocol::seals::{Imprint, Sealed};
-use tablestack_protocol::{Inode, JobId, Path};
+use tablestack_protocol::{Inode, Path};
 
 impl<'p> Plan<'_, 'p> {
     /// Lets a task's new names replace those that are [stale](Node::is_stale_for), other than its own `inputs`.
@@ -22,32 +22,9 @@ impl<'p> Plan<'_, 'p> {
         let Some(Found { node, .. }) = self.get_last(key, Need::Write)? else { return Ok(false) };
         let is_input = self.replaces_stale_but.as_ref().is_some_and(|inputs| inputs.contains(&node.inode));
         let is_known = !(is_directory || self.is_program) || self.expected.contains(&node.inode);
-        let is_read = node.sealed().is_some_and(|sealed| sealed.read_by == Some(job));
+        let is_read = node.sealed().is_some_and(|sealed| sealed.is_read_by(job));
         let is_kept = self.system.format().has::<13>() && (node.is_users() || is_read);
         Ok(node.is_directory() == is_directory && node.is_stale_for(job) && !is_input && is_known && !is_kept)
-    }
-
-    /// The latest job that has made or reused the program's output at `path`.
-    pub fn job_of_output(&mut self, path: &'p Path) -> Option<JobId> {
-        self.step(|plan| Ok(plan.existing(path.as_str(), Need::Read)?.1.node.sealed().map(|it| it.job)))?
-    }
-
-    /// If another job left the program's output at `path`, says which. One from an earlier job is marked as read by `job`.
-    pub fn read_foreign_output(&mut self, path: &'p str, job: JobId) -> Option<Foreign> {
-        self.step(|plan| {
-            let (key, Found { mut node, .. }) = plan.existing(path, Need::Read)?;
-            let Mark::Sealed(sealed) = &mut node.mark else { return Ok(None) };
-            if sealed.imprint.has_overtaken(job) {
-                return Ok(Some(Foreign::Overtaking));
-            }
-            let earlier = (sealed.job < job).then_some(Foreign::Earlier(sealed.job));
-            if earlier.is_some() && sealed.read_by < Some(job) {
-                sealed.read_by = Some(job);
-                plan.get_last(&key, Need::Write)?;
-                plan.changes.rows.insert(key, Some(node));
-            }
-            Ok(earlier)
-        })?
     }
 
     pub(super) fn seal(&mut self, path: &'p Path, imprint: Imprint) -> Result<(), Halt> {
@@ -70,6 +47,8 @@ impl<'p> Plan<'_, 'p> {
             names_watch: None,
             renamed_at: node.renamed_at(),
             temporary_of: None,
+            also_read_by: Box::default(),
+            reads: self.reads_hash,
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(Box::new(sealed)), ..node }));
         Ok(())

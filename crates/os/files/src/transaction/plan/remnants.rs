@@ -1,0 +1,103 @@
+//! The commit's check that a task of a job that reuses has seen no [remnant](tablestack_protocol::remnants).
+
+use super::{Found, Halt, Plan};
+use crate::tables::Need;
+use crate::{Reuse, Unapplied};
+use std::collections::BTreeSet;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::files::{FileOp, Mark, Node};
+use tablestack_protocol::path::ancestors;
+use tablestack_protocol::remnants::{Reader, Sight, is_given};
+use tablestack_protocol::{JobId, Path};
+
+impl<'p> Plan<'_, 'p> {
+    /// Also marks the earlier jobs' outputs that the task has read, so that its job does not replace them afterwards.
+    pub fn find_remnant(
+        &mut self,
+        job: JobId,
+        Reuse { given, waits, is_reused }: Reuse,
+        reads: impl Iterator<Item = &'p str>,
+        ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
+    ) -> Option<Unapplied> {
+        let (old_output, maker) = self.old_output(ops.clone()).unzip();
+        let changed = ChangedPaths::of(ops.clone());
+        let others = ops.filter_map(|op| match op {
+            FileOp::Saw { path, sight: Sight::Name } if changed.covers(path.as_str()) => None,
+            FileOp::Saw { path, sight } => Some((path.as_str(), *sight)),
+            _ => None,
+        });
+        let (mut is_first, mut overtaken, mut earlier, mut paths) = (!waits, None, Vec::new(), BTreeSet::new());
+        for (path, sight) in reads.map(|path| (path, Sight::File)).chain(others) {
+            // A second look would find this task's own mark.
+            if sight != Sight::Name && !paths.insert(path) {
+                continue;
+            }
+            let is_read = sight != Sight::Name;
+            let reader = Some(job).filter(|_| is_read && !is_given(given, path));
+            let Some(node) = self.look_at_output(path, reader).filter(|node| !node.is_users()) else { continue };
+            is_first &= node.last_job() != Some(job);
+            if is_read && node.sealed().is_some_and(|it| it.imprint.has_overtaken(job)) {
+                overtaken = Some(Unapplied::Overtaken(path.into()));
+            }
+            earlier.extend((node.last_job() < Some(job)).then_some((path, node, sight)));
+        }
+        let old_seal = old_output.as_ref().and_then(Node::sealed);
+        let has_same_inputs = old_seal.is_some_and(|it| (it.reads, Some(it.imprint.maker)) == (self.reads_hash, maker));
+        let reader = Reader { job, given, is_first, old_output: old_output.as_ref(), has_same_inputs, is_reused };
+        let objection = reader.objection(earlier.iter().map(|(path, node, sight)| (path, node, *sight)));
+        overtaken.or(objection.map(Unapplied::Objection)).filter(|_| !self.is_blocked())
+    }
+
+    /// What a program has left at one of this program's output paths, and this program's maker.
+    fn old_output(&mut self, ops: impl Iterator<Item = &'p FileOp<Content>> + Clone) -> Option<(Node, Option<u32>)> {
+        let (mut outputs, mut maker) = (BTreeSet::new(), None);
+        for op in ops.clone() {
+            if let FileOp::Seal { path, imprint } = op {
+                outputs.insert(path);
+                maker = imprint.maker;
+            }
+        }
+        let mut expected = ops.filter(|op| matches!(op, FileOp::ExpectVersion { .. })).flat_map(FileOp::paths);
+        let node = self.look_at_output(expected.find(|path| outputs.contains(path))?.as_str(), None)?;
+        node.sealed().is_some().then_some((node, maker))
+    }
+
+    /// The node as it was. If an earlier job than `reader` has left it, it is marked as read.
+    fn look_at_output(&mut self, path: &'p str, reader: Option<JobId>) -> Option<Node> {
+        self.step(|plan| {
+            let (key, Found { node, .. }) = match plan.existing(path, Need::Read) {
+                Err(Halt::Refused(_)) => return Ok(None),
+                found => found?,
+            };
+            if let (Some(job), Some(sealed)) = (reader, node.sealed())
+                && sealed.job < job
+                && !sealed.is_read_by(job)
+            {
+                let mut sealed = Box::new(sealed.clone());
+                sealed.note_reader(job);
+                plan.get_last(&key, Need::Write)?;
+                plan.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(sealed), ..node.clone() }));
+            }
+            Ok(Some(node))
+        })?
+    }
+}
+
+/// The names that a commit writes or deletes. A function may have looked at those without reading them.
+struct ChangedPaths<'p> {
+    /// With the directories above them.
+    written: BTreeSet<&'p str>,
+    deleted: BTreeSet<&'p str>,
+}
+
+impl<'p> ChangedPaths<'p> {
+    fn of(ops: impl Iterator<Item = &'p FileOp<Content>> + Clone) -> ChangedPaths<'p> {
+        let written = ops.clone().filter_map(FileOp::new_path).flat_map(|path| ancestors(path.as_str()));
+        let deleted = ops.filter(|op| matches!(op, FileOp::Delete { .. })).flat_map(FileOp::paths);
+        ChangedPaths { written: written.collect(), deleted: deleted.map(Path::as_str).collect() }
+    }
+
+    fn covers(&self, path: &str) -> bool {
+        self.written.contains(path) || ancestors(path).any(|it| self.deleted.contains(it))
+    }
+}

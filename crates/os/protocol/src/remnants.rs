@@ -1,0 +1,81 @@
+//! Which outputs of earlier jobs a task may see, in a job that reuses.
+//!
+//! Such an output is either an input that another job has prepared, or a *remnant*: an earlier run of this job made it, by
+//! a task that has since been dropped, edited or not yet run. The rows of the two can be alike. So an earlier job's output
+//! counts as a remnant unless a fact shows it to be an input.
+
+use crate::files::Node;
+use crate::path::ancestors;
+use crate::{JobId, Path};
+use serde::{Deserialize, Serialize};
+
+/// The most paths that a job can be given.
+pub const MAX_GIVEN: usize = 64;
+
+/// Tells one of a job's partitions that the earlier jobs' outputs at and below these paths are inputs. It needs format 14.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GivePaths {
+    pub job: JobId,
+    pub paths: Vec<Path>,
+}
+
+/// How a task has come upon a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sight {
+    /// It has named the file as an input, or opened it.
+    File,
+    /// The node lies in an input folder.
+    InFolder,
+    /// A function has listed it or looked it up. A directory then stands for all that it holds.
+    Name,
+}
+
+/// A program or a function of a job that reuses.
+pub struct Reader<'a> {
+    pub job: JobId,
+    pub given: &'a [Path],
+    /// Whether it waits for no task, and has seen no output of its own job. No task can then have owed it a file.
+    pub is_first: bool,
+    /// One of the outputs that a program left when it was last done.
+    pub old_output: Option<&'a Node>,
+    /// Whether it then had the same id and the same input paths.
+    pub has_same_inputs: bool,
+    pub is_reused: bool,
+}
+
+/// Whether `path` lies at or below one of the `given` paths, or is a directory on the way to one.
+pub fn is_given(given: &[Path], path: &str) -> bool {
+    let holds = |top: &str, path: &str| top == "/" || ancestors(path).any(|it| it == top);
+    given.iter().any(|it| holds(it.as_str(), path) || holds(path, it.as_str()))
+}
+
+impl Reader<'_> {
+    pub fn is_remnant(&self, path: &str, node: &Node, sight: Sight) -> bool {
+        let Some(left_by) = node.last_job().filter(|&it| it < self.job && !node.is_users()) else { return false };
+        if is_given(self.given, path) || node.sealed().is_some_and(|it| it.is_read_by(self.job)) {
+            return false;
+        }
+        let last_run = self.old_output.and_then(Node::last_job);
+        if self.is_first {
+            // Its last run added this to the folder after the task itself.
+            let is_later = self.old_output.is_some_and(|own| node.stamped_at() > own.stamped_at());
+            return sight == Sight::InFolder && !self.is_reused && Some(left_by) == last_run && is_later;
+        }
+        // The task had this input when it was last done, and even then it was another job's.
+        let was_input = last_run
+            .is_some_and(|run| self.is_reused && left_by != run || self.has_same_inputs && left_by < run);
+        !was_input
+    }
+
+    /// The error of a task that has seen these nodes, if any is a remnant. It names the likeliest leftover: the newest file.
+    pub fn objection<'n, P: AsRef<str>>(&self, seen: impl Iterator<Item = (P, &'n Node, Sight)>) -> Option<String> {
+        let remnants = Vec::from_iter(seen.filter(|(path, node, sight)| self.is_remnant(path.as_ref(), node, *sight)));
+        let (path, ..) = remnants.iter().max_by_key(|(_, node, _)| (!node.is_directory(), node.last_job()))?;
+        let others = if remnants.len() > 1 { format!(" (with {} more)", remnants.len() - 1) } else { String::new() };
+        Some(format!(
+            "it reads {}, which an earlier job left{others}, and which this job has neither made nor reused; \
+             remove it, have this task wait for one that makes it, or name it with --given if it is meant as an input",
+            path.as_ref()
+        ))
+    }
+}

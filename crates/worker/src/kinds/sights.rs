@@ -1,0 +1,70 @@
+//! The outputs that a function of a job that reuses has come upon. Its commit decides whether any is a
+//! [remnant](tablestack_protocol::remnants).
+
+use super::input_folders::path_within;
+use crate::attempt::{Attempt, AttemptError};
+use futures::TryStreamExt;
+use std::collections::BTreeMap;
+use std::pin::pin;
+use tablestack_protocol::files::{FileOp, Node};
+use tablestack_protocol::remnants::{Sight, is_given};
+use tablestack_protocol::{Inode, JobId, Name, Path};
+
+#[derive(Default)]
+pub struct Sights {
+    others: BTreeMap<Path, Sight>,
+    /// One output of the function's own job.
+    own: Option<Path>,
+    /// The plain directories that listings have shown, and that earlier jobs have made.
+    directories: BTreeMap<Path, Inode>,
+}
+
+impl Sights {
+    pub fn note(&mut self, job: JobId, path: &Path, node: &Node, sight: Sight) {
+        if node.is_output() && node.last_job() == Some(job) {
+            self.own.get_or_insert_with(|| path.clone());
+        } else if node.is_output() && (sight == Sight::File || !self.others.contains_key(path)) {
+            self.others.insert(path.clone(), sight);
+        }
+    }
+
+    pub fn note_listing(&mut self, job: JobId, directory: &Path, entries: &[(Name, Node)]) -> Result<(), AttemptError> {
+        for (name, node) in entries.iter().filter(|(_, node)| !node.is_users()) {
+            let path = path_within(directory, name)?;
+            self.note(job, &path, node, Sight::Name);
+            if !node.is_output() && node.last_job() < Some(job) {
+                self.directories.insert(path, node.inode);
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn tell_commit(mut self, attempt: &mut Attempt) -> Result<(), AttemptError> {
+        for (path, inode) in self.directories {
+            if !is_given(&attempt.assignment.given, path.as_str()) && !is_in_use(attempt, inode).await? {
+                self.others.insert(path, Sight::Name);
+            }
+        }
+        for (path, sight) in self.others.into_iter().chain(self.own.map(|path| (path, Sight::Name))) {
+            attempt.add_step(FileOp::Saw { path, sight }).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Whether a directory holds anything that earlier jobs have not left, or that this job has taken as an input. Otherwise
+/// a fresh run may not have the directory.
+async fn is_in_use(attempt: &Attempt, directory: Inode) -> Result<bool, AttemptError> {
+    let (job, mut unlisted) = (attempt.assignment.job, vec![directory]);
+    while let Some(directory) = unlisted.pop() {
+        let mut entries = pin!(attempt.client().files().list_directory(directory));
+        while let Some(entry) = entries.try_next().await? {
+            let node = entry.node;
+            if node.is_users() || node.last_job() >= Some(job) || node.sealed().is_some_and(|it| it.is_read_by(job)) {
+                return Ok(true);
+            }
+            unlisted.extend(node.is_directory().then_some(node.inode));
+        }
+    }
+    Ok(false)
+}
