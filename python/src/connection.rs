@@ -15,6 +15,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use tablestack_client::files::WriteOptions;
+use tablestack_client::given::Given;
 use tablestack_client::submit::{Pace, Submission};
 use tablestack_client::{Client, Error, Options};
 use tablestack_net::{Access, Connector};
@@ -53,18 +54,29 @@ impl Connection {
         &self.access.cluster
     }
 
-    fn begin(&self, python: Python<'_>, name: &str, reuse: bool) -> PyResult<Job> {
-        Ok(Job::new(self.home, &self.client, self.home.wait(python, self.client.jobs().begin(name, reuse))?))
+    fn begin(&self, python: Python<'_>, name: &str, reuse: bool, given: Vec<String>) -> PyResult<Job> {
+        let given = check_given(&self.client, &given)?;
+        let job = self.home.wait(python, self.client.jobs().begin(name, reuse))?;
+        self.home.wait(python, given.give_to(&job))?;
+        Ok(Job::new(self.home, &self.client, job))
     }
 
     fn attach(&self, python: Python<'_>, name: &str) -> PyResult<Job> {
         Ok(Job::new(self.home, &self.client, self.home.wait(python, self.client.jobs().get(name))?))
     }
 
-    fn submit_file(&self, python: Python<'_>, name: &str, file: PathBuf, reuse: bool) -> PyResult<Job> {
-        let file = File::open(file)?;
+    fn submit_file(
+        &self,
+        python: Python<'_>,
+        name: &str,
+        file: PathBuf,
+        reuse: bool,
+        given: Vec<String>,
+    ) -> PyResult<Job> {
+        let (file, given) = (File::open(file)?, check_given(&self.client, &given)?);
         let submission =
             self.home.wait(python, Submission::open(&self.client, name, Pace::default(), reuse))?;
+        self.home.wait(python, given.give_to(submission.job()))?;
         let had_ended = submission.job().finished_at.is_some();
         // The job exists by now, and whichever of its tasks are saved will run.
         let halfway = |error| match error {
@@ -194,4 +206,9 @@ impl Connection {
         }
         Ok(columns)
     }
+}
+
+fn check_given<'a>(client: &'a Client, given: &[String]) -> PyResult<Given<'a>> {
+    let paths = given.iter().map(|it| path(it)).collect::<PyResult<Vec<_>>>()?;
+    Given::check(client, &paths).map_err(|error| PyValueError::new_err(error.to_string()))
 }

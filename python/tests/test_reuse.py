@@ -117,7 +117,11 @@ def test_a_function_is_not_shown_a_dropped_tasks_output(cluster, name, look):
     def run(words):
         with cluster.executor(reuse=True) as job:
             parts = [job.submit(write, it) for it in words]
-            return job.options(after=parts).submit(lambda: look(fsspec.filesystem("tablestack"), f"/{name}")).result()
+            return (
+                job.options(after=parts)
+                .submit(lambda: look(fsspec.filesystem("tablestack"), f"/{name}"))
+                .result()
+            )
 
     assert run("ab") == run("ab")
     with pytest.raises(tablestack.TaskFailed, match=f"it reads /{name}/b.*which an earlier job left"):
@@ -132,7 +136,9 @@ def test_a_function_reads_another_jobs_output_and_rewrites_its_own(cluster, name
     def finish():
         files = fsspec.filesystem("tablestack")
         files.exists(f"/{name}/second")
-        files.pipe_file(f"/{name}/second", files.cat_file(f"/{name}/first") + files.cat_file(f"/{name}/reference"))
+        files.pipe_file(
+            f"/{name}/second", files.cat_file(f"/{name}/first") + files.cat_file(f"/{name}/reference")
+        )
 
     with cluster.executor() as job:
         job.run(["sh", "-c", "printf r > o"], outputs={"o": f"/{name}/reference"})

@@ -7,8 +7,10 @@ use anyhow::Context;
 use std::fs::File;
 use std::path::Path;
 use tablestack_client::Client;
+use tablestack_client::given::Given;
 use tablestack_client::submit::{Pace, Submission};
 use tablestack_jobfile::generate::Recipe;
+use tablestack_protocol::Path as ClusterPath;
 use tablestack_protocol::jobs::{Job, JobRefusal};
 
 /// Gives an error that was found without a cluster its exit code.
@@ -19,17 +21,24 @@ pub fn blame(error: tablestack_jobfile::Error) -> anyhow::Error {
     }
 }
 
+/// With `reuse`, the job reuses outputs, and is given those paths.
 pub async fn open<'a>(
     client: &'a Client,
     name: &str,
     pace: Pace,
-    reuses: bool,
+    reuse: Option<&[ClusterPath]>,
 ) -> anyhow::Result<Submission<'a>> {
-    match Submission::open(client, name, pace, reuses).await {
+    let given =
+        Given::check(client, reuse.unwrap_or_default()).map_err(|error| Exit::Usage.because(error))?;
+    match Submission::open(client, name, pace, reuse.is_some()).await {
         Err(error) if matches!(error.named(), Some(JobRefusal::NameInUse(_))) => {
             Err(Exit::Usage.because(error))
         }
-        opened => Ok(opened?),
+        opened => {
+            let submission = opened?;
+            given.give_to(submission.job()).await?;
+            Ok(submission)
+        }
     }
 }
 
@@ -56,9 +65,9 @@ pub async fn run(
     name: &str,
     input: Input,
     pace: Pace,
-    reuses: bool,
+    reuse: Option<&[ClusterPath]>,
 ) -> anyhow::Result<JobReport> {
-    let submission = open(client, name, Pace { follow_workers: true, ..pace }, reuses).await?;
+    let submission = open(client, name, Pace { follow_workers: true, ..pace }, reuse).await?;
     let (opened, bar) = (submission.job().clone(), JobBar::new(name));
     let show_progress = async {
         // How the job ends is for the submission to say, which may yet find that its file differs.

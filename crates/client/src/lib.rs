@@ -11,6 +11,7 @@ mod caller;
 pub mod cipher;
 mod client;
 pub mod files;
+pub mod given;
 pub mod growing;
 mod in_flight;
 pub mod jobs;

@@ -10,6 +10,7 @@ import os
 import sys
 import threading
 import traceback
+from collections.abc import Iterable
 from pathlib import Path
 from types import TracebackType
 from typing import TYPE_CHECKING, Any, TypeVar
@@ -39,6 +40,14 @@ def find_access_file(given: str | os.PathLike[str] | None) -> Path:
     return default
 
 
+def _given_paths(reuse: bool, given: Iterable[str]) -> list[str]:
+    if isinstance(given, str):
+        raise TypeError("`given` is a list of paths")
+    if (paths := list(given)) and not reuse:
+        raise ValueError("`given` needs reuse=True")
+    return paths
+
+
 class Client:
     """Connects to the cluster of an access file: this one, `$TABLESTACK_CLUSTER`, or that of `tablestack up`.
 
@@ -54,20 +63,24 @@ class Client:
         atexit.register(self._close_at_exit)
         _open_clients.append(self)
 
-    def executor(self, name: str | None = None, *, reuse: bool = False, resume: bool = False) -> Job:
+    def executor(
+        self, name: str | None = None, *, reuse: bool = False, given: Iterable[str] = (), resume: bool = False
+    ) -> Job:
         """Begins a job. With a name, it outlives this program, and keeps its results until it is removed.
 
         With `reuse`, a program is skipped if its outputs were made from the same definition and inputs, and
-        tasks replace stale outputs. Functions always run.
+        tasks replace stale outputs. Functions always run. Other jobs' outputs at or below the `given` paths
+        are then inputs, and no leftovers of an earlier run.
 
         With `resume`, it takes over the job of that name if there is one. An id that the job already has then
         gives that task's future, whatever is submitted under it. Without, an id's second use is an error.
         """
+        paths = _given_paths(reuse, given)
         if name is None:
-            job = self._connection.begin(f"python-{os.urandom(6).hex()}", reuse)
+            job = self._connection.begin(f"python-{os.urandom(6).hex()}", reuse, paths)
             return Job(job, self._jobs, is_ours=True, is_named=False, is_new=True, resumes=resume)
         try:
-            job, is_new = self._connection.begin(name, reuse), True
+            job, is_new = self._connection.begin(name, reuse, paths), True
         except JobExists:
             if not resume:
                 raise
@@ -78,9 +91,11 @@ class Client:
         """A job that exists, whoever began it. `resume` is as for `executor`."""
         return Job(self._connection.attach(name), self._jobs, resumes=resume)
 
-    def submit_file(self, file: str | os.PathLike[str], name: str, *, reuse: bool = False) -> Job:
-        """Submits a job file, and returns once it is saved. `reuse` is as for `executor`."""
-        return Job(self._connection.submit_file(name, file, reuse), self._jobs)
+    def submit_file(
+        self, file: str | os.PathLike[str], name: str, *, reuse: bool = False, given: Iterable[str] = ()
+    ) -> Job:
+        """Submits a job file, and returns once it is saved. `reuse` and `given` are as for `executor`."""
+        return Job(self._connection.submit_file(name, file, reuse, _given_paths(reuse, given)), self._jobs)
 
     def mailbox(self, name: str) -> Mailbox:
         return Mailbox(name, self._connection.mailbox(name))

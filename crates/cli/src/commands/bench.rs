@@ -182,7 +182,7 @@ async fn measure(bed: &Bed<'_>, file: &Path, pace: Pace) -> anyhow::Result<Run> 
     let (started, mut done_each_second) = (Instant::now(), Vec::new());
     let input = Input::open(file)?;
     let report = tokio::select! {
-        report = job_file::run(client, job, input, pace, false) => report?,
+        report = job_file::run(client, job, input, pace, None) => report?,
         never = keep_count(client, job, &mut done_each_second) => match never {},
     };
     let seconds = started.elapsed().as_secs_f64();

@@ -51,7 +51,7 @@ async fn night(cluster: &LocalCluster, global: &Global) -> anyhow::Result<u64> {
     let tasks = output::counted(TASKS, "task");
     eprintln!("Running {tasks} that exchange messages and files, from {}.", file.display());
     eprintln!("Each holds a slot for 20 to 200 ms, so the number of slots sets the pace.\n");
-    let report = job_file::run(client, &name, Input::open(&file)?, Pace::default(), false).await?;
+    let report = job_file::run(client, &name, Input::open(&file)?, Pace::default(), None).await?;
     report.print(global)?;
     report.outcome()?;
     let verification = Verification::of(client, &name, Input::open(&file)?, Leniency::default()).await?;

@@ -68,9 +68,8 @@ pub struct Args {
     /// The job's name. The same command under the same name resumes [default: a new one]
     #[arg(long, value_parser = submit::job_name)]
     name: Option<String>,
-    /// Skip each program whose outputs were made from the same definition and inputs, and replace stale outputs
-    #[arg(long)]
-    reuse: bool,
+    #[command(flatten)]
+    reuse: submit::Reuse,
     /// Return when the job is saved
     #[arg(long)]
     no_wait: bool,
@@ -107,7 +106,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     // The job is named after the program, as it would be after its file.
     let source = Source { job: Some(args.command[0].clone().into()), from: None };
-    let submission = submit::Args { source, name: args.name.clone(), rate: None, reuse: args.reuse };
+    let submission = submit::Args { source, name: args.name.clone(), rate: None, reuse: args.reuse.clone() };
     let proceed = if args.no_wait { submit::submit } else { run::submit_and_wait };
     let (reader, writer) = io::pipe()?;
     // Writing fails only if the submission has stopped reading, and that says why.

@@ -31,7 +31,7 @@ pub(super) fn submit_and_wait(args: &submit::Args, input: Input, global: &Global
         };
         let name = args.name(client);
         let report = tokio::select! {
-            report = job_file::run(client, &name, input, args.pace(), args.reuse) => Some(report),
+            report = job_file::run(client, &name, input, args.pace(), args.reuse.given()) => Some(report),
             Ok(()) = ctrl_c::pressed() => None,
         };
         match report {

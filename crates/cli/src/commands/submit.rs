@@ -21,9 +21,25 @@ pub struct Args {
     /// Submit no faster than this
     #[arg(long, value_name = "TASKS_PER_S")]
     pub(super) rate: Option<NonZeroU32>,
+    #[command(flatten)]
+    pub(super) reuse: Reuse,
+}
+
+#[derive(Clone, clap::Args)]
+pub struct Reuse {
     /// Skip each program whose outputs were made from the same definition and inputs, and replace stale outputs
     #[arg(long)]
-    pub(super) reuse: bool,
+    reuse: bool,
+    /// With --reuse: other jobs' outputs at or below this path are inputs, and no leftovers of an earlier run
+    #[arg(long, value_name = "PATH", requires = "reuse")]
+    given: Vec<tablestack_protocol::Path>,
+}
+
+impl Reuse {
+    /// The given paths, if the job reuses.
+    pub fn given(&self) -> Option<&[tablestack_protocol::Path]> {
+        self.reuse.then_some(&self.given)
+    }
 }
 
 impl Args {
@@ -62,7 +78,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 pub(super) fn submit(args: &Args, input: Input, global: &Global) -> anyhow::Result<()> {
     block_on(async {
         let client = &global.client().await?;
-        let submission = job_file::open(client, &args.name(client), args.pace(), args.reuse).await?;
+        let submission = job_file::open(client, &args.name(client), args.pace(), args.reuse.given()).await?;
         let opened = submission.job().clone();
         let job = job_file::send(submission, input).await?;
         let report = JobReport::new(&job, client.stamp().time).since(&opened);

@@ -2,6 +2,7 @@
 
 use crate::driving::Background;
 use crate::harness::*;
+use serde_json::json;
 use std::fs::{self, File};
 use std::io::Write;
 use std::process::Stdio;
@@ -111,6 +112,41 @@ fn an_ended_job_is_no_success_once_a_folder_of_its_input_is_swapped() {
         cluster.run(&["fs", "rm", "--recursive", &swapped]).ok();
         cluster.run(&["fs", "mv", "/staged", &swapped]).ok();
         cluster.run(&nightly).fails(1, &format!("its input {swapped} has changed"));
+    }
+}
+
+#[test]
+fn an_ended_job_is_no_success_if_an_input_has_gone_or_changed_while_it_ran() {
+    let cluster = Cluster::start(&LONE);
+    let changes = [
+        ("rm /0/file", false),
+        ("rm /1/in/a", false),
+        ("put --force - /2/file", true),
+        ("put - /3/in/b", true),
+    ];
+    for (case, (change, is_meanwhile)) in changes.into_iter().enumerate() {
+        let (name, gate) = (case.to_string(), cluster.path(&format!("gate{case}")));
+        ["file", "in/a", "used"].into_iter().for_each(|file| cluster.put(&format!("/{case}/{file}"), b"1"));
+        let inputs =
+            json!({"f": format!("/{case}/file"), "in/": format!("/{case}/in"), "u": format!("/{case}/used")});
+        let read =
+            json!({"argv": ["touch", "o"], "inputs": inputs, "outputs": {"o": format!("/{case}/out")}});
+        let wait = format!("touch {gate}; until [ -e {gate}.go ]; do sleep 0.01; done");
+        let tasks = [
+            json!({"id": "read", "exec": read}),
+            json!({"id": "wait", "after": ["read"], "exec": {"argv": ["sh", "-c", wait], "deletes": [format!("/{case}/used")]}}),
+        ];
+        let change = || cluster.run(&Vec::from_iter(["fs"].into_iter().chain(change.split(' ')))).ok();
+        cluster.with_job("submit", &name, tasks.clone()).ok();
+        eventually("the inputs have been read", || fs::exists(&gate).unwrap());
+        is_meanwhile.then(change);
+        File::create(format!("{gate}.go")).unwrap();
+        cluster.run(&["job", "wait", &name]).ok();
+        if !is_meanwhile {
+            cluster.with_job("run", &name, tasks.clone()).fails(0, "nothing ran");
+            change();
+        }
+        cluster.with_job("run", &name, tasks).fails(1, &format!("its input /{case}/"));
     }
 }
 

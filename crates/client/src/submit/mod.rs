@@ -209,13 +209,13 @@ impl<'a> Submission<'a> {
     ) -> Result<(), Halt> {
         if !self.takes_tasks() {
             // The whole file is compared first, since a different one has an error of its own.
-            let mut newer = None;
+            let mut inputs = ended::InputCheck::new(self.client, &self.job);
             while let Some(block) = placed.recv().await {
-                if newer.is_none() {
-                    newer = ended::find_newer_input(self.client, &self.job, block).await?;
-                }
+                inputs.add(block).await?;
             }
-            return newer.map_or(Ok(()), |path| Err(Error::refused(JobRefusal::InputChanged(path)).into()));
+            return inputs
+                .finish()
+                .map_or(Ok(()), |path| Err(Error::refused(JobRefusal::InputChanged(path)).into()));
         }
         let encode = |Placed { tasks, mut chunks }| {
             chunks.iter_mut().for_each(|chunk| chunk.call.reuses = self.job.reuses);

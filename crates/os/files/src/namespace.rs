@@ -167,16 +167,29 @@ impl Namespace<'_> {
         reads: impl Fn() -> R,
         ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
     ) -> Result<Committed, Unapplied> {
-        let Attempt { job, task, session, lease_id, parked, inputs, trails, reuses, has_lineage, reuse, dependants } =
-            attempt;
+        let Attempt {
+            job,
+            task,
+            session,
+            lease_id,
+            parked,
+            inputs,
+            trails,
+            reuses,
+            has_lineage,
+            reuse,
+            dependants,
+        } = attempt;
         let inputs_stand = self.0.names.cache().holds(&inputs.read_set, txn.ticks())
             && !self.0.names.has_expired(inputs.read_set.oldest_walk);
         let writer = (job, TaskRef { partition: txn.here(), number: task });
         let validates_all = txn.format().has::<13>();
         let is_observation = move |op: &&FileOp<Content>| validates_all && op.is_observation();
-        let (has_seals, is_before14) = (ops.clone().any(|op| matches!(op, FileOp::Seal { .. })), !txn.format().has::<14>());
+        let (has_seals, is_before14) =
+            (ops.clone().any(|op| matches!(op, FileOp::Seal { .. })), !txn.format().has::<14>());
         let is_program = reuses && has_seals;
-        let reads_hash = (has_seals && !is_before14).then(|| reads().fold(0, |hash, path| xxh3_64_with_seed(path.as_bytes(), hash)));
+        let reads_hash = (has_seals && !is_before14)
+            .then(|| reads().fold(0, |hash, path| xxh3_64_with_seed(path.as_bytes(), hash)));
         let mut invalid = None;
         let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
             plan.reads_hash = reads_hash;
@@ -202,7 +215,9 @@ impl Namespace<'_> {
             if invalid.is_none() {
                 invalid = match is_before14 {
                     false => reuse.and_then(|reuse| plan.find_remnant(job, reuse, reads(), ops.clone())),
-                    true if validates_all && is_program => plan.find_foreign_input(job, has_lineage, reads(), ops.clone()),
+                    true if validates_all && is_program => {
+                        plan.find_foreign_input(job, has_lineage, reads(), ops.clone())
+                    }
                     true => None,
                 };
             }

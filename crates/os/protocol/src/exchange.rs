@@ -23,7 +23,7 @@ use crate::programs::Log;
 use crate::resources::{Amounts, Needs, Usage};
 use crate::seals::{Seal, SealedResult};
 use crate::tasks::{TaskRefs, Work};
-use crate::{Format, JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, Time, WorkerId};
+use crate::{Format, JobId, LeaseId, Name, PartitionId, Path, SessionId, Since, TaskNumber, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_wire::refusals;
@@ -253,6 +253,9 @@ pub struct Assignment {
     pub reuses: bool,
     /// The sum of the seals of the tasks that it comes after, if they have any.
     pub lineage: Option<Box<Seal>>,
+    /// See [`GivePaths`](crate::remnants::GivePaths).
+    #[serde(with = "Since::<14>")]
+    pub given: Box<[Path]>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -202,7 +202,8 @@ impl Node {
 
     /// Whether a later job has put it in the place of an output of `job`, which does not reuse.
     pub fn has_replaced_output_of(&self, job: JobId) -> bool {
-        self.sealed().is_some_and(|it| [it.imprint.displaced, it.imprint.first_displaced].contains(&Some(job)))
+        self.sealed()
+            .is_some_and(|it| [it.imprint.displaced, it.imprint.first_displaced].contains(&Some(job)))
     }
 
     /// Whether it is a file, and no untouched output of `job`.

@@ -6,17 +6,32 @@
 
 use crate::files::Node;
 use crate::path::ancestors;
-use crate::{JobId, Path};
+use crate::{JobId, Path, Refusal, ensure, refusals};
 use serde::{Deserialize, Serialize};
 
 /// The most paths that a job can be given.
-pub const MAX_GIVEN: usize = 64;
+const MAX_GIVEN: usize = 64;
 
 /// Tells one of a job's partitions that the earlier jobs' outputs at and below these paths are inputs. It needs format 14.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GivePaths {
     pub job: JobId,
     pub paths: Vec<Path>,
+}
+
+impl GivePaths {
+    pub fn check(&self) -> Result<(), Refusal> {
+        ensure(self.paths.len() <= MAX_GIVEN, GivenRefusal::TooMany(MAX_GIVEN))
+    }
+}
+
+refusals! {
+    pub enum GivenRefusal as Malformed {
+        #[error("a job can be given at most {0} paths; name a folder above them")]
+        TooMany(usize),
+        #[error("a job can be given paths only after `tablestack upgrade`")]
+        NotUpgraded,
+    }
 }
 
 /// How a task has come upon a node.
@@ -51,7 +66,9 @@ pub fn is_given(given: &[Path], path: &str) -> bool {
 
 impl Reader<'_> {
     pub fn is_remnant(&self, path: &str, node: &Node, sight: Sight) -> bool {
-        let Some(left_by) = node.last_job().filter(|&it| it < self.job && !node.is_users()) else { return false };
+        let Some(left_by) = node.last_job().filter(|&it| it < self.job && !node.is_users()) else {
+            return false;
+        };
         if is_given(self.given, path) || node.sealed().is_some_and(|it| it.is_read_by(self.job)) {
             return false;
         }
@@ -68,10 +85,16 @@ impl Reader<'_> {
     }
 
     /// The error of a task that has seen these nodes, if any is a remnant. It names the likeliest leftover: the newest file.
-    pub fn objection<'n, P: AsRef<str>>(&self, seen: impl Iterator<Item = (P, &'n Node, Sight)>) -> Option<String> {
-        let remnants = Vec::from_iter(seen.filter(|(path, node, sight)| self.is_remnant(path.as_ref(), node, *sight)));
-        let (path, ..) = remnants.iter().max_by_key(|(_, node, _)| (!node.is_directory(), node.last_job()))?;
-        let others = if remnants.len() > 1 { format!(" (with {} more)", remnants.len() - 1) } else { String::new() };
+    pub fn objection<'n, P: AsRef<str>>(
+        &self,
+        seen: impl Iterator<Item = (P, &'n Node, Sight)>,
+    ) -> Option<String> {
+        let remnants =
+            Vec::from_iter(seen.filter(|(path, node, sight)| self.is_remnant(path.as_ref(), node, *sight)));
+        let (path, ..) =
+            remnants.iter().max_by_key(|(_, node, _)| (!node.is_directory(), node.last_job()))?;
+        let others =
+            if remnants.len() > 1 { format!(" (with {} more)", remnants.len() - 1) } else { String::new() };
         Some(format!(
             "it reads {}, which an earlier job left{others}, and which this job has neither made nor reused; \
              remove it, have this task wait for one that makes it, or name it with --given if it is meant as an input",

@@ -20,6 +20,7 @@ use tablestack_protocol::logs::{ReadLog, SaveLog};
 use tablestack_protocol::mail::ReadMail;
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::SCHEDULER;
+use tablestack_protocol::remnants::GivePaths;
 use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
 use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
@@ -47,6 +48,7 @@ impl Service for Scheduler {
         Stored::read::<ListDemanding>(),
         Stored::call::<SaveLog>(),
         Stored::call::<CancelTask>(),
+        Stored::call::<GivePaths>(),
         Stored::Message { number: <TaskMail as engine::Message>::NUMBER, handle: on_task_mail },
         Stored::message::<crate::attempts::WaitMessage>(),
         Stored::message::<SchedulerMessage>(),

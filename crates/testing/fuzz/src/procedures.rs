@@ -28,6 +28,7 @@ use tablestack_protocol::logs::{ReadLog, SaveLog};
 use tablestack_protocol::mail::{ConsumeMail, ReadMail, Receive, RemoveMailbox, SendMail, Step};
 use tablestack_protocol::membership::TendMap;
 use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
+use tablestack_protocol::remnants::GivePaths;
 use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
@@ -71,7 +72,7 @@ any_of!(Call:
     HoldUnsureSaves, TouchJob, SetLocks, DateDirectory, SaveLog, CancelTask, OpenVolume, TouchVolumes,
     Heartbeat, ReportHoldings, SetHolderState,
     PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore, ReserveRoom,
-    RaiseFormat,
+    RaiseFormat, GivePaths,
     ConsumeMail
 );
 any_of!(Read:

@@ -11,10 +11,10 @@ use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
 use std::mem;
 use std::time::Duration;
+use tablestack_protocol::Path;
 use tablestack_protocol::exchange::Outcome;
 use tablestack_protocol::programs::{Command, Program, is_local_name};
 use tablestack_protocol::seals::Imprint;
-use tablestack_protocol::Path;
 
 const SIGKILL: u8 = 9;
 /// How much of the last line of standard error an error quotes.
@@ -37,7 +37,9 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
         return Err(AttemptError::Failed("it was submitted without a good name for each file".into()));
     }
-    if input_folders.iter().any(|(_, path)| *path == Path::root()) && !(outputs.is_empty() && deletes.is_empty()) {
+    if input_folders.iter().any(|(_, path)| *path == Path::root())
+        && !(outputs.is_empty() && deletes.is_empty())
+    {
         return Err(AttemptError::Failed(format!("it has / as an input, and changes files; {ROOT_ADVICE}")));
     }
     let (job, maker) = (attempt.assignment.job, maker(&attempt.assignment, &input_folders));

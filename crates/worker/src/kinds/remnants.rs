@@ -30,7 +30,15 @@ pub struct Remnants<'a> {
 impl<'a> Remnants<'a> {
     pub fn new(task: &Assignment, old: &'a OldOutputs, maker: u32) -> Remnants<'a> {
         let (has_lineage, is_before14) = (task.lineage.is_some(), !Format::agreed().has::<14>());
-        Remnants { job: task.job, reuses: task.reuses, has_lineage, old, given: task.given.clone(), maker, is_before14 }
+        Remnants {
+            job: task.job,
+            reuses: task.reuses,
+            has_lineage,
+            old,
+            given: task.given.clone(),
+            maker,
+            is_before14,
+        }
     }
 
     /// What the run that made the old outputs may have lacked. That run lacked what its job added later, but an output
@@ -45,7 +53,8 @@ impl<'a> Remnants<'a> {
                 && node.stamped_at() >= first.stamped_at()
                 && !path_within(&folder.path, suffix).is_ok_and(|path| is_given(&self.given, path.as_str()))
         };
-        let hidden = hide(folder, |suffix, node| own.contains(&node.inode) || hides_later && is_later(suffix, node));
+        let hidden =
+            hide(folder, |suffix, node| own.contains(&node.inode) || hides_later && is_later(suffix, node));
         (!self.is_before14 || self.require_none_before14(folder, &hidden).is_ok()).then_some(hidden)
     }
 
@@ -65,11 +74,17 @@ impl<'a> Remnants<'a> {
             is_reused: false,
         };
         let shown = self.outputs_shown(folder, &hidden)?;
-        let objection = reader.objection(shown.iter().map(|(path, node)| (path.as_str(), *node, Sight::InFolder)));
+        let objection =
+            reader.objection(shown.iter().map(|(path, node)| (path.as_str(), *node, Sight::InFolder)));
         objection.map_or(Ok(hidden), |why| Err(AttemptError::Failed(why)))
     }
 
-    pub async fn tell_commit(&self, attempt: &mut Attempt, folder: &InputFolder, hidden: &Hidden<'_>) -> Result<(), AttemptError> {
+    pub async fn tell_commit(
+        &self,
+        attempt: &mut Attempt,
+        folder: &InputFolder,
+        hidden: &Hidden<'_>,
+    ) -> Result<(), AttemptError> {
         for (path, _) in self.outputs_shown(folder, hidden)? {
             attempt.add_step(FileOp::Saw { path, sight: Sight::InFolder }).await?;
         }
@@ -77,7 +92,11 @@ impl<'a> Remnants<'a> {
     }
 
     /// The other jobs' outputs and empty directories, and one output of this job if there is any.
-    fn outputs_shown<'f>(&self, folder: &'f InputFolder, hidden: &Hidden) -> Result<Vec<(Path, &'f Node)>, AttemptError> {
+    fn outputs_shown<'f>(
+        &self,
+        folder: &'f InputFolder,
+        hidden: &Hidden,
+    ) -> Result<Vec<(Path, &'f Node)>, AttemptError> {
         if !self.reuses || self.is_before14 {
             return Ok(Vec::new());
         }
@@ -85,7 +104,8 @@ impl<'a> Remnants<'a> {
             let next = folder.tree.range::<str, _>((Bound::Excluded(suffix), Bound::Unbounded)).next();
             suffix.ends_with('/') && next.is_none_or(|(next, _)| !next.starts_with(suffix))
         };
-        let shown = folder.tree.iter().filter(|(suffix, node)| !node.is_users() && !hidden.contains(suffix.as_str()));
+        let shown =
+            folder.tree.iter().filter(|(suffix, node)| !node.is_users() && !hidden.contains(suffix.as_str()));
         let own = shown.clone().find(|(_, node)| node.is_output() && node.last_job() == Some(self.job));
         let others = shown.filter(|(suffix, node)| {
             node.last_job() != Some(self.job) && (node.is_output() || is_empty_directory(suffix))
@@ -122,7 +142,8 @@ fn hide(folder: &InputFolder, is_hidden: impl Fn(&str, &Node) -> bool) -> Hidden
     for (suffix, node) in folder.tree.iter().rev().filter(|(suffix, _)| !suffix.is_empty()) {
         let suffix = suffix.as_str();
         let parent = &suffix[..suffix.trim_end_matches('/').rfind('/').map_or(0, |slash| slash + 1)];
-        if is_hidden(suffix, node) || emptied.contains(suffix) && !needed.contains(suffix) && !node.is_users() {
+        if is_hidden(suffix, node) || emptied.contains(suffix) && !needed.contains(suffix) && !node.is_users()
+        {
             hidden.insert(suffix);
             emptied.insert(parent);
         } else {

@@ -10,7 +10,11 @@ use tablestack_protocol::path::ancestors;
 use tablestack_protocol::{JobId, Name, Path};
 
 impl Remnants<'_> {
-    pub fn require_none_before14(&self, folder: &InputFolder, hidden: &BTreeSet<&str>) -> Result<(), AttemptError> {
+    pub fn require_none_before14(
+        &self,
+        folder: &InputFolder,
+        hidden: &BTreeSet<&str>,
+    ) -> Result<(), AttemptError> {
         let Some(suffix) = self.find(folder, hidden) else { return Ok(()) };
         Err(left_over(path_within(&folder.path, suffix)?.as_str()))
     }
@@ -99,4 +103,3 @@ fn left_over(path: &str) -> AttemptError {
          remove that, or have this task wait for one that makes it"
     ))
 }
-

@@ -106,8 +106,17 @@ impl OldOutputs {
             false => recipe.run_by(present).conclude(&attempt.assignment.id, &products).seal,
         };
         for product in &products {
-            let first_displaced = self.node_at(&product.path).and_then(|it| it.sealed()?.imprint.first_displaced);
-            let imprint = Imprint { seal, hash: None, maker: Some(maker), displaced, executable, first_displaced, folder_files: None };
+            let first_displaced =
+                self.node_at(&product.path).and_then(|it| it.sealed()?.imprint.first_displaced);
+            let imprint = Imprint {
+                seal,
+                hash: None,
+                maker: Some(maker),
+                displaced,
+                executable,
+                first_displaced,
+                folder_files: None,
+            };
             product.seal(attempt, imprint).await?;
         }
         let captured = |text: &'static str| Captured { size: text.len() as u64, kept: text.into() };

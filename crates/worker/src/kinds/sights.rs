@@ -28,7 +28,12 @@ impl Sights {
         }
     }
 
-    pub fn note_listing(&mut self, job: JobId, directory: &Path, entries: &[(Name, Node)]) -> Result<(), AttemptError> {
+    pub fn note_listing(
+        &mut self,
+        job: JobId,
+        directory: &Path,
+        entries: &[(Name, Node)],
+    ) -> Result<(), AttemptError> {
         for (name, node) in entries.iter().filter(|(_, node)| !node.is_users()) {
             let path = path_within(directory, name)?;
             self.note(job, &path, node, Sight::Name);
@@ -60,7 +65,10 @@ async fn is_in_use(attempt: &Attempt, directory: Inode) -> Result<bool, AttemptE
         let mut entries = pin!(attempt.client().files().list_directory(directory));
         while let Some(entry) = entries.try_next().await? {
             let node = entry.node;
-            if node.is_users() || node.last_job() >= Some(job) || node.sealed().is_some_and(|it| it.is_read_by(job)) {
+            if node.is_users()
+                || node.last_job() >= Some(job)
+                || node.sealed().is_some_and(|it| it.is_read_by(job))
+            {
                 return Ok(true);
             }
             unlisted.extend(node.is_directory().then_some(node.inode));

@@ -134,6 +134,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         particulars: Default::default(),
         values: None,
         reuses: false,
+        given: Box::default(),
         lineage: None,
         needs: Default::default(),
     };

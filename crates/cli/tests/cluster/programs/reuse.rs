@@ -1,5 +1,6 @@
 //! `--reuse`: what runs again, what does not, and what is never replaced.
 
+mod before_upgrade;
 mod chains;
 mod ownership;
 mod remnants;

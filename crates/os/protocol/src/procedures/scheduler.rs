@@ -8,6 +8,7 @@ use crate::jobs::AwaitRound;
 use crate::logs::{FoundLog, ReadLog, SaveLog};
 use crate::mail::{Body, Message, ReadMail};
 use crate::procedure::{Call, Read};
+use crate::remnants::GivePaths;
 use crate::sections::{Continuation, ReadSection};
 use crate::tasks::{Backlog, CancelTask, ExplainTask, Explanation, ListTasks, Submit, TaskPage, TaskState};
 use crate::workforce::{Demanding, ListDemanding, ListWorkers, Sighting};
@@ -33,6 +34,7 @@ tablestack_wire::procedures! {
     15: ListDemanding -> Vec<Demanding>, needs Watch to "look at jobs";
     16: SaveLog -> (), needs Work to "run tasks";
     17: CancelTask -> TaskState, needs Submit to "submit or steer jobs";
+    18: GivePaths -> (), needs Submit to "submit or steer jobs";
 }
 
 impl Call for Exchange {
@@ -98,6 +100,19 @@ impl Call for Submit {
     }
 
     /// The job must have been announced, or its rows could never be removed.
+    fn prerequisite(&self) -> Option<u64> {
+        Some(self.job.0.into())
+    }
+}
+
+impl Call for GivePaths {
+    const SIGNED: bool = true;
+    const IDEMPOTENT: bool = true;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        self.check().map(|()| Tally::rows(self.paths.len()))
+    }
+
     fn prerequisite(&self) -> Option<u64> {
         Some(self.job.0.into())
     }

@@ -76,7 +76,8 @@ impl Scheduler {
         let lease = self.lease(session, lease_id).or_broken("an attempt that commits has a lease")?;
         let (part, _, pending) = self.leased_task(lease)?;
         let is_done = matches!(finished.outcome, Some(Outcome::Done { .. } | Outcome::Sealed(_)));
-        let is_checked = part.reuses && is_done && matches!(Kind::of(&pending.spec.work), Some(Kind::Exec | Kind::Python));
+        let is_checked =
+            part.reuses && is_done && matches!(Kind::of(&pending.spec.work), Some(Kind::Exec | Kind::Python));
         let reuse = is_checked.then(|| Reuse {
             given: &part.given,
             waits: pending.spec.after > 0 || pending.spec.messages > 0,

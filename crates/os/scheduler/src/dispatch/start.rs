@@ -197,9 +197,12 @@ impl PartMut<'_> {
                 );
                 Some(Found::Refused)
             }
-            Err(Unapplied::InputChanged(_) | Unapplied::Outdated(_) | Unapplied::Remnant(_) | Unapplied::Objection(_)) => {
-                None.or_broken("only a commit finds an input changed")
-            }
+            Err(
+                Unapplied::InputChanged(_)
+                | Unapplied::Outdated(_)
+                | Unapplied::Remnant(_)
+                | Unapplied::Objection(_),
+            ) => None.or_broken("only a commit finds an input changed"),
         }
     }
 

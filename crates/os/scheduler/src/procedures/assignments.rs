@@ -98,6 +98,7 @@ impl Scheduler {
             particulars,
             needs: lease.needs.clone(),
             reuses: part.reuses,
+            given: part.given.as_slice().into(),
             lineage: part.seal(lease.task).map(Box::new),
         })
     }
@@ -129,6 +130,7 @@ fn size_of_assignment(assignment: &Assignment) -> usize {
         + rows * ROW_BYTES
         + assignment.mail.bytes().len()
         + state
+        + assignment.given.iter().map(|path| path.as_str().len()).sum::<usize>()
 }
 
 /// Encloses as many inputs as there is `room` for, and returns their size.

@@ -8,6 +8,7 @@ mod assignments;
 mod cancel;
 mod drain;
 mod exchange;
+mod give;
 mod grow;
 mod guards;
 mod inputs;

@@ -20,7 +20,7 @@ use tablestack_protocol::logs::AttemptLog;
 use tablestack_protocol::programs::Log;
 use tablestack_protocol::seals::Seal;
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{Path, PartitionId, TaskNumber};
+use tablestack_protocol::{PartitionId, Path, TaskNumber};
 use tablestack_tables::{Fold, Row, Tables, Tree};
 
 /// Only a part with at most this many tasks is folded. In a larger one, the rows outweigh the tables that hold them.

@@ -24,7 +24,9 @@ pub(super) fn giving(cluster: &Cluster, path: &str, tasks: &[Value]) -> Outcome 
 fn a_reader_that_has_never_succeeded_is_not_given_what_its_writer_gave_up() {
     let cluster = &Cluster::start(&[]);
     let reader = |after, command| step(cluster, "read", &[after], command, copies("/x", "/result"));
-    cluster.with_job("run", "first", [says(cluster, "write", "old", "/x"), reader("write", "exit 1")]).fails(1, "failed");
+    cluster
+        .with_job("run", "first", [says(cluster, "write", "old", "/x"), reader("write", "exit 1")])
+        .fails(1, "failed");
     for id in ["write", "write", "renamed"] {
         let job = [says(cluster, id, "new", "/y"), reader(id, "cp in out")];
         assert!(refusal(cluster, &job, "read").contains("it reads /x, which an earlier job left"));
@@ -52,7 +54,12 @@ fn what_a_first_task_has_read_is_an_input_of_its_whole_job() {
 fn a_program_keeps_the_inputs_that_it_had_from_other_jobs() {
     let cluster = &Cluster::start(&[]);
     resume(cluster, &[says(cluster, "index", "g", "/genome"), says(cluster, "other", "o", "/other")]);
-    let job = |word, genome| [says(cluster, "trim", word, "/trimmed"), joins(cluster, "align", &["trim"], ["/trimmed", genome], "/aligned")];
+    let job = |word, genome| {
+        [
+            says(cluster, "trim", word, "/trimmed"),
+            joins(cluster, "align", &["trim"], ["/trimmed", genome], "/aligned"),
+        ]
+    };
     cluster.with_job("run", "first", job("1", "/genome")).ok();
     resume(cluster, &job("1", "/genome"));
     assert_eq!(resume(cluster, &job("2", "/genome")), "align trim");
@@ -72,8 +79,13 @@ fn days_rotate_beside_a_latest() {
             step(cluster, "fetch", &[], &command, json!({"outputs": {"a": today, "b": "/latest"}})),
             joins(cluster, "report", &["fetch"], [&today, "/latest"], "/report"),
         ];
-        job.extend((day > 1).then(|| step(cluster, "archive", &[], "cp in out", copies(&yesterday, "/previous"))));
-        job.extend((day > 1).then(|| joins(cluster, "compare", &["fetch", "archive"], [&yesterday, &today], "/change")));
+        job.extend(
+            (day > 1).then(|| step(cluster, "archive", &[], "cp in out", copies(&yesterday, "/previous"))),
+        );
+        job.extend(
+            (day > 1)
+                .then(|| joins(cluster, "compare", &["fetch", "archive"], [&yesterday, &today], "/change")),
+        );
         resume(cluster, &job);
     }
     assert_eq!(["/report", "/previous", "/change"].map(|it| cluster.get(it)), [&b"33"[..], b"2", b"23"]);
@@ -91,7 +103,13 @@ fn a_job_does_not_replace_what_one_of_its_tasks_has_had_in_a_folder() {
     resume(cluster, &[says(cluster, "part", "old", "/parts/1")]);
     let mut late = says(cluster, "part", "new", "/parts/1");
     late["after"] = json!(["merge"]);
-    let merge = step(cluster, "merge", &[], "cat in/* > out", json!({"inputs": {"in/": "/parts"}, "outputs": {"out": "/all"}}));
+    let merge = step(
+        cluster,
+        "merge",
+        &[],
+        "cat in/* > out",
+        json!({"inputs": {"in/": "/parts"}, "outputs": {"out": "/all"}}),
+    );
     assert!(refusal(cluster, &[merge, late], "part").contains("has read the old one"));
 }
 
@@ -123,7 +141,9 @@ fn an_undeclared_input_goes_unnoticed_as_it_does_in_make() {
     let cluster = &Cluster::start(&[]);
     let [library, made, makefile] = ["library", "made", "Makefile"].map(|name| cluster.path(name));
     fs::write(&makefile, format!("{made}:\n\tcp {library} {made}\n")).unwrap();
-    let job = |output| [step(cluster, "copy", &[], &format!("cp {library} out"), json!({"outputs": {"out": output}}))];
+    let job = |output| {
+        [step(cluster, "copy", &[], &format!("cp {library} out"), json!({"outputs": {"out": output}}))]
+    };
     for version in ["one", "two"] {
         fs::write(&library, version).unwrap();
         assert!(Command::new("make").args(["--silent", "-f", &makefile]).status().unwrap().success());

@@ -1,5 +1,6 @@
 //! A commit checks the task's input folders, with the names that they lacked.
 
+use super::super::error;
 use super::{Gate, step};
 use crate::harness::Cluster;
 use serde_json::json;
@@ -79,10 +80,22 @@ fn a_clients_new_file_that_a_task_moves_into_the_folder_is_seen() {
     let gate = Gate::new(cluster, "gate");
     cluster.put("/in/1", b"1");
     let files = json!({"inputs": {"in/": "/in"}, "outputs": {"out": "/sum"}});
-    cluster.with_job("submit", "sum", [step(cluster, "sum", &[], &format!("cat in/* > out; {}", gate.command()), files)]).ok();
+    cluster
+        .with_job(
+            "submit",
+            "sum",
+            [step(cluster, "sum", &[], &format!("cat in/* > out; {}", gate.command()), files)],
+        )
+        .ok();
     gate.await_program();
     cluster.put("/spare", b"2");
-    cluster.with_job("run", "move", [json!({"id": "1", "sim": {"renames": [{"from": "/spare", "to": "/in/2"}]}})]).ok();
+    cluster
+        .with_job(
+            "run",
+            "move",
+            [json!({"id": "1", "sim": {"renames": [{"from": "/spare", "to": "/in/2"}]}})],
+        )
+        .ok();
     gate.open();
     cluster.run(&["job", "wait", "sum"]).ok();
     assert_eq!(cluster.get("/sum"), b"12");
@@ -95,5 +108,6 @@ fn a_task_that_has_the_root_as_an_input_may_change_no_file() {
     let task = |files| [step(cluster, "all", &[], "cp in/file out", files)];
     cluster.with_job("run", "looks", task(json!({"inputs": {"in/": "/"}}))).ok();
     let writes = task(json!({"inputs": {"in/": "/"}, "outputs": {"out": "/copy"}}));
-    cluster.with_job("run", "writes", writes).fails(1, "use a folder below it");
+    cluster.with_job("run", "writes", writes).fails(1, "failed");
+    assert!(error(cluster, "writes", "all").contains("use a folder below it"));
 }

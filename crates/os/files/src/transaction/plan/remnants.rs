@@ -26,7 +26,8 @@ impl<'p> Plan<'_, 'p> {
             FileOp::Saw { path, sight } => Some((path.as_str(), *sight)),
             _ => None,
         });
-        let (mut is_first, mut overtaken, mut earlier, mut paths) = (!waits, None, Vec::new(), BTreeSet::new());
+        let (mut is_first, mut overtaken, mut earlier, mut paths) =
+            (!waits, None, Vec::new(), BTreeSet::new());
         for (path, sight) in reads.map(|path| (path, Sight::File)).chain(others) {
             // A second look would find this task's own mark.
             if sight != Sight::Name && !paths.insert(path) {
@@ -34,7 +35,9 @@ impl<'p> Plan<'_, 'p> {
             }
             let is_read = sight != Sight::Name;
             let reader = Some(job).filter(|_| is_read && !is_given(given, path));
-            let Some(node) = self.look_at_output(path, reader).filter(|node| !node.is_users()) else { continue };
+            let Some(node) = self.look_at_output(path, reader).filter(|node| !node.is_users()) else {
+                continue;
+            };
             is_first &= node.last_job() != Some(job);
             if is_read && node.sealed().is_some_and(|it| it.imprint.has_overtaken(job)) {
                 overtaken = Some(Unapplied::Overtaken(path.into()));
@@ -42,14 +45,19 @@ impl<'p> Plan<'_, 'p> {
             earlier.extend((node.last_job() < Some(job)).then_some((path, node, sight)));
         }
         let old_seal = old_output.as_ref().and_then(Node::sealed);
-        let has_same_inputs = old_seal.is_some_and(|it| (it.reads, Some(it.imprint.maker)) == (self.reads_hash, maker));
-        let reader = Reader { job, given, is_first, old_output: old_output.as_ref(), has_same_inputs, is_reused };
+        let has_same_inputs =
+            old_seal.is_some_and(|it| (it.reads, Some(it.imprint.maker)) == (self.reads_hash, maker));
+        let reader =
+            Reader { job, given, is_first, old_output: old_output.as_ref(), has_same_inputs, is_reused };
         let objection = reader.objection(earlier.iter().map(|(path, node, sight)| (path, node, *sight)));
         overtaken.or(objection.map(Unapplied::Objection)).filter(|_| !self.is_blocked())
     }
 
     /// What a program has left at one of this program's output paths, and this program's maker.
-    fn old_output(&mut self, ops: impl Iterator<Item = &'p FileOp<Content>> + Clone) -> Option<(Node, Option<u32>)> {
+    fn old_output(
+        &mut self,
+        ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
+    ) -> Option<(Node, Option<u32>)> {
         let (mut outputs, mut maker) = (BTreeSet::new(), None);
         for op in ops.clone() {
             if let FileOp::Seal { path, imprint } = op {
@@ -57,7 +65,8 @@ impl<'p> Plan<'_, 'p> {
                 maker = imprint.maker;
             }
         }
-        let mut expected = ops.filter(|op| matches!(op, FileOp::ExpectVersion { .. })).flat_map(FileOp::paths);
+        let mut expected =
+            ops.filter(|op| matches!(op, FileOp::ExpectVersion { .. })).flat_map(FileOp::paths);
         let node = self.look_at_output(expected.find(|path| outputs.contains(path))?.as_str(), None)?;
         node.sealed().is_some().then_some((node, maker))
     }

@@ -17,31 +17,31 @@ enum Foreign {
 }
 
 impl<'p> Plan<'_, 'p> {
-/// Marks what a program has read of earlier jobs' outputs, and finds an input that a fresh run would not have had.
-pub fn find_foreign_input(
-    &mut self,
-    job: JobId,
-    has_lineage: bool,
-    reads: impl Iterator<Item = &'p str>,
-    ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
-) -> Option<Unapplied> {
-    let sealed = ops.clone().filter(|op| matches!(op, FileOp::Seal { .. }));
-    let outputs = BTreeSet::from_iter(sealed.flat_map(FileOp::paths).map(Path::as_str));
-    let mut seen = ops.filter(|op| op.is_observation()).flat_map(FileOp::paths);
-    let earlier_run =
-        seen.find(|path| outputs.contains(path.as_str())).and_then(|path| self.job_of_output(path));
-    let mut foreign = None;
-    for path in reads {
-        match self.read_foreign_output(path, job) {
-            Some(Foreign::Overtaking) => foreign = Some(Unapplied::Overtaken(path.into())),
-            Some(Foreign::Earlier(earlier)) if has_lineage && Some(earlier) == earlier_run => {
-                foreign.get_or_insert_with(|| Unapplied::Remnant(path.into()));
+    /// Marks what a program has read of earlier jobs' outputs, and finds an input that a fresh run would not have had.
+    pub fn find_foreign_input(
+        &mut self,
+        job: JobId,
+        has_lineage: bool,
+        reads: impl Iterator<Item = &'p str>,
+        ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
+    ) -> Option<Unapplied> {
+        let sealed = ops.clone().filter(|op| matches!(op, FileOp::Seal { .. }));
+        let outputs = BTreeSet::from_iter(sealed.flat_map(FileOp::paths).map(Path::as_str));
+        let mut seen = ops.filter(|op| op.is_observation()).flat_map(FileOp::paths);
+        let earlier_run =
+            seen.find(|path| outputs.contains(path.as_str())).and_then(|path| self.job_of_output(path));
+        let mut foreign = None;
+        for path in reads {
+            match self.read_foreign_output(path, job) {
+                Some(Foreign::Overtaking) => foreign = Some(Unapplied::Overtaken(path.into())),
+                Some(Foreign::Earlier(earlier)) if has_lineage && Some(earlier) == earlier_run => {
+                    foreign.get_or_insert_with(|| Unapplied::Remnant(path.into()));
+                }
+                _ => {}
             }
-            _ => {}
         }
+        foreign.filter(|_| !self.is_blocked())
     }
-    foreign.filter(|_| !self.is_blocked())
-}
 
     /// The latest job that has made or reused the program's output at `path`.
     fn job_of_output(&mut self, path: &'p Path) -> Option<JobId> {
