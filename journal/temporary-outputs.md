@@ -48,3 +48,6 @@ Format 14 marks each row of the output with its job, and refuses other jobs' rea
 
 A walk's trail cannot carry the mark, so a temporary input on another partition is borrowed instead.
 Outputs from before the raise have no mark, and keep their detours.
+
+A reader that waits for other tasks may start only when the output has gone, and then fails with "no such file", just as in the old bugs. So the submitter looks up the inputs of the waiting programs in a file's first block, and refuses the job at once.
+To look at every block would cost a lookup for each input of every job. Later lines and Python's tasks fail at their start, with either error.

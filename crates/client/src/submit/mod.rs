@@ -21,6 +21,7 @@ mod pacing;
 mod pinning;
 mod placing;
 mod room;
+mod temporaries;
 mod window;
 
 pub use pacing::Pace;
@@ -69,7 +70,8 @@ type Placing = BoxFuture<'static, Result<u64, Halt>>;
 
 /// Why a submission ends before the end of its file.
 enum Halt {
-    Flawed(Flaw),
+    /// The job is invalid, for this reason.
+    Flawed(String),
     /// Somebody else has ended the job.
     Stopped,
     Failed(Error),
@@ -83,7 +85,7 @@ impl From<Error> for Halt {
 
 impl From<Flaw> for Halt {
     fn from(flaw: Flaw) -> Halt {
-        Halt::Flawed(flaw)
+        Halt::Flawed(flaw.to_string())
     }
 }
 
@@ -217,12 +219,18 @@ impl<'a> Submission<'a> {
                 .finish()
                 .map_or(Ok(()), |path| Err(Error::refused(JobRefusal::InputChanged(path)).into()));
         }
+        let first = placed.recv().await;
+        if let Some(block) = &first
+            && let Some(flaw) = temporaries::find_foreign(self.client, &self.job, block).await
+        {
+            return Err(Halt::Flawed(flaw));
+        }
         let encode = |Placed { tasks, mut chunks }| {
             chunks.iter_mut().for_each(|chunk| chunk.call.reuses = self.job.reuses);
             Owned::spawn(async move { (tasks, chunks.into_iter().map(Chunk::from).collect::<Vec<_>>()) })
         };
-        let mut blocks =
-            pin!(stream::poll_fn(|context| placed.poll_recv(context)).map(encode).buffered(BLOCKS_BETWEEN));
+        let blocks = stream::iter(first).chain(stream::poll_fn(|context| placed.poll_recv(context)));
+        let mut blocks = pin!(blocks.map(encode).buffered(BLOCKS_BETWEEN));
         let mut window = Window::new(self.client, &self.job, Room::new(self.pace));
         let mut pacer = Pacer::new(self.pace, self.job.progress.tasks);
         while let Some((tasks, chunks)) = window.during(blocks.next()).await? {

@@ -75,6 +75,11 @@ fn no_other_job_reads_a_temporary_output() {
     for task in ["file", "folder"] {
         assert!(error(cluster, "second", task).contains("/wanted: is a temporary output"), "{task}");
     }
+    let later = [
+        step(cluster, "wait", &[], "true", json!({})),
+        step(cluster, "read", &["wait"], "true", json!({"inputs": {"a": "/wanted"}})),
+    ];
+    cluster.with_job("submit", "later", later).fails(2, "/wanted: is a temporary output");
     assert_eq!(cluster.get("/wanted"), b"a");
     own.open();
     cluster.run(&["job", "wait", "first"]).ok();
