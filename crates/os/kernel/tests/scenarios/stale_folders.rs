@@ -39,6 +39,8 @@ impl Folder {
             maker: None,
             displaced: None,
             executable: None,
+            first_displaced: None,
+            folder_files: None,
         });
         let steps = [
             FileOp::MakeDirectory { path: path("/d"), existing_ok: false },
