@@ -18,3 +18,34 @@ A lead could also be closed because it lies outside [what the promises assume](.
 | `procedures-depend-on-the-process` | The path cache makes replicas differ | Tried, and it did not happen. `shuffled_copies` runs every entry on a second database that forgets its cache each time, and compares their rows. All 96 seeds agreed. The fuzzer's twins check the same across checkpoints |
 | `clock-lead-over-a-day-stays` | Clocks that were once far ahead leave the cluster's times in the future | It took only two stores, which is [fixed](bugs/two-wrong-clocks-move-the-cluster.md). It now takes a majority. The guarantees did not say that times assume a right majority, and now do |
 | `task-times-off-after-clock-step` | A worker's clock that is set back shortens a task's recorded length | Tried, and it did not happen. A worker's wall clock was set back by 0.5 s, 1 s and an hour during programs of 2 s, and each was recorded as 2.06 s. A length is a span of the cluster's clock. It is short if a worker had its time from a store that died before telling the others. Adding the difference would make a slot's tasks overlap |
+
+## Tasks and `--reuse`
+
+| lead | what might have happened | how it ended |
+| --- | --- | --- |
+| `reuse-shows-a-function-old-outputs` | A function sees a dropped task's output | [An error](remnants.md) |
+| `root-as-input-is-not-serial` | A listing of `/` is not checked in the commit | An error if the task changes files. Otherwise the task is serial at its listing |
+| `plain-job-misses-a-second-replacement` | A job reads a later job's file after two replacements | Fixed, for programs' replacements |
+| `named-job-repeats-old-success` | A done job's name exits with 0 after an input has changed | Fixed for declared inputs. An undeclared one goes unnoticed as in `make`: `chains::an_undeclared_input_goes_unnoticed_as_it_does_in_make` |
+| `reuse-keeps-stale-results` | `--reuse` misses a changed library | Nothing was declared. The same test shows it beside `make` |
+| `background-writer-fails-unseen` | A background writer that its shell has reaped fails unseen | A shell does the same: `programs::like_a_shell` |
+| `unanswered-send-arrives-late` | A send without an answer arrives after later ones | Fixed for one client. Between clients, nothing had been confirmed |
+
+## Python
+
+| lead | what might have happened | how it ended |
+| --- | --- | --- |
+| `killed-python-drops-unflushed-tasks` | A killed program drops the tasks that it had not flushed | Nothing had been confirmed |
+| `module-state-passes-between-tasks` | A module keeps its globals between tasks | A process pool does the same: `test_a_module_has_the_state_that_it_has_in_a_process_pool` |
+| `spawned-task-is-said-not-to-exist` | A task that was just spawned is "not found" | Fixed, except for an observer, or on a cluster of format 12. There it is an error, and a later lookup finds the task |
+
+## Files, the mount and SQL
+
+| lead | what might have happened | how it ended |
+| --- | --- | --- |
+| `async-append-is-torn-by-emptying` | `: > log` tears a slow `write` | [Fixed](mount-truncations-and-appends.md) |
+| `mount-old-version-after-writers-exit` | Another machine opens the old version after the writer has exited in an outage | Nothing had been confirmed: `close` had failed, or nobody had waited for it |
+| `listing-is-no-snapshot` | A listing misses a file that is renamed meanwhile | A local disk does the same: `a_listing_during_renames_has_the_names_that_stay_as_on_a_local_disk` |
+| `put-saves-a-half-changed-file` | `fs put` saves a change whose writer has paused | `cp` does the same: `like_local_tools` |
+| `sql-shapes-that-no-test-makes` | Rare shapes of query differ from PostgreSQL | Tried. 114 more shapes on five pairs of tables gave 345 equal answers, 7 errors in both, 218 refusals and no difference |
+| `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error | An error. A bare name in a query that also reads a catalog with rows is still not checked, and gets the answer that the right name would |

@@ -2,33 +2,7 @@
 
 Models that read the code, the manual and this journal listed these flaws. Some were seen once in a long run, and most are known only from reading.
 None has a script, and none is fixed. Each is to end as a fix, as a real try that shows that it does not happen, or as [a known issue](../README.md#known-issues).
-[The check for 0.2](runs/release-check.md) has a few smaller findings. [Some leads about old disks](leads-about-old-disks.md) lie outside what the promises assume.
-
-## Data may be lost
-
-| lead | what may happen |
-| --- | --- |
-| `killed-python-drops-unflushed-tasks` | A Python process that ends by `os._exit` or a kill drops the tasks that it had not flushed. |
-
-## An answer may be wrong
-
-| lead | what may happen |
-| --- | --- |
-| `background-writer-fails-unseen` | A background writer's failure is not seen if its own shell has reaped it, as on a local machine. |
-| `reuse-keeps-stale-results` | `--reuse` does not see that a library, or a file outside a task's inputs, has changed. |
-| `root-as-input-is-not-serial` | A listing of `/`, or `/` as an input folder, is checked only by the worker, and not in the commit. |
-| `reuse-shows-a-function-old-outputs` | Under `--reuse`, a function that counts names, or opens a known path, can see a dropped task's output. |
-| `named-job-repeats-old-success` | Running a done job's name again runs nothing and exits with 0, if only something other than its declared inputs has changed. |
-| `plain-job-misses-a-second-replacement` | A job without `--reuse` reads a later job's file if two later jobs have replaced its output in turn. |
-| `listing-is-no-snapshot` | A listing can miss a file that is renamed while it runs. |
-| `unanswered-send-arrives-late` | A send that got no answer can arrive after later ones. |
-| `put-saves-a-half-changed-file` | `fs put` saves a half-made change if the file's writer rests during both readings, as `cp` does. |
-| `spawned-task-is-said-not-to-exist` | Asked by a plain string or from the command line, a task that was just spawned can be "not found" (1 of 75). |
-| `module-state-passes-between-tasks` | A module keeps its globals from one task of a job to the next, as in a process pool. |
-| `mount-old-version-after-writers-exit` | After a program has exited during an outage, another machine opens the old version until its save lands. |
-| `async-append-is-torn-by-emptying` | `: > log` on a mount can still tear a `write` that lasts over 2 s, if it is asynchronous or Linux hides its system call from the mount. |
-| `sql-shapes-that-no-test-makes` | The comparison with PostgreSQL lacks some shapes of query. |
-| `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error. |
+[The check for 0.2](runs/release-check.md) has a few smaller findings. The leads about losses and wrong answers [have been settled](leads-settled.md).
 
 ## Somebody may get in
 
@@ -92,17 +66,13 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 All come from reading.
 
 - A store with a lost blob keeps its unclaimed shared bytes until that blob is deleted, since they may contain it.
-- A named job's check of its inputs misses deleted ones, and those that were replaced or added while it ran.
 - Tests that have become narrower: hardly any kernel scenario runs at format 12.
 
 ## Seen once by testers, with no script
 
 - A function whose interpreter crashes fails instead of running again, though what it had looked at has changed. fsspec's `du` raises `TypeError` on a folder with a link.
-- A function of the main script with `@lru_cache` or `@singledispatch` fails, and `__subclasses__()` is empty in a task. All work in a process pool.
-- A future's value, as an argument, loses the identity of a sentinel that is a method's default. 0.2 kept it.
 - Before Python 3.12, `hash(None)` differs in the children that a task starts by `multiprocessing` with "spawn".
 - Functions that write one dataset by `to_parquet(partition_cols=...)` can run up to three times.
-- `--from` overlooks failures in `coproc` and in `${x:-<(...)}`.
 - An `srun` of several ranks keeps its standard input in `TMPDIR`. It tore 171 of 400,000 lines that the ranks' children wrote after the ranks had ended.
 - While a job waits for mail to a partition that is down, `job show` gives no reason. `partition_load.ready` leaves out tasks that wait for another worker.
 - A lock on a mount does not follow an empty file that another machine moves to another folder. Once a mount had not ended 55 s after SIGTERM.
