@@ -93,6 +93,18 @@ def test_the_stores_refuse_a_second_use_that_the_program_could_not_see(cluster, 
     assert (job.wait().state, job.future("it").result()) == ("failed", 1)
 
 
+@pytest.mark.parametrize("spawns", [False, True])
+def test_the_stores_refuse_an_id_that_a_resuming_executor_has_used(cluster, name, spawns):
+    job = cluster.executor(name)
+    assert cluster.attach(name, resume=True).options(id="it").submit(abs, 1).result() == 1
+    if spawns:
+        job.submit(lambda: current_task().options(id="it").spawn(abs, 2)).result()
+    else:
+        assert TAKEN in str(job.options(id="it").submit(abs, 2).exception())
+    assert job.wait().state == "failed"
+    assert cluster.attach(name).future("it").result() == 1
+
+
 def test_a_lookup_while_a_call_is_pickled_gives_that_call_no_old_result(cluster, name):
     assert cluster.executor(name).options(id="it").submit(abs, 1).result() == 1
     second = overlooking_others(cluster, name)

@@ -27,7 +27,7 @@ pub struct Growth {
     /// The number of each task of a growing job, given when the task was first mentioned.
     #[table(name = "task_numbers", key(id), value(number))]
     pub(crate) numbers: Tree<Name, TaskNumber>,
-    /// A hash of what each task with a chosen id does, which tells a repeat from a different task. It is masked.
+    /// For each task with a chosen id, a hash of its program or of who submitted its call. It tells a repeat from a second use. It is masked.
     #[table(name = "task_identities", key(number), secret(identity))]
     #[since(13)]
     pub(crate) identities: Tree<TaskNumber, u64>,

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use tablestack_engine::Txn;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::growing::{Additions, NamedTask, ValueName, home, taken_id};
+use tablestack_protocol::growing::{Additions, NamedTask, ValueName, home, is_made_up, taken_id};
 use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_PARTITION_MESSAGE_BYTES};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::tasks::{NewTask, Spec, TaskState, Work};
@@ -20,6 +20,8 @@ use tablestack_protocol::{Name, PartitionId, TaskNumber, TaskRef};
 const SHARE_BYTES: usize = MAX_PARTITION_MESSAGE_BYTES / 2;
 /// About what a constant adds to a share: its id, and the address or length of its bytes.
 const CONSTANT_BYTES: usize = 64;
+/// The identity of a call that resumes its job. It may use any id again, but no other task may use its id.
+const UNSIGNED: u64 = 0;
 /// Leaves room in an id for two slashes and a number.
 const STEM_BYTES: usize = MAX_ID_BYTES - 22;
 /// Far more than it takes to find an id whose home is one given partition of a job.
@@ -83,16 +85,23 @@ impl PartMut<'_> {
 
     /// Adds a task, or else a failed one in its place if a different task has its id.
     fn add_named(&mut self, txn: &mut Txn, task: NamedTask) -> Result<(), OutOfNumbers> {
-        let Some(identity) = txn.format().has::<13>().then(|| task.identity()).flatten() else {
+        let identity = txn.format().has::<13>().then(|| task.identity()).flatten();
+        let is_unsigned = txn.format().has::<14>() && !is_made_up(&task.id);
+        let Some(recorded) = identity.or(is_unsigned.then_some(UNSIGNED)) else {
             return self.define_named(txn, task);
         };
         let (id, number) = (task.id.clone(), self.growth.number(&task.id).ok_or(OutOfNumbers)?);
         if !self.tasks.get(number).is_some_and(Task::is_defined) {
-            self.growth.identities.insert(number, identity);
+            self.growth.identities.insert(number, recorded);
         }
         self.define_named(txn, task)?;
-        let is_taken = self.growth.identities.get(&number).is_some_and(|&first| first != identity);
-        if is_taken && self.is_open() { self.refuse_second(txn, &id, identity) } else { Ok(()) }
+        let first = self.growth.identities.get(&number).copied();
+        match first.zip(identity) {
+            Some((first, identity)) if first != identity && self.is_open() => {
+                self.refuse_second(txn, &id, identity)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// The call or the commit that added the task has long succeeded, so only a failed task can tell of it.
