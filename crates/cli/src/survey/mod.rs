@@ -517,6 +517,7 @@ mod tests {
         for has_lost_its_log in [false, true] {
             let replicas = [status(has_lost_its_log, false), status(false, true), status(false, true)];
             let voters = [0, 1, 2].map(|place| Voter {
+                node: map.partitions[&partition].replicas[place],
                 name: place.to_string(),
                 answers: true,
                 counts: true,
