@@ -6,6 +6,6 @@
 
 **Cause.** The owner took offers only for closed volumes. So the former holder found no peer when the volume closed, and reported the block as lost.
 
-**Fix.** From format 13 on, an open volume that lacks a copy takes offers too. A read before the offer can still fail, which stays [a known issue](open/restored-read-fails-as-damaged.md).
+**Fix.** From format 13 on, an open volume that lacks a copy takes offers too. A read before the offer can still fail, which stays [a known issue](restored-read-fails-as-damaged.md).
 
 **Test.** The kernel's `an_offer_for_an_open_volume_is_a_source_as_soon_as_that_closes`.

@@ -6,7 +6,7 @@
 
 **Cause.** An output's ticket asked other jobs only on its own job's partitions, of which a Python job has at most 16.
 
-**Fix.** Each lap also passes the other partitions that are up. They note other jobs' reads, and never hold a ticket. An output whose directory has moved is [still open](open/moved-temporary-goes-before-another-jobs-reader.md).
+**Fix.** Each lap also passes the other partitions that are up. They note other jobs' reads, and never hold a ticket. An output whose directory has moved is [still open](moved-temporary-goes-before-another-jobs-reader.md).
 
 **Test.** `test_a_temporary_file_stays_for_a_reader_outside_its_jobs_partitions`.
 
