@@ -1,7 +1,7 @@
 //! Watching and steering jobs that have been submitted.
 
 use crate::{Client, Error, Result};
-use futures::future::try_join_all;
+use futures::future::{ready, try_join_all};
 use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use std::collections::BTreeSet;
 use std::pin::pin;
@@ -27,6 +27,8 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 const LOOKS_FOR_WORKERS: u32 = 20;
 /// How often the wait for a job that was stopped asks whether its partitions are there.
 const OUTAGE_CHECK_EVERY: Duration = Duration::from_secs(1);
+/// How long a job's partitions have to show that they are up, when the map partition is not.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(2);
 /// How long [`Jobs::cancel_task`] waits. A dead worker's lease ends sooner.
 const STOP_PATIENCE: Duration = Duration::from_secs(30);
 const STOP_CHECK_EVERY: Duration = Duration::from_millis(50);
@@ -112,8 +114,40 @@ impl<'a> Jobs<'a> {
     }
 
     /// Waits until the job has settled, however long it runs, and shows it to `progress` meanwhile. A job that is
-    /// cancelled or invalid settles when all its partitions have heard, so then the outage of one is an error.
+    /// cancelled or invalid settles when all its partitions have heard, so then the outage of one is an error. While
+    /// the job runs, only an outage of the map partition and all the job's own is one.
     pub async fn wait(self, job: &Job, mut progress: impl FnMut(&Job)) -> Result<Job> {
+        let mut state = job.state;
+        loop {
+            let watch = |found: &Job| {
+                state = found.state;
+                progress(found);
+            };
+            match self.wait_while_in_touch(job, watch).await {
+                Err(error) if state == JobState::Running && self.outlasts(job, &error).await => {}
+                settled => return settled,
+            }
+        }
+    }
+
+    /// Whether `error` is an outage of the map partition, during which some partition of the job goes on.
+    pub(crate) async fn outlasts(self, job: &Job, error: &Error) -> bool {
+        let (Error::Unavailable { partition: PartitionId::MAP, cause }
+        | Error::OutcomeUnknown { partition: PartitionId::MAP, cause }) = error
+        else {
+            return false;
+        };
+        let ask = |&partition| self.0.read(partition, AwaitRound { job: job.id, round: 0 });
+        let answers: stream::FuturesUnordered<_> = job.partitions.iter().map(ask).collect();
+        let is_any_up = answers.any(|answer| ready(answer.is_ok()));
+        let goes_on = timeout(SIGN_OF_LIFE.min(self.0.timeout()), is_any_up).await == Ok(true);
+        if goes_on {
+            tracing::warn!("waiting for partition 0 ({cause}); job {} goes on without it", job.name);
+        }
+        goes_on
+    }
+
+    async fn wait_while_in_touch(self, job: &Job, mut progress: impl FnMut(&Job)) -> Result<Job> {
         let stopped = Notify::new();
         let watch = |found: &Job| {
             if found.state != JobState::Running {
@@ -160,7 +194,7 @@ impl<'a> Jobs<'a> {
     /// its tasks. If one cannot be reached, the error is [`Halfway`](Error::Halfway): the job is cancelled all the same.
     pub async fn cancel_and_wait(self, job: &Job) -> Result<Job> {
         self.cancel(job.id).await?;
-        self.wait(job, |_| {}).await.map_err(|error| Error::Halfway(error.into()))
+        self.wait_while_in_touch(job, |_| {}).await.map_err(|error| Error::Halfway(error.into()))
     }
 
     /// Returns when one of the job's partitions has not answered for the client's timeout.

@@ -13,7 +13,9 @@ const AT_ONCE: usize = 4;
 const PATIENCE: Duration = Duration::from_millis(1_500);
 
 /// Asks these partitions in turn, until one answers. Any read will do, since only a leader with a majority answers it.
-pub fn scout(client: Client, partitions: Vec<PartitionId>) -> BoxFuture<'static, PartitionId> {
+/// Those that need no new connection come first, or after a restart every worker would shake hands with every store.
+pub fn scout(client: Client, mut partitions: Vec<PartitionId>) -> BoxFuture<'static, PartitionId> {
+    partitions.sort_by_cached_key(|&partition| !client.is_in_touch(partition));
     let ask = move |partition| {
         let client = client.clone();
         timeout(PATIENCE, async move {

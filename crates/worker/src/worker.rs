@@ -15,6 +15,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, poll_fn};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::{Context, Poll};
 use std::time::Duration;
 use tablestack_client::{Client, Envelope, Error, Push};
@@ -83,6 +84,7 @@ impl Worker {
             reporter,
             gpus: outfit.gpus,
             watchdogs: Default::default(),
+            has_separate_holders: Default::default(),
         };
         Worker {
             index,
@@ -219,6 +221,7 @@ impl Worker {
 
     fn on_assignments(&mut self, mut assignments: Assignments, now: Instant) {
         self.client.adopt_format(assignments.format);
+        self.workshop.has_separate_holders.store(assignments.has_separate_holders, Ordering::Relaxed);
         let waits = |&lease_id: &_| !self.workshop.watchdogs.has_begun(assignments.session, lease_id);
         assignments.cancelled.extend(assignments.withdrawn.drain(..).filter(waits));
         self.ledger.on_assignments(assignments, now);

@@ -5,7 +5,7 @@
 //! | stage | runs on | |
 //! | --- | --- | --- |
 //! | parse | all cores | |
-//! | [pin](pinning) | the network | saves the block's hash on the map partition, far enough ahead to hide that round trip |
+//! | [pin](pinning) | the network | saves the block's hash on the map partition or its [relay], far enough ahead to hide that round trip |
 //! | [place](placing) | one thread | checks the graph, and sorts the tasks into chunks |
 //! | encode | all cores | |
 //! | [send](window) | the network | also tells the pins which partitions are behind, and [how many are needed](breadth) |
@@ -20,6 +20,7 @@ mod lane;
 mod pacing;
 mod pinning;
 mod placing;
+mod relay;
 mod room;
 mod temporaries;
 mod window;
@@ -35,18 +36,21 @@ use futures::{FutureExt, Stream, StreamExt, executor, stream};
 use lane::Chunk;
 use pacing::Pacer;
 use pinning::Pinner;
+use relay::PinSaver;
 use room::Room;
 use std::convert::Infallible;
 use std::io::{self, Read};
 use std::os::fd::AsFd;
 use std::pin::pin;
+use std::time::Duration;
 use tablestack_jobfile::Flaw;
 use tablestack_jobfile::plan::{self, Cutting, Parsed, Placed, Planner};
 use tablestack_jobfile::threads;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::jobs::{
-    GetJob, Job, JobRefusal, JobState, OpenJob, SealJob, StopJob, TOUCH_JOB_EVERY, TouchJob,
+    GetJob, Job, JobRefusal, JobState, OpenJob, OpenOrResumeJob, SealJob, StopJob, TOUCH_JOB_EVERY, TouchJob,
 };
+use tablestack_protocol::procedure::Call;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, sleep_until};
@@ -60,6 +64,8 @@ pub struct Submission<'a> {
     client: &'a Client,
     job: Job,
     pace: Pace,
+    /// Whether this submission is known to have made the job.
+    has_made_job: bool,
 }
 
 /// A block, or the end of the file.
@@ -119,8 +125,12 @@ impl<'a> Submission<'a> {
         client.jobs().require_usable_name(name).await?;
         let (block_lines, user) = (pace.block_lines(), client.caller.user.clone());
         let (open, mut room) = (OpenJob { name: name.into(), block_lines, user, reuses }, Room::new(pace));
-        let job = loop {
-            match client.call(PartitionId::MAP, open.clone()).await {
+        let (job, has_made_job) = loop {
+            let opened = match client.format().has::<14>() {
+                true => client.call(PartitionId::MAP, OpenOrResumeJob(open.clone())).await,
+                false => client.call(PartitionId::MAP, open.clone()).await.map(|job| (job, false)),
+            };
+            match opened {
                 Err(error) if room.waits_after(&error) => {}
                 opened => break opened?,
             }
@@ -129,7 +139,7 @@ impl<'a> Submission<'a> {
         if reuses && !(job.reuses && job.state == JobState::Running) {
             return Err(Error::refused(JobRefusal::NameInUse(job.name)));
         }
-        Ok(Submission { client, job, pace })
+        Ok(Submission { client, job, pace, has_made_job })
     }
 
     /// The job as it was when it was opened.
@@ -161,9 +171,12 @@ impl<'a> Submission<'a> {
         let (pinned, to_place) = mpsc::unbounded_channel();
         let (placed, to_send) = mpsc::channel(BLOCKS_BETWEEN);
         let outlook = watch::Sender::new(Outlook { rate: self.pace.most_a_second(), ..Outlook::default() });
+        let pinning = async {
+            let saver = PinSaver::new(self.client, &self.job, self.pace, self.has_made_job).await?;
+            Pinner::new(self.client, &self.job, file_bytes, &outlook, saver).run(blocks, pinned).await
+        };
         let stages = try_join3(
-            Pinner::new(self.client, &self.job, file_bytes, &outlook, Room::new(self.pace))
-                .run(blocks, pinned),
+            pinning,
             run(placing::place(
                 Handle::current(),
                 self.takes_tasks().then(|| self.client.clone()),
@@ -181,12 +194,8 @@ impl<'a> Submission<'a> {
             never = self.keep_in_touch(), if self.takes_tasks() => match never {},
         };
         let ended = match outcome {
-            Ok(((), tasks, ())) if self.takes_tasks() => {
-                self.client.call(PartitionId::MAP, SealJob { job, tasks }).await
-            }
-            Err(Halt::Flawed(flaw)) => {
-                self.client.call(PartitionId::MAP, StopJob { job, flaw: Some(flaw.to_string()) }).await
-            }
+            Ok(((), tasks, ())) if self.takes_tasks() => self.end(SealJob { job, tasks }).await,
+            Err(Halt::Flawed(flaw)) => self.end(StopJob { job, flaw: Some(flaw) }).await,
             Ok(_) | Err(Halt::Stopped) => Ok(()),
             Err(Halt::Failed(error)) => Err(error),
         };
@@ -195,8 +204,27 @@ impl<'a> Submission<'a> {
         {
             return Err(error);
         }
-        let found = self.client.jobs().get(&self.job.name).await?;
+        let found = loop {
+            match self.client.jobs().get(&self.job.name).await {
+                Err(error) if self.outlasts(&error).await => {}
+                found => break found?,
+            }
+        };
         if found.id == job { Ok(found) } else { Err(Error::refused(NotFound::Job(found.name))) }
+    }
+
+    async fn end(&self, call: impl Call<Output = ()> + Clone) -> Result<()> {
+        loop {
+            match self.client.call(PartitionId::MAP, call.clone()).await {
+                Err(error) if self.outlasts(&error).await => {}
+                ended => return ended,
+            }
+        }
+    }
+
+    /// A submitter that is going to wait for its job also waits for the map partition.
+    async fn outlasts(&self, error: &Error) -> bool {
+        self.pace.follow_workers && self.client.jobs().outlasts(&self.job, error).await
     }
 
     /// Whether the job still takes tasks. If not, the file is only compared with the one that made the job.
@@ -272,7 +300,7 @@ impl<'a> Submission<'a> {
     /// Ends if the job is stopped, which would go unnoticed while the file's writer is silent.
     async fn stopped(&self) {
         let settled = GetJob { name: self.job.name.clone(), settled: true };
-        match self.client.wait_for(PartitionId::MAP, settled).await {
+        match self.client.with_timeout(Duration::MAX).wait_for(PartitionId::MAP, settled).await {
             Ok(job) if matches!(job.state, JobState::Cancelled | JobState::Invalid) => {}
             _ => pending().await,
         }

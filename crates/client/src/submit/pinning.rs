@@ -7,7 +7,7 @@
 
 use super::breadth::{Breadth, Outlook};
 use super::estimate::Estimator;
-use super::room::Room;
+use super::relay::PinSaver;
 use super::{Halt, Reading};
 use crate::{Client, Error};
 use futures::future::try_join;
@@ -16,8 +16,8 @@ use std::io;
 use std::pin::pin;
 use std::sync::Arc;
 use tablestack_jobfile::plan::Parsed;
+use tablestack_protocol::JobId;
 use tablestack_protocol::jobs::{Advice, Job, PinBlocks};
-use tablestack_protocol::{JobId, PartitionId};
 use tokio::sync::{mpsc, watch};
 
 /// A block counts as at least this many bytes of the lead.
@@ -68,12 +68,11 @@ impl Lead {
 type Unpinned = Option<(Parsed, Ahead)>;
 
 pub(super) struct Pinner<'a> {
-    client: &'a Client,
+    saver: PinSaver<'a>,
     job: JobId,
     next_block: u32,
     estimator: Estimator,
     is_pipe: bool,
-    room: Room,
     breadth: Breadth,
     outlook: &'a watch::Sender<Outlook>,
     lead: Arc<watch::Sender<Lead>>,
@@ -85,16 +84,15 @@ impl<'a> Pinner<'a> {
         job: &Job,
         file_bytes: Option<u64>,
         outlook: &'a watch::Sender<Outlook>,
-        room: Room,
+        saver: PinSaver<'a>,
     ) -> Self {
         let lead = Arc::new(watch::Sender::new(Lead { read: 0, placed: 0, limit: SHORTEST_LEAD }));
         Pinner {
-            client,
+            saver,
             job: job.id,
             next_block: 0,
             estimator: Estimator::new(file_bytes),
             is_pipe: file_bytes.is_none(),
-            room,
             breadth: Breadth::new(job, &client.map()),
             outlook,
             lead,
@@ -120,12 +118,7 @@ impl<'a> Pinner<'a> {
         while unpinned.recv_many(&mut batch, usize::MAX).await > 0 {
             let placed_before = self.lead.borrow().placed;
             let pins = self.pins(&batch);
-            let mut advice = loop {
-                match self.client.call(PartitionId::MAP, pins.clone()).await {
-                    Err(error) if self.room.waits_after(&error) => {}
-                    answer => break answer?.into_iter(),
-                }
-            };
+            let mut advice = self.saver.save(&pins).await?.into_iter();
             if let Some(last) = advice.as_slice().last() {
                 self.outlook.send_modify(|outlook| outlook.used.clone_from(&last.used));
             }
@@ -134,6 +127,10 @@ impl<'a> Pinner<'a> {
                 let next = match next {
                     Some((block, ahead)) => {
                         Pinned::Block(block.into(), advice.next().unwrap_or_default(), ahead)
+                    }
+                    None if self.saver.has_relayed => {
+                        self.saver.save_on_map(&pins).await?;
+                        Pinned::EndOfFile
                     }
                     None => Pinned::EndOfFile,
                 };

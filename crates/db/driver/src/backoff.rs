@@ -22,6 +22,12 @@ impl Backoff {
     pub fn next(&mut self, random: u64) -> Duration {
         let longest = 2_000 << self.0;
         self.0 = (self.0 + 1).min(7);
-        Duration::from_micros(longest / 2 + random % (longest / 2))
+        jittered(Duration::from_micros(longest), random)
     }
+}
+
+/// Between half of `longest` and all of it.
+pub(crate) fn jittered(longest: Duration, random: u64) -> Duration {
+    let half = longest.as_micros() as u64 / 2;
+    Duration::from_micros(half + random.checked_rem(half).unwrap_or(0))
 }

@@ -4,6 +4,7 @@
 
 use crate::sightings::Sightings;
 use crate::sites::Sites;
+use crate::vacancies::Vacancies;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +28,7 @@ pub(crate) struct Directory {
     named_format: Option<Format>,
     pub sightings: Sightings,
     pub sites: Sites,
+    pub vacancies: Vacancies,
     hints: BTreeMap<PartitionId, Hint>,
     surveyed: BTreeMap<NodeId, Instant>,
     outsider_asked: Option<Instant>,
@@ -101,6 +103,7 @@ impl Directory {
         }
         self.learned_at = Some(Instant::now());
         self.sightings.note(&status);
+        self.vacancies.note(&status);
         if status.map.version > self.map.version {
             self.hints.retain(|&partition, hint| status.map.holds(hint.leader, partition));
             status.map.format().agree();
@@ -203,6 +206,9 @@ impl Directory {
 
     /// Turns from a store that did not act as the leader to the one that it named, or else to the next.
     pub fn turn_from(&mut self, partition: PartitionId, failed: NodeId, named: Option<NodeId>) {
+        if named.is_some() {
+            self.vacancies.end(partition);
+        }
         if self.leader(partition) != Some(failed) {
             return;
         }
@@ -227,7 +233,8 @@ impl Directory {
             self.outsider_asked = Some(now);
             due.push(outsider);
         }
-        due.retain(|node| self.surveyed.get(node).is_none_or(|&at| now >= at + SURVEY_GAP));
+        let gap = SURVEY_GAP.max(self.vacancies.rest(partition) / 2);
+        due.retain(|node| self.surveyed.get(node).is_none_or(|&at| now >= at + gap));
         self.surveyed.extend(due.iter().map(|&node| (node, now)));
         due.into_iter().filter_map(|node| self.route(node, false)).collect()
     }

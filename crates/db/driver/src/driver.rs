@@ -10,6 +10,7 @@ use crate::link::{Broken, Link};
 use crate::lock::lock;
 use crate::network::Network;
 use crate::shelf::Shelves;
+use crate::sightings::STALE;
 use crate::task::Owned;
 use bytes::Bytes;
 use futures::StreamExt;
@@ -146,6 +147,19 @@ impl Driver {
     /// Whether such a request should end, if nobody who could answer it seems to be alive.
     pub(crate) fn is_impatient(&self, since: Instant) -> bool {
         self.is_hasty && since.elapsed() >= HASTY_PATIENCE
+    }
+
+    /// How long to leave a partition alone that has long had no leader. A hasty driver needs fresh news of its stores.
+    pub(crate) fn rest_from(&self, partition: PartitionId) -> Duration {
+        if self.is_hasty { Duration::ZERO } else { self.directory().vacancies.rest(partition) }
+    }
+
+    /// Whether the partition's likely leader has just been heard, so that a request needs no new connection.
+    pub fn is_in_touch(&self, partition: PartitionId) -> bool {
+        let Some((_, route)) = self.directory().route_to_leader(partition) else { return false };
+        let heard_at =
+            lock(&self.shared.links).get(&route).filter(|link| link.is_sound()).map(|it| it.heard_at());
+        heard_at.flatten().is_some_and(|at| at.elapsed() < STALE)
     }
 
     pub fn timeout(&self) -> Duration {

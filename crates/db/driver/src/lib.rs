@@ -20,6 +20,7 @@ mod detours;
 mod epoch;
 mod sightings;
 mod sites;
+mod vacancies;
 
 mod directory;
 mod room;

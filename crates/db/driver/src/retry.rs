@@ -5,7 +5,7 @@
 //! and moves when they name another. Only after a much longer silence, which grows each time, does it take the
 //! request for lost and send it to the same store again. Time in which its [line](crate::line) moves is no silence.
 
-use crate::backoff::{Backoff, transfer_time};
+use crate::backoff::{Backoff, jittered, transfer_time};
 use crate::directory::Route;
 use crate::driver::Driver;
 use crate::error::{Error, Result};
@@ -134,7 +134,12 @@ impl<'a> Errand<'a> {
                         ),
                     }
                 }
-                Try::Answered(Ok(output)) => return Ok(output),
+                Try::Answered(Ok(output)) => {
+                    if self.backoff.has_paused() {
+                        self.driver.directory().vacancies.end(partition);
+                    }
+                    return Ok(output);
+                }
                 Try::Answered(Err(refusal)) => {
                     match refusal {
                         Refusal::NotLeader { leader } => turn(leader),
@@ -242,7 +247,8 @@ impl<'a> Errand<'a> {
         if self.out_of_time() {
             return Err(self.give_up(cause.to_string()));
         }
-        sleep(self.backoff.next(self.driver.random())).await;
+        let (random, rest) = (self.driver.random(), self.driver.rest_from(self.partition));
+        sleep(self.backoff.next(random).max(jittered(rest, random).min(self.time_left()))).await;
         Ok(())
     }
 

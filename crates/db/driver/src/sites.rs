@@ -23,8 +23,6 @@ const CUT: Duration = Duration::from_secs(30);
 pub(crate) struct Sites {
     /// What all the holders could hold if they were empty, as an owner last said.
     pub capacity_bytes: u64,
-    /// Whether this process's latest volume has only separate holders.
-    pub spares_stores: bool,
     known: BTreeMap<HolderId, Site>,
     shunned: BTreeMap<HolderId, Shun>,
     doubted_at: BTreeMap<HolderId, Instant>,

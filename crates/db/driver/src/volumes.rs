@@ -15,7 +15,7 @@ use futures::future::join_all;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_wire::frames::Wait;
-use tablestack_wire::limits::{MAX_BLOB_CONTENT_BYTES, PAGE_ROWS, SMALLEST_HELD_BYTES, TICK};
+use tablestack_wire::limits::{PAGE_ROWS, TICK};
 use tablestack_wire::volumes::{OpenVolume, OpenedVolume, Secret, TouchVolumes};
 use tablestack_wire::{PartitionId, Refusal};
 use tokio::time::{Instant, sleep, timeout};
@@ -97,15 +97,6 @@ impl Shelf {
     }
 }
 
-impl Driver {
-    /// Whether a task's file of this size belongs in its commit's blob, and not in a volume. Until the process has opened a
-    /// volume, it takes the stores for the only holders.
-    pub fn belongs_in_blob(&self, size: u64) -> bool {
-        size < SMALLEST_HELD_BYTES as u64
-            || size <= MAX_BLOB_CONTENT_BYTES as u64 && !self.directory().sites.spares_stores
-    }
-}
-
 impl Stock {
     async fn open(&self, driver: &Driver) -> Result<()> {
         let (secret, asked_at) = (Secret(driver.secret()), Instant::now());
@@ -124,7 +115,6 @@ impl Stock {
             let sites = &mut driver.directory().sites;
             sites.learn(&holders);
             sites.capacity_bytes = capacity_bytes;
-            sites.spares_stores = holders.iter().all(|site| site.holder.store().is_none());
             holders.iter().map(|site| site.holder).filter(|&holder| sites.is_shunned(holder)).collect()
         };
         let volume = Arc::new(Volume { id, secret, holders, last_resorts, unanswered_bytes: 0.into() });

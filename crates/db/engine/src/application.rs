@@ -168,7 +168,14 @@ pub(crate) trait Hosted: Send + Sync {
     fn on(&self, tables: &mut dyn Any, txn: &mut Txn, occasion: Occasion);
     fn awaits_tick(&self, tables: &dyn Any) -> bool;
     fn has_reached(&self, tables: &dyn Any, mark: u64) -> bool;
-    fn pushes(&self, tables: &dyn Any, subscriber: u128, from: u64, recall: Recall) -> Vec<Bytes>;
+    fn pushes(
+        &self,
+        tables: &dyn Any,
+        system: &System,
+        subscriber: u128,
+        from: u64,
+        recall: Recall,
+    ) -> Vec<Bytes>;
     fn alerts(&self, tables: &dyn Any) -> Vec<Alert>;
     fn check(&self, tables: &dyn Any, system: &System) -> Result<(), String>;
     fn census(&self, tables: &dyn Any) -> Vec<(&'static str, usize)>;
@@ -255,8 +262,15 @@ impl<T: 'static, S: Service> Hosted for Host<T, S> {
         self.find(tables).has_reached(mark)
     }
 
-    fn pushes(&self, tables: &dyn Any, subscriber: u128, from: u64, recall: Recall) -> Vec<Bytes> {
-        self.find(tables).pushes(subscriber, from, recall)
+    fn pushes(
+        &self,
+        tables: &dyn Any,
+        system: &System,
+        subscriber: u128,
+        from: u64,
+        recall: Recall,
+    ) -> Vec<Bytes> {
+        self.find(tables).pushes(system, subscriber, from, recall)
     }
 
     fn alerts(&self, tables: &dyn Any) -> Vec<Alert> {

@@ -41,7 +41,7 @@ pub trait Service: Sized + 'static {
     }
 
     /// Encodes the news for a subscriber that was [notified](crate::Txn::notify). Only the leader runs this.
-    fn pushes(&self, _subscriber: u128, _from: u64, _: Recall) -> Vec<Bytes> {
+    fn pushes(&self, _: &System, _subscriber: u128, _from: u64, _: Recall) -> Vec<Bytes> {
         Vec::new()
     }
 

@@ -191,6 +191,11 @@ impl System {
         (&mut self.volumes, policy)
     }
 
+    /// Whether there are enough separate holders for all the copies of a volume.
+    pub fn has_separate_holders(&self) -> bool {
+        self.holders.separate >= self.copies() as u64
+    }
+
     pub fn volume(&self, id: VolumeId) -> Option<&Volume> {
         self.volumes
             .volumes

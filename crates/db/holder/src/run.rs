@@ -7,7 +7,7 @@ use std::time::Duration;
 use tablestack_driver::{Driver, Envelope, Error};
 use tablestack_wire::cluster::StoreState;
 use tablestack_wire::frames::Wait;
-use tablestack_wire::holders::{Heartbeat, HolderRefusal, Life, Owners};
+use tablestack_wire::holders::{Heartbeat, HolderRefusal, Life};
 use tablestack_wire::limits::{BEAT, BLOCK_BYTES, TICK};
 use tablestack_wire::{PartitionId, Refusal};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -76,9 +76,11 @@ impl Holder {
                 }
                 None => Err(Refusal::Busy.into()),
             };
-            // While the map partition is down, the holder asks all the owners unprompted.
-            self.note_news(outcome.as_ref().map_or(Owners::ALL, |standing| standing.news));
-            bulletin = outcome.as_ref().map_or(bulletin, |standing| standing.bulletin);
+            // While the map partition is down there is no news, and the holder goes on asking the owners in turn.
+            if let Ok(standing) = &outcome {
+                self.note_news(standing.news);
+                bulletin = standing.bulletin;
+            }
             if let Ok(standing) = outcome
                 && standing.state != StoreState::Removed
             {
@@ -111,7 +113,12 @@ impl Holder {
                 Err(Error::Refused(refusal)) if self.id.store().is_none() && is_final(&refusal) => {
                     return refusal;
                 }
-                Err(error) => tracing::debug!("a heartbeat has failed: {error}"),
+                Err(error) => {
+                    tracing::debug!("a heartbeat has failed: {error}");
+                    if error.is_unavailable() {
+                        sleep(BEAT).await;
+                    }
+                }
             }
         }
     }

@@ -12,15 +12,15 @@ mod opening;
 mod submitters;
 mod tables;
 
-pub use messages::{PartOrder, PartReport, Progressed, Tally};
+pub use messages::{PartOrder, PartReport, Progressed, RelayedPins, Tally};
 pub use tables::{JobRow, Jobs};
 
 use tablestack_engine::{Occasion, Query, Service, Stored, System, Txn, check};
 use tablestack_protocol::cluster::{Alert, PartitionKind};
 use tablestack_protocol::growing::{BeginJob, CloseJob};
 use tablestack_protocol::jobs::{
-    GetJob, Job, JobRefusal, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
-    advice_on_lost_submitter,
+    GetJob, Job, JobRefusal, ListJobs, OpenJob, OpenOrResumeJob, PinBlocks, RemoveJob, RetryJob, SealJob,
+    StopJob, TouchJob, advice_on_lost_submitter,
 };
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::JOBS;
@@ -36,6 +36,7 @@ impl Service for Jobs {
     const ID: ServiceId = JOBS;
     const PROCEDURES: &[Stored<Jobs>] = &[
         Stored::call::<OpenJob>(),
+        Stored::call::<OpenOrResumeJob>(),
         Stored::call::<PinBlocks>(),
         Stored::call::<SealJob>(),
         Stored::call::<TouchJob>(),
@@ -47,6 +48,7 @@ impl Service for Jobs {
         Stored::read::<GetJob>(),
         Stored::read::<ListJobs>(),
         Stored::message::<Progressed>(),
+        Stored::message::<RelayedPins>(),
     ];
     type Context<'a> = &'a mut Txn;
 

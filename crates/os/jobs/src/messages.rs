@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tablestack_engine::Message;
 use tablestack_protocol::growing::ValueAccess;
-use tablestack_protocol::jobs::{JobState, Owner, Progress};
+use tablestack_protocol::jobs::{JobState, Owner, PinBlocks, Progress};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::{JOBS, SCHEDULER};
 use tablestack_protocol::{JobId, PartitionId, Since};
@@ -39,6 +39,15 @@ pub struct Progressed(pub JobId, pub PartReport);
 
 impl Message for Progressed {
     const TO: ServiceId = JOBS;
+}
+
+/// Pins that a job's relay has taken from its submitter.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayedPins(pub PinBlocks);
+
+impl Message for RelayedPins {
+    const TO: ServiceId = JOBS;
+    const NUMBER: u8 = 1;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

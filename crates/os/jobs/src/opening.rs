@@ -1,16 +1,17 @@
 //! A job is open to new tasks until its file is sealed or, if it grows, until it is closed.
 
-use crate::messages::PartOrder;
+use crate::messages::{PartOrder, RelayedPins};
 use crate::tables::{JobRow, Jobs};
-use tablestack_engine::{Run, Txn};
+use tablestack_engine::{Handle, Run, Sender, Txn};
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::growing::{BeginJob, CloseJob, ValueAccess};
 use tablestack_protocol::ids::require_name;
 use tablestack_protocol::jobs::{
-    Advice, Job, JobMisuse, JobRefusal, JobState, OpenJob, Owner, PinBlocks, Progress, SealJob,
+    Advice, Job, JobMisuse, JobRefusal, JobState, OpenJob, OpenOrResumeJob, Owner, PinBlocks, Progress,
+    SealJob,
 };
 use tablestack_protocol::limits::{MAX_HOMES, PAGE_ROWS};
-use tablestack_protocol::{JobId, Name, PartitionId, Refusal, ensure};
+use tablestack_protocol::{JobId, Misuse, Name, PartitionId, Refusal, ensure};
 
 impl Run<Jobs> for OpenJob {
     fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<Job, Refusal> {
@@ -27,6 +28,21 @@ impl Run<Jobs> for OpenJob {
         row.tell_parts(txn, PartOrder::Open(row.job.id, row.job.owner));
         jobs.hear_submitter(txn, row.job.id);
         Ok(row.job)
+    }
+}
+
+impl Run<Jobs> for OpenOrResumeJob {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<(Job, bool), Refusal> {
+        ensure(txn.format().has::<14>(), Misuse::NoSuchProcedure)?;
+        let is_new = !jobs.by_name.contains(&self.0.name);
+        Ok((self.0.run(jobs, txn)?, is_new))
+    }
+}
+
+impl Handle<Jobs> for RelayedPins {
+    fn handle(self, jobs: &mut Jobs, txn: &mut Txn, _: Sender) {
+        // They are refused if the job has been stopped or removed meanwhile.
+        let _ = self.0.run(jobs, txn);
     }
 }
 

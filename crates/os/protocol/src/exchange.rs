@@ -201,6 +201,9 @@ pub struct Assignments {
     /// the format has.
     #[serde(with = "Since::<14>")]
     pub format: Format,
+    /// Whether holders, and not the stores, are to get these tasks' files of middle size.
+    #[serde(with = "Since::<14>")]
+    pub has_separate_holders: bool,
 }
 
 /// Tells a worker, in its assignments, to finish its tasks and leave. It does nothing on a partition where

@@ -3,6 +3,10 @@
 //! A submitter opens the job, and cuts its file into blocks of up to `block_lines` lines. It pins each block's hash
 //! before it sends any of that block's tasks, so that a resumed submission is known to be the same file, and places its
 //! tasks as the first one did. When every chunk is saved and the graph is sound, it seals the job.
+//!
+//! While the map partition is down, the submitter that made the job goes on, and leaves its pins with the job's
+//! [*relay*](Job::relay), a work partition that forwards them. Any other submitter first closes the relay, and waits
+//! until the forwarded pins have arrived. So a pin that the relay has taken is sure to be the first for its block.
 
 use crate::histogram::Histogram;
 use crate::roles::{Credential, Right};
@@ -23,6 +27,10 @@ pub struct OpenJob {
     /// See [`Job::reuses`].
     pub reuses: bool,
 }
+
+/// Like [`OpenJob`], and also says whether this call has made the job. It is since format 14.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenOrResumeJob(pub OpenJob);
 
 /// Says that the job's submitter is still there. It is sent every [`TOUCH_JOB_EVERY`] until the job is sealed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,6 +71,17 @@ pub struct PinBlocks {
     pub last: bool,
     /// How many tasks the whole file seems to have, judging by the blocks up to here.
     pub estimate: Option<u64>,
+}
+
+/// Has the job's relay forward these pins to the map partition, and says whether it will. It will not once it is closed.
+/// The end of the file is never forwarded. It is since format 14.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RelayPins(pub PinBlocks);
+
+/// Closes the job's relay for good. It has forwarded only blocks below the number in the answer. It is since format 14.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CloseRelay {
+    pub job: JobId,
 }
 
 /// Says that all of the job's tasks are saved.
@@ -190,6 +209,11 @@ pub fn advice_on_lost_submitter(job: &str) -> String {
 }
 
 impl Job {
+    /// The partition that forwards its pins. The first ones begin on the same stores as the map partition.
+    pub fn relay(&self) -> Option<PartitionId> {
+        self.partitions.get(self.partitions.len() / 2).copied()
+    }
+
     /// Whether it runs, and a part of its file has yet to be saved.
     pub fn awaits_file(&self) -> bool {
         self.state == JobState::Running && self.sealed.is_none() && !self.grows

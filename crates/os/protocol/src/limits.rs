@@ -15,6 +15,9 @@ pub const LEASE_TICKS: u64 = 50;
 /// A new leader gives each worker this long to find it, but only once between two renewals of a session. With the lease
 /// and an election, this stays under the promised ten seconds.
 pub const GRACE_TICKS: u64 = 15;
+/// While other workers are still finding a new leader, a session lasts up to this long without a renewal. The elections
+/// count, so this stays under the ten seconds too.
+pub const LONGEST_SILENCE_TICKS: u64 = 90;
 /// A worker stops a session's tasks this long after it *sent* the last exchange that was answered,
 /// which is before the partition can give them away.
 pub const SELF_FENCE: Duration = Duration::from_millis(4_700);

@@ -15,7 +15,7 @@ use tablestack_jobs::PartOrder;
 use tablestack_protocol::cluster::Alert;
 use tablestack_protocol::exchange::{DrainWorker, Exchange, SetAside};
 use tablestack_protocol::growing::{FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
-use tablestack_protocol::jobs::{AwaitRound, JobState};
+use tablestack_protocol::jobs::{AwaitRound, CloseRelay, JobState, RelayPins};
 use tablestack_protocol::logs::{ReadLog, SaveLog};
 use tablestack_protocol::mail::ReadMail;
 use tablestack_protocol::procedure::ServiceId;
@@ -49,6 +49,8 @@ impl Service for Scheduler {
         Stored::call::<SaveLog>(),
         Stored::call::<CancelTask>(),
         Stored::call::<GivePaths>(),
+        Stored::call::<RelayPins>(),
+        Stored::call::<CloseRelay>(),
         Stored::Message { number: <TaskMail as engine::Message>::NUMBER, handle: on_task_mail },
         Stored::message::<crate::attempts::WaitMessage>(),
         Stored::message::<SchedulerMessage>(),
@@ -63,7 +65,7 @@ impl Service for Scheduler {
         let cx = &mut cx;
         match occasion {
             Occasion::Elected { last_term } => {
-                self.allow_for_election(cx.txn.ticks(), last_term, cx.txn.header().interregnum);
+                self.allow_for_election(cx.txn, last_term);
                 self.expire_sessions(cx);
             }
             Occasion::Repair(phase) => self.on_phase(cx, phase),
@@ -115,8 +117,8 @@ impl Service for Scheduler {
         job <= self.newest_job.0.into()
     }
 
-    fn pushes(&self, session: u128, from: LeaseId, recall: Recall) -> Vec<Bytes> {
-        self.encoded_assignments(SessionId::from_bits(session), from, recall)
+    fn pushes(&self, system: &System, session: u128, from: LeaseId, recall: Recall) -> Vec<Bytes> {
+        self.encoded_assignments(system, SessionId::from_bits(session), from, recall)
     }
 
     fn alerts(&self) -> Vec<Alert> {
@@ -229,6 +231,7 @@ impl Handle<Scheduler> for PartOrder {
                 // Even if the job was never announced here, no late partition message may make a part for it.
                 scheduler.newest_job = scheduler.newest_job.max(job);
                 cx.files.unpark_starts(cx.txn, job);
+                scheduler.relays.remove(&job);
                 scheduler.unless_freed(job, |part| part.remove(cx.txn));
             }
         }

@@ -21,7 +21,8 @@ use tablestack_protocol::holders::{
     GetProtection, Heartbeat, ListHolders, ReportHoldings, Review, SetHolderState,
 };
 use tablestack_protocol::jobs::{
-    AwaitRound, GetJob, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
+    AwaitRound, CloseRelay, GetJob, ListJobs, OpenJob, OpenOrResumeJob, PinBlocks, RelayPins, RemoveJob,
+    RetryJob, SealJob, StopJob, TouchJob,
 };
 use tablestack_protocol::locks::{FindConflict, HasHadWriter, SetLocks};
 use tablestack_protocol::logs::{ReadLog, SaveLog};
@@ -73,7 +74,7 @@ any_of!(Call:
     Heartbeat, ReportHoldings, SetHolderState,
     PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore, ReserveRoom,
     RaiseFormat, GivePaths,
-    ConsumeMail
+    ConsumeMail, OpenOrResumeJob, RelayPins, CloseRelay
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,

@@ -1,5 +1,7 @@
 //! Stories in which one work partition is down for long, and the others go on.
 
+mod map;
+
 use crate::sim::{Sim, os};
 use crate::workers::Workers;
 use crate::{Climate, Scenario, checks, simulate, workloads};

@@ -10,7 +10,7 @@ use tablestack_protocol::content::NewContent;
 use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::exchange::Unanswered;
 use tablestack_protocol::growing::{ConstantId, NamedTask, ValueName, Yield};
-use tablestack_protocol::limits::INLINE_BODY_BYTES;
+use tablestack_protocol::limits::{INLINE_BODY_BYTES, MAX_BLOB_CONTENT_BYTES};
 use tablestack_protocol::mail::Body;
 
 type Blocks<'a> = BoxStream<'a, Result<Bytes, AttemptError>>;
@@ -73,7 +73,8 @@ impl Attempt {
         }
         let key = self.client().new_content_key();
         let blocks = cipher::apply_to_blocks(key, blocks).boxed();
-        let (content, blob_bytes) = Box::pin(self.save_blocks(size, blocks)).await?;
+        let (content, blob_bytes) =
+            Box::pin(self.save_blocks(size, blocks, MAX_BLOB_CONTENT_BYTES as u64)).await?;
         Ok((Body::Stored(Encrypted::new(content, key)), blob_bytes))
     }
 }

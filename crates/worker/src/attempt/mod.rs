@@ -34,6 +34,7 @@ use std::fmt::Display;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use stopwatch::Stopwatch;
 use tablestack_client::{Client, Error};
@@ -65,6 +66,8 @@ pub struct Workshop {
     pub watchdogs: Watchdogs,
     /// As in [`Outfit`](crate::Outfit).
     pub gpus: Option<Vec<String>>,
+    /// As the latest assignments have said.
+    pub has_separate_holders: AtomicBool,
 }
 
 /// The programs of one attempt, for whoever stops that attempt.

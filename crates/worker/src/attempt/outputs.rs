@@ -11,12 +11,15 @@ use futures::{StreamExt, TryStreamExt};
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use tablestack_client::Error;
 use tablestack_client::content::{Listed, NOTE_WITHIN, Uploads};
 use tablestack_client::task::Owned;
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::files::FileOp;
-use tablestack_protocol::limits::{BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES, MAX_LISTED_BLOCKS};
+use tablestack_protocol::limits::{
+    BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES, MAX_LISTED_BLOCKS, SMALLEST_HELD_BYTES,
+};
 use tablestack_protocol::{Path, Refusal};
 use tokio::time::Instant;
 
@@ -62,7 +65,7 @@ impl Attempt {
         size: u64,
         mut fill: impl FnMut(&mut [u8]) + Send,
     ) -> Result<(), AttemptError> {
-        if self.workshop.client.belongs_in_blob(size) {
+        if size <= self.largest_file_in_blob() {
             let content = self.draft.blob.add_with(size as usize, fill);
             return self.link(path, content, size as usize, false).await;
         }
@@ -83,9 +86,10 @@ impl Attempt {
         mut blocks: Blocks<'_>,
         replace: bool,
     ) -> Result<(), AttemptError> {
-        let is_one_block = size <= BLOCK_BYTES as u64 && !self.workshop.client.belongs_in_blob(size);
+        let largest_in_blob = self.largest_file_in_blob();
+        let is_one_block = size <= BLOCK_BYTES as u64 && size > largest_in_blob;
         if !is_one_block || self.writes_while_working {
-            let (content, bytes) = self.save_blocks(size, blocks).await?;
+            let (content, bytes) = self.save_blocks(size, blocks, largest_in_blob).await?;
             return self.link(path, content, bytes, replace).await;
         }
         self.make_way(size, WINDOW - 1).await?;
@@ -99,13 +103,21 @@ impl Attempt {
         self.link(path, NewContent::Empty, LISTED_BLOCK_BYTES, replace).await
     }
 
+    fn largest_file_in_blob(&self) -> u64 {
+        match self.workshop.has_separate_holders.load(Ordering::Relaxed) {
+            true => SMALLEST_HELD_BYTES as u64 - 1,
+            false => MAX_BLOB_CONTENT_BYTES as u64,
+        }
+    }
+
     /// Puts small content in the report's blob, and uploads large content. Also returns how many bytes the report gained.
     pub(super) async fn save_blocks(
         &mut self,
         size: u64,
         mut blocks: Blocks<'_>,
+        largest_in_blob: u64,
     ) -> Result<(NewContent, usize), AttemptError> {
-        if size <= MAX_BLOB_CONTENT_BYTES as u64 {
+        if size <= largest_in_blob {
             let content = self.draft.blob.add(&blocks.try_next().await?.unwrap_or_default());
             return Ok((content, size as usize));
         }

@@ -150,6 +150,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         cancelled: Vec::new(),
         withdrawn: Vec::new(),
         dismissed: false,
+        has_separate_holders: false,
         released_amounts: Default::default(),
         format: Default::default(),
     }

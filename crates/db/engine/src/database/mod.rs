@@ -97,8 +97,9 @@ impl Database {
     /// The encoded news for a subscriber that [`finish`](Database::finish) has named.
     pub fn pushes(&self, subscriber: Subscriber, from: u64, recall: Recall) -> Vec<Bytes> {
         let service = self.application.service(subscriber.service);
-        service
-            .map_or(Vec::new(), |service| service.pushes(self.tables.as_ref(), subscriber.id, from, recall))
+        service.map_or(Vec::new(), |service| {
+            service.pushes(self.tables.as_ref(), self, subscriber.id, from, recall)
+        })
     }
 
     /// Whether a call with this prerequisite may be logged.

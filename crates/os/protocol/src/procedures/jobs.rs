@@ -2,7 +2,8 @@ use super::JOBS;
 use crate::cost::{Class, Tally};
 use crate::growing::{BeginJob, CloseJob};
 use crate::jobs::{
-    Advice, GetJob, Job, ListJobs, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob, TouchJob,
+    Advice, GetJob, Job, ListJobs, OpenJob, OpenOrResumeJob, PinBlocks, RemoveJob, RetryJob, SealJob,
+    StopJob, TouchJob,
 };
 use crate::procedure::{Call, Read};
 use crate::{Refusal, limits};
@@ -20,6 +21,7 @@ tablestack_wire::procedures! {
     8: GetJob -> Job, needs Watch to "look at jobs";
     9: ListJobs -> Vec<Job>, needs Watch to "look at jobs";
     10: TouchJob -> (), needs Submit to "submit or steer jobs";
+    11: OpenOrResumeJob -> (Job, bool), needs Submit to "submit or steer jobs";
 }
 
 impl Call for OpenJob {
@@ -29,6 +31,14 @@ impl Call for OpenJob {
         limits::NAME.check(self.name.len())?;
         self.user.iter().try_for_each(|user| limits::NAME.check(user.len()))?;
         Ok(Tally::default())
+    }
+}
+
+impl Call for OpenOrResumeJob {
+    const SIGNED: bool = true;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        self.0.tally()
     }
 }
 

@@ -4,7 +4,7 @@ use crate::exchange::{DrainWorker, Exchange, SessionRefusal, WorkerKey};
 use crate::growing::{
     Additions, Ending, Endings, FindEnding, Grow, ReadEndings, ReadValues, ValueName, Withdraw,
 };
-use crate::jobs::AwaitRound;
+use crate::jobs::{AwaitRound, CloseRelay, RelayPins};
 use crate::logs::{FoundLog, ReadLog, SaveLog};
 use crate::mail::{Body, Message, ReadMail};
 use crate::procedure::{Call, Read};
@@ -35,6 +35,8 @@ tablestack_wire::procedures! {
     16: SaveLog -> (), needs Work to "run tasks";
     17: CancelTask -> TaskState, needs Submit to "submit or steer jobs";
     18: GivePaths -> (), needs Submit to "submit or steer jobs";
+    19: RelayPins -> bool, needs Submit to "submit or steer jobs";
+    20: CloseRelay -> u32, needs Submit to "submit or steer jobs";
 }
 
 impl Call for Exchange {
@@ -112,6 +114,28 @@ impl Call for GivePaths {
     fn tally(&self) -> Result<Tally, Refusal> {
         self.check().map(|()| Tally::rows(self.paths.len()))
     }
+
+    fn prerequisite(&self) -> Option<u64> {
+        Some(self.job.0.into())
+    }
+}
+
+impl Call for RelayPins {
+    const SIGNED: bool = true;
+    const IDEMPOTENT: bool = true;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        self.0.tally()
+    }
+
+    fn prerequisite(&self) -> Option<u64> {
+        Some(self.0.job.0.into())
+    }
+}
+
+impl Call for CloseRelay {
+    const SIGNED: bool = true;
+    const IDEMPOTENT: bool = true;
 
     fn prerequisite(&self) -> Option<u64> {
         Some(self.job.0.into())

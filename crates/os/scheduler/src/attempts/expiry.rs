@@ -1,7 +1,8 @@
 //! Closing sessions that have drained or fallen silent, and forgetting their workers.
 //!
 //! Silence is counted in logged ticks, not on a clock. So the time that a failover takes does not count, and a failover
-//! reruns no task.
+//! reruns no task. But when all stores restart, thousands of workers must shake hands at once, and that can take longer
+//! than a lease. So those that have not found a new leader are waited for as long as others are still arriving late.
 //!
 //! A worker's row outlives its sessions, so that a late repeat of an opening is not taken for a new stay. Once the row
 //! is forgotten, one time, the *horizon*, guards against such repeats from all forgotten workers.
@@ -11,7 +12,7 @@ use crate::tables::{AttemptOutcome, Lease, Presence, Scheduler, Session, WorkerR
 use crate::tasks::Loss;
 use std::time::Duration;
 use tablestack_engine::{OrBroken, System};
-use tablestack_protocol::limits::{GRACE_TICKS, LEASE_TICKS, MAX_WORKER_ROWS, TICK};
+use tablestack_protocol::limits::{GRACE_TICKS, LEASE_TICKS, LONGEST_SILENCE_TICKS, MAX_WORKER_ROWS, TICK};
 use tablestack_protocol::planted::Bug;
 use tablestack_protocol::{SessionId, Time};
 
@@ -24,15 +25,36 @@ impl Scheduler {
     /// Gives each worker time to find the new leader, but only once. If the last leader did not hear a worker either,
     /// the time without a leader counts as that worker's silence. So repeated elections do not keep a dead worker's
     /// session alive.
-    pub(crate) fn allow_for_election(&mut self, ticks: u64, last_term: u64, interregnum: u8) {
+    pub(crate) fn allow_for_election(&mut self, system: &System, last_term: u64) {
+        let (ticks, interregnum) = (system.ticks(), system.header().interregnum);
+        let waits_for_crowds = system.format().has::<14>();
+        if waits_for_crowds {
+            self.elected_at = ticks;
+        }
         for id in self.sessions_where(|_| true) {
             let Some(session) = self.open_session_mut(id) else { continue };
+            if waits_for_crowds {
+                session.leaderless = session.leaderless.saturating_add(interregnum);
+            }
             session.deadline = match session.heard_in == last_term {
                 true if Bug::ExpireAtElection.is_planted() => 0,
                 true => session.deadline.max(ticks + GRACE_TICKS),
                 false => session.deadline.saturating_sub(interregnum.into()),
             };
         }
+    }
+
+    /// A worker has found the present leader.
+    pub(crate) fn note_arrival(&mut self, system: &System) {
+        if system.format().has::<14>() && system.ticks() >= self.elected_at + GRACE_TICKS {
+            self.crowded_until = system.ticks() + GRACE_TICKS;
+        }
+    }
+
+    fn may_be_in_crowd(&self, system: &System, session: &Session) -> bool {
+        system.ticks() < self.crowded_until
+            && session.heard_in != system.header().term
+            && system.ticks() + u64::from(session.leaderless) < session.heard + LONGEST_SILENCE_TICKS
     }
 
     /// A drained session outlives the entry that drained it, so that its last assignments can be sent.
@@ -49,7 +71,10 @@ impl Scheduler {
 
     pub(crate) fn expire_sessions(&mut self, cx: &mut Context) {
         let late = if Bug::ExpireLate.is_planted() { LEASE_TICKS + GRACE_TICKS } else { 0 };
-        for id in self.sessions_where(|session| session.deadline + late <= cx.txn.ticks()) {
+        let is_due = |session: &Session| {
+            session.deadline + late <= cx.txn.ticks() && !self.may_be_in_crowd(cx.txn, session)
+        };
+        for id in self.sessions_where(is_due) {
             self.expire(cx, id);
         }
     }

@@ -4,7 +4,7 @@
 use crate::tables::{Lease, Scheduler, Session};
 use bytes::Bytes;
 use std::mem;
-use tablestack_engine::Recall;
+use tablestack_engine::{Recall, System};
 use tablestack_protocol::exchange::{Assignment, Assignments, Input, Particulars, StepInput};
 use tablestack_protocol::limits::{ASSIGNMENTS_BYTES, CALL_BYTES};
 use tablestack_protocol::tasks::TaskRefs;
@@ -20,9 +20,16 @@ const PUSH_BYTES: u64 = 256 << 10;
 impl Scheduler {
     /// The [`assignments`](Self::assignments) as they are pushed. Small inputs that were written a moment ago travel with
     /// their lease, which saves a round trip.
-    pub(crate) fn encoded_assignments(&self, id: SessionId, from: LeaseId, recall: Recall) -> Vec<Bytes> {
+    pub(crate) fn encoded_assignments(
+        &self,
+        system: &System,
+        id: SessionId,
+        from: LeaseId,
+        recall: Recall,
+    ) -> Vec<Bytes> {
         let mut room = PUSH_BYTES;
         let encode = |mut group: Assignments| {
+            group.has_separate_holders = system.has_separate_holders();
             let enclosed = enclose_inputs(&mut group, recall, &mut room);
             let listed: usize = group.assignments.iter().map(size_of_assignment).sum();
             let mut push = Vec::with_capacity(ROW_BYTES + listed + enclosed);
@@ -118,6 +125,7 @@ fn empty_group(id: SessionId, session: &Session, from: LeaseId) -> Assignments {
         cancelled: session.cancelled.clone(),
         withdrawn: session.withdrawn.clone(),
         released_amounts: session.released_amounts(),
+        has_separate_holders: false,
         format: Format::in_force(),
     }
 }

@@ -37,6 +37,7 @@ impl Run<Scheduler> for Exchange {
             session.lent_amounts = session.lent_amounts.clone().at_least(&self.lent_amounts);
         }
 
+        let has_found_leader = session.heard_in != cx.txn.header().term;
         session.renew(cx.txn.ticks(), cx.txn.header().term);
         session.lent = session.lent.max(self.lent);
         session.reserve = self.reserve;
@@ -45,6 +46,9 @@ impl Run<Scheduler> for Exchange {
         session.release_free_slots();
         let renewals = session.renewals;
         notify(cx.txn, id, self.resend_from.unwrap_or(LeaseId::MAX).min(session.next_lease_id));
+        if has_found_leader {
+            scheduler.note_arrival(cx.txn);
+        }
         if self.leaving {
             scheduler.note_presence(id, if self.goes_on { Presence::WentOn } else { Presence::Left });
         }

@@ -15,6 +15,7 @@ mod inputs;
 mod inspect;
 mod logs;
 mod proofs;
+mod relay;
 mod submit;
 mod values;
 mod withdraw;

@@ -9,6 +9,7 @@ use super::health::Health;
 use super::part::Part;
 use super::queues::Queues;
 use super::referrals::{Need, Referrals};
+use super::relay::Relay;
 use super::roster::{WorkerNames, named};
 use super::session::{Lease, Session};
 use super::staged::Staged;
@@ -81,10 +82,20 @@ pub struct Scheduler {
     pub(crate) fetching_jobs: u32,
     /// How many leases the partition has granted.
     pub(crate) leases_granted: u64,
+    /// The tick at which the present leader was elected.
+    #[since(14)]
+    pub(crate) elected_at: u64,
+    /// Until this tick, workers that have not found the present leader may only be waiting for their turn.
+    #[since(14)]
+    pub(crate) crowded_until: u64,
     /// The jobs whose temporary outputs wait for room in an outbox or among the parked transactions.
     #[table(key(job))]
     #[since(12)]
     pub(crate) paused_sweeps: Tree<JobId, ()>,
+    /// The jobs whose pins the partition has forwarded while partition 0 was down, or whose submission was resumed.
+    #[table(key(job))]
+    #[since(14)]
+    pub(crate) relays: Tree<JobId, Relay>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -74,6 +74,9 @@ pub struct Session {
     pub heard_in: u64,
     /// The tick at which it expires.
     pub deadline: u64,
+    /// For how many ticks the partition has had no leader since the last renewal.
+    #[serde(with = "Since::<14>")]
+    pub leaderless: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -332,6 +335,7 @@ impl Session {
         self.heard_in = term;
         self.renewals += 1;
         self.heard = ticks;
+        self.leaderless = 0;
         self.deadline = ticks + LEASE_TICKS;
     }
 

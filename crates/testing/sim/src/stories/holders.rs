@@ -250,3 +250,18 @@ fn one_holder_of_ten_that_stutters_costs_a_job_little() {
     });
     assert!(calm.div_duration_f64(stuttering) > 0.9, "{calm:?} against {stuttering:?}");
 }
+
+#[test]
+fn a_workers_first_files_of_middle_size_go_to_separate_holders() {
+    for holders in [0, 3] {
+        tell_with(with_holders(3, holders), async |sim, client| {
+            sleep(REVIEWS).await;
+            let _workers = Workers::start(sim);
+            let line = br#"{"id":"t","sim":{"writes":[{"path":"/middle","bytes":49152}]}}"#;
+            let job = submit(&client, "job", line, Pace::default()).await.unwrap();
+            assert_eq!(client.jobs().wait(&job, |_| {}).await.unwrap().progress.done, 1);
+            assert_eq!(in_use(sim), Vec::from_iter((1..=holders).map(Endpoint::Holder)));
+            assert_eq!(client.files().read(&path("/middle")).await.unwrap().len(), 49_152);
+        });
+    }
+}

@@ -11,6 +11,7 @@ use tablestack_protocol::limits::MAX_LOSSES;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, NodeId, PartitionId};
 use tablestack_scheduler::Fate;
+use tablestack_sim_core::faults::Workers as _;
 use tokio::time::sleep;
 
 const PROMISED: Duration = Duration::from_secs(10);
@@ -160,4 +161,27 @@ fn a_task_that_kills_its_workers_fails_and_takes_no_other_with_it() {
             }
         });
     }
+}
+
+#[test]
+fn workers_that_are_slow_to_come_back_after_a_restart_keep_their_tasks_and_a_dead_one_does_not() {
+    const WORKERS: usize = 9;
+    let change = |scenario| Scenario { workers: vec![(1, 1); WORKERS], ..super::with_tcp(scenario) };
+    tell_with(change, async |sim, client| {
+        let workers = Workers::start(sim);
+        let job = submit_long(&client, "job", WORKERS).await;
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(running(sim, job, 1).len(), WORKERS);
+
+        workers.kill(0);
+        let stores = Vec::from_iter(sim.world().stores.keys().copied());
+        stores.iter().for_each(|&store| sim.world().crash(store, true));
+        stores.iter().for_each(|&store| sim.world().restart(store));
+        // Each waits a second longer for its handshake.
+        (1..WORKERS).for_each(|number| workers.pause(number, Duration::from_secs(number as u64)));
+        sleep(PROMISED).await;
+        assert_eq!(running(sim, job, 1).len(), WORKERS - 1);
+        sleep(PROMISED).await;
+        assert_eq!(running(sim, job, 1).len(), WORKERS - 1);
+    });
 }
