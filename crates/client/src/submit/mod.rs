@@ -179,7 +179,8 @@ impl<'a> Submission<'a> {
             pinning,
             run(placing::place(
                 Handle::current(),
-                self.takes_tasks().then(|| self.client.clone()),
+                // A job that is resumed may be far advanced, so its tasks wait for their workers instead.
+                (self.takes_tasks() && self.job.progress.tasks == 0).then(|| self.client.clone()),
                 Planner::new(job, &self.job.partitions),
                 to_place,
                 placed,

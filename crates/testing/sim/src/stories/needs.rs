@@ -4,11 +4,14 @@ use super::{tell_with, with_tcp};
 use crate::Scenario;
 use crate::workers::Workers;
 use serde_json::{Value, json};
+use std::num::NonZeroU32;
 use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_client::submit::{Pace, submit};
 use tablestack_protocol::jobs::{Job, JobState};
+use tablestack_protocol::resources::{Amounts, Equipment};
 use tablestack_protocol::tasks::TaskState;
+use tablestack_worker::{Host, Outfit, Settings};
 use tokio::time::{sleep, timeout};
 
 /// There are three workers of 16 slots, with 1,000, 2,000 and 3,000 MB. The first has two GPUs, and the last a label.
@@ -136,5 +139,32 @@ fn a_backlog_that_fills_the_memory_starves_no_later_job() {
             let line = |_| json!({"memory_mb": memory_mb, "sim": {}});
             is_done_within(client, &start(client, &format!("of{memory_mb}"), 1, line).await, 8.0).await;
         }
+    });
+}
+
+#[test]
+fn a_job_stays_valid_if_its_only_licensed_worker_is_away_when_the_line_comes() {
+    tell_with(with_tcp, async |sim, client| {
+        let _workers = Workers::start(sim);
+        let amounts = Amounts { memory_mb: 0, resources: [("licence".into(), 1)].into_iter().collect() };
+        let outfits = vec![Outfit { equipment: Equipment { amounts, ..Equipment::default() }, gpus: None }];
+        let settings = Settings { outfits, ..Settings::new("licensed", 1) };
+        let host = Host::new(sim.connect(sim.new_process(), Duration::from_secs(30)).await, settings);
+        let work_for = |seconds| host.worker(0).run(sleep(Duration::from_secs(seconds)));
+        let file = |resource: &str| {
+            let plain = (0..300).map(|id| json!({"id": id.to_string(), "sim": {}}));
+            let last = json!({"id": "last", "resources": {resource: 1}, "sim": {}});
+            String::from_iter(plain.chain([last]).map(|line| format!("{line}\n")))
+        };
+        let pace = Pace { rate: NonZeroU32::new(10), block_lines: NonZeroU32::new(5), ..Pace::default() };
+        let submit_soon = async |resource| {
+            sleep(Duration::from_secs(2)).await;
+            submit(&client, resource, file(resource).as_bytes(), pace).await.unwrap()
+        };
+        let ((), job, misspelt) =
+            tokio::join!(biased; work_for(5), submit_soon("licence"), submit_soon("licnce"));
+        assert_eq!((job.state, misspelt.state), (JobState::Running, JobState::Invalid));
+        work_for(10).await;
+        assert_eq!(client.jobs().get("licence").await.unwrap().state, JobState::Done);
     });
 }
