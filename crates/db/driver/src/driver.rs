@@ -338,8 +338,13 @@ impl Driver {
     }
 
     /// Has later requests use a new connection. This one closes when nobody waits on it any more.
+    ///
+    /// One that is still being made stays until its own time is up. If thousands shake hands at once, each must wait its
+    /// turn, and to begin again would only lengthen the queue.
     pub(crate) fn retire(&self, link: &Arc<Link>) {
-        lock(&self.shared.links).retain(|_, other| !Arc::ptr_eq(link, other));
+        if link.has_connected() {
+            lock(&self.shared.links).retain(|_, other| !Arc::ptr_eq(link, other));
+        }
     }
 }
 

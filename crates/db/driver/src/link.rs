@@ -104,6 +104,10 @@ impl Link {
         !is_deaf && !state.is_needless && state.broken.is_none() && !self.requests.is_closed()
     }
 
+    pub fn has_connected(&self) -> bool {
+        lock(&self.state).connected
+    }
+
     /// When the store last sent anything.
     pub fn heard_at(&self) -> Option<Instant> {
         lock(&self.state).heard_at
