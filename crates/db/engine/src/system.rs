@@ -23,6 +23,8 @@ use tablestack_wire::{Format, HolderId, Misuse, PartitionId, Refusal, Stamp, Tim
 
 /// A partition that has left a batch unconfirmed for this long is probably down.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
+/// A batch is confirmed within a few ticks, unless it has stood in a queue.
+const LONGEST_LAG: Duration = Duration::from_millis(500);
 
 /// Where each partition stands: the header of its latest entry, and its copy of the map.
 #[derive(Clone, Default, Tables)]
@@ -149,7 +151,12 @@ impl System {
         self.silence(to) > STALLED_AFTER
     }
 
-    /// For how long `to` has left a batch unconfirmed.
+    /// Whether some partition works off this one's messages, but more slowly than they come.
+    pub fn outruns_a_receiver(&self) -> bool {
+        self.outboxes().any(|(to, outbox)| outbox.lag() > LONGEST_LAG && !self.is_stalled(to))
+    }
+
+    /// For how long `to` has confirmed nothing, though it had batches to confirm.
     pub fn silence(&self, to: PartitionId) -> Duration {
         self.streams.silence(to, self.now())
     }

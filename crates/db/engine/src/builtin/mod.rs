@@ -198,8 +198,10 @@ impl Run<Builtin> for Deliver {
 
 impl Run<Builtin> for Trim {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
+        let now = txn.format().has::<14>().then(|| txn.now());
         for (to, below) in self.delivered {
             if let Some(outbox) = txn.system.streams.outboxes.get_mut(&to) {
+                outbox.confirmed_at = now.filter(|_| below > outbox.first()).unwrap_or(outbox.confirmed_at);
                 outbox.trim(below);
             }
         }

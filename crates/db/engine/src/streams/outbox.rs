@@ -25,6 +25,9 @@ pub struct Outbox {
     next_batch: u64,
     /// The size of its batches.
     bytes: u64,
+    /// When some of its batches were last found to have been delivered.
+    #[since(14)]
+    pub(crate) confirmed_at: Time,
 }
 
 impl Outbox {
@@ -121,8 +124,13 @@ impl Outbox {
         self.batches.insert(number, rest);
     }
 
-    /// For how long its oldest batch has waited.
+    /// For how long it has had batches, and none has been confirmed. A receiver that is only behind is not silent.
     pub(super) fn silence(&self, now: Time) -> Duration {
-        self.batches.first().map_or(Duration::ZERO, |(_, batch)| now.since(batch.at))
+        self.batches.first().map_or(Duration::ZERO, |(_, batch)| now.since(batch.at.max(self.confirmed_at)))
+    }
+
+    /// For how long its oldest batch had waited when earlier ones were confirmed. A receiver that is down adds nothing.
+    pub(crate) fn lag(&self) -> Duration {
+        self.batches.first().map_or(Duration::ZERO, |(_, batch)| self.confirmed_at.since(batch.at))
     }
 }

@@ -8,6 +8,7 @@ mod intake;
 mod maps;
 mod outbox;
 mod peers;
+mod readers;
 mod space;
 mod suspicions;
 mod tunnels;
@@ -59,6 +60,7 @@ pub struct Node {
     pub admission: Admission,
     pub peers: Peers,
     pub intake: Intake,
+    pub readers: Arc<readers::Readers>,
     pub space: Space,
     pub tunnels: Tunnels,
     pub runtime: Handle,
@@ -118,6 +120,7 @@ impl Node {
             replica_threads: layout.replica_threads.iter().map(|_| Port::default()).collect(),
             peers: Peers::new(&settings, gate.clone(), maps.clone())?,
             intake: Intake::default(),
+            readers: Arc::default(),
             space: Space::default(),
             tunnels: Tunnels::default(),
             incarnation: RandomState::new().hash_one(SystemTime::now()),

@@ -14,6 +14,7 @@ use crate::node::{Node, Outbox};
 use bytes::Bytes;
 use std::cell::Cell;
 use std::sync::Arc;
+use std::time::Instant;
 use tablestack_net::Role;
 use tablestack_wire::content::{Extent, has_checksum};
 use tablestack_wire::frames::{Response, Tell};
@@ -51,7 +52,7 @@ impl Fetcher {
         }
     }
 
-    /// Returns once the read has begun.
+    /// It waits only if very much is being read for this connection.
     pub async fn fetch(&self, id: u64, partition: PartitionId, extents: Vec<Extent>) {
         let cost: u64 = extents.iter().map(|extent| u64::from(extent.len) + EXTENT_BYTES).sum();
         if cost > FETCH_BYTES {
@@ -79,10 +80,21 @@ impl Fetcher {
             });
             return;
         }
-        let paid = self.budget.clone().acquire_many_owned(cost as u32).await;
-        tokio::task::spawn_blocking(move || {
-            respond(&outbox, id, read(&node, partition, &extents, for_store));
-            drop((permit, paid));
+        // All workers may share the budget, and the connection's next request may be a renewal. So it waits apart.
+        let (paying, asked_at) = (self.budget.clone().acquire_many_owned(cost as u32), Instant::now());
+        tokio::spawn(async move {
+            let (paid, readers) = (paying.await, node.readers.clone());
+            let serve = move |is_awaited| {
+                let answer =
+                    if is_awaited { read(&node, partition, &extents, for_store) } else { Err(Refusal::Busy) };
+                respond(&outbox, id, answer);
+                drop((permit, paid));
+            };
+            if cost <= ON_THE_SPOT_BYTES && !for_store {
+                readers.add(asked_at, serve);
+            } else {
+                tokio::task::spawn_blocking(move || serve(true));
+            }
         });
     }
 }

@@ -49,6 +49,7 @@ mod strangers;
 mod submissions;
 mod temporaries;
 mod temporary_marks;
+mod thrashing;
 mod transplants;
 mod two_names;
 mod uploads;

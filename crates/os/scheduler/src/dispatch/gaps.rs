@@ -40,7 +40,7 @@ impl Scheduler {
                 turns.leave_out_footprint(self);
                 continue;
             };
-            if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
+            if self.fetches_enough(cx, dispatch, job, head.number, staging_limit) {
                 turns.leave_out_queue(self);
                 continue;
             }

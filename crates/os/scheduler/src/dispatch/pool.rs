@@ -61,6 +61,7 @@ pub(super) struct Dispatch {
     /// The [gaps](super::gaps) on the workers that are kept.
     pub gaps: Vec<Offer>,
     pub congested: Vec<PartitionId>,
+    pub outruns_a_receiver: bool,
     pub shortage: Shortage,
 }
 
@@ -104,6 +105,7 @@ impl Dispatch {
             gaps: Vec::new(),
             promises: Vec::new(),
             congested,
+            outruns_a_receiver: false,
             shortage: Shortage::default(),
         }
     }

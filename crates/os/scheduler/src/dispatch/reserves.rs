@@ -81,7 +81,7 @@ impl Scheduler {
             if dispatch.pool.is_empty() || u64::from(self.staging) >= staging_limit {
                 break;
             }
-            if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
+            if self.fetches_enough(cx, dispatch, job, head.number, staging_limit) {
                 dispatch.shortage.queues.push(queue);
                 turns.leave_out_queue(self);
                 continue;

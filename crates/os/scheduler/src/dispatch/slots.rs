@@ -46,6 +46,7 @@ impl Scheduler {
         let lowest_priority = wanted.chain(self.queues.levels.lowest_priority()).min().unwrap_or(i8::MAX);
         let pool = self.pool(cx.txn.ticks(), Session::on_offer);
         let mut dispatch = Dispatch::new(pool, self.rivals(cx.txn.ticks()), congested, lowest_priority);
+        dispatch.outruns_a_receiver = cx.txn.outruns_a_receiver();
         self.withhold_slots(cx.txn.ticks(), &mut dispatch);
         let top_priority = turns.first().map_or(i8::MIN, |queue| queue.priority());
         let searches = self.referrals.in_turn().into_iter();
@@ -71,7 +72,7 @@ impl Scheduler {
             let fits = |offer: &Offer| offer.free >= head.slots && has_room(offer);
             if dispatch.pool.is_empty() {
                 break;
-            } else if self.fetches_enough(cx.txn, job, head.number, staging_limit) {
+            } else if self.fetches_enough(cx, dispatch, job, head.number, staging_limit) {
                 dispatch.shortage.staging = true;
                 turns.leave_out_queue(self);
             } else if let Some(fullest) = dispatch.pool.iter().rposition(fits) {

@@ -1,5 +1,6 @@
 //! Starting one task: finding the files that it reads, and granting its lease.
 
+use super::pool::Dispatch;
 use crate::context::Context;
 use crate::messages::notify;
 use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
@@ -12,6 +13,11 @@ use tablestack_protocol::{JobId, PartitionId, Path, SessionId, TaskNumber, Worke
 
 /// How many tasks may be fetching their inputs, however many slots are free.
 const MAX_FETCHING: u64 = 4096;
+/// So many may begin at once. Beyond that, their number grows by so many in a tick.
+const FETCHING_AT_ONCE: u64 = 640;
+const FETCHING_A_TICK: u32 = 256;
+/// So many transactions may wait for names however late the other partitions are, since those may only have slow disks.
+const ALWAYS_PARKED: usize = 256;
 /// How many of a program's outputs must be seen not to exist before it starts. Its commit checks them all.
 const OUTPUTS_CHECKED: usize = 10_000;
 
@@ -131,9 +137,30 @@ impl Scheduler {
     /// Whether a job has so many tasks fetching their inputs that no more may begin to. They hold no slots, so without
     /// this its whole backlog would look for names at once. Jobs that fetch share the
     /// bounds equally, and each may have one such task.
-    pub(super) fn fetches_enough(&self, txn: &Txn, job: JobId, _next: TaskNumber, limit: u64) -> bool {
+    ///
+    /// Loans and trails last only for seconds. If tasks wait longer than that, they lose the names that they have found
+    /// and ask again, which makes all wait longer still. So the number of waiting tasks grows gradually, and no new task
+    /// starts while the messages about names stand in a queue.
+    pub(super) fn fetches_enough(
+        &self,
+        cx: &Context,
+        dispatch: &Dispatch,
+        job: JobId,
+        next: TaskNumber,
+        limit: u64,
+    ) -> bool {
         let Some(part) = self.parts.get(&job) else { return false };
-        let fetching = u64::from(part.fetching(txn.ticks())) * u64::from(self.fetching_jobs.max(1));
+        let fetching = u64::from(part.fetching(cx.txn.ticks())) * u64::from(self.fetching_jobs.max(1));
+        let is_burst =
+            fetching >= FETCHING_AT_ONCE && self.staging >= FETCHING_A_TICK && cx.txn.format().has::<14>();
+        let is_swamped = dispatch.outruns_a_receiver && cx.files.parked() >= ALWAYS_PARKED;
+        if (is_swamped || is_burst)
+            && let Some((_, pending)) = part.unfinished(next)
+            && !pending.has_fetched
+            && (is_swamped || !pending.spec.reads.is_empty())
+        {
+            return true;
+        }
         fetching >= limit.min(MAX_FETCHING)
     }
 
