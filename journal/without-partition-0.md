@@ -27,11 +27,16 @@ When partition 0 has not answered for the timeout, a waiter asks the job's own p
 - After each failed heartbeat, a holder reviewed all its owners. It now asks one owner every six seconds, as it does at rest, and lets a beat pass before it tries again. Freeing bytes may therefore lag during such an outage.
 - Each request began its backoff afresh, and paused for at most 250 ms. A client now notes for how long a partition's replicas have known no leader. After two seconds it rests for an eighth of that time, up to a second.
 
+The same job now keeps 7,000 of its 8,000 tasks a second through an outage of 45 s. The holders go from 0.06 cores to 0.32, and the stores from 0.3 to 0.49. Each is one run of a debug build on a busy machine.
+
 ## A restart of all stores
 
 After an instant restart of six stores on four busy cores, 2,000 workers opened 12,000 to 14,000 connections, and the partitions called 252 of them lost in three restarts.
 
 - A worker that looked for a refuge asked four random partitions, and so shook hands with every store. It now begins with the partitions of a store that it hears already.
+- A request abandoned a handshake after 2 s and began another, which lengthened the queue. The handshake now has its full 5 s.
 - A new leader waits for the missing workers for as long as others are still arriving late, which means more than 1.5 s after the election. A session still ends after 9 s of silence, with the elections counted, so a dead worker's tasks move within the promised 10 s.
+
+On eight quiet cores, three restarts then lost no worker and reran no task. But the workers still opened 8,500 to 14,700 connections, so the storm is survived and not prevented. On four cores, with 2,000 workers on two of them, partitions stalled for over 10 s and 490 tasks ran again.
 
 A longer grace after every election was rejected, since it would put each failover at the edge of that promise. Programs cannot be held still, so they start again if their worker is without a leader for 4.7 s.
