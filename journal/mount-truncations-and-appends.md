@@ -20,6 +20,9 @@ That replaced a loop which read `/proc` to wait for the end of a `write`, and ga
 
 So a write counts from its save, as on NFS: bytes that are still unsaved can follow another machine's truncation. A truncation on the writer's own machine removes them.
 
+A read of Linux's pages can wait behind the truncation, and be answered before Linux has the new size. Linux then shows the empty answer as zeros: in 61 reads during 150 truncations, against 3 when a truncation was local.
+Such a read now gets `ESTALE` if the file had those bytes when the read began.
+
 The price is that other machines see an empty file between the `open` and the first save, and that a refused save leaves it empty. A local disk does the same.
 
 ## Appends
@@ -44,6 +47,8 @@ Four guesses were wrong.
 - **An answer that follows such a drop is ignored.** With the last fix, a `read` ended at the old size in 2 of 6 runs of a test. So the size is announced before the answer.
 
 An open file now follows appends even while an editor has it open, so that one machine's users of a log share one entry. The editor's next write then fails, unless it takes a lock first.
+At first a lock on the file kept an editor's entry at its old version even when this machine's own appends had been placed. The file then shrank by bytes that Linux had counted, and readers of its pages got zeros, in up to 4 of 1,100 reads of a busy log.
+So the entry takes in that version, and the editor may write only below the old end until it locks again.
 A page that a map has changed keeps the appended bytes wherever it has Linux's padding.
 
 ## The time of a late close

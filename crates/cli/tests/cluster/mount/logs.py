@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import select
 import sys
 import tempfile
 import time
@@ -149,6 +150,44 @@ def readers_of_pages():
     for reader in readers:
         assert isinstance(reader.answer(), int)
         assert reader.ask("seen + os.read(log, 1 << 16)") == (THERE / "log").read_bytes()
+
+
+def appends_beside_a_lock():
+    """A log never shrinks. The lock's holder may change what its lock has shown it, and no more."""
+    append(HERE / "log", b"start ")
+    editor = Remote(HERE, "log = os.open('log', O_RDWR); lockf(log, LOCK_EX)")
+    logger = Remote(HERE, f"log = os.open('log', {APPEND}); os.write(log, b'ours ')")
+    append(THERE / "log", b"theirs ")
+    logger.do("os.fsync(log)")
+    assert editor.ask("os.pread(log, 99, 0)") == b"start theirs ours "
+    assert editor.ask("os.pwrite(log, b'wiped', 6)") == "ESTALE"
+    assert editor.ask("os.ftruncate(log, 6)") == "ESTALE"
+    editor.do("os.pwrite(log, b'START ', 0); lockf(log, LOCK_UN)")
+    editor.do("lockf(log, LOCK_EX); os.pwrite(log, b'end', 18); os.close(log)")
+    assert (THERE / "log").read_bytes() == b"START theirs ours end"
+
+
+def read_during_a_truncation():
+    """The read of Linux's pages waits behind the truncation, and may be answered before it."""
+
+    def waits(remote, argument):
+        state = Path(f"/proc/{remote.process.pid}/syscall").read_text().split()
+        return state[1:2] == ["0x3"] and hex(argument) in state[2:4]
+
+    editor, reader = Remote(HERE), Remote(HERE)
+    for number in range(12):
+        (THERE / f"{number}").write_bytes(b"x" * 5000)
+        for remote in editor, reader:
+            remote.do(f"log = os.open('{number}', O_RDWR)")
+        with outage():
+            editor.begin("os.ftruncate(log, 0)")
+            until(partial(waits, editor, 0))
+            reader.begin("os.pread(log, 5000, 0)")
+            until(lambda: waits(reader, 5000) or select.select([reader.process.stdout], [], [], 0)[0])
+        assert editor.answer() is None
+        assert reader.answer() in ("ESTALE", b"", b"x" * 5000)
+        for remote in editor, reader:
+            remote.do("os.close(log)")
 
 
 def mapped_last_page():

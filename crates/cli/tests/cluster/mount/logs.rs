@@ -44,6 +44,16 @@ fn readers_of_linuxs_pages_see_no_zeros_where_a_log_has_grown() {
 }
 
 #[test]
+fn a_lock_does_not_make_a_log_shrink_after_an_append() {
+    play_from("logs.py", "appends_beside_a_lock", &[]);
+}
+
+#[test]
+fn a_read_that_waits_for_a_truncation_gets_no_zeros() {
+    play_from("logs.py", "read_during_a_truncation", &[]);
+}
+
+#[test]
 fn a_mapped_last_page_saves_no_zeros_over_an_append() {
     play_from("logs.py", "mapped_last_page", &[]);
 }

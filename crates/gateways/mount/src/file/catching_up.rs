@@ -43,7 +43,7 @@ pub async fn keep_following(volume: Weak<Volume>) {
 impl Volume {
     /// Shows the newest version to a thread that is taking a lock.
     pub async fn catch_up(&self, thread: Thread, entry: &Entry) -> Result<()> {
-        let Ok(File { status, dropping_pages, .. }) = entry.file() else { return Ok(()) };
+        let Ok(File { status, readers, dropping_pages, .. }) = entry.file() else { return Ok(()) };
         entry.require_not_failed()?;
         // Lock files are deleted all the time, and have no bytes that would be worth a long search.
         let Status { size, nameless_at, .. } = *status.lock();
@@ -74,6 +74,11 @@ impl Volume {
             // As on a local disk, a file without a name can be locked. Programs look at its count of links.
             Err(failure) if failure.is_stale() => status.lock().nameless_at = Some(Instant::now()),
             Err(failure) => return Err(failure),
+        }
+        if !readers.lock().confined.is_empty() {
+            let lineage = Vec::from_iter(thread.lineage().chain([thread]));
+            let own = self.openers.handles(entry.identity, &lineage);
+            readers.lock().confined.retain(|handle, _| !own.contains(handle));
         }
         self.release_size(entry).await?;
         let _dropping = dropping_pages.lock().await;
@@ -209,8 +214,15 @@ impl Locked<'_> {
     /// This version has these handles' changes together with another machine's. The draft is clean.
     pub(super) fn show_placed(&mut self, version: Arc<Version>, writers: &[FileHandle]) {
         // A map's changed pages fit no version but their own and its extensions.
-        let fits = version.extends(&self.state.draft.base) || !self.state.may_be_mapped();
-        if fits && self.may_change_version() {
+        let extends = version.extends(&self.state.draft.base);
+        if (extends || !self.state.may_be_mapped()) && self.may_change_version() {
+            return self.show_and_announce(version);
+        }
+        if extends && !self.entry.is_removed() {
+            // Linux has counted these appends. If the file shrank again, readers of its pages would get zeros.
+            for (handle, _) in self.state.writers.iter().filter(|(_, it)| !it.is_appending) {
+                self.readers.lock().confined.entry(*handle).or_insert(self.state.draft.base.size());
+            }
             return self.show_and_announce(version);
         }
         self.status.lock().size = self.state.draft.size;

@@ -238,6 +238,7 @@ impl Locked<'_> {
         self.state.readers = self.state.readers.saturating_sub(usize::from(only_reads(handle)));
         self.state.writers.remove(&handle);
         self.readers.lock().forget(handle);
+        self.readers.lock().confined.remove(&handle);
         self.volume.accounts.forget(handle);
         let mut status = self.status.lock();
         if let Standing::Refused { is_final, .. } = &mut status.standing {

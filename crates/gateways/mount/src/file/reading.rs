@@ -8,8 +8,10 @@ use crate::errors::{Failure, Result};
 use crate::state::entries::Entry;
 use crate::state::file::{State, only_reads};
 use crate::state::long_writes::Caller;
+use crate::state::readers::Seen;
 use crate::state::status::Change;
 use crate::volume::Volume;
+use fuser::Errno;
 use std::ops::Range;
 
 impl Volume {
@@ -22,6 +24,11 @@ impl Volume {
         is_direct: bool,
     ) -> Result<Vec<u8>> {
         let mut has_failed = false;
+        if !is_direct && only_reads(caller.handle) {
+            // `sendfile` has not asked for the size.
+            let size = entry.file()?.status.lock().size;
+            entry.file()?.readers.lock().by_handle.entry(caller.handle).or_insert(Seen::UpTo(size));
+        }
         loop {
             let mut state = entry.file()?.state.read().await;
             if entry.has_appends_to_save() && (has_failed || range.end > state.draft.base.size()) {
@@ -71,6 +78,9 @@ impl Volume {
         let served = range.start..range.start + bytes.len() as u64;
         if !served.is_empty() {
             file.readers.lock().note_served(served.end);
+        } else if !is_direct && file.readers.lock().expects(caller.handle, range.start) {
+            // Until Linux has heard of the truncation, it would show an empty answer as zeros.
+            return Err(Errno::ESTALE.into());
         }
         // A writable map is memory that all share.
         if is_direct || only_reads(caller.handle) {

@@ -46,7 +46,7 @@ impl Locked<'_> {
     }
 
     fn resize(&mut self, caller: Caller, size: u64) -> Result<()> {
-        self.require_not_overtaken(caller)?;
+        self.require_not_overtaken(caller, u64::MAX)?;
         self.require_leases(caller.thread)?;
         self.state.draft.resize(&self.volume.space, size)?;
         self.pages.lock().note_resized(size);
@@ -98,6 +98,7 @@ impl Locked<'_> {
         *self.entry.saved_attributes.lock() = node.attributes();
         self.pages.lock().note_resized(0);
         self.readers.lock().overtaken.clear();
+        self.readers.lock().confined.clear();
         (self.state.lost_page, self.state.placed_in) = (None, None);
         self.note_all_saved();
         let others =

@@ -93,11 +93,13 @@ impl Locked<'_> {
 
     async fn overwrite(&mut self, caller: Caller, offset: u64, bytes: &[u8]) -> Result<()> {
         let range = offset..offset + bytes.len() as u64;
-        self.require_not_overtaken(caller)?;
+        self.require_not_overtaken(caller, range.end)?;
         self.require_leases(caller.thread)?;
         self.note_overwritten(range.clone()).await;
-        self.write_to_draft(caller.thread, Some(offset), bytes, |file| file.require_not_overtaken(caller))
-            .await?;
+        self.write_to_draft(caller.thread, Some(offset), bytes, |file| {
+            file.require_not_overtaken(caller, range.end)
+        })
+        .await?;
         self.note_patch(range);
         self.note(caller.handle, Change::Edited);
         Ok(())
@@ -162,10 +164,11 @@ impl Locked<'_> {
         }
     }
 
-    /// Comes before a change in place. See [`readers`](super::readers).
-    pub(super) fn require_not_overtaken(&self, Caller { handle, thread }: Caller) -> Result<()> {
+    /// Comes before a change in place that reaches up to `end`. See [`readers`](super::readers).
+    pub(super) fn require_not_overtaken(&self, Caller { handle, thread }: Caller, end: u64) -> Result<()> {
         let is_overtaken = self.readers.lock().overtaken.contains(&handle);
-        if !is_overtaken || self.volume.reads_under_lock(thread, self.entry, handle) {
+        let is_in_bounds = self.readers.lock().confined.get(&handle).is_none_or(|limit| end <= *limit);
+        if is_in_bounds && (!is_overtaken || self.volume.reads_under_lock(thread, self.entry, handle)) {
             return Ok(());
         }
         tracing::warn!(

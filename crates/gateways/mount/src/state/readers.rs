@@ -10,6 +10,8 @@ pub struct Readers {
     pub served: u64,
     /// The writers that were open when the entry took in another machine's bytes.
     pub overtaken: HashSet<FileHandle>,
+    /// The editors whose file has taken in appends under a lock, and where those begin. That lock has not shown them.
+    pub confined: HashMap<FileHandle, u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,6 +24,11 @@ pub enum Seen {
 impl Readers {
     pub fn note_served(&mut self, end: u64) {
         self.served = self.served.max(end);
+    }
+
+    /// Whether the file had a byte at this offset when the handle's last read began.
+    pub fn expects(&self, handle: FileHandle, offset: u64) -> bool {
+        matches!(self.by_handle.get(&handle), Some(Seen::UpTo(size)) if offset < *size)
     }
 
     /// The bytes from this offset on are being replaced.
