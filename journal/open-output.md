@@ -26,6 +26,14 @@ The task's own modules then lose their globals. Python's exit alone did not alwa
 
 The price is a new interpreter after each task that keeps any other writable descriptor, such as SQLite's, which is opened for writing by default.
 
+## Finalizers of the program's own
+
+Layers were first closed by `close`, and only objects with a `close` counted as layers. So a batch that its owner writes in `__del__` was lost, though the task was done: the `GzipFile` was closed before it, or `close` ran in its place.
+Now an object with such a finalizer is a layer of the file in its attribute, and is ended by that finalizer.
+One that reaches a `GzipFile` only through a list or another object still finds it closed. That fails the task, since the modules' globals are dropped while errors are heard. At a program's end Python only prints that error.
+
+To drop the globals before any layer is closed would order all owners rightly. It was not built, since a subclass's `close` then finds its module empty.
+
 ## Cluster files
 
 These must be saved while the task still has its line, so an exit cannot do it. A file whose reference count is higher than Python's objects and frames explain is held by compiled code.

@@ -27,6 +27,12 @@ class Footer:
 class Closer(Footer):
     def close(self): self.file.write(b"le")
     def __del__(self): self.close()
+class Batch(Footer):
+    def close(self): self.file.close()
+    def __del__(self): self.file.write(b"le"); self.close()
+class Distant:
+    def __init__(self, file): self.files = [file]
+    def __del__(self): self.files[0].write(b"le")
 class Shouting(io.TextIOWrapper): pass
 def stream(path): return fsspec.open(path, "wb").open() if "://" in path else open(path, "wb")
 """
@@ -50,6 +56,12 @@ WRITERS = {
         gzip.decompress,
     ),
     "own wrapper": ("out = Closer(stream(path)); out.file.write(b'who')", bytes),
+    "finalizer": ("out = Footer(stream(path)); out.file.write(b'who')", bytes),
+    "finalizer on gzip": (
+        "out = Footer(gzip.open(stream(path), 'wb')); out.file.write(b'who')",
+        gzip.decompress,
+    ),
+    "finalizer beyond close": ("out = Batch(stream(path)); out.file.write(b'who')", bytes),
     "zip": ("out = zipfile.ZipFile(stream(path), 'w'); out.writestr('a', 'whole')", unzip),
     "arrow": (
         ARROW + "out = pyarrow.CompressedOutputStream(stream(path), 'gzip'); out.write(b'whole')",
@@ -73,7 +85,7 @@ WRITERS = {
 LOCAL_WRITERS = {
     "plain": ("out = open(path, 'w'); out.write('whole')", bytes),
     "unbuffered gzip": ("out = gzip.open(open(path, 'wb', 0), 'wb'); out.write(b'whole')", gzip.decompress),
-    "finalizer": ("out = Footer(stream(path)); out.file.write(b'who')", bytes),
+    "distant finalizer": ("out = Distant(stream(path)); out.files[0].write(b'who')", bytes),
     "c": (C + "out = ctypes.c_void_p(c.fopen(path.encode(), b'w')); c.fputs(b'whole', out)", bytes),
     "map": (
         "file = open(path, 'w+b'); file.truncate(5); out = mmap.mmap(file.fileno(), 5); out[:] = b'whole'",
@@ -202,7 +214,7 @@ def test_a_programs_kept_writer_leaves_a_whole_cluster_file(cluster, name, kind)
 UNDYING = WRITERS["arrow"][0] + "; ctypes.pythonapi.Py_IncRef(ctypes.py_object(out))"
 
 
-@pytest.mark.parametrize("writer", [UNDYING, "out = Footer(stream(path)); out.file.write(b'who')"])
+@pytest.mark.parametrize("writer", [UNDYING, LOCAL_WRITERS["distant finalizer"][0]])
 def test_a_cluster_file_that_cannot_be_finished_fails_its_task_and_replaces_nothing(
     cluster, load, name, writer
 ):
@@ -211,6 +223,44 @@ def test_a_cluster_file_that_cannot_be_finished_fails_its_task_and_replaces_noth
     with cluster.executor() as executor:
         error = executor.submit(module.write, f"tablestack:///{name}").exception()
     assert "and then the file" in str(error) and cluster.files.cat(f"/{name}") == b"old"
+
+
+@pytest.mark.parametrize("is_local", [True, False])
+def test_a_finalizer_that_finds_its_gzip_file_closed_fails_its_task(cluster, load, tmp_path, is_local):
+    opening = "gzip.open(path, 'wb')" if is_local else "gzip.open(stream('tablestack://' + path), 'wb')"
+    module = load(module_with(f"out = Distant({opening})"))
+    with cluster.executor() as executor:
+        assert "Distant.__del__" in str(executor.submit(module.write, str(tmp_path / "out")).exception())
+
+
+def test_a_finalizer_finds_the_globals_that_follow_its_own(cluster, load, tmp_path):
+    module = load(
+        "import os\nout = None\nwords = [b'whole']\nclass Out:\n def __del__(self): os.write(self.fd, *words)\n"
+        "def write(path):\n global out\n out = Out()\n out.fd = os.open(path, os.O_CREAT | os.O_WRONLY)"
+    )
+    with cluster.executor() as executor:
+        executor.submit(module.write, str(tmp_path / "out")).result()
+        assert (tmp_path / "out").read_bytes() == b"whole"
+
+
+def test_a_finalizer_that_closes_its_local_cluster_runs_once(tmp_path):
+    shape = {"stores": 1, "workers": 0, "partitions": 1}
+
+    class Owner:
+        def __init__(self):
+            self.cluster = tablestack.LocalCluster(tmp_path, **shape)
+            self.file = self.cluster.files.open("/log", "wb")
+
+        def close(self):
+            self.file.write(b"once")
+            self.cluster.close()
+
+        def __del__(self):
+            self.close()
+
+    Owner()
+    with tablestack.LocalCluster(tmp_path, **shape) as cluster:
+        assert cluster.files.cat("/log") == b"once"
 
 
 def test_a_program_does_not_save_a_file_that_compiled_code_still_holds(cluster, name):

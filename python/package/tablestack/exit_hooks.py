@@ -16,7 +16,7 @@ from collections.abc import Callable
 from types import FrameType
 from typing import Any, NamedTuple
 
-from . import exits
+from . import exits, own_code
 
 
 class _Hook(NamedTuple):
@@ -59,21 +59,21 @@ class ExitHooks:
 
     def adopt_package_of(self, function: object) -> None:
         inner = function.func if isinstance(function, functools.partial) else function
-        exits.own_packages.add(_package(getattr(inner, "__module__", None)))
+        own_code.packages.add(_package(getattr(inner, "__module__", None)))
 
     def are_due(self) -> bool:
-        return bool(self._due_finalizers()) or any(hook.library in exits.own_packages for hook in self._hooks)
+        return bool(self._due_finalizers()) or any(hook.library in own_code.packages for hook in self._hooks)
 
     def _due_finalizers(self) -> list[Any]:
         self._finalizers = [it for it in self._finalizers if it[0].alive]
-        return [it for it, library in self._finalizers if it.atexit and library in exits.own_packages]
+        return [it for it, library in self._finalizers if it.atexit and library in own_code.packages]
 
     def run(self) -> None:
         """Calls them all, the latest first, even if one raises."""
         with contextlib.ExitStack() as calls:
             for finalizer in self._due_finalizers():
                 calls.callback(_call, finalizer)
-            for hook in [hook for hook in self._hooks if hook.library in exits.own_packages]:
+            for hook in [hook for hook in self._hooks if hook.library in own_code.packages]:
                 atexit.unregister(hook.function)
                 calls.callback(_call, hook.call)
 
@@ -105,7 +105,9 @@ def _is_the_interpreters(frame: FrameType) -> bool:
 
 
 def _library_of(frame: FrameType) -> str | None:
-    return _package(frame.f_globals.get("__name__")) if exits.is_installed(frame.f_code.co_filename) else None
+    return (
+        _package(frame.f_globals.get("__name__")) if own_code.is_installed(frame.f_code.co_filename) else None
+    )
 
 
 def _library_being_imported(caller: FrameType) -> str | None:

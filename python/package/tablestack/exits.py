@@ -15,7 +15,7 @@ from collections.abc import Callable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any
 
-from . import signals, wrappers
+from . import own_code, signals, wrappers
 from .errors import Error
 
 # What Python exits with if it cannot flush a standard stream.
@@ -33,8 +33,6 @@ _spared: list[Any] = []
 _loss: BaseException | None = None
 # Called at the very end of the program, after its files are saved.
 last_steps: list[Callable[[], None]] = []
-# The packages of this interpreter's functions. They are no libraries, even if they are installed.
-own_packages: set[str | None] = {None}
 
 
 def is_clean_exit(error: BaseException | None) -> bool:
@@ -168,16 +166,17 @@ def close_in_order(files: list[Any], close: Callable[[Any], None]) -> list[Any]:
 
 
 def close_or_report(layer: Any, close: Callable[[Any], None]) -> None:
+    """An object with a finalizer of the program's own is left to that, as at Python's exit. It may do more than `close`."""
+    finalizer = own_code.finalizer_of(kind := type(layer))
     try:
-        close(layer)
+        (finalizer or close)(layer)
     except Exception as error:
         report_loss(layer, error)
-    kind = type(layer)
-    if _is_own(getattr(getattr(kind, "__del__", None), "__globals__", {})):
-        # Left alone, it would have been closed only once, by its finalizer. A second `close` might write again.
+    if finalizer:
+        # A second call might write again.
         with contextlib.suppress(Exception):
             nothing = dict.fromkeys(["close", "__del__"], lambda _: None)
-            layer.__class__ = type(kind.__name__, (kind,), {"__slots__": (), **nothing})
+            object.__setattr__(layer, "__class__", type(kind.__name__, (kind,), {"__slots__": (), **nothing}))
 
 
 def report_held(file: Any) -> None:
@@ -186,37 +185,21 @@ def report_held(file: Any) -> None:
     )
 
 
-def own_namespaces() -> list[dict[str, Any]]:
-    """The globals of the modules that are neither Python's nor a library's, the latest first."""
-    modules = [module for module in sys.modules.copy().values() if type(module) is ModuleType]
-    return [vars(module) for module in reversed(modules) if _is_own(vars(module))]
-
-
-def _is_own(namespace: dict[str, Any]) -> bool:
-    package = str(namespace.get("__package__") or namespace.get("__name__")).partition(".")[0]
-    if package == __package__ or package in sys.stdlib_module_names:
-        return False
-    file = str(namespace.get("__file__"))
-    return package == "__main__" or (
-        file.endswith(".py") and (package in own_packages or not is_installed(file))
-    )
-
-
-def is_installed(file: str) -> bool:
-    return "/site-packages/" in file or "/dist-packages/" in file
-
-
 def drop_own_globals() -> None:
     """Destroys what they keep. Python's exit might not, since a thread or a library can keep a module's globals alive.
 
-    Finalizers use globals too. So code and constants go last, and later names go before earlier ones.
+    Finalizers use globals too. So their objects go first, code and constants last, and later names before earlier ones.
     """
     hook, sys.unraisablehook = sys.unraisablehook, lambda it: report_loss(it.object, it.exc_value or Error())
     try:
-        for spared in _CODE_AND_CONSTANTS, ():
-            for namespace in own_namespaces():
+        for is_due in (
+            own_code.finalizer_of,
+            lambda kind: not issubclass(kind, _CODE_AND_CONSTANTS),
+            lambda _: True,
+        ):
+            for namespace in own_code.namespaces():
                 for name in reversed(list(namespace)):
-                    if not str(name).startswith("__") and not issubclass(type(namespace.get(name)), spared):
+                    if not str(name).startswith("__") and is_due(type(namespace.get(name))):
                         namespace.pop(name, None)
             gc.collect()
     finally:

@@ -169,7 +169,7 @@ class _Interpreter:
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
         self._processes, self._hooks = leftovers.Processes(), exit_hooks.ExitHooks()
         self._threads = leftovers.Threads()
-        self._is_spent = self._kills_leftovers = self._has_left_files = False
+        self._is_spent = self._kills_leftovers = False
         # The task's function and arguments, until its open files have been found.
         self._in_use: object = None
 
@@ -182,7 +182,7 @@ class _Interpreter:
                 sys.exit(f"its folder has gone: {error}")
             has_processes = self._processes.need_the_keeper()
             waits = error is None and not self._kills_leftovers
-            if (has_processes and waits) or self._has_left_files or self._outputs.need_an_exit:
+            if (has_processes and waits) or self._outputs.need_an_exit:
                 return self._end_by_exit(error, value, waits)
             self._is_spent = self._is_spent or has_processes or self._log.is_displaced()
             # Nobody can tell whose objects print in a sweep.
@@ -262,7 +262,7 @@ class _Interpreter:
             self._outputs.flush(self._drop_garbage)
         finally:
             # A module that has kept one of these files would find it closed in the next task.
-            self._has_left_files = exits.save_open_files()
+            self._outputs.need_an_exit |= exits.save_open_files()
             loss = exits.take_loss()
         if loss is not None:
             raise Error(f"a file that the function left open cannot be saved: {loss}") from loss

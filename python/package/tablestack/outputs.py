@@ -16,7 +16,7 @@ import sys
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from . import exits, wrappers
+from . import exits, own_code, wrappers
 
 _STANDARD = (0, 1, 2)
 _BUFFERS = (io.BufferedWriter, io.BufferedRandom)
@@ -55,7 +55,7 @@ class Outputs:
         gc.unfreeze()
         self._lone = {}
         held = exits.close_in_order(self._files(), self._finish_layer)
-        if self.need_an_exit and self._descriptors():
+        if self.need_an_exit:
             # These must outlive the finalizers that write to them.
             held += [layer for layer in wrappers.with_wrappers(self._files()) if id(type(layer)) in _PLAIN]
             self._layers = []
@@ -116,7 +116,7 @@ class Outputs:
 
 def _places() -> Iterator[tuple[dict[str, Any], str]]:
     """Where a lone file is looked for: in the globals of the task's own modules, and in the handlers of `logging`."""
-    for namespace in exits.own_namespaces():
+    for namespace in own_code.namespaces():
         yield from ((namespace, name) for name in list(namespace))
     for reference in getattr(sys.modules.get("logging"), "_handlerList", [])[:]:
         if type(handler := reference()).__module__.partition(".")[0] == "logging":

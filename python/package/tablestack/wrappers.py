@@ -16,14 +16,24 @@ from collections.abc import Callable, Iterable, Iterator
 from types import GeneratorType
 from typing import Any
 
+from . import own_code
+
 
 def with_wrappers(files: list[Any]) -> list[Any]:
     """The files and the Python objects that are wrapped around them, outermost first."""
     wrappers = collections.defaultdict(list)
+    dying = set(map(id, _being_finalized()))
     for item in self_closing(gc.get_objects()) if files else ():
-        for part in parts(item):
+        for part in parts(item) if id(item) not in dying else ():
             wrappers[id(part)].append(item)
     return list(_outermost_first(files, wrappers, set()))
+
+
+def _being_finalized() -> Iterator[object]:
+    """A finalizer may close a `LocalCluster`. Its object must not be ended a second time."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code.co_name == "__del__" and frame.f_code.co_argcount:
+            yield frame.f_locals.get(frame.f_code.co_varnames[0])
 
 
 def _outermost_first(items: list[Any], wrappers: dict[int, list[Any]], met: set[int]) -> Iterator[Any]:
@@ -35,7 +45,7 @@ def _outermost_first(items: list[Any], wrappers: dict[int, list[Any]], met: set[
 
 
 def self_closing(objects: list[Any]) -> list[Any]:
-    """Those of the objects that Python would close on collecting them."""
+    """Those of the objects that Python would close on collecting them, or that have a finalizer of the program's own."""
     kinds = list(map(type, objects))
     try:
         distinct: Iterable[type] = set(kinds)
@@ -49,7 +59,9 @@ def self_closing(objects: list[Any]) -> list[Any]:
 
 def _closes_itself(kind: type) -> bool:
     """From Python 3.12 on, a `GzipFile` has a buffer within it that refers back to it."""
-    return hasattr(kind, "__del__") and hasattr(kind, "close") and kind.__name__ != "_WriteBufferStream"
+    if not hasattr(kind, "__del__") or kind.__name__ == "_WriteBufferStream":
+        return False
+    return hasattr(kind, "close") or own_code.finalizer_of(kind) is not None
 
 
 def parts(item: Any) -> list[Any]:
