@@ -29,7 +29,7 @@ On 32 cores the job still collapsed with a bound of 512, and stores fell silent.
 Small fetches now wait in one queue, and a thread reads on until it is empty. Those threads then had 12%, no worker lost a session, and the job ended within the 22 s that it was given, twice. So it did with reads on the spot, with only four such threads, or with hedging ten times as late. Without the queue it had not ended after 20 s.
 A fetch that has waited for two seconds is refused, since its asker has gone elsewhere. And a fetch that waits for its credential's budget no longer holds up the renewals behind it on its connection.
 
-These runs let only 256 tasks begin at once. A cold cache on a real disk was not tried.
+These runs let only 256 tasks begin at once, and their limits ended them before they had printed their times or verified their files. The final constants were not timed. A debug build on twelve cores, at a load of 90, took 126 s and reran 56,000 tasks, so stores that are starved of CPU can still lose leases. A cold cache on a real disk was not tried.
 
 ## Twice the capacity
 
@@ -46,4 +46,4 @@ Sixteen nights offered 96,000 tasks a second to three stores that shared three c
 
 `run` holds back, and a reported fall from 32,000 to 18,000 in 151 s did not show in 90 s. `submit` does not hold back. The stores then save nearly all 96,000 tasks a second, and run a third of what they could, with no rerun or election.
 
-**This is open.** A smaller share for new work cut the saving to 25,000 tasks a second, but no more tasks ran. We did not find out why. The submitters repeat a chunk that has waited for 5 s, so repeats may have used up the share. That change was not kept.
+**This is open.** A smaller share for new work cut the saving to 25,000 tasks a second, but no more tasks ran. We did not find out why. The submitters repeat a chunk that has waited for 5 s, so repeats may have used up the share. That change was not kept, and is in [the switches](spikes/thrashing-switches.patch).
