@@ -309,6 +309,25 @@ fn a_kept_save_may_land_late_but_not_over_a_later_change() {
 }
 
 #[test]
+fn an_unanswered_truncation_may_land_late_but_not_over_a_later_change() {
+    let lost = Some(Change { how: How::Replace, paragraph: 1 });
+    let lost = What::Document { file: 0, door: Door::ImpatientMount, change: lost, answer: Answer::Unknown };
+    let late = || honest().with("save", lost.clone()).with("open", open(&[]));
+    // The append began only a second after the rewrite had failed, and a look does not stop the truncation.
+    assert_eq!(late().with("edit", open(&[2])).broken_promises(), []);
+    for how in [How::Replace, How::RenameOver, How::Append, How::Edit] {
+        let later = || late().without("append").with("edit", change(how, 3, Answer::Done(vec![])));
+        assert_eq!(later().with("open", open(&[3])).broken_promises(), []);
+        later().breaks(Promise::SavesAreSeen);
+    }
+    // Another append hides that the file was ever empty.
+    let hidden =
+        || late().with("edit", change(How::Append, 3, Answer::Done(vec![]))).with("open", open(&[3]));
+    assert_eq!(hidden().broken_promises(), []);
+    hidden().lasting("save", 0).breaks(Promise::SavesAreSeen);
+}
+
+#[test]
 fn a_rewrite_yields_only_to_a_rival_that_may_have_landed_meanwhile() {
     let refused = |how, paragraph| change(how, paragraph, Answer::Refused(Reason::FileChanged));
     let overtaken =

@@ -14,11 +14,19 @@ use crate::record::{Answer, Change, Door, Event, How, Micros, Reason, SECOND, Wh
 
 /// The timeout of the patient clients. The loss of a store must cost them a pause, and no error.
 const PATIENCE: Micros = 30 * SECOND;
-/// A save that an outage has put off must undo no change that began this long after its caller gave up.
+/// A save or a truncation that an outage has put off must undo no change that began this long after its caller gave up.
 const LATE: Micros = 2 * SECOND;
 
 #[derive(Clone)]
 struct Document;
+
+#[derive(Clone, Debug)]
+struct Step {
+    claim: Claim,
+    began: Micros,
+    ended: Micros,
+    is_confirmed_change: bool,
+}
 
 #[derive(Clone, Debug)]
 enum Claim {
@@ -60,8 +68,11 @@ pub fn check(record: &[Event], findings: &mut Findings) {
                     format!("its late save has undone {:?}", later.what),
                 );
             }
-            let claims = claims(*door, *change, answer).into_iter();
-            history.extend(claims.map(|it| operation(event, *answer != Answer::Unknown, it)));
+            let is_confirmed_change = change.is_some() && matches!(answer, Answer::Done(_));
+            for claim in claims(*door, *change, answer) {
+                let step = Step { claim, began: event.began, ended: event.ended, is_confirmed_change };
+                history.push(operation(event, *answer != Answer::Unknown, step));
+            }
         }
         if let Some(why) = search::<Document>(&history) {
             findings.add(Promise::SavesAreSeen, events[0], format!("document {file}: {why}"));
@@ -146,19 +157,23 @@ fn is_excused(event: &Event, all: &[&Event]) -> bool {
 }
 
 impl Model for Document {
-    /// The paragraphs, and the rewrites that have taken one of their two steps.
-    type State = (Vec<u64>, BTreeSet<u64>);
-    type Op = Claim;
+    /// The paragraphs, the rewrites that have taken one of their two steps, and the latest beginning of a
+    /// confirmed change so far.
+    type State = (Vec<u64>, BTreeSet<u64>, Micros);
+    type Op = Step;
     type Metadata = ();
 
     fn init() -> Self::State {
         Default::default()
     }
 
-    fn step(state: &Self::State, claim: &Claim) -> (bool, Self::State) {
-        let (mut paragraphs, mut begun) = state.clone();
+    fn step(state: &Self::State, step: &Step) -> (bool, Self::State) {
+        let (mut paragraphs, mut begun, mut latest) = state.clone();
+        if step.is_confirmed_change {
+            latest = latest.max(step.began);
+        }
         let mut holds = true;
-        match *claim {
+        match step.claim {
             Claim::Holds(ref seen) => holds = *seen == paragraphs,
             Claim::Replaced(paragraph) => paragraphs = vec![paragraph],
             Claim::Emptied(paragraph) | Claim::Withdrawn(paragraph) if begun.contains(&paragraph) => {
@@ -166,7 +181,10 @@ impl Model for Document {
             }
             Claim::Emptied(paragraph) => {
                 begun.insert(paragraph);
-                paragraphs.clear();
+                // Without an answer, this step may come at any time. If it comes too late, it must do nothing.
+                if latest < step.ended + LATE {
+                    paragraphs.clear();
+                }
             }
             Claim::Withdrawn(paragraph) => _ = begun.insert(paragraph),
             Claim::Filled { paragraph, is_answered } => {
@@ -182,6 +200,6 @@ impl Model for Document {
                 paragraphs.push(paragraph);
             }
         }
-        (holds, (paragraphs, begun))
+        (holds, (paragraphs, begun, latest))
     }
 }
