@@ -1,0 +1,13 @@
+# reuse-stops-at-a-functions-temporary-folder
+
+Under `reuse=True`, a function cannot replace the temporary folder that it made in a failed job. Remove the folder first.
+
+**Who found it.** A model that tested `--reuse`.
+
+**How it showed.** [Its script](../../../checks/known/tasks/reuse-stops-at-a-functions-temporary-folder.py) has the steps. The bug breaks J36 of [the promises](../../../checks/PROMISES.md). One run ended with:
+
+    the mended job is failed: task write-wL7l9ZgW//0 failed: /parts: is a temporary output of job number 1, …
+
+**Cause.** A function writes into the folder that it finds, and only a program's output folder is replaced whole.
+
+**Not fixed.** No fix was tried.
