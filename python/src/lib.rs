@@ -21,7 +21,7 @@ mod _native {
         connection::Connection,
         files::{Reader, Transaction, Writer},
         job::{Follower, Job, LargeValue, Needs, constant_id},
-        local_files::{LocalSource, LocalTarget},
+        local_files::{LocalSource, LocalTarget, refuse_url},
         mail::{Delivery, Mailbox},
         worker::{Worker, empty_folder, hash_of_none},
     };

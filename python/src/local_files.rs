@@ -1,7 +1,7 @@
 //! The local ends of `put` and `get`, which have the command line's guards.
 
 use nix::errno::Errno;
-use pyo3::exceptions::PyOSError;
+use pyo3::exceptions::{PyOSError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use std::fs::File;
@@ -23,6 +23,11 @@ fn at<T: Send>(python: Python<'_>, path: &Path, work: impl FnOnce() -> io::Resul
         };
         PyOSError::new_err((number, why, path.as_os_str().to_owned()))
     })
+}
+
+#[pyfunction]
+pub fn refuse_url(path: PathBuf) -> PyResult<()> {
+    local_file::refuse_url(&path).map_err(PyValueError::new_err)
 }
 
 /// A file that must not change while it is read.

@@ -1,5 +1,6 @@
 import contextlib
 import os
+import pathlib
 from datetime import datetime, timedelta, timezone
 
 import fsspec
@@ -189,3 +190,26 @@ def test_what_a_move_has_buried_can_be_found_read_moved_and_removed(files, name)
     files.rmdir(deep)
     assert files.cat(f"/{name}/near") == b"moved"
     assert files.find(f"/{name}") == [f"/{name}/near"]
+
+
+@pytest.mark.parametrize("url", ["s3://bucket/x", pathlib.Path("s3://bucket/x"), "file://host/x"])
+def test_no_copy_takes_a_url_for_a_path(files, name, url, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    files.pipe_file(path := f"/{name}/x", b"x")
+    for copy in [
+        lambda: files.get(path, url),
+        lambda: files.get([path], [url]),
+        lambda: files.get(f"/{name}", url, recursive=True),
+        lambda: files.get_file(path, url),
+        lambda: files.get_file(f"/{name}", url),
+        lambda: files.put(url, path),
+        lambda: files.put_file(url, path),
+        lambda: files.put(__file__, url),
+        lambda: files.copy(path, url),
+        lambda: files.mv(path, url),
+    ]:
+        with pytest.raises(ValueError, match="is a URL"):
+            copy()
+    assert os.listdir() == []
+    files.get(path, f"file://{tmp_path}/copy")
+    assert (tmp_path / "copy").read_bytes() == b"x"

@@ -34,7 +34,7 @@ from .caches import patch_caches
 from .client import find_access_file
 from .copying import ends_of_copy, path_or_list, without_patterns_for_folders
 from .errors import Error
-from .local_files import local_target
+from .local_files import local_path, local_paths, local_target
 from .open_files import Compressed, File, Text, Transaction, details_of, lineage, open_transaction, pieces_of
 
 # How many names one transaction moves or removes.
@@ -162,7 +162,9 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
     def _strip_protocol(cls, path: Any) -> Any:
         if isinstance(path, list):
             return [cls._strip_protocol(each) for each in path]
-        return posixpath.normpath("/" + super()._strip_protocol(path).lstrip("/"))
+        path = super()._strip_protocol(path)
+        _native.refuse_url(path)
+        return posixpath.normpath("/" + path.lstrip("/"))
 
     def info(self, path: str, **options: Any) -> dict[str, Any]:
         path = self._strip_protocol(path)
@@ -382,6 +384,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
+        lpath = local_paths(path_or_list(lpath))
         rpath, lpath = ends_of_copy(self, rpath, LocalFileSystem(), lpath, recursive, maxdepth)
         super().get(rpath, lpath, recursive, callback, maxdepth, **options)
 
@@ -394,7 +397,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
         maxdepth: int | None = None,
         **options: Any,
     ) -> None:
-        local, lpath, rpath = LocalFileSystem(), path_or_list(lpath), path_or_list(rpath)
+        local, lpath, rpath = LocalFileSystem(), local_paths(path_or_list(lpath)), path_or_list(rpath)
         paths = _listed(local, lpath)
         if isinstance(lpath, str) or isinstance(rpath, str):
             _require_sources(local, paths, recursive)
@@ -449,7 +452,7 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
         mode: str = "overwrite",
         **options: Any,
     ) -> None:
-        if os.path.isdir(lpath):
+        if os.path.isdir(lpath := local_path(lpath)):
             return self.makedirs(rpath, exist_ok=True)
         source = _native.LocalSource(lpath)
         with self.open(rpath, _WRITE_MODES[mode], **options) as file:
@@ -467,6 +470,8 @@ class FileSystem(AbstractFileSystem, metaclass=_SharedWhileInUse):  # type: igno
         **options: Any,
     ) -> None:
         """The local file is replaced only by a whole copy."""
+        if isinstance(lpath, (str, os.PathLike)):
+            lpath = local_path(lpath)
         if outfile is not None or isfilelike(lpath) or self.isdir(rpath):
             super().get_file(rpath, lpath, callback, outfile, **options)
             return

@@ -20,6 +20,7 @@ from typing import Any
 from . import exits
 from .client import Client
 from .errors import Error
+from .local_files import local_path
 
 # Waits for a line from this program, or for its death, however that comes.
 _WATCHDOG = 'read -r _; "$1" down --dir "$2"; [ -z "$3" ] || rm -rf "$3"'
@@ -69,7 +70,9 @@ class LocalCluster(Client):
         timeout: float = 30,
     ) -> None:
         self.program = find_program(program)
-        self.folder = Path(folder or tempfile.mkdtemp(prefix="tablestack-")).absolute()
+        self.folder = Path(
+            local_path(folder) if folder else tempfile.mkdtemp(prefix="tablestack-")
+        ).absolute()
         self._flags = {"stores": stores, "workers": workers, "slots": slots, "partitions": partitions}
         self._equipment = [f"--resource={name}={count}" for name, count in (resources or {}).items()]
         self._equipment += [f"--label={label}" for label in labels]

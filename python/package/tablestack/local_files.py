@@ -1,9 +1,10 @@
-"""The local end of `get`."""
+"""Local paths that the user names, and the local end of `get`."""
 
 from __future__ import annotations
 
 import contextlib
 import os
+import re
 import shutil
 import stat
 import tempfile
@@ -11,6 +12,17 @@ from collections.abc import Iterator
 from typing import IO
 
 from . import _native
+
+
+def local_path(given: str | os.PathLike[str]) -> str:
+    """Refuses a URL, except fsspec's two for an absolute local path."""
+    path = re.sub("^(file|local)://(?=/)", "", os.fsdecode(given))
+    _native.refuse_url(path)
+    return path
+
+
+def local_paths(given: str | list[str]) -> str | list[str]:
+    return local_path(given) if isinstance(given, str) else [local_path(each) for each in given]
 
 
 def _is_held(path: str) -> bool:
