@@ -16,6 +16,8 @@ use std::path::{Path, PathBuf};
 
 /// Names the folder.
 pub const REGISTER: &str = "TABLESTACK_SLURM_STEPS";
+/// Tells a step's programs its number. Scripts unset the `SLURM_` variables, and a step would then wait for its parent.
+pub const PARENT: &str = "TABLESTACK_SLURM_PARENT";
 /// Its lock guards the steps' files, and its length is the count of steps that have started.
 const COUNT: &str = "count";
 /// Exists once a step could not start, and says why.
@@ -37,6 +39,7 @@ pub struct Want {
     pub gpus: u32,
 }
 
+/// A process has several if a step has become another `srun` by `exec`.
 #[derive(Serialize, Deserialize)]
 struct Entry {
     /// The step that has started this one. Steps take turns only with their siblings, so none waits for its own parent.
@@ -90,14 +93,17 @@ impl Register {
         parent: Option<u32>,
     ) -> io::Result<Result<Turn, Vec<OwnedFd>>> {
         let count = self.lock(COUNT)?;
-        let (mut free, mut holders) = (all.clone(), Vec::new());
-        for (process, path) in self.entries()? {
-            let Some(process) = open_if_running(process, &path)? else {
+        let (mut free, mut holders, mut own) = (all.clone(), Vec::new(), Vec::new());
+        for (number, path) in self.entries()? {
+            let Some(process) = open_if_running(number, &path)? else {
                 fs::remove_file(path)?;
                 continue;
             };
-            let Entry { parent: its_parent, share } = serde_json::from_slice(&fs::read(path)?)?;
-            if its_parent == parent && share.cpus > 0 {
+            let entries: Vec<Entry> = serde_json::from_slice(&fs::read(path)?)?;
+            let sibling = entries.iter().find(|it| it.parent == parent && it.share.cpus > 0);
+            if number == Pid::this() {
+                own = entries;
+            } else if let Some(Entry { share, .. }) = sibling {
                 free.cpus = free.cpus.saturating_sub(share.cpus);
                 free.memory_mb = free.memory_mb.saturating_sub(share.memory_mb);
                 free.gpus.retain(|gpu| !share.gpus.contains(gpu));
@@ -108,14 +114,14 @@ impl Register {
             return Ok(Err(holders));
         }
         free.gpus.truncate(want.gpus as usize);
-        let share = Share { cpus: want.cpus, memory_mb: want.memory_mb, gpus: free.gpus };
-        let entry = Entry { parent, share };
+        let share = Share { cpus: want.cpus, memory_mb: want.memory_mb, gpus: free.gpus.clone() };
+        own.push(Entry { parent, share });
         // The entry is renamed into place, so that no other step reads half of it.
         let (draft, step) = (self.0.join("draft"), count.metadata()?.len());
-        fs::write(&draft, serde_json::to_vec(&entry)?)?;
+        fs::write(&draft, serde_json::to_vec(&own)?)?;
         fs::rename(draft, self.0.join(name_of(Pid::this())?))?;
         count.set_len(step + 1)?;
-        Ok(Ok(Turn { step: step as u32, gpus: entry.share.gpus }))
+        Ok(Ok(Turn { step: step as u32, gpus: free.gpus }))
     }
 
     fn lock(&self, name: &str) -> io::Result<File> {

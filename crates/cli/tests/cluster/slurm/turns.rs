@@ -68,6 +68,17 @@ fn a_step_that_fits_passes_one_that_waits_and_a_killed_one_frees_its_cpus() {
 fn a_step_does_not_wait_for_the_step_that_starts_it() {
     let slurm = Slurm::start(&FLAGS);
     assert_eq!(slurm.prints("-n 2", "srun -n1 -c2 srun -n2 -c1 echo inner"), "inner; inner");
+    assert_eq!(slurm.prints("-n 1", "srun bash -c 'unset ${!SLURM_@}; srun echo inner; :'"), "inner");
+}
+
+#[test]
+fn a_step_that_becomes_another_srun_keeps_its_gpu() {
+    let slurm = Slurm::start(&FLAGS);
+    let script =
+        "srun -n1 -G1 srun sh -c 'echo $CUDA_VISIBLE_DEVICES > up; until [ -e go ]; do sleep 0.05; done' &
+        until [ -s up ]; do sleep 0.05; done
+        cat up; srun -n1 -G1 printenv CUDA_VISIBLE_DEVICES; touch go; wait";
+    assert_eq!(slurm.prints("-n 2 --gpus=2", script), "0; 1");
 }
 
 #[test]

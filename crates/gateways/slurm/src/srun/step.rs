@@ -4,7 +4,7 @@ use super::options::{Binding, INHERITED, Options, Shape};
 use crate::environment::{self, Export, GPU_LISTS, Variables, number_in};
 use crate::files::{self, Writer};
 use crate::record::{JobId, Record};
-use crate::steps::{Register, Share, Want};
+use crate::steps::{PARENT, Register, Share, Want};
 use anyhow::{Context, Result};
 use std::ffi::OsStr;
 use std::fs::File;
@@ -40,7 +40,7 @@ impl Step<'_> {
                 eprintln!("srun: the step waits for CPUs, memory or GPUs that other steps hold");
             }
         };
-        let turn = register.await_turn(&all, want, number_in("SLURM_STEP_ID"), say);
+        let turn = register.await_turn(&all, want, number_in(PARENT), say);
         let turn = turn.with_context(|| format!("cannot enter the step in {}", register.0.display()))?;
         let gpus = if shape.overlaps { all.gpus[..shape.takes.gpus as usize].into() } else { turn.gpus };
         let variables = describe(options, &shape, turn.step, &gpus);
@@ -103,6 +103,7 @@ fn describe(options: &Options, shape: &Shape, id: u32, gpus: &[String]) -> Varia
     environment::set_threads(&mut all, shape.cpus_per_rank);
     let mut set = |names: &str, value: &dyn ToString| environment::set(&mut all, names, value);
     set("SLURM_STEP_ID SLURM_STEPID", &id);
+    set(PARENT, &id);
     set("SLURM_NTASKS SLURM_NPROCS SLURM_TASKS_PER_NODE", &shape.ranks);
     set("SLURM_STEP_NUM_TASKS SLURM_STEP_TASKS_PER_NODE", &shape.ranks);
     set("SLURM_GTIDS", &Vec::from_iter((0..shape.ranks).map(|it| it.to_string())).join(","));
