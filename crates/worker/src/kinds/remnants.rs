@@ -58,7 +58,7 @@ impl<'a> Remnants<'a> {
         (!self.is_before14 || self.require_none_before14(folder, &hidden).is_ok()).then_some(hidden)
     }
 
-    /// What a program that runs is not shown. If its commit is sure to find a remnant, it fails before its work.
+    /// What a program that runs is not shown. If the folder holds a remnant, it fails before its work.
     pub fn hidden_from_run<'f>(&self, folder: &'f InputFolder) -> Result<Hidden<'f>, AttemptError> {
         let own = self.own_nodes(|maker| maker == Some(self.maker));
         let hidden = hide(folder, |_, node| own.contains(&node.inode));
@@ -74,8 +74,16 @@ impl<'a> Remnants<'a> {
             is_reused: false,
         };
         let shown = self.outputs_shown(folder, &hidden)?;
-        let objection =
-            reader.objection(shown.iter().map(|(path, node)| (path.as_str(), *node, Sight::InFolder)));
+        let seen = shown.iter().map(|(path, node)| (path.as_str(), *node, Sight::InFolder));
+        let objection = reader.objection(seen.clone()).or_else(|| {
+            // The program's last run may have been alone, on this very job's earlier outputs. So that run vouches for
+            // nothing beside this job's outputs, except for what came with the folder.
+            shown.iter().find(|(_, node)| node.last_job() == Some(self.job))?;
+            let seal = |node: &Node| node.sealed().map(|it| it.imprint.seal);
+            let folders_seal = folder.tree.get("").and_then(seal);
+            let added = seen.filter(|(_, node, _)| folders_seal.is_none() || seal(node) != folders_seal);
+            Reader { is_first: false, has_same_inputs: false, ..reader }.objection(added)
+        });
         objection.map_or(Ok(hidden), |why| Err(AttemptError::Failed(why)))
     }
 

@@ -72,6 +72,22 @@ fn a_dropped_tasks_part_is_not_merged_whatever_made_it_and_its_folder() {
 }
 
 #[test]
+fn a_dropped_tasks_part_is_not_merged_after_the_merge_has_run_alone() {
+    let cluster = &Cluster::start(&[]);
+    let job = |parts: &[&str]| {
+        let merge = step(cluster, "merge", parts, "cat in/* > out", gathers("/parts", "/merged"));
+        let parts = parts.iter().map(|id| says(cluster, id, id, &format!("/parts/{id}")));
+        Vec::from_iter(parts.chain([merge]))
+    };
+    resume(cluster, &job(&["a", "b"]));
+    assert_eq!(resume(cluster, &job(&[])), "merge");
+    assert!(refusal(cluster, &job(&["a"]), "merge").contains("it reads /parts/b"));
+    cluster.run(&["fs", "rm", "/parts/b"]).ok();
+    resume(cluster, &job(&["a"]));
+    assert_eq!(cluster.get("/merged"), b"a");
+}
+
+#[test]
 fn another_tasks_output_is_not_taken_for_the_tasks_own() {
     let cluster = &Cluster::start(&[]);
     resume(cluster, &[says(cluster, "1", "old", "/data/all")]);
