@@ -51,3 +51,5 @@ Outputs from before the raise have no mark, and keep their detours.
 
 A reader that waits for other tasks may start only when the output has gone, and then fails with "no such file", just as in the old bugs. So the submitter looks up the inputs of the waiting programs in a file's first block, and refuses the job at once.
 To look at every block would cost a lookup for each input of every job. Later lines and Python's tasks fail at their start, with either error.
+
+A mount at first learned of the mark only when it saved. `echo x >> file` then exited with 0 and changed nothing, since a shell ignores what `close` returns. An `open` for writing now fails with `EPERM`.

@@ -1,6 +1,7 @@
 """Tasks that write through a mount: tasks.py SCENARIO HERE THERE STORE_PID..."""
 
 import contextlib
+import json
 import os
 import signal
 import subprocess
@@ -52,6 +53,24 @@ def refused_at_exit():
     GO.touch()
     assert task.wait() == 0
     assert (THERE / "out").read_text() == "result\n"
+
+
+def temporary_output():
+    write = {"argv": ["sh", "-c", "echo made > out"], "outputs": {"out": "/part"}}
+    job = [
+        {"id": "write", "exec": write, "temporary": ["/part"]},
+        {"id": "read", "exec": {"argv": ["false"], "inputs": {"in": "/part"}}, "after": ["write"]},
+    ]
+    lines = "\n".join(map(json.dumps, job)).encode()
+    assert subprocess.run([os.environ["TABLESTACK"], "run", "-"], input=lines, check=False).returncode == 1
+    for redirection in [">>", ">", "1<>"]:
+        shell = subprocess.run(
+            f"echo mine {redirection} {HERE}/part", shell=True, capture_output=True, check=False
+        )
+        assert shell.returncode != 0 and b"not permitted" in shell.stderr, shell
+    (HERE / "part").rename(HERE / "kept")
+    subprocess.run(f"echo mine >> {HERE}/kept", shell=True, check=True)
+    assert (THERE / "kept").read_text() == "made\nmine\n"
 
 
 def refusal_ignored():

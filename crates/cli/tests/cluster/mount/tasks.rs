@@ -23,6 +23,11 @@ fn a_task_whose_save_is_refused_at_its_exit_runs_again() {
 }
 
 #[test]
+fn a_temporary_output_cannot_be_opened_for_writing_until_it_is_moved() {
+    play("temporary_output");
+}
+
+#[test]
 fn a_task_is_not_done_before_its_mapped_pages_are_saved() {
     play("mapped");
 }

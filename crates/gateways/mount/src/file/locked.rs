@@ -57,6 +57,16 @@ impl Locked<'_> {
         Ok(handle)
     }
 
+    /// The cluster would refuse to save a job's temporary output, and a shell does not look at what `close` returns.
+    pub async fn require_not_temporary(&mut self) -> Result<()> {
+        // The file may have been moved or taken over since it was looked up, which ends the mark.
+        if self.state.draft.base.is_temporary && !self.entry.is_removed() && self.newest().await?.is_temporary
+        {
+            return Err(Errno::EPERM.into());
+        }
+        Ok(())
+    }
+
     /// A mode or an owner is saved at once. Times that are set in the middle of writing, as `tar` and `cp -a` do, are
     /// saved with the bytes.
     pub async fn set(&mut self, thread: Thread, setting: Setting) -> Result<()> {

@@ -218,7 +218,13 @@ async fn open(volume: &Volume, thread: Thread, entry: &Arc<Entry>, flags: i32) -
     if access.writes && !volume.may_write {
         return Err(Errno::EACCES.into());
     }
-    let handle = volume.lock(entry).await?.open(thread, access)?;
+    let handle = {
+        let mut file = volume.lock(entry).await?;
+        if access.writes {
+            file.require_not_temporary().await?;
+        }
+        file.open(thread, access)?
+    };
     if let Err(failure) =
         volume.note_open(handle, thread, entry, access.reads, has(flags, OFlags::RDWR)).await
     {

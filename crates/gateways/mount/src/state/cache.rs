@@ -29,6 +29,7 @@ pub struct Version {
     pub stamped_at: Time,
     pub appends: Appends,
     pub was_saved_under_lock: bool,
+    pub is_temporary: bool,
     pub file: File,
 }
 
@@ -42,6 +43,7 @@ impl Version {
             stamped_at: node.stamped_at(),
             appends: node.appends(),
             was_saved_under_lock: node.signature().is_some_and(|it| it & UNDER_LOCK != 0),
+            is_temporary: node.temporary_of().is_some(),
             file: client.files().open_content(path, content),
         })
     }
