@@ -670,7 +670,8 @@ class Judge:
                 what = f"a write waited for {wait:.1f} s or more"
                 self.demand(wait < STALL_S, check, what, fault, op, issue=issue)
             for wait, op in waits if hasattr(fault, "down") else ():
-                if self.ok["probes"][-1].partitions[op.box] not in fault.down:
+                homes = self.ok["probes"][-1].partitions
+                if homes[op.box] not in fault.down and homes.get(op.sender) not in fault.down:
                     self.demand(wait < STALL_S, "others-go-on", f"a write waited for {wait:.1f} s", fault, op)
             if "queries-go-on" in self.exercises:
                 since = fault.t0 + FAILOVER_S * (fault.name in ("kill", "pause", "isolate"))

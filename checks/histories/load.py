@@ -147,9 +147,11 @@ class Load:
             raise OSError(errno.ESTALE if "replaced" in why else errno.EIO, why)
         return done.stdout
 
-    def send(self, box, texts, client=None):
-        """With no client, by the command line."""
-        id, sender = self.recorder.new_id(), f"{self.recorder.name}.{threading.get_ident()}"
+    def send(self, box, texts, client=None, sender=...):
+        """With no client, by the command line. The sender is by default this thread."""
+        id = self.recorder.new_id()
+        if sender is ...:
+            sender = f"{self.recorder.name}.{threading.get_ident()}"
         size = self.random.choices([0, 700, 40_000], [90, 8, 2])[0] if box in ACCOUNTS else 0
         letters = [f"{id}.{n}" for n in range(len(texts))]
         bodies = [pack(f"{letter} {text}", size) for letter, text in zip(letters, texts)]
@@ -159,7 +161,7 @@ class Load:
                 return client.mailbox(box).send_all(bodies, sender=sender)
             self.cli("mail", "send", box, "-", "--from", sender, stdin=bodies[0])
 
-        self.call("send", action, client or id, id, box=box, letters=letters)
+        self.call("send", action, client or id, id, box=box, letters=letters, sender=sender)
 
     def printer(self):
         """Sends a letter, and takes some with `mail receive`, which is now and then killed."""
@@ -187,12 +189,13 @@ class Load:
         orders = [self.order() for _ in range(self.random.choice([1, 1, 1, 4]))]
         self.send(self.random.choice(ACCOUNTS), orders, self.random.choice(self.clients))
 
-    def prober(self, partition=None):
-        self.send(
-            self.random.choice(self.plan["probes"]) if partition is None else self.plan["probes"][partition],
-            ["- 0"],
-            self.random.choice(self.clients) if partition is None else self.patient,
-        )
+    def prober(self):
+        self.send(self.random.choice(self.plan["probes"]), ["- 0"], self.random.choice(self.clients))
+
+    def patient_prober(self, partition: int, is_named: bool) -> None:
+        """A send needs its sender's partition too, so a sender is another probe, whose partition the judge knows."""
+        probes = self.plan["probes"]
+        self.send(probes[partition], ["- 0"], self.patient, probes[partition - 1] if is_named else None)
 
     def receiver(self, box=None, limit=12, final=False):
         """An order takes money out and sends it on as a credit, which puts it in. Returns whether mail waited."""
@@ -668,7 +671,7 @@ class Load:
 
     def work(self):
         if self.host == HUB:
-            loops = [(self.prober, 0.1, n) for n in range(PARTITIONS)] + [
+            loops = [(self.patient_prober, 0.1, n, it) for n in range(PARTITIONS) for it in (False, True)] + [
                 (self.submitter, 1),
                 (self.programmer, 1),
                 (self.steerer, 1, "cancel"),
