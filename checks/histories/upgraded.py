@@ -58,16 +58,16 @@ def upgraded(cluster: Cluster, options: argparse.Namespace, draw: random.Random)
     cluster.binary = new
     cluster.expect_exit("upgrade", "upgrade", 1 if build else 0)
 
-    cluster.stop_clients(cluster.clients())
-    cluster.kill_mounts()
     if build:
         install_package(cluster, build)
+    roll(cluster, cluster.workers, new)  # Before the clients, whose calls an older interpreter may fail.
+    cluster.stop_clients(cluster.clients())
+    cluster.kill_mounts()
     with open(plan := f"{cluster.folder}/plan.json") as file:
         text = file.read()
     with open(plan, "w") as file:
         file.write(text.replace(old, new))
     cluster.start_clients()
-    roll(cluster, cluster.workers, new)
     with faults.round_of(cluster, ["upgrade", "power_cut_of_all"]), ThreadPoolExecutor() as pool:
         fault = HolderFault(cluster, "power_cut_of_all", first, draw.random())
         fault.back_up(first)
