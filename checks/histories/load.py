@@ -158,7 +158,7 @@ class Load:
 
         def action():
             if client:
-                return client.mailbox(box).send_all(bodies, sender=sender)
+                return client.mailbox(box).send_all(bodies, **({"sender": sender} if sender else {}))
             self.cli("mail", "send", box, "-", "--from", sender, stdin=bodies[0])
 
         self.call("send", action, client or id, id, box=box, letters=letters, sender=sender)
