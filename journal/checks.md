@@ -299,6 +299,40 @@ The folders were in memory, so syncs cost nothing. The histories passed. Of the 
 
 The machine's load is the likely cause of the last eight, but this run does not show that.
 
+### The check of `e2eb606f`
+
+It followed [joint moves](joint-moves.md), [laggards](laggards.md), the majority clock and the order of named sends. A model that wrote none of them ran it, in a development build with `--rate 500`,
+at load averages of 30 to 570. Most folders were in memory. No confirmed write was lost. Three runs were stopped early to save memory, so `mild`, `quiet` and `forced` have no verdict.
+
+| scenario | seed | calls | faults | verdict |
+| --- | --- | --- | --- | --- |
+| `mixed`, 3 and 5 stores | 141001 | 402,314 | 34, and 10 changes of members | **Failed** `no-error` with 5 stores: one query of psycopg never returned. All else held. Not run again |
+| `outage` | 141002 | 256,579 | 5 | **Failed** `others-go-on` 8 times: each probe named a sender, and so needed a second partition |
+| `outage`, with new probes | 141002 | 265,320 | 5 | passed |
+| `retired` | 141003 | 96,688 | 1, and 6 changes of members | passed |
+| `rebuild` | 141005 | 164,607 | 5 | passed |
+| `upgraded`, from `ddf19c2d` | 141004 | 144,559 | 22 | **Failed** four checks by five jobs, which new clients submitted while old workers ran: "expected a sequence of length 16" |
+| the same, workers first | 141004 | 166,581 | 22 | **Failed** `no-error` by a mistake in the new probes: the old package refuses `sender=None` |
+| the same, with that mended | 141004 | 232,144 | 22 | passed |
+| `mixed` for 20 s, `--lies` | 141006 | 44,846 | 2 | Every check held, and 71 lies were caught. The other 20 need other scenarios. Two of those were told in the records above, and caught |
+| zones | 141101, 141102 | 44,144 | 20 | passed |
+| zones, in an upgrade | 141103, 141104 | 30,506 | 12 | passed |
+
+**The query that hung** began as a store was killed whose packets were being dropped. The likely cause is a lost reset, since the URL of `sql --url` sets no keepalive.
+A script that does just this still waited 60 s after the store was back, also at `ddf19c2d`.
+
+**Two checks were replaced.** Each partition now has one probe without a sender, and one that names another probe. `others-go-on` judges each send whose partitions all have a majority.
+`upgraded` restarts the workers before the clients, as the runbook does. For these runs it installed the whole new Python package, and not only its library.
+
+**Zones.** Six stores stood in three zones, and eight clients wrote files, registers and mail. At a blind moment of a drain or a rebuild, a zone was killed, cut off or emptied.
+In format 14 every partition had a leader without that zone, within 11 s. Both upgrades began with a move at four voters. In two of the four losses among mixed releases, not all leaders were seen
+within the 6.5 s that were waited, which was not judged. Few losses can have hit the joint step itself. Each run's checker caught four planted lies.
+
+**Scripts.** `rack-lost-during-a-move-stops-partitions` and `drain-under-load-never-ends` passed once each. `two-wrong-clocks-move-the-clusters-for-good` twice ran out of its 120 s without a verdict,
+at load averages of 140 and more, and left no logs. At lower loads it passed, and so did five runs of a copy that prints its progress, in 25 to 46 s.
+
+**Reading** found no way to two leaders or a lost write. `Directory::is_down` still counts half of the list, so a client that gives up early can call a working joint partition down.
+
 ### A function fails over an input that is only out of reach
 
 `input-behind-an-outage-fails-function`. In seed 34003, during `old_majority`, a function that had been acknowledged failed for good: "no replica has the bytes of an input". A second one of its job seems to have failed alike. Every file that they could have read was read and replaced afterwards.
