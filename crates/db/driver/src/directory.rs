@@ -171,9 +171,7 @@ impl Directory {
 
     /// Whether the replicas that have not [ended](Directory::has_ended) are no majority.
     pub fn is_down(&self, partition: PartitionId) -> bool {
-        let replicas = self.replicas(partition);
-        let left = replicas.iter().filter(|&&node| !self.has_ended(node)).count();
-        !replicas.is_empty() && left <= replicas.len() / 2
+        self.map.partitions.get(&partition).is_some_and(|it| !it.has_majority(|node| !self.has_ended(node)))
     }
 
     pub fn leader(&self, partition: PartitionId) -> Option<NodeId> {
