@@ -1,4 +1,4 @@
-"""The runbook's rolling upgrade, from a real build of release 0.2. `scripts/old-release` makes that."""
+"""The runbook's rolling upgrade, from a real build of the last release. `scripts/old-release` makes that."""
 
 import os
 import random

@@ -72,6 +72,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Staged effects](staged-effects.md) | Stores say how much room they have, and the kernel fails or postpones the attempt that outgrows it | measured |
 | [Snapshots](snapshots.md) | Epochs give a consistent cut with no pause. A query waits for the slowest partition | reasoning |
 | [Clients and the clock](clients-and-the-clock.md) | Stores believe no client's stamp. A client asks for the epoch before it saves | reasoning; its cost is measured |
+| [Thrashing](thrashing.md) | Tasks look for names no faster than their homes answer, and cold fetches share reader threads | rivals |
 
 ## Scheduling
 
@@ -140,6 +141,9 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Forcing a partition back](forcing.md) | All that was in flight across partitions is ended, and running jobs are cancelled. *Overturned by the repair* | reasoning |
 | [Repair first, then serve](repair.md) | After an unsafe recovery the cluster stays closed until names and references are whole and checked | reasoning, the simulator |
 | [A restore under running workers](restores.md) | An exchange repeats how often its grant was renewed, so a partition that has gone back refuses it | reasoning |
+| [Joint moves](joint-moves.md) | The middle of a move needs a majority of the old voters and of the new, so it survives the loss of a zone | a model and the simulator |
+| [Laggards](laggards.md) | A replica that cannot keep up gets a delta from its own base, or a checkpoint | measured |
+| [Without partition 0](without-partition-0.md) | A work partition relays a submitter's pins, and clients rest during an outage | measured |
 
 ## SQL and watching
 
@@ -193,6 +197,12 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Roles](roles.md) | Checked at the socket, and revoked through the map | reasoning |
 | [Leads about roles](leads-about-roles.md) | Which are rights on purpose, and why the others got no fix | reasoning |
 | [Private content](private-content.md) | Messages, values and logs on a blob log are encrypted under a key in their row | reasoning |
+| [One pickle](one-pickle.md) | A function and its arguments travel together, and nobody inspects users' objects | measured |
+| [Ids and resuming](ids-and-resuming.md) | An id's second use is an error, unless the job is being resumed | reasoning |
+| [Open output](open-output.md) | An interpreter that has a file open for writing exits as a program does | measured |
+| [Remnants](remnants.md) | Under `--reuse`, another job's output is refused unless it is given, or a fact shows that it is an input | reasoning |
+| [The mount's truncations and appends](mount-truncations-and-appends.md) | The store orders them, and no clock decides whose save wins | measured |
+| [Slurm's steps](slurm-steps.md) | They take turns for their job's CPUs, memory and GPUs | reasoning |
 
 ## Checking
 
@@ -206,6 +216,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [One declaration of a table](table-declaration.md) | A derive of ours reads names and doc comments, and serde tells the types and values | reasoning |
 | [The field's words](words.md) | The words of the literature replace ours, with a table of old and new | reasoning |
 | [A bank](bank.md) | A second application, with a debit and a credit for each transfer, keeps the database and the simulator's core free of the operating system | reasoning |
+| [Build times](build-times.md) | What DataFusion 56, the profiles and shared visitors each gained | measured |
+| [Named steps](named-steps.md) | The steps of the tests, and verdicts under load | reasoning |
 
 ## Records
 

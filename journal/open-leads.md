@@ -4,6 +4,15 @@ Models that read the code, the manual and this journal listed these flaws. Some 
 None has a script, and none is fixed. Each is to end as a fix, as a real try that shows that it does not happen, or as [a known issue](../README.md#known-issues).
 [The check for 0.2](runs/release-check.md) has a few smaller findings. The leads about losses and wrong answers [have been settled](leads-settled.md).
 
+## Data may be lost, or an answer may be wrong
+
+| lead | what may happen |
+| --- | --- |
+| `finalizer-writes-after-a-programs-last-save` | At a program's end, a finalizer that reaches a `GzipFile` on a cluster file only through another object finds it closed. Python prints the error, and exits with 0. In a task it [fails the task](open-output.md). From reading. |
+| `busy-logs-reader-is-told-it-was-replaced` | Beside appenders with and without `flock` on two machines, the mount logs "deleted or replaced" for a log that only grows. Two reads of about 1,500 ended early, at 1 MiB. Format 13 logs the same. |
+| `sendfile-misses-the-newest-append` | One `sendfile` of about 1,100, on a fresh descriptor, ended inside an append that another machine had confirmed 9 ms before the `open`. |
+| `pages-after-anothers-truncation` | Some `O_RDWR` and `sendfile` readers got NUL bytes from the middle of a page on, in a log that two machines emptied and appended to. A fix covers only reads that begin beyond the new end. One run after it had none. |
+
 ## Somebody may get in
 
 | lead | what may happen |
@@ -25,6 +34,10 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
+| `submit-crowds-out-running-tasks` | While `submit` saves many jobs faster than the stores could run them, [running tasks slow to a third](thrashing.md). |
+| `restart-of-stores-loses-live-workers` | After a restart of all stores, each worker opens up to seven connections. On four cores, [490 tasks of 2,000 workers ran again](without-partition-0.md); on eight, none. |
+| `a-grown-cluster-keeps-one-copy` | A cluster that began on one store keeps one replica however it grows, and `status` does not warn. |
+| `mapped-reader-of-a-busy-log-gets-sigbus` | A read-only map of a log that two machines append to got SIGBUS in several runs, also in format 13. |
 | `one-end-changes-all-waiting-rows` | A store can take [twice its memory limit](bugs/one-end-changes-all-waiting-rows.md) when millions of tasks wait. `run` submits only a little ahead, and so avoids it. |
 | `month-in-little-memory-collapses` | With `--memory-limit 1G` and 25 nights of history, [a night became very slow](../docs/benchmarks.md#many-nights), and tasks ran again. |
 | `endless-spawn-stops-all-jobs` | Tasks that spawn without end fill the stores, which then start no task until the job is removed. |
