@@ -355,6 +355,8 @@ impl Volume {
     ) -> Result<T> {
         let (fence, mut patience) = (self.fence(thread, None), FIRST_DEADLINE);
         loop {
+            // Nothing may take effect after the call has timed out.
+            patience = patience.min(self.client.timeout());
             let guards = fence.step()?.into_iter().chain([FileOp::Before(self.now().after(patience))]);
             match run(guards.chain(ops.clone()).collect()).await {
                 Err(error) if error.is(FileError::TooLate) && thread.is_dying() => {

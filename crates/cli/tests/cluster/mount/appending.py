@@ -62,6 +62,16 @@ def failed_truncation():
     assert (THERE / "log").read_bytes() == b"old\nnew\n"
 
 
+def unanswered_emptying():
+    (THERE / "log").write_bytes(b"old\n")
+    log = patiently(os.open, HERE / "log", APPEND)
+    with outage():
+        fails(errno.EIO, os.ftruncate, log, 0)
+    # The stores now read the request, which has waited in their sockets.
+    patiently(append, THERE / "log", b"new\n")
+    assert patiently((THERE / "log").read_bytes) == b"old\nnew\n"
+
+
 def two_appenders_in_an_outage():
     def appender(name):
         return Script(HERE.parent, f"patiently 'exec >> here/log'; pause; exec echo {name}")

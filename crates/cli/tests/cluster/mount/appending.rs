@@ -18,6 +18,11 @@ fn a_failed_truncation_leaves_a_log_as_it_was() {
 }
 
 #[test]
+fn a_log_is_not_emptied_after_its_truncation_has_timed_out() {
+    play_from("appending.py", "unanswered_emptying", &["--timeout=2"]);
+}
+
+#[test]
 fn an_outage_drops_neither_of_two_appenders() {
     play_from("appending.py", "two_appenders_in_an_outage", &["--timeout=2"]);
 }
