@@ -54,9 +54,10 @@ TESTS = [
     Step("old-release", "nice scripts/old-release", cores=SHARED),
     Step("wheel", "install_debug_wheel", needs=("requirements", "build"), after=("lint", "steps")),
     Step("simulator", "simulator", ("build",), inputs=("crates/testing/sim/",), cores=APART),
-    Step("rust-tests", "rust_tests", ("build",), inputs=("crates/", "docs/"), cores=APART),
-    Step("cluster-tests", "cluster_tests", ("build",), inputs=CLUSTER, cores=SHARED),
-    Step("manual", "manual", ("build",), inputs=CLUSTER + PAGES, cores=SHARED),
+    # While maturin packs the wheel, it moves the binary away for a moment.
+    Step("rust-tests", "rust_tests", ("build",), ("wheel",), ("crates/", "docs/"), APART),
+    Step("cluster-tests", "cluster_tests", ("build",), ("wheel",), CLUSTER, SHARED),
+    Step("manual", "manual", ("build",), ("wheel",), CLUSTER + PAGES, SHARED),
     Step(
         "python",
         "in_memory scripts/test-python",

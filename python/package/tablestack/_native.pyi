@@ -18,6 +18,7 @@ __all__ = [
     "Worker",
     "empty_folder",
     "hash_of_none",
+    "refuse_url",
     "VERSION",
     "MAX_ID_BYTES",
     "EXIT_WITHOUT_LEFTOVERS",

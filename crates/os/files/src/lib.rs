@@ -12,6 +12,7 @@
 //! - `procedures` and `directory_times` are the service as clients call it, and [`Namespace`] as other services do.
 //! - `repair` makes the names one tree again after an unsafe recovery.
 
+mod commits;
 mod directory_times;
 mod invariants;
 mod messages;
@@ -23,8 +24,9 @@ mod tables;
 mod temporaries;
 mod transaction;
 
+pub use commits::{Reuse, Unapplied};
 pub use messages::{FileMessage, Walk};
-pub use namespace::{Attempt, Committed, Inputs, Namespace, Reuse, Starter, Unapplied};
+pub use namespace::{Attempt, Committed, Inputs, Namespace, Starter};
 pub use repair::RepairMessage;
 pub use tables::*;
 pub use temporaries::Removal;

@@ -3,6 +3,7 @@
 //! A caller sees transactions that succeed, are refused or must wait. It sees no loan, lock or cache. The file
 //! service never calls back: when a wait ends, the caller finds that among the [`Woken`].
 
+use crate::commits::{Reuse, Unapplied};
 use crate::sharing::likely_readers;
 use crate::tables::{Files, Purpose, ReadSet, Temporary, Trail, TxnTimestamp, Woken};
 use crate::transaction::{Changes, Plan, Stop};
@@ -11,7 +12,7 @@ use smallvec::SmallVec;
 use std::sync::Arc;
 use tablestack_engine::Txn;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{FileError, FileOp};
+use tablestack_protocol::files::FileOp;
 use tablestack_protocol::{
     Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber, TaskRef, Time, path,
 };
@@ -35,25 +36,6 @@ pub struct Inputs {
     /// While this holds, the reads still name those files.
     #[serde(skip)]
     read_set: ReadSet,
-}
-
-/// Why a transaction has not taken effect. Unless it is parked, its wait has ended, if it had one.
-#[derive(Debug)]
-pub enum Unapplied {
-    /// It waits for names. Its next try must pass this timestamp.
-    Parked(TxnTimestamp),
-    Refused(FileError),
-    /// The task's read at this position names another file than it did at the start.
-    InputChanged(usize),
-    /// Something else that the attempt has [seen](FileOp::is_observation) is no longer so.
-    /// The path is given if a function had opened or looked at what it named.
-    Outdated(Option<tablestack_protocol::Name>),
-    /// Before format 14: the program reads this output of its own earlier run, which its job has neither made nor reused.
-    Remnant(String),
-    /// The task has seen a [remnant](tablestack_protocol::remnants), and fails with this error.
-    Objection(String),
-    /// The program reads this file, which a later job has put in the place of its own job's.
-    Overtaken(String),
 }
 
 /// What an attempt's changes have come to.
@@ -96,15 +78,6 @@ pub struct Attempt<'a, D> {
     pub reuse: Option<Reuse<'a>>,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
     pub dependants: Option<D>,
-}
-
-/// What the check for [remnants](tablestack_protocol::remnants) needs to know of a task.
-#[derive(Clone, Copy)]
-pub struct Reuse<'a> {
-    pub given: &'a [Path],
-    /// Whether it waits for other tasks or for their messages.
-    pub waits: bool,
-    pub is_reused: bool,
 }
 
 impl<'a> From<&'a mut Files> for Namespace<'a> {

@@ -3,7 +3,6 @@
 use crate::content::{Content, Extent, NewContent};
 use crate::ids::stable_hash;
 use crate::path::any_length;
-use crate::remnants::Sight;
 use crate::seals::{Imprint, Sealed};
 use crate::unix::{Attributes, Special, Unix};
 use crate::{
@@ -449,6 +448,17 @@ impl Node {
             unix: self.unix().cloned().map(Box::new),
         }
     }
+}
+
+/// How a task has come upon a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Sight {
+    /// It has named the file as an input, or opened it.
+    File,
+    /// The node lies in an input folder.
+    InFolder,
+    /// A function has listed it or looked it up. A directory then stands for all that it holds.
+    Name,
 }
 
 /// One step of a transaction. Each sees the steps before it. Missing parents of a new name are made.

@@ -4,6 +4,8 @@
 //! a task that has since been dropped, edited or not yet run. The rows of the two can be alike. So an earlier job's output
 //! counts as a remnant unless a fact shows it to be an input.
 
+pub use crate::files::Sight;
+
 use crate::files::Node;
 use crate::path::ancestors;
 use crate::{JobId, Path, Refusal, ensure, refusals};
@@ -32,17 +34,6 @@ refusals! {
         #[error("a job can be given paths only after `tablestack upgrade`")]
         NotUpgraded,
     }
-}
-
-/// How a task has come upon a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Sight {
-    /// It has named the file as an input, or opened it.
-    File,
-    /// The node lies in an input folder.
-    InFolder,
-    /// A function has listed it or looked it up. A directory then stands for all that it holds.
-    Name,
 }
 
 /// A program or a function of a job that reuses.

@@ -1,8 +1,8 @@
 //! The commit's check that a task of a job that reuses has seen no [remnant](tablestack_protocol::remnants).
 
 use super::{Found, Halt, Plan};
+use crate::commits::{Reuse, Unapplied};
 use crate::tables::Need;
-use crate::{Reuse, Unapplied};
 use std::collections::BTreeSet;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileOp, Mark, Node};

@@ -2,7 +2,7 @@
 //! own old outputs.
 
 use super::{Found, Plan};
-use crate::Unapplied;
+use crate::commits::Unapplied;
 use crate::tables::Need;
 use std::collections::BTreeSet;
 use tablestack_protocol::content::Content;
