@@ -31,3 +31,21 @@ We looked at four sleeps in the cluster tests, and replaced one.
 | 3.5 s in `programs/leases.rs` | how long a worker is cut off before it is paused | kept: it is the fault's own length. Load makes it longer, and the test must pass then too |
 | 1 s in `slurm/failures.rs` | the worker's half second of distrust has passed | kept: nothing marks its end. Under load the test is weaker, and still passes |
 | 4 s in the same file | a keeper has not seen a handler for a while | kept, for the same reason. Under enough load this one could fail |
+
+## The first whole run
+
+One run from nothing, on 32 quiet cores, without the last release's build. It was stopped after 20 minutes, so **the aim of 15 is missed**.
+
+| step | began, s | took, s |
+| --- | --- | --- |
+| the build, beside clippy and `quick` | 0 | 293 |
+| the other Rust tests, and the simulator | 293 | 75 and 275 |
+| Python, and Snakemake | 309 | 312 and 271 |
+| the disk tests | 312 | 168 |
+| `faults` | 568 | 422 |
+| `faults-holders` | 990 | 131 |
+| three more trials | 1,121 | stopped |
+
+**Two wrong guesses.** We let the cluster tests begin beside the packing of the wheel. The binary is away for a while then, and 161 of 786 tests failed; those that we looked at had not found it.
+They now wait for the wheel. And we planned by the 175 s that the trials once took. They take over three times that, and stand in a row behind the simulator.
+Not tried: starting the long trials straight after the build, and running the simulator and the short trials on the shared cores after the cluster tests.
