@@ -83,6 +83,10 @@ All come from reading.
 
 ## Seen once by testers, with no script
 
+- `--from` refuses a command that only has the word `coproc`, as `grep -v coproc f`. `srun -h` fails its job. `sbatch -J s3: -o %x//b/x` makes a local folder.
+- In a `.csv` list whose columns are separated by tabs, an empty first cell makes the second the item.
+- A Slurm job can be `COMPLETED` though an `srun` under `env -i` could not start, or a waiting step was killed.
+- A scenario of the mount hung beside Python tasks, also in format 13. The cause was not found.
 - A function whose interpreter crashes fails instead of running again, though what it had looked at has changed. fsspec's `du` raises `TypeError` on a folder with a link.
 - Before Python 3.12, `hash(None)` differs in the children that a task starts by `multiprocessing` with "spawn".
 - Functions that write one dataset by `to_parquet(partition_cols=...)` can run up to three times.
