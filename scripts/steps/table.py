@@ -25,10 +25,13 @@ QUICK = ("crates/os/kernel/", "crates/testing/replication/", "crates/db/store/")
 
 # Tests that wait for conditions can share cores. A trial judges how long a failover takes, so it has cores of its own.
 # The simulator keeps each of its threads busy, so it shares no core with a real cluster.
-SHARED, APART, FOR_TRIALS, FOR_CHECKS = (0, 10), (10, 16), (10, 14), (14, 16)
+SHARED, FOR_LONG_TRIALS, FOR_CHECKS = (0, 10), (10, 14), (14, 16)
+# These divide the shared cores, once the steps that share those have ended.
+FOR_SIMULATOR, FOR_SHORT_TRIALS = (0, 6), (6, 10)
+SHARING = ("cluster-tests", "manual", "python", "snakemake", "disk-tests")
 BUILDS = ("clippy", "model", "old-release", "build", "wheel", "quick")
-# What runs on the cores of the trials and checks before them.
-EARLIER = ("simulator", "rust-tests")
+# What runs on the cores of the checks before them.
+EARLIER = ("rust-tests",)
 
 
 def in_a_row(*steps: Step) -> list[Step]:
@@ -38,8 +41,13 @@ def in_a_row(*steps: Step) -> list[Step]:
     ]
 
 
-def trial(name: str, command: str, needs: tuple[str, ...] = (), inputs: tuple[str, ...] = ()) -> Step:
-    return Step(name, command, ("build", "sync", *needs), EARLIER, TRIALS + inputs, FOR_TRIALS, is_timed=True)
+def long_trial(name: str, command: str) -> Step:
+    return Step(name, command, ("build", "sync"), (), TRIALS, FOR_LONG_TRIALS, is_timed=True)
+
+
+def short_trial(name: str, command: str, needs: tuple[str, ...] = (), inputs: tuple[str, ...] = ()) -> Step:
+    needs, inputs = ("build", "sync", *needs), TRIALS + inputs
+    return Step(name, command, needs, SHARING, inputs, FOR_SHORT_TRIALS, is_timed=True)
 
 
 TESTS = [
@@ -53,9 +61,8 @@ TESTS = [
     Step("quick", "nice scripts/quick", inputs=QUICK),
     Step("old-release", "nice scripts/old-release", cores=SHARED),
     Step("wheel", "install_debug_wheel", needs=("requirements", "build"), after=("lint", "steps")),
-    Step("simulator", "simulator", ("build",), inputs=("crates/testing/sim/",), cores=APART),
     # While maturin packs the wheel, it moves the binary away for a moment.
-    Step("rust-tests", "rust_tests", ("build",), ("wheel",), ("crates/", "docs/"), APART),
+    Step("rust-tests", "rust_tests", ("build",), ("wheel",), ("crates/", "docs/"), FOR_CHECKS),
     Step("cluster-tests", "cluster_tests", ("build",), ("wheel",), CLUSTER, SHARED),
     Step("manual", "manual", ("build",), ("wheel",), CLUSTER + PAGES, SHARED),
     Step(
@@ -71,15 +78,18 @@ TESTS = [
     # The builds leave gigabytes unwritten. If the kernel wrote them during a test, every store's sync would wait for seconds.
     Step("sync", 'sync --file-system "$target" "${TMPDIR:-/tmp}"', after=BUILDS),
     Step("disk-tests", "disk_tests", ("build", "sync"), inputs=CLUSTER, cores=SHARED),
+    Step("simulator", "simulator", ("build",), SHARING, ("crates/testing/sim/",), FOR_SIMULATOR),
     Step("checks", "checks", ("wheel", "sync"), EARLIER, (*PLUGIN, "checks/"), FOR_CHECKS),
     Step("upgrade", "upgrade", ("wheel", "sync", "old-release"), EARLIER, (*PACKAGE, "checks/"), FOR_CHECKS),
     *in_a_row(
         # One trial of all kinds of fault, and one in which only leaders die.
-        trial("faults", "faults --trials 2 --trial-faults 30"),
-        trial("faults-holders", "faults_of_holders"),
-        trial("power-cuts", "power_cuts"),
-        trial("faults-meddle", "faults --meddle --trials 1 --trial-faults 10"),
-        trial("faults-real-work", "faults_under_real_work", ("wheel",), PACKAGE),
+        long_trial("faults", "faults --trials 2 --trial-faults 30"),
+        long_trial("faults-holders", "faults_of_holders"),
+    ),
+    *in_a_row(
+        short_trial("power-cuts", "power_cuts"),
+        short_trial("faults-meddle", "faults --meddle --trials 1 --trial-faults 10"),
+        short_trial("faults-real-work", "faults_under_real_work", ("wheel",), PACKAGE),
     ),
 ]
 ALL_TESTS = tuple(step.name for step in TESTS)
