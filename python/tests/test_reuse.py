@@ -157,3 +157,33 @@ def test_a_function_that_lists_the_root_may_change_no_file(cluster, name):
     with cluster.executor() as job:
         assert job.submit(look, False).exception() is None
         assert "use a folder below it" in str(job.submit(look, True).exception())
+
+
+@pytest.mark.parametrize("reuse", [False, True])
+@pytest.mark.parametrize("later", ["writes", "renames", "runs writes", "writes runs", "writes writes"])
+def test_a_job_does_not_read_what_a_later_jobs_function_has_replaced(cluster, name, reuse, later):
+    path = f"/{name}/data/x"
+
+    def write(renames):
+        task = tablestack.current_task()
+        task.write(f"{path}.new" if renames else path, "later")
+        if renames:
+            task.rename(f"{path}.new", path)
+
+    def runs(job, word):
+        return job.run(["sh", "-c", f"printf {word} > out"], outputs={"out": path})
+
+    with cluster.executor(reuse=reuse) as first:
+        (writer := runs(first, "first")).result()
+        for way in later.split():
+            with cluster.executor(reuse=True) as job:
+                done = runs(job, "later") if way == "runs" else job.submit(write, way == "renames")
+                assert copy(job.options(after=[done]), path, f"/{name}/{job.name}").exception() is None
+        after = first.options(after=[writer])
+        readers = [
+            copy(after, path, f"/{name}/copy"),
+            after.run(["true"], inputs={"in/": f"/{name}/data"}),
+            after.submit(lambda: fsspec.filesystem("tablestack").cat_file(path)),
+        ]
+        for reader in readers:
+            assert f"it reads {path}, which a later job has replaced" in str(reader.exception())

@@ -99,6 +99,12 @@ pub struct Revision {
     /// See [`Node::temporary_of`].
     #[serde(with = "Since::<14>")]
     pub temporary_of: Option<JobId>,
+    /// See [`Node::displaced`].
+    #[serde(with = "Since::<14>")]
+    pub displaced: Option<JobId>,
+    /// See [`Node::first_displaced`].
+    #[serde(with = "Since::<14>")]
+    pub first_displaced: Option<JobId>,
 }
 
 /// The run of appends that has led to a version.
@@ -194,15 +200,50 @@ impl Node {
         if let Mark::Sealed(sealed) = &self.mark { Some(sealed) } else { None }
     }
 
-    /// See [`Imprint::displaced`].
+    /// The latest job whose output a job that reuses has replaced by this one.
     pub fn displaced(&self) -> Option<JobId> {
-        self.sealed()?.imprint.displaced
+        match &self.mark {
+            Mark::Revision(revision) => revision.displaced,
+            _ => self.sealed()?.imprint.displaced,
+        }
+    }
+
+    /// See [`Imprint::first_displaced`].
+    pub fn first_displaced(&self) -> Option<JobId> {
+        match &self.mark {
+            Mark::Revision(revision) => revision.first_displaced,
+            _ => self.sealed()?.imprint.first_displaced,
+        }
+    }
+
+    /// The first of the jobs whose outputs have replaced each other at its path.
+    pub fn first_job(&self) -> Option<JobId> {
+        self.first_displaced().or(self.displaced()).or(self.writer().map(|(job, _)| job))
+    }
+
+    /// The same file, which has taken the place of those jobs' outputs. It needs format 14.
+    pub fn displacing(mut self, first: JobId, latest: JobId) -> Node {
+        let (first_displaced, displaced) = (Some(first), Some(latest));
+        match &mut self.mark {
+            Mark::Revision(it) => (it.first_displaced, it.displaced) = (first_displaced, displaced),
+            Mark::Sealed(it) => it.imprint = Imprint { first_displaced, displaced, ..it.imprint },
+            _ => {
+                let revision = Revision { first_displaced, displaced, ..self.first_revision() };
+                self.mark = Mark::Revision(Box::new(revision));
+            }
+        }
+        self
+    }
+
+    /// Whether it has taken the place of an output that `job` may have made or reused. If that job read it, its results
+    /// would be a mixture of its own and a later job's.
+    pub fn has_overtaken(&self, job: JobId) -> bool {
+        self.displaced() >= Some(job)
     }
 
     /// Whether a later job has put it in the place of an output of `job`, which does not reuse.
     pub fn has_replaced_output_of(&self, job: JobId) -> bool {
-        self.sealed()
-            .is_some_and(|it| [it.imprint.displaced, it.imprint.first_displaced].contains(&Some(job)))
+        [self.displaced(), self.first_displaced()].contains(&Some(job))
     }
 
     /// Whether it is a file, and no untouched output of `job`.
@@ -281,6 +322,8 @@ impl Node {
             unix: self.unix().cloned().map(Box::new),
             renamed_at: None,
             temporary_of: None,
+            displaced: None,
+            first_displaced: None,
         };
         Node { mark: Mark::Revision(Box::new(revision)), ..self }
     }
@@ -324,6 +367,8 @@ impl Node {
             unix: None,
             renamed_at: None,
             temporary_of: None,
+            displaced: None,
+            first_displaced: None,
         }
     }
 

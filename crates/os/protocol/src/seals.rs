@@ -55,14 +55,6 @@ pub struct Imprint {
     pub folder_files: Option<u32>,
 }
 
-impl Imprint {
-    /// Whether this output has taken the place of one that `job` may have made or reused. If that job read it, its results
-    /// would be a mixture of its own and a later job's.
-    pub fn has_overtaken(&self, job: JobId) -> bool {
-        self.displaced >= Some(job)
-    }
-}
-
 /// The [mark](crate::files::Mark) of a program's output.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Sealed {

@@ -126,7 +126,7 @@ impl<'a> Remnants<'a> {
     pub fn require_not_overtaken(&self, folder: &InputFolder) -> Result<(), AttemptError> {
         let own = self.own_nodes(|_| true);
         let is_overtaken = |node: &Node| match self.reuses {
-            true => node.sealed().is_some_and(|it| it.imprint.has_overtaken(self.job)),
+            true => node.has_overtaken(self.job),
             false => node.has_replaced_output_of(self.job),
         };
         let found = folder.tree.iter().find(|(_, node)| is_overtaken(node) && !own.contains(&node.inode));

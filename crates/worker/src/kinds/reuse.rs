@@ -68,9 +68,7 @@ impl OldOutputs {
 
     /// The first of the jobs whose outputs have replaced each other at `path`.
     pub fn first_writer(&self, path: &Path) -> Option<JobId> {
-        let node = self.node_at(path)?;
-        let first = node.sealed().and_then(|it| it.imprint.first_displaced);
-        first.or(node.displaced()).or(node.writer().map(|(job, _)| job))
+        self.node_at(path)?.first_job()
     }
 
     /// Makes the old outputs this attempt's, if they came from this recipe and are as they were left.
@@ -106,8 +104,7 @@ impl OldOutputs {
             false => recipe.run_by(present).conclude(&attempt.assignment.id, &products).seal,
         };
         for product in &products {
-            let first_displaced =
-                self.node_at(&product.path).and_then(|it| it.sealed()?.imprint.first_displaced);
+            let first_displaced = self.node_at(&product.path).and_then(Node::first_displaced);
             let imprint = Imprint {
                 seal,
                 hash: None,

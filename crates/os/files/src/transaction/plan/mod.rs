@@ -46,6 +46,8 @@ struct Listed {
 struct Heritage {
     first: Inode,
     unix: Option<Box<Unix>>,
+    /// See [`Plan::displaced_with`].
+    displaced: Option<(JobId, JobId)>,
 }
 
 /// The trails that a plan may use: those in its task's row, and those that came while it was parked.
@@ -298,7 +300,9 @@ impl<'a, 'p> Plan<'a, 'p> {
         let mut node = self.new_node(Some(content));
         let lead_micros = self.system.stamp().lead_micros;
         if replaced.is_some() || lead_micros > 0 {
-            let Heritage { first, unix } = replaced.unwrap_or(Heritage { first: node.inode, unix: None });
+            let Heritage { first, unix, displaced } =
+                replaced.unwrap_or(Heritage { first: node.inode, unix: None, displaced: None });
+            let (first_displaced, displaced) = displaced.unzip();
             let appends =
                 self.has_expected_version.then(|| Box::new(Appends::after(self.system.now(), true)));
             let revision = Revision {
@@ -311,6 +315,8 @@ impl<'a, 'p> Plan<'a, 'p> {
                 unix,
                 renamed_at: None,
                 temporary_of: None,
+                displaced,
+                first_displaced,
             };
             node.mark = Mark::Revision(Box::new(revision));
         }
@@ -358,7 +364,10 @@ impl<'a, 'p> Plan<'a, 'p> {
         if from != to && from.contains(to) && node.is_directory() {
             return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
         }
-        let (target, _) = self.vacate(to, !node.is_directory(), replace)?;
+        let (target, replaced) = self.vacate(to, !node.is_directory(), replace)?;
+        if let Some((first, latest)) = replaced.and_then(|it| it.displaced) {
+            node = node.displacing(first, latest);
+        }
         if node.is_directory() {
             // Of two names that an unsafe recovery leaves, the later has the later time, whatever the clocks say.
             let before = node.moved_at().unwrap_or_default();
@@ -457,6 +466,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             unix: node.unix().cloned().map(Box::new),
             renamed_at: node.renamed_at(),
             temporary_of: None,
+            displaced: None,
+            first_displaced: None,
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Revision(Box::new(revision)), ..node }));
         Ok(())
@@ -512,7 +523,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             Some(node) if node.is_directory() => Err(FileError::IsADirectory(path.to_string()).into()),
             Some(node) => {
                 self.require_replaceable(path, &node)?;
-                let heritage = Heritage::of(&node);
+                let displaced = self.displaced_with(&node);
+                let heritage = Heritage::of(&node).map(|it| Heritage { displaced, ..it });
                 self.changes.deleted.push(node);
                 Ok((key, heritage))
             }

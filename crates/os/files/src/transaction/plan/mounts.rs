@@ -12,7 +12,7 @@ impl Heritage {
     pub fn of(node: &Node) -> Option<Heritage> {
         let attributes = Attributes { accessed_at: None, ..node.attributes() };
         let unix = node.unix().map(|_| Box::new(Unix { attributes, special: None }));
-        node.special().is_none().then(|| Heritage { first: node.first_version(), unix })
+        node.special().is_none().then(|| Heritage { first: node.first_version(), unix, displaced: None })
     }
 }
 

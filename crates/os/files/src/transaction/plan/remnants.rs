@@ -39,7 +39,7 @@ impl<'p> Plan<'_, 'p> {
                 continue;
             };
             is_first &= node.last_job() != Some(job);
-            if is_read && node.sealed().is_some_and(|it| it.imprint.has_overtaken(job)) {
+            if is_read && node.has_overtaken(job) {
                 overtaken = Some(Unapplied::Overtaken(path.into()));
             }
             earlier.extend((node.last_job() < Some(job)).then_some((path, node, sight)));

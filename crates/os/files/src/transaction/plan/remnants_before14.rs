@@ -12,7 +12,7 @@ use tablestack_protocol::{JobId, Path};
 /// Whose output a job has read, if not its own.
 enum Foreign {
     Earlier(JobId),
-    /// See [`Imprint::has_overtaken`](tablestack_protocol::seals::Imprint::has_overtaken).
+    /// See [`Node::has_overtaken`](tablestack_protocol::files::Node::has_overtaken).
     Overtaking,
 }
 
@@ -53,7 +53,7 @@ impl<'p> Plan<'_, 'p> {
         self.step(|plan| {
             let (key, Found { mut node, .. }) = plan.existing(path, Need::Read)?;
             let Mark::Sealed(sealed) = &mut node.mark else { return Ok(None) };
-            if sealed.imprint.has_overtaken(job) {
+            if sealed.imprint.displaced >= Some(job) {
                 return Ok(Some(Foreign::Overtaking));
             }
             let earlier = (sealed.job < job).then_some(Foreign::Earlier(sealed.job));

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use tablestack_engine::OrBroken;
 use tablestack_protocol::files::{Mark, Node};
 use tablestack_protocol::seals::{Imprint, Sealed};
-use tablestack_protocol::{Inode, Path};
+use tablestack_protocol::{Inode, JobId, Path};
 
 impl<'p> Plan<'_, 'p> {
     /// Lets a task's new names replace those that are [stale](Node::is_stale_for), other than its own `inputs`.
@@ -25,6 +25,14 @@ impl<'p> Plan<'_, 'p> {
         let is_read = node.sealed().is_some_and(|sealed| sealed.is_read_by(job));
         let is_kept = self.system.format().has::<13>() && (node.is_users() || is_read);
         Ok(node.is_directory() == is_directory && node.is_stale_for(job) && !is_input && is_known && !is_kept)
+    }
+
+    /// The first and the latest job that lose their output, if this plan is of a job that reuses and replaces `old`.
+    pub(super) fn displaced_with(&self, old: &Node) -> Option<(JobId, JobId)> {
+        let reuses = self.replaces_stale_but.is_some() && self.system.format().has::<14>();
+        let (job, _) = self.writer.filter(|_| reuses && old.is_output())?;
+        let latest = old.last_job().filter(|&it| it < job).or(old.displaced().filter(|&it| it < job));
+        old.first_job().zip(latest)
     }
 
     pub(super) fn seal(&mut self, path: &'p Path, imprint: Imprint) -> Result<(), Halt> {
