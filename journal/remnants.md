@@ -31,7 +31,7 @@ If a task that waits for nothing reads the file, but the other does not come aft
 **What it cannot see.** A job whose first task reads a dropped writer's file looks like a chain, and is taken for one. A Python program that waits for a result, and then submits a task without `after`, makes such a first task.
 
 The third fact is weak: a task that is run alone has its own pipeline's outputs from "another job". A merge that had run alone therefore took in a dropped part, which format 13 had refused.
-So the fact does not hold in a folder that also has outputs of the task's own job, except for what was made with the folder. [For an input file the gap remains](bugs/open/reuse-trusts-a-task-that-ran-alone.md).
+So the fact does not hold in a folder that also has outputs of the task's own job, except for what was made with the folder. Nor does it hold [if that run rested on the first two facts](bugs/reuse-trusts-a-task-that-ran-alone.md).
 
 ## Smaller flaws that were mended with it
 

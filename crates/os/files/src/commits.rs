@@ -8,8 +8,6 @@ use tablestack_protocol::files::FileError;
 #[derive(Clone, Copy)]
 pub struct Reuse<'a> {
     pub given: &'a [Path],
-    /// Whether it waits for other tasks or for their messages.
-    pub waits: bool,
     pub is_reused: bool,
 }
 

@@ -74,6 +74,8 @@ pub struct Attempt<'a, D> {
     pub reuses: bool,
     /// Whether it comes after a program or a function.
     pub has_lineage: bool,
+    /// Whether it waits for other tasks or for their messages.
+    pub waits: bool,
     /// Set if its job reuses, and it is a program or a function that has succeeded.
     pub reuse: Option<Reuse<'a>>,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
@@ -150,6 +152,7 @@ impl Namespace<'_> {
             trails,
             reuses,
             has_lineage,
+            waits,
             reuse,
             dependants,
         } = attempt;
@@ -165,7 +168,7 @@ impl Namespace<'_> {
             .then(|| reads().fold(0, |hash, path| xxh3_64_with_seed(path.as_bytes(), hash)));
         let mut invalid = None;
         let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
-            plan.reads_hash = reads_hash;
+            (plan.reads_hash, plan.may_be_partial) = (reads_hash, !waits && !is_before14);
             if reuses {
                 plan.replace_stale(inputs.files.iter().map(|(inode, _)| *inode).collect(), is_program);
             }
@@ -187,7 +190,9 @@ impl Namespace<'_> {
             }
             if invalid.is_none() {
                 invalid = match is_before14 {
-                    false => reuse.and_then(|reuse| plan.find_remnant(job, reuse, reads(), ops.clone())),
+                    false => {
+                        reuse.and_then(|reuse| plan.find_remnant(job, waits, reuse, reads(), ops.clone()))
+                    }
                     true if validates_all && is_program => {
                         plan.find_foreign_input(job, has_lineage, reads(), ops.clone())
                     }

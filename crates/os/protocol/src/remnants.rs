@@ -56,23 +56,25 @@ pub fn is_given(given: &[Path], path: &str) -> bool {
 }
 
 impl Reader<'_> {
+    /// Whether an earlier job's output is given, or was another pipeline's even when the task was last done.
+    pub fn is_known_input(&self, path: &str, node: &Node) -> bool {
+        let last_run = self.old_output.and_then(Node::sealed).filter(|it| !it.may_be_partial);
+        let was_input = last_run.zip(node.last_job()).is_some_and(|(run, left_by)| {
+            self.is_reused && left_by != run.job || self.has_same_inputs && left_by < run.job
+        });
+        was_input || is_given(self.given, path)
+    }
+
     pub fn is_remnant(&self, path: &str, node: &Node, sight: Sight) -> bool {
         let Some(left_by) = node.last_job().filter(|&it| it < self.job && !node.is_users()) else {
             return false;
         };
-        if is_given(self.given, path) || node.sealed().is_some_and(|it| it.is_read_by(self.job)) {
+        if self.is_known_input(path, node) || node.sealed().is_some_and(|it| it.is_read_by(self.job)) {
             return false;
         }
-        let last_run = self.old_output.and_then(Node::last_job);
-        if self.is_first {
-            // Its last run added this to the folder after the task itself.
-            let is_later = self.old_output.is_some_and(|own| node.stamped_at() > own.stamped_at());
-            return sight == Sight::InFolder && !self.is_reused && Some(left_by) == last_run && is_later;
-        }
-        // The task had this input when it was last done, and even then it was another job's.
-        let was_input = last_run
-            .is_some_and(|run| self.is_reused && left_by != run || self.has_same_inputs && left_by < run);
-        !was_input
+        // Its last run added this to the folder after the task itself.
+        let is_later = |own: &Node| own.last_job() == Some(left_by) && node.stamped_at() > own.stamped_at();
+        !self.is_first || sight == Sight::InFolder && !self.is_reused && self.old_output.is_some_and(is_later)
     }
 
     /// The error of a task that has seen these nodes, if any is a remnant. It names the likeliest leftover: the newest file.

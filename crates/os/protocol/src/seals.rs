@@ -87,6 +87,10 @@ pub struct Sealed {
     /// A hash of the paths of the program's input files.
     #[serde(with = "Since::<14>")]
     pub reads: Option<u64>,
+    /// Whether the program waited for no task, or had an input only because such a task may. Its job may have been a
+    /// piece of the pipeline that made its inputs, so this run does not show that they are another pipeline's.
+    #[serde(with = "Since::<14>")]
+    pub may_be_partial: bool,
 }
 
 impl Sealed {

@@ -80,7 +80,6 @@ impl Scheduler {
             part.reuses && is_done && matches!(Kind::of(&pending.spec.work), Some(Kind::Exec | Kind::Python));
         let reuse = is_checked.then(|| Reuse {
             given: &part.given,
-            waits: pending.spec.after > 0 || pending.spec.messages > 0,
             is_reused: matches!(&finished.outcome, Some(Outcome::Sealed(sealed)) if sealed.is_reused),
         });
         let attempt = Attempt {
@@ -93,6 +92,7 @@ impl Scheduler {
             trails: &pending.trails,
             reuses: part.reuses,
             has_lineage: part.seal(lease.task).is_some(),
+            waits: pending.spec.after > 0 || pending.spec.messages > 0,
             reuse,
             dependants: is_done.then(|| pending.dependants().map(|task| task.partition)),
         };

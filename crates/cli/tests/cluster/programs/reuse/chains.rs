@@ -156,3 +156,24 @@ fn an_undeclared_input_goes_unnoticed_as_it_does_in_make() {
     resume(cluster, &declared);
     assert_eq!(cluster.get("/reused"), b"two");
 }
+
+#[test]
+fn a_piece_of_a_pipeline_that_has_run_alone_vouches_for_no_input() {
+    for is_plain in [false, true] {
+        let cluster = &Cluster::start(&[]);
+        let align = |genome| says(cluster, "align", genome, &format!("/{genome}"));
+        let call = |after, read| step(cluster, "call", after, "cp in out", copies(read, "/calls"));
+        let report = || step(cluster, "report", &["call"], "cp in out", copies("/hg19", "/report"));
+        resume(cluster, &[align("hg19"), call(&["align"], "/hg19"), report()]);
+        if is_plain {
+            cluster.run(&["fs", "rm", "/calls"]).ok();
+            cluster.with_job("run", "alone", [call(&[], "/hg19")]).ok();
+        } else {
+            resume(cluster, &[call(&[], "/hg19"), report()]);
+        }
+        let job = |read| [align("hg38"), call(&["align"], read), report()];
+        assert!(refusal(cluster, &job("/hg19"), "call").contains("it reads /hg19"));
+        assert!(refusal(cluster, &job("/hg38"), "report").contains("it reads /hg19"));
+        assert_eq!(cluster.get("/calls"), b"hg38");
+    }
+}

@@ -86,6 +86,8 @@ pub(crate) struct Plan<'a, 'p> {
     pub is_overtaken: bool,
     /// See [`Sealed::reads`](tablestack_protocol::seals::Sealed::reads).
     pub reads_hash: Option<u64>,
+    /// See [`Sealed::may_be_partial`](tablestack_protocol::seals::Sealed::may_be_partial).
+    pub may_be_partial: bool,
     changes: Changes,
     missing: Missing,
     /// How many steps the plan has been given, and how many of the first it skips because it is looking ahead.
@@ -132,6 +134,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             is_reading: false,
             is_overtaken: false,
             reads_hash: None,
+            may_be_partial: false,
             steps: 0,
             left_out: 0,
             files,

@@ -15,7 +15,8 @@ impl<'p> Plan<'_, 'p> {
     pub fn find_remnant(
         &mut self,
         job: JobId,
-        Reuse { given, waits, is_reused }: Reuse,
+        waits: bool,
+        Reuse { given, is_reused }: Reuse,
         reads: impl Iterator<Item = &'p str>,
         ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
     ) -> Option<Unapplied> {
@@ -49,6 +50,7 @@ impl<'p> Plan<'_, 'p> {
             old_seal.is_some_and(|it| (it.reads, Some(it.imprint.maker)) == (self.reads_hash, maker));
         let reader =
             Reader { job, given, is_first, old_output: old_output.as_ref(), has_same_inputs, is_reused };
+        self.may_be_partial |= earlier.iter().any(|(path, node, _)| !reader.is_known_input(path, node));
         let objection = reader.objection(earlier.iter().map(|(path, node, sight)| (path, node, *sight)));
         overtaken.or(objection.map(Unapplied::Objection)).filter(|_| !self.is_blocked())
     }

@@ -57,6 +57,7 @@ impl<'p> Plan<'_, 'p> {
             temporary_of: None,
             also_read_by: Box::default(),
             reads: self.reads_hash,
+            may_be_partial: self.may_be_partial,
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(Box::new(sealed)), ..node }));
         Ok(())
