@@ -1,4 +1,6 @@
+import concurrent.futures
 import json
+import queue
 
 import fsspec
 import pytest
@@ -187,3 +189,52 @@ def test_a_job_does_not_read_what_a_later_jobs_function_has_replaced(cluster, na
         ]
         for reader in readers:
             assert f"it reads {path}, which a later job has replaced" in str(reader.exception())
+
+
+def by_callback(future):
+    future.add_done_callback((ended := queue.SimpleQueue()).put)
+    ended.get()
+
+
+WAITS = {
+    "result": lambda job, future: future.result(),
+    "wait": lambda job, future: concurrent.futures.wait([future]),
+    "as_completed": lambda job, future: next(concurrent.futures.as_completed([future])),
+    "callback": lambda job, future: by_callback(future),
+    "map": lambda job, future: list(job.map(bool, [future])),
+}
+
+
+@pytest.mark.parametrize("wait", WAITS.values(), ids=WAITS)
+def test_a_task_that_is_submitted_after_a_wait_does_not_read_a_dropped_output(cluster, name, wait):
+    def run(written):
+        with cluster.executor(reuse=True) as job:
+            wait(job, job.run(["touch", "out"], outputs={"out": f"/{name}/{written}"}))
+            return copy(job, f"/{name}/a", f"/{name}/copy").exception()
+
+    assert [run("a"), run("a")] == [None, None]
+    assert f"it reads /{name}/a, which an earlier job left" in str(run("b"))
+
+
+def test_a_task_is_first_until_its_program_waits_though_others_have_ended(cluster, name):
+    with cluster.executor() as job:
+        job.run(["touch", "out"], outputs={"out": f"/{name}/reference"})
+    with cluster.executor(reuse=True) as job:
+        early = job.submit(int)
+        job.submit(bool, early)
+        job._resolver.await_ends([early.id])
+        assert copy(job, f"/{name}/reference", f"/{name}/copy").exception() is None
+
+
+def test_a_spawned_task_is_first_only_if_its_parent_has_written_nothing(cluster, name):
+    def spawn(written):
+        if written:
+            tablestack.current_task().write(f"/{name}/{written}", written)
+        return copy(tablestack.current_task(), f"/{name}/a", f"/{name}/copy")
+
+    def run(written):
+        with cluster.executor(reuse=True) as job:
+            return job.future(job.submit(spawn, written).result()).exception()
+
+    assert [run("a"), run("a"), run(None)] == [None] * 3
+    assert f"it reads /{name}/a, which an earlier job left" in str(run("b"))

@@ -74,7 +74,7 @@ pub struct Attempt<'a, D> {
     pub reuses: bool,
     /// Whether it comes after a program or a function.
     pub has_lineage: bool,
-    /// Whether it waits for other tasks or for their messages.
+    /// See [`Spec::waits`](tablestack_protocol::tasks::Spec::waits).
     pub waits: bool,
     /// Set if its job reuses, and it is a program or a function that has succeeded.
     pub reuse: Option<Reuse<'a>>,

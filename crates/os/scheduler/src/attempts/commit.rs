@@ -92,7 +92,7 @@ impl Scheduler {
             trails: &pending.trails,
             reuses: part.reuses,
             has_lineage: part.seal(lease.task).is_some(),
-            waits: pending.spec.after > 0 || pending.spec.messages > 0,
+            waits: pending.spec.waits(),
             reuse,
             dependants: is_done.then(|| pending.dependants().map(|task| task.partition)),
         };
