@@ -238,3 +238,41 @@ def test_a_spawned_task_is_first_only_if_its_parent_has_written_nothing(cluster,
 
     assert [run("a"), run("a"), run(None)] == [None] * 3
     assert f"it reads /{name}/a, which an earlier job left" in str(run("b"))
+
+
+@pytest.mark.parametrize("waits", [True, False])
+@pytest.mark.parametrize("output", ["count", "deep/er/count"])
+def test_a_function_is_not_done_with_a_listing_of_its_own_old_output(cluster, name, waits, output):
+    own = f"/{name}/{output.split('/')[0]}"
+
+    def count():
+        names = len(fsspec.filesystem("tablestack").ls(f"/{name}"))
+        tablestack.current_task().write(f"/{name}/{output}", str(names))
+        return names
+
+    def run(*given):
+        with cluster.executor(reuse=True, given=given) as job:
+            return job.options(after=[job.submit(int)] if waits else []).submit(count).result()
+
+    cluster.files.pipe_file(f"/{name}/part", b"")
+    assert run() == 1
+    with pytest.raises(tablestack.TaskFailed, match=f"it has listed {own}, which an earlier job left"):
+        run()
+    assert run(own) == 2
+    cluster.files.rm(own, recursive=True)
+    assert run() == 1
+
+
+@pytest.mark.parametrize("clears", [True, False])
+def test_a_function_lists_what_it_has_written_or_clears_away(cluster, name, clears):
+    def write():
+        files = fsspec.filesystem("tablestack")
+        if clears:
+            files.rm(files.ls(f"/{name}", detail=False))
+        files.pipe_file(f"/{name}/out", b"new")
+        return files.ls(f"/{name}", detail=False)
+
+    cluster.files.pipe_file(f"/{name}/{'old' if clears else 'kept'}", b"")
+    for _ in range(2):
+        with cluster.executor(reuse=True) as job:
+            assert len(job.options(after=[job.submit(int)]).submit(write).result()) == 2 - clears

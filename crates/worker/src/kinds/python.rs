@@ -120,6 +120,9 @@ async fn fulfil(
     opened: &mut Opened,
     request: ToWorker,
 ) -> Result<(), AttemptError> {
+    if attempt.assignment.reuses {
+        opened.sights.note_change(&request);
+    }
     match request {
         ToWorker::Get(names) => send_values(attempt, interpreter, &names).await,
         ToWorker::Read { input, offset, len } => {

@@ -28,7 +28,7 @@ pub struct Opened {
     /// What each path named when the function first looked at it.
     seen: BTreeMap<Path, Option<Inode>>,
     listed: BTreeMap<Path, Listing>,
-    sights: Sights,
+    pub sights: Sights,
     remnants_before14: ListedRemnants,
 }
 
