@@ -175,9 +175,15 @@ impl Connection {
             {
                 tokio::time::sleep(Duration::from_millis(50)).await;
             }
+            // Nor can such a map of the store that is to answer tell whose it is.
+            while client.history.is_none() {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+                *client = sql::Client::connect(&self.access, self.client.timeout()).await?;
+            }
+            Ok::<_, sql::Error>(())
         };
         let unformed = |_| sql::Error::Unreachable("the cluster has not formed; start all its stores".into());
-        tokio::time::timeout(self.client.timeout(), formed).await.map_err(unformed)?;
+        tokio::time::timeout(self.client.timeout(), formed).await.map_err(unformed)??;
         if self.client.map().is_foreign_to(client.history) {
             let why = "another cluster has taken its place, as after a restore; connect again";
             return Err(sql::Error::Unreachable(why.into()));

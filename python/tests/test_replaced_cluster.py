@@ -57,6 +57,12 @@ def test_a_client_that_connects_before_its_cluster_has_formed_is_bound_by_its_fi
         run("up", f"--dir={tmp_path}")
         assert early.query("select 1").num_rows == 1
         begin_anew()
+        with subprocess.Popen([find_program(), *store(1)]) as alone:
+            try:
+                with pytest.raises(tablestack.Unavailable, match="has not formed"):
+                    early.query("select 1")
+            finally:
+                alone.terminate()
         run("up", f"--dir={tmp_path}")
         with pytest.raises(tablestack.Unavailable, match="another cluster has taken its place"):
             early.query("select 1")
