@@ -31,6 +31,9 @@ A fetch that has waited for two seconds is refused, since its asker has gone els
 
 These runs let only 256 tasks begin at once, and their limits ended them before they had printed their times or verified their files. The final constants were not timed. A debug build on twelve cores, at a load of 90, took 126 s and reran 56,000 tasks, so stores that are starved of CPU can still lose leases. A cold cache on a real disk was not tried.
 
+Later, `ddf19c2d` and `b147a25d` ran the job alternately on 32 quiet AMD cores, with an operator's query each second. The old build took 56.5, 63.7 and 56.1 s, and reran 137,092, 143,853 and 138,534 tasks.
+The new one, with the final constants, took 7.6, 9.0 and 8.8 s, and reran none. All six had the same digest.
+
 ## Twice the capacity
 
 Sixteen nights offered 96,000 tasks a second to three stores that shared three cores. The figures are thousands of tasks done a second, in steps of ten seconds.
