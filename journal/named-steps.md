@@ -49,3 +49,9 @@ One run from nothing, on 32 quiet cores, without the last release's build. It wa
 **Two wrong guesses.** We let the cluster tests begin beside the packing of the wheel. The binary is away for a while then, and 161 of 786 tests failed; those that we looked at had not found it.
 They now wait for the wheel. And we planned by the 175 s that the trials once took. They take over three times that, and stand in a row behind the simulator.
 Not tried: starting the long trials straight after the build, and running the simulator and the short trials on the shared cores after the cluster tests.
+
+## The trials beside the other steps
+
+With the order above mended, a whole run from nothing passed in 1,457 s. Its last 790 s were only trials, on eight cores.
+The long trials now begin straight after the build. The simulator and the short trials divide the shared cores once the cluster tests have ended.
+A run with warm dependencies then took 711 s, of which 142 were the build, though other work shared the machine for its first half. That is 570 s after the build, against 1,156.

@@ -56,8 +56,8 @@ Of 126 scripts of earlier fixes, 122 were right. Four lacked Nextflow, Snakemake
 | `scripts/quick` after an edit of the scheduler; of the store | 120 s | 44 s; 29 s |
 | a release binary after those edits | 90 s | 59 s; 43 s |
 | the README's first command | 240 s | 218 s |
-| `scripts/test` with warm dependencies | 15 minutes | @TEST@ |
-| whole runs that have passed in a row | 3 | @ROW@ |
+| `scripts/test` with warm dependencies | 15 minutes | 711 s. From nothing it took 1,457 s, before the trials were rearranged |
+| whole runs that have passed in a row | 3 | 0. The run from nothing passed. The next failed one test, by [a real bug](bugs/query-reaches-a-cluster-that-is-forming.md) that is now fixed |
 
 [Three sleeps](named-steps.md#load) still stand for events. The binary's and the extension's features [are not unified](build-times.md#not-done).
 
