@@ -28,7 +28,7 @@ The commit decides, for programs and functions alike. The worker lists the outpu
 **What it costs.** A task that comes after others, and is the first to read another job's output, needs `--given`. So does a function that lists a folder in which its siblings' old outputs still lie.
 If a task that waits for nothing reads the file, but the other does not come after it, the other is refused or not by their order. Neither outcome is wrong.
 
-**What it cannot see.** A job whose first task reads a dropped writer's file looks like a chain, and is taken for one. Python [tells the cluster when its program has waited](bugs/reuse-takes-a-waited-for-task-for-a-first.md).
+**What it cannot see.** A job whose first task reads a dropped writer's file looks like a chain, and is taken for one. In a job that a Python program builds, [no task is a first one](bugs/reuse-takes-a-waited-for-task-for-a-first.md).
 
 The third fact is weak: a task that is run alone has its own pipeline's outputs from "another job". A merge that had run alone therefore took in a dropped part, which format 13 had refused.
 So the fact does not hold in a folder that also has outputs of the task's own job, except for what was made with the folder. Nor does it hold [if that run rested on the first two facts](bugs/reuse-trusts-a-task-that-ran-alone.md).

@@ -16,6 +16,12 @@
 
 **Cost.** A function that lists a folder, ignores its own output there and writes that again needs `given`.
 
-**Left.** A function that asks whether its output exists is told that it does, since libraries ask before they write.
+**Asking whether the output exists.** The function is told that it does. Two cases follow:
 
-**Test.** `test_a_function_is_not_done_with_a_listing_of_its_own_old_output`, and the test after it.
+- It skips its work. It was then done with the stale output, if it waited for no task or had asked for a folder. Now it fails and names the path: [no function is a first task](reuse-takes-a-waited-for-task-for-a-first.md), and a folder that is looked up counts like one that is listed.
+- It writes the output again. That stays allowed, since libraries ask before they write. A process pool on a local disk gives the same answer and the same file.
+
+Answering "no" was considered, and not built. A function that clears its old folder if that exists would then leave old parts in it, and a listing would contradict the answer.
+A function that only makes a folder for others should use `makedirs(exist_ok=True)`, which learns nothing and is never refused.
+
+**Test.** `test_a_function_is_not_done_with_a_listing_of_its_own_old_output`, and the tests beside it.

@@ -130,8 +130,6 @@ pub struct Job {
     feeder: Feeder,
     /// Whether a follower has passed on the feeder's failure.
     has_told_failure: AtomicBool,
-    /// Whether the program has asked how any of the job's tasks has ended.
-    was_awaited: AtomicBool,
     /// The workers as they were last seen, and whether a task that fits none has been warned of.
     workforce: Mutex<(Workforce, bool)>,
     /// The partitions at which `has_task` has waited for the tasks that were on their way.
@@ -159,7 +157,6 @@ impl Job {
             job,
             feeder,
             has_told_failure: AtomicBool::new(false),
-            was_awaited: AtomicBool::new(false),
             workforce: Mutex::default(),
             awaited_homes: Mutex::default(),
         }
@@ -258,15 +255,9 @@ impl Job {
         after: Vec<PyBackedStr>,
         needs: &Needs,
     ) -> PyResult<()> {
-        let mut task = needs.task(id, what, after)?;
-        task.terms.follows_unnamed = self.was_awaited.load(Ordering::Relaxed);
+        let task = needs.task(id, what, after)?;
         self.check_fit(python, &task)?;
         self.home.seldom_wait(python, self.feeder.add(task))
-    }
-
-    /// The tasks that are added from now on may follow any of the earlier ones.
-    fn note_wait(&self) {
-        self.was_awaited.store(true, Ordering::Relaxed);
     }
 
     fn add_constant(&self, python: Python<'_>, id: [u8; 16], bytes: &[u8]) -> PyResult<()> {

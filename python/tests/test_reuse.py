@@ -1,6 +1,8 @@
 import concurrent.futures
 import json
-import queue
+import subprocess
+import sys
+import time
 
 import fsspec
 import pytest
@@ -145,7 +147,7 @@ def test_a_function_reads_another_jobs_output_and_rewrites_its_own(cluster, name
     with cluster.executor() as job:
         job.run(["sh", "-c", "printf r > o"], outputs={"o": f"/{name}/reference"})
     for _ in range(2):
-        with cluster.executor(reuse=True) as job:
+        with cluster.executor(reuse=True, given=[f"/{name}/reference"]) as job:
             job.options(after=[job.submit(convert)]).submit(finish).result()
         assert cluster.files.cat_file(f"/{name}/second") == b"rr"
 
@@ -191,42 +193,68 @@ def test_a_job_does_not_read_what_a_later_jobs_function_has_replaced(cluster, na
             assert f"it reads {path}, which a later job has replaced" in str(reader.exception())
 
 
-def by_callback(future):
-    future.add_done_callback((ended := queue.SimpleQueue()).put)
-    ended.get()
+ASK = "import sys, tablestack; tablestack.Client().attach(sys.argv[1]).future(sys.argv[2]).result()"
+
+
+def for_file(cluster, job, name, writer):
+    deadline = time.monotonic() + 120
+    while not cluster.files.exists(f"/{name}/{job.name}"):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
 
 
 WAITS = {
-    "result": lambda job, future: future.result(),
-    "wait": lambda job, future: concurrent.futures.wait([future]),
-    "as_completed": lambda job, future: next(concurrent.futures.as_completed([future])),
-    "callback": lambda job, future: by_callback(future),
-    "map": lambda job, future: list(job.map(bool, [future])),
+    "result": lambda cluster, job, name, writer: writer.result(),
+    "file": for_file,
+    "mail": lambda cluster, job, name, writer: cluster.mailbox(job.name).receive(),
+    "another program": lambda cluster, job, name, writer: subprocess.run(
+        [sys.executable, "-c", ASK, job.name, writer.id], check=True
+    ),
 }
 
 
 @pytest.mark.parametrize("wait", WAITS.values(), ids=WAITS)
 def test_a_task_that_is_submitted_after_a_wait_does_not_read_a_dropped_output(cluster, name, wait):
+    def write(written, job_name):
+        task = tablestack.current_task()
+        task.write(f"/{name}/{written}", written)
+        task.write(f"/{name}/{job_name}", "")
+        task.send(job_name, "written")
+
     def run(written):
         with cluster.executor(reuse=True) as job:
-            wait(job, job.run(["touch", "out"], outputs={"out": f"/{name}/{written}"}))
+            wait(cluster, job, name, job.submit(write, written, job.name))
             return copy(job, f"/{name}/a", f"/{name}/copy").exception()
 
     assert [run("a"), run("a")] == [None, None]
     assert f"it reads /{name}/a, which an earlier job left" in str(run("b"))
 
 
-def test_a_task_is_first_until_its_program_waits_though_others_have_ended(cluster, name):
+def test_a_python_job_reads_another_jobs_output_only_if_that_is_given(cluster, name):
+    reference = f"/{name}/reference"
+
+    def run(*given):
+        with cluster.executor(reuse=True, given=given) as job:
+            readers = [
+                copy(job, reference, f"/{name}/copy"),
+                job.submit(lambda: fsspec.filesystem("tablestack").cat_file(reference)),
+                job.options(reads=[reference]).submit(int),
+                job.future(
+                    job.submit(
+                        lambda: copy(tablestack.current_task(), reference, f"/{name}/spawned")
+                    ).result()
+                ),
+            ]
+            return [it.exception() for it in readers]
+
     with cluster.executor() as job:
-        job.run(["touch", "out"], outputs={"out": f"/{name}/reference"})
-    with cluster.executor(reuse=True) as job:
-        early = job.submit(int)
-        job.submit(bool, early)
-        job._resolver.await_ends([early.id])
-        assert copy(job, f"/{name}/reference", f"/{name}/copy").exception() is None
+        job.run(["touch", "out"], outputs={"out": reference})
+    for error in run():
+        assert f"it reads {reference}, which an earlier job left" in str(error) and "given" in str(error)
+    assert run(reference) == [None] * 4
 
 
-def test_a_spawned_task_is_first_only_if_its_parent_has_written_nothing(cluster, name):
+def test_a_spawned_task_does_not_read_what_its_parent_no_longer_writes(cluster, name):
     def spawn(written):
         if written:
             tablestack.current_task().write(f"/{name}/{written}", written)
@@ -236,8 +264,46 @@ def test_a_spawned_task_is_first_only_if_its_parent_has_written_nothing(cluster,
         with cluster.executor(reuse=True) as job:
             return job.future(job.submit(spawn, written).result()).exception()
 
-    assert [run("a"), run("a"), run(None)] == [None] * 3
-    assert f"it reads /{name}/a, which an earlier job left" in str(run("b"))
+    assert [run("a"), run("a")] == [None, None]
+    for written in ["b", None]:
+        assert f"it reads /{name}/a, which an earlier job left" in str(run(written))
+
+
+@pytest.mark.parametrize("output", ["out", "out/deep/part"])
+def test_a_function_that_skips_its_work_for_an_old_output_is_not_done(cluster, name, output):
+    def write(word):
+        if not (files := fsspec.filesystem("tablestack")).exists(f"/{name}/out"):
+            files.pipe_file(f"/{name}/{output}", word)
+
+    def run(word, *given):
+        with cluster.executor(reuse=True, given=given) as job:
+            return job.submit(write, word).exception(), cluster.files.cat_file(f"/{name}/{output}")
+
+    assert run(b"old") == (None, b"old")
+    assert f"it reads /{name}/out, which an earlier job left" in str(run(b"new")[0])
+    assert run(b"new", f"/{name}/out") == (None, b"old")
+    cluster.files.rm(f"/{name}/out", recursive=True)
+    assert run(b"new") == (None, b"new")
+
+
+def look_and_write(protocol, folder):
+    files = fsspec.filesystem(protocol)
+    found = files.exists(folder), files.exists(f"{folder}/out")
+    files.makedirs(folder, exist_ok=True)
+    files.pipe_file(f"{folder}/out", repr(found).encode())
+    return found
+
+
+def test_a_function_finds_the_old_output_that_it_replaces_as_in_a_process_pool(cluster, name, tmp_path):
+    def run(executor, protocol, folder):
+        with executor:
+            found = executor.submit(look_and_write, protocol, folder).result()
+        return found, fsspec.filesystem(protocol).cat_file(f"{folder}/out")
+
+    for exists in [False, True]:
+        in_pool = run(concurrent.futures.ProcessPoolExecutor(1), "file", str(tmp_path / name))
+        assert run(cluster.executor(reuse=True), "tablestack", f"/{name}") == in_pool
+        assert in_pool[0] == (exists, exists)
 
 
 @pytest.mark.parametrize("waits", [True, False])

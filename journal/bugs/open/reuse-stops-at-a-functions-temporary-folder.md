@@ -10,4 +10,5 @@ Under `reuse=True`, a function cannot replace the temporary folder that it made 
 
 **Cause.** A function writes into the folder that it finds, and only a program's output folder is replaced whole.
 
-**Not fixed.** No fix was tried.
+**Not fixed.** No fix was built. The worker knows a function's `temporary` paths before it runs, and could delete an earlier job's temporary folder in the same commit.
+It would also have to hide that folder from the function's listings, and record the replacement for the earlier job, whose readers may still be retried. Without both, this error would become a wrong answer.

@@ -69,8 +69,8 @@ class Client:
         """Begins a job. With a name, it outlives this program, and keeps its results until it is removed.
 
         With `reuse`, a program is skipped if its outputs were made from the same definition and inputs, and
-        tasks replace stale outputs. Functions always run. Other jobs' outputs at or below the `given` paths
-        are then inputs, and no leftovers of an earlier run.
+        tasks replace stale outputs. Functions always run. A task that reads another job's output then
+        fails, unless that lies at or below one of the `given` paths.
 
         With `resume`, it takes over the job of that name if there is one. An id that the job already has then
         gives that task's future, whatever is submitted under it. Without, an id's second use is an error.

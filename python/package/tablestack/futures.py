@@ -54,18 +54,6 @@ class Future(concurrent.futures.Future[T]):
         super().__init__()
         self.id, self._job = id, job
         self._was_submitted = self._was_spawned = False
-        self._settling_thread: int | None = None
-
-    @property
-    def _condition(self) -> threading.Condition:
-        """Every way to learn of a future's end takes this lock, also `concurrent.futures.wait` and asyncio."""
-        if threading.get_ident() != self._settling_thread:
-            self._job.note_wait()
-        return self._state_lock
-
-    @_condition.setter
-    def _condition(self, lock: threading.Condition) -> None:
-        self._state_lock = lock
 
     def result(self, timeout: float | None = None) -> T:
         value: Any = super().result(timeout)
@@ -82,17 +70,13 @@ class Future(concurrent.futures.Future[T]):
         raise TypeError("a future can be sent only among the arguments of a task")
 
     def _settle(self, id: str, value: Any, error: BaseException | None) -> None:
-        self._settling_thread = threading.get_ident()
-        try:
-            if error is None:
-                self.set_result(value)
-            elif error is _CANCELLED:
-                super().cancel()
-                self.set_running_or_notify_cancel()
-            else:
-                self.set_exception(error)
-        finally:
-            self._settling_thread = None
+        if error is None:
+            self.set_result(value)
+        elif error is _CANCELLED:
+            super().cancel()
+            self.set_running_or_notify_cancel()
+        else:
+            self.set_exception(error)
 
 
 class Batch:
@@ -109,7 +93,6 @@ class Batch:
         self, resolver: Resolver, deadline: float | None, submit_one: Callable[[], object] | None
     ) -> Iterator[Any]:
         """After an error nobody can get the other results, so the calls that have not begun are withdrawn."""
-        resolver._job.note_wait()
         try:
             yield from self._in_order(deadline, submit_one)
         except Exception:

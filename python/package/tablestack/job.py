@@ -235,7 +235,6 @@ class Job(Submitter, concurrent.futures.Executor):
     def completed(self) -> Iterator[Future[Any]]:
         """Each of the job's tasks once, as it ends, until the job has. It closes a job that is ours."""
         self._hand_over()
-        self._native.note_wait()
         follower, seen = self._native.follow(), set()
         while (endings := follower.next()) is not None:
             for ending in endings:

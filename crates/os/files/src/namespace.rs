@@ -74,7 +74,7 @@ pub struct Attempt<'a, D> {
     pub reuses: bool,
     /// Whether it comes after a program or a function.
     pub has_lineage: bool,
-    /// See [`Spec::waits`](tablestack_protocol::tasks::Spec::waits).
+    /// Whether another task of its job may have owed it a file.
     pub waits: bool,
     /// Set if its job reuses, and it is a program or a function that has succeeded.
     pub reuse: Option<Reuse<'a>>,

@@ -92,16 +92,6 @@ pub struct Terms {
     pub runs_once: bool,
     /// Whether it waits only for the ends of the tasks that it comes after, whatever their outcomes.
     pub follows_any_end: bool,
-    /// Whether its submitter may have waited for other tasks of its job, or has written files as one.
-    #[serde(with = "Since::<14>")]
-    pub follows_unnamed: bool,
-}
-
-impl Spec {
-    /// Whether another task of its job may have owed it a file.
-    pub fn waits(&self) -> bool {
-        self.after > 0 || self.messages > 0 || self.terms.follows_unnamed
-    }
 }
 
 impl Terms {

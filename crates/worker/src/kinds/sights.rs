@@ -17,7 +17,7 @@ pub struct Sights {
     others: BTreeMap<Path, Sight>,
     /// One output of the function's own job.
     own: Option<Path>,
-    /// The plain directories that listings have shown, and that earlier jobs have made.
+    /// The plain directories that the function has listed or looked up, and that earlier jobs have made.
     directories: BTreeMap<Path, Inode>,
     /// What earlier jobs have left, and listings have shown before the function wrote there.
     listed: BTreeSet<Path>,
@@ -32,6 +32,8 @@ impl Sights {
             self.own.get_or_insert_with(|| path.clone());
         } else if node.is_output() && (sight == Sight::File || !self.others.contains_key(path)) {
             self.others.insert(path.clone(), sight);
+        } else if !node.is_output() && !node.is_users() && node.last_job() < Some(job) {
+            self.directories.insert(path.clone(), node.inode);
         }
     }
 
@@ -57,10 +59,7 @@ impl Sights {
             self.note(job, &path, node, Sight::Name);
             let is_programs_folder = node.is_directory() && node.is_output();
             if node.last_job() < Some(job) && !is_programs_folder && !self.written.contains(path.as_str()) {
-                self.listed.insert(path.clone());
-            }
-            if !node.is_output() && node.last_job() < Some(job) {
-                self.directories.insert(path, node.inode);
+                self.listed.insert(path);
             }
         }
         Ok(())

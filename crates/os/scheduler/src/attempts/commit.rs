@@ -92,7 +92,10 @@ impl Scheduler {
             trails: &pending.trails,
             reuses: part.reuses,
             has_lineage: part.seal(lease.task).is_some(),
-            waits: pending.spec.waits(),
+            // A program that adds tasks as it goes may have waited for any earlier one, in ways that leave no edge.
+            waits: pending.spec.after > 0
+                || pending.spec.messages > 0
+                || part.reuses && part.growth.is_in_use(),
             reuse,
             dependants: is_done.then(|| pending.dependants().map(|task| task.partition)),
         };

@@ -30,11 +30,7 @@ impl PartMut<'_> {
             }
         }
         let remote = self.send_mail(cx, number, effects.sends);
-        if let Some(mut yields) = effects.yields {
-            let waits = self.tasks.get(number).and_then(|it| it.pending()).is_some_and(|it| it.spec.waits());
-            if cx.txn.format().has::<14>() && (waits || effects.files.iter().any(FileOp::makes_names)) {
-                yields.additions.tasks.iter_mut().for_each(|task| task.terms.follows_unnamed = true);
-            }
+        if let Some(yields) = effects.yields {
             self.send_additions(cx.txn, yields.additions);
         }
         remote > 0
