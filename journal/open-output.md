@@ -30,7 +30,11 @@ The price is a new interpreter after each task that keeps any other writable des
 
 Layers were first closed by `close`, and only objects with a `close` counted as layers. So a batch that its owner writes in `__del__` was lost, though the task was done: the `GzipFile` was closed before it, or `close` ran in its place.
 Now an object with such a finalizer is a layer of the file in its attribute, and is ended by that finalizer.
-One that reaches a `GzipFile` only through a list or another object still finds it closed. That fails the task, since the modules' globals are dropped while errors are heard. At a program's end Python only prints that error.
+One that reaches a `GzipFile` only through a list or another object still finds it closed. That fails the task, since the modules' globals are dropped while errors are heard.
+
+At a program's end Python only printed that error, and exited with 0, where a local file was whole. Now a `ValueError` that Python's exit would only print makes the code 120, if files were closed for the program.
+The file has been saved by then, without the finalizer's bytes. Other errors do not count, since libraries' finalizers often fail harmlessly in a half-emptied module.
+An object that `sys`, `os`, `logging` or a daemon thread kept wrote nothing and the code stayed 0, on a local disk too.
 
 To drop the globals before any layer is closed would order all owners rightly. It was not built, since a subclass's `close` then finds its module empty.
 

@@ -8,6 +8,7 @@ import shelve
 import subprocess
 import sys
 import zipfile
+import zlib
 
 import pyarrow.parquet
 import pytest
@@ -342,3 +343,42 @@ def test_a_plain_log_is_flushed_and_costs_no_interpreter(lone, tmp_path, name, o
     with lone.executor() as executor:
         assert len({executor.submit(write).result() for _ in range(3)}) == 1
         assert (tmp_path / "log").read_text() == "a\n" * 3
+
+
+@pytest.mark.parametrize("keeper", ["module", "cache"])
+@pytest.mark.parametrize("holder", ["pass", "out.cycle = out"])
+def test_a_finalizer_that_finds_its_gzip_file_closed_fails_its_program(cluster, name, keeper, holder):
+    source = module_with(f"out = Distant(gzip.open(stream(path), 'wb')); {holder}", keeper)
+    with program(source + "\nwrite(sys.argv[1])", f"tablestack:///{name}") as process:
+        assert "close its writer" in process.communicate()[1] and process.returncode == 120
+
+
+@pytest.mark.parametrize(
+    "holder",
+    ["os.kept = out", "threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()"],
+)
+def test_an_object_that_outlives_pythons_exit_writes_nothing_as_on_a_local_disk(
+    cluster, name, tmp_path, holder
+):
+    source = module_with(f"out = Distant(gzip.open(stream(path), 'wb')); {holder}") + "\nwrite(sys.argv[1])"
+    for path in tmp_path / "out", f"tablestack:///{name}":
+        with program(source, path) as process:
+            assert (process.communicate()[1], process.returncode) == ("", 0)
+    for data in (tmp_path / "out").read_bytes(), cluster.files.cat(f"/{name}"):
+        assert zlib.decompressobj(wbits=31).decompress(data) == b""
+
+
+def test_a_finalizer_that_outlives_its_local_cluster_fails_its_program(tmp_path):
+    source = (
+        "import tablestack\nwith tablestack.LocalCluster(sys.argv[1], stores=1, workers=0) as cluster:\n"
+        " out = Distant(gzip.open(cluster.files.open('/out', 'wb'), 'wb'))"
+    )
+    with program(IMPORTS + FOOTER + source, tmp_path) as process:
+        assert "close its writer" in process.communicate()[1] and process.returncode == 120
+
+
+def test_another_error_of_a_finalizer_fails_no_program(cluster, name):
+    source = module_with(WRITERS["gzip"][0]) + "\nwrite(sys.argv[1]); broken = Footer(None)"
+    with program(source, f"tablestack:///{name}") as process:
+        assert "AttributeError" in process.communicate()[1] and process.returncode == 0
+    assert gzip.decompress(cluster.files.cat(f"/{name}")) == b"whole"

@@ -31,6 +31,8 @@ _writers: dict[int, tuple[weakref.ref[Any], str]] = {}
 _spared: list[Any] = []
 # The first loss that happened where no caller could catch it.
 _loss: BaseException | None = None
+# Whether files have been closed for the program, whose finalizers may still want to write to them.
+_has_closed_files = False
 # Called at the very end of the program, after its files are saved.
 last_steps: list[Callable[[], None]] = []
 
@@ -140,8 +142,10 @@ def save_open_files(cluster: str | None = None) -> bool:
     Compiled code that holds a file may have bytes for it. That code is destroyed with the globals that keep it, as at
     Python's exit. A file that it still holds then is not saved.
     """
+    global _has_closed_files
     if not (files := open_files(cluster)):
         return False
+    _has_closed_files = True
     for file in files:
         file._is_abandoned = True
     if close_in_order(files, _close) and cluster is None:
@@ -245,6 +249,31 @@ class _FailsAtExit:
             raise Error("some work was lost")
 
 
+class _HearsLateWrites:
+    """Python only prints the `ValueError` of a finalizer that writes to a closed wrapper, such as a `GzipFile`.
+
+    This hook changes the exit code when it is dropped with `sys`, after the other modules. So it uses no globals.
+    """
+
+    def __init__(self) -> None:
+        self._hook, self._late = sys.unraisablehook, ValueError
+        why = b"tablestack: a finalizer came after an open file was saved; close its writer, and then the file\n"
+        self._steps = functools.partial(os.write, 2, why), functools.partial(os._exit, LOSS_EXIT_CODE)
+        self._has_heard = False
+
+    def __call__(self, unraisable: Any) -> None:
+        self._has_heard |= self._late in unraisable.exc_type.__mro__
+        self._hook(unraisable)
+
+    def __del__(self) -> None:
+        if self._has_heard:
+            say, leave = self._steps
+            try:
+                say()
+            finally:
+                leave()
+
+
 def end_program() -> bool:
     """Returns whether anything was lost."""
     save_open_files()
@@ -265,6 +294,8 @@ class _LastHook:
     def __del__(self) -> None:
         if end_program():
             sys.stderr = _FailsAtExit(sys.__stderr__)
+        if _has_closed_files:
+            sys.unraisablehook = _HearsLateWrites()
 
 
 def _forget_parents() -> None:
