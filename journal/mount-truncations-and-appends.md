@@ -55,8 +55,21 @@ A page that a map has changed keeps the appended bytes wherever it has Linux's p
 
 A file had the time of its last write. If another machine ran `make` before the `close`, it built from the old version, and never built again.
 The time of the save mends that, but makes a data file newer than an index that its writer has closed first.
-To save the data before the index would be right in both cases, but could resend a large file for each small one.
-So a file has the time of its save, unless its writer has since written and saved another file. In that case alone, another machine's `make` can still miss the change.
+Then a file kept the time of its last write if its writer had since written and saved another. In that case another machine's `make` still missed the change.
+
+Suppose that the index is visible while its data is not. Another machine can then build from the old data, later than the index's time. The data must be newer than that product and not newer than the index, and no time is both.
+
+| option | verdict |
+| --- | --- |
+| date every file by its save and do no more, as NFS does | the index is older than its data |
+| date the index again when the data is saved | not built. It hides a change that another source of the index has had meanwhile, and needs a list of closed files |
+| save the data first, with the time of its last write | not built. A `make` between that write and the index's save misses the change |
+| **save the data first, and date every file by its save** | chosen. It deleted `is_outrun` |
+
+So a save first saves the drafts that the same process last wrote earlier, in that order. In an outage they join the backlog in that order. A refusal is reported by the refused file's own `close`.
+
+There are two prices. The time that `stat` shows for unsaved changes moves at their save, now also for such a data file. Linux's NFS client hides that by saving at each `stat`, which here would let `ls -l` send whole files.
+And a program that alternates between writing an open file and saving others pays one more save each time: up to 1 MiB more than the new bytes if the file only grows, and the whole file if it is changed in place. Sending only changed blocks would bound that.
 
 ## The set-user-ID bit
 

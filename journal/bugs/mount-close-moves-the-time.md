@@ -6,6 +6,6 @@
 
 **Cause.** A version was dated by its commit.
 
-**Fix.** A save carries the time of the last write.
+**Fix.** A save [first saves what its process wrote earlier](outrun-file-keeps-its-old-time.md).
 
-**Test.** `mount::standing::a_file_is_dated_by_its_last_write`.
+**Test.** `mount::standing::a_programs_files_are_dated_in_the_order_of_their_last_writes`.

@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import itertools
 import os
 import signal
 import sys
@@ -80,12 +81,40 @@ def mode_of_a_working_directory():
         assert user.ask(call) == expected, call
 
 
-def time_of_the_last_write():
-    with open(HERE / "data", "wb", 0) as data:
-        data.write(b"records")
-        written = os.fstat(data.fileno()).st_mtime_ns
-        (HERE / "index").write_bytes(b"index")
-    assert written == (THERE / "data").stat().st_mtime_ns < (THERE / "index").stat().st_mtime_ns
+def order_of_times():
+    names = ["data", "more", "index"]
+    for mode, save in itertools.product(["wb", "ab"], ["index.close()", "os.fchmod(index.fileno(), 0o600)"]):
+        writer = Remote(HERE, f"index, more, data = (open(it, '{mode}', 0) for it in {names[::-1]})")
+        writer.do(f"data.write(b'records'); more.write(b'records'); index.write(b'index'); {save}")
+        times = [(THERE / it).stat().st_mtime_ns for it in names]
+        assert (THERE / "data").read_bytes().endswith(b"records")
+        writer.do("index.close(); more.close(); data.close()")
+        assert times[0] < times[1] < times[2]
+        assert [[(root / it).stat().st_mtime_ns for it in names] for root in (HERE, THERE)] == [times] * 2
+
+
+def make_beside_a_writer_of_two_files():
+    shell("printf 'copy: source\\n\\tcp source copy\\n' > Makefile", HERE)
+    steps = [
+        "file.write(b'new')",
+        "other = open('progress', 'wb', 0); other.write(b'written'); other.close()",
+    ]
+    for mode, steps_before_make in itertools.product(["r+b", "wb", "ab"], [1, 2]):
+        shell("rm -f copy; printf old > source", HERE)
+        writer = Remote(HERE, f"file = open('source', '{mode}', 0)")
+        writer.do("; ".join(steps[:steps_before_make]))
+        shell("make", THERE)
+        writer.do("; ".join([*steps[steps_before_make:], "file.close()"]))
+        assert shell("make -s; cat copy", THERE) == ("oldnew" if mode == "ab" else "new")
+
+
+def earlier_write_is_refused():
+    (HERE / "data").write_text("old")
+    writer = Remote(HERE, "data, index = os.open('data', O_WRONLY), os.open('index', O_WRONLY | O_CREAT)")
+    writer.do("os.write(data, b'new'); os.write(index, b'index')")
+    (THERE / "data").write_text("theirs")
+    assert [writer.ask(f"os.close({it})") for it in ("index", "data")] == [None, "ESTALE"]
+    assert (THERE / "data").read_text() == "theirs"
 
 
 def stopped_mount():

@@ -34,8 +34,18 @@ fn a_chmod_reaches_those_who_stand_in_the_directory() {
 }
 
 #[test]
-fn a_file_is_dated_by_its_last_write() {
-    play_from("standing.py", "time_of_the_last_write", &[]);
+fn a_programs_files_are_dated_in_the_order_of_their_last_writes() {
+    play_from("standing.py", "order_of_times", &[]);
+}
+
+#[test]
+fn make_elsewhere_sees_a_change_whose_writer_saves_another_file_first() {
+    play_from("standing.py", "make_beside_a_writer_of_two_files", &[]);
+}
+
+#[test]
+fn a_file_that_is_refused_ahead_of_another_fails_its_own_close() {
+    play_from("standing.py", "earlier_write_is_refused", &[]);
 }
 
 #[test]

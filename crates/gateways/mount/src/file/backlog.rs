@@ -45,6 +45,33 @@ impl Volume {
 
     /// Comes before the thread changes a name or saves `file`. Fails only in an outage. The caller locks no file.
     pub async fn await_backlog(&self, thread: Thread, file: Option<&Entry>) -> Result<()> {
+        let turn = self.await_put_off(thread, file).await;
+        match file.filter(|it| it.has_changes_to_save()) {
+            Some(file) => self.save_earlier_writes(thread, file, turn).await,
+            None => turn,
+        }
+    }
+
+    /// A file is dated by its save. So a program's files are saved in the order of their last writes, or an index that is
+    /// closed before its data would be the older. In an outage they join the backlog in that order.
+    async fn save_earlier_writes(&self, thread: Thread, file: &Entry, mut turn: Result<()>) -> Result<()> {
+        for number in self.drafts.written_before(file.number) {
+            let Ok(entry) = self.entries.lock().get(number) else { continue };
+            let mut earlier = self.lock(&entry).await?;
+            if entry.has_changes_to_save() {
+                earlier.note_if_killed(thread);
+                let its_turn = if turn.is_ok() { Ok(()) } else { Err(Failure::BehindBacklog) };
+                match earlier.save(Occasion::Order(Thread::UNKNOWN), its_turn).await {
+                    Err(failure) if failure.is_outage() => turn = turn.and(Err(failure)),
+                    // Its own `close` reports a refusal.
+                    _ => {}
+                }
+            }
+        }
+        turn
+    }
+
+    async fn await_put_off(&self, thread: Thread, file: Option<&Entry>) -> Result<()> {
         let (began, number) = (Instant::now(), file.map(|file| file.number));
         while self.backlog.first_before(|| self.sessions(thread, number), number).is_some()
             && file.is_none_or(Entry::has_changes_to_save)

@@ -104,8 +104,8 @@ impl Locked<'_> {
             change == Change::Appended && is_anothers && it.is_running()
         });
         let began = self.volume.now();
-        if matches!(occasion, Occasion::Close(_)) && (thread.was_killed() || thread.is_dying()) {
-            self.state.abandoned = Some(Abandoned { since: self.state.written_at, was_killed: true });
+        if matches!(occasion, Occasion::Close(_)) {
+            self.note_if_killed(thread);
         }
         if matches!(occasion, Occasion::Close(_) | Occasion::Sync(..)) {
             self.add_fence(self.volume.fence(thread, Some(self.entry.identity)));
@@ -136,6 +136,12 @@ impl Locked<'_> {
             }
         }
         Ok(())
+    }
+
+    pub(super) fn note_if_killed(&mut self, writer: Thread) {
+        if writer.was_killed() || writer.is_dying() {
+            self.state.abandoned = Some(Abandoned { since: self.state.written_at, was_killed: true });
+        }
     }
 
     fn require_savable(&self, thread: Thread) -> Result<()> {
@@ -200,7 +206,6 @@ impl Locked<'_> {
         for author in volume.drafts.history(number).unwrap_or_default().authors {
             volume.refusals.make_good(self.entry.identity, &author);
         }
-        volume.drafts.note_saved(number);
         if volume.drafts.remove(number) {
             tracing::warn!("{} has now been saved", self.entry.last_path());
         }

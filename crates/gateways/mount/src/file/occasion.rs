@@ -12,7 +12,7 @@ pub enum Occasion {
     Close(Caller),
     /// An `fsync` of this handle, or a rename. Linux lets no `write` be half done meanwhile.
     Sync(Thread, Option<FileHandle>),
-    /// Something else must come after the save: a lock, an unlock, a directory's move, or the rest of the backlog.
+    /// Something else must come after the save: a lock, an unlock, a directory's move, a later write's save, or the rest of the backlog.
     Order(Thread),
     /// This thread is to see the appends, which have no place until they are saved. It does not answer for them.
     Look(Thread),

@@ -204,13 +204,7 @@ impl Locked<'_> {
         }));
         // Other machines see the change only now. With the time of its write, `make` would take what they have built from
         // the old version for up to date.
-        let time = match status.has_chosen_time {
-            true => Some(status.time),
-            false if self.volume.drafts.is_outrun(self.entry.number) => {
-                Some(if attempt.is_rebased { status.time.max(attempt.replaces.time) } else { status.time })
-            }
-            false => None,
-        };
+        let time = status.has_chosen_time.then_some(status.time);
         let attributes = Attributes { accessed_at: status.accessed_at, ..Attributes::default() };
         let setting = Setting { attributes, time: Some(time) };
         let is_tail = staged.is_tail;

@@ -25,8 +25,6 @@ struct Unsaved {
     bytes: Option<(Arc<fs::File>, u64)>,
     /// The name under which those bytes outlive the mount.
     copy: Option<PathBuf>,
-    /// Whether its writer has since written and saved another file, which must stay the newer of the two.
-    is_outrun: bool,
 }
 
 /// The times are [`uptime`]s.
@@ -50,22 +48,18 @@ impl Drafts {
         let mut drafts = self.0.lock();
         let unsaved = drafts.entry(file).or_default();
         (unsaved.bytes, unsaved.history.wrote_at) = (draft.local_bytes(), uptime());
-        unsaved.is_outrun = false;
     }
 
-    /// The file has been saved. Marks the drafts that its writers had changed before it.
-    pub fn note_saved(&self, file: INodeNo) {
-        let Some(saved) = self.history(file) else { return };
+    /// The drafts that this one's writers last changed before it, the earliest first.
+    pub fn written_before(&self, file: INodeNo) -> Vec<INodeNo> {
+        let drafts = self.0.lock();
+        let Some(Unsaved { history: later, .. }) = drafts.get(&file) else { return Vec::new() };
         let has_written_it =
-            |author: &Arc<Author>| saved.authors.iter().any(|it| it.process() == author.process());
-        for (_, other) in self.0.lock().iter_mut().filter(|(number, _)| **number != file) {
-            let History { authors, wrote_at, .. } = &other.history;
-            other.is_outrun |= *wrote_at < saved.wrote_at && authors.iter().any(has_written_it);
-        }
-    }
-
-    pub fn is_outrun(&self, file: INodeNo) -> bool {
-        self.0.lock().get(&file).is_some_and(|it| it.is_outrun)
+            |author: &Arc<Author>| later.authors.iter().any(|it| it.process() == author.process());
+        let is_earlier = |it: &History| it.wrote_at < later.wrote_at && it.authors.iter().any(has_written_it);
+        let mut earlier = Vec::from_iter(drafts.keys().copied().filter(|it| is_earlier(&drafts[it].history)));
+        earlier.sort_by_key(|it| drafts[it].history.wrote_at);
+        earlier
     }
 
     pub fn note_put_off(&self, file: INodeNo) {
