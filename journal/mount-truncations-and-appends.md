@@ -70,6 +70,7 @@ So a save first saves the drafts that the same process last wrote earlier, in th
 
 There are two prices. The time that `stat` shows for unsaved changes moves at their save, now also for such a data file. Linux's NFS client hides that by saving at each `stat`, which here would let `ls -l` send whole files.
 And a program that alternates between writing an open file and saving others pays one more save each time: up to 1 MiB more than the new bytes if the file only grows, and the whole file if it is changed in place. Sending only changed blocks would bound that.
+Twenty small files, each after 100 bytes to an open file of 64 MiB, took 0.14 s before and 0.24 s after if those bytes were added, and 0.36 s and 4.22 s if they were written in place. That is one run each, of a release build before and an optimized debug build after, on a busy machine.
 
 ## The set-user-ID bit
 
