@@ -17,7 +17,6 @@ use tablestack_protocol::{
     Inode, JobId, LeaseId, PartitionId, Path, SessionId, Since, TaskNumber, TaskRef, Time, path,
 };
 use tablestack_tables::{Persist, Sweep};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// If a commit has more new files than this, their names are not sent home at once. They go later, as idle loans.
 const FILES_SENT_HOME: usize = 1 << 10;
@@ -164,11 +163,9 @@ impl Namespace<'_> {
         let (has_seals, is_before14) =
             (ops.clone().any(|op| matches!(op, FileOp::Seal { .. })), !txn.format().has::<14>());
         let is_program = reuses && has_seals;
-        let reads_hash = (has_seals && !is_before14)
-            .then(|| reads().fold(0, |hash, path| xxh3_64_with_seed(path.as_bytes(), hash)));
         let mut invalid = None;
         let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
-            (plan.reads_hash, plan.may_be_partial) = (reads_hash, !waits && !is_before14);
+            plan.may_be_partial = !waits && !is_before14;
             if reuses {
                 plan.replace_stale(inputs.files.iter().map(|(inode, _)| *inode).collect(), is_program);
             }

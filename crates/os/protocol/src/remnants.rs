@@ -44,8 +44,6 @@ pub struct Reader<'a> {
     pub is_first: bool,
     /// One of the outputs that a program left when it was last done.
     pub old_output: Option<&'a Node>,
-    /// Whether it then had the same id and the same input paths.
-    pub has_same_inputs: bool,
     pub is_reused: bool,
 }
 
@@ -56,12 +54,14 @@ pub fn is_given(given: &[Path], path: &str) -> bool {
 }
 
 impl Reader<'_> {
-    /// Whether an earlier job's output is given, or was another pipeline's even when the task was last done.
+    /// Whether an earlier job's output is given, or the task is reused and had it from another job when it was last done.
+    ///
+    /// Only a matching seal shows that the same programs come before the task as then. Without that, its last run may
+    /// have been in a piece of the very pipeline that left the file.
     pub fn is_known_input(&self, path: &str, node: &Node) -> bool {
-        let last_run = self.old_output.and_then(Node::sealed).filter(|it| !it.may_be_partial);
-        let was_input = last_run.zip(node.last_job()).is_some_and(|(run, left_by)| {
-            self.is_reused && left_by != run.job || self.has_same_inputs && left_by < run.job
-        });
+        let last_run =
+            self.old_output.and_then(Node::sealed).filter(|it| self.is_reused && !it.may_be_partial);
+        let was_input = last_run.zip(node.last_job()).is_some_and(|(run, left_by)| left_by != run.job);
         was_input || is_given(self.given, path)
     }
 

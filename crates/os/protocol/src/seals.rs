@@ -84,9 +84,6 @@ pub struct Sealed {
     /// The latest few other jobs that have read it as `read_by` has. They may still be running.
     #[serde(with = "Since::<14>")]
     pub also_read_by: Box<[JobId]>,
-    /// A hash of the paths of the program's input files.
-    #[serde(with = "Since::<14>")]
-    pub reads: Option<u64>,
     /// Whether the program waited for no task, or had an input only because such a task may. Its job may have been a
     /// piece of the pipeline that made its inputs, so this run does not show that they are another pipeline's.
     #[serde(with = "Since::<14>")]

@@ -65,26 +65,16 @@ impl<'a> Remnants<'a> {
         if self.is_before14 {
             self.require_none_before14(folder, &hidden)?;
         }
+        let shown = self.outputs_shown(folder, &hidden)?;
         let reader = Reader {
             job: self.job,
             given: &self.given,
-            is_first: !self.has_lineage,
+            is_first: !self.has_lineage && shown.iter().all(|(_, node)| node.last_job() != Some(self.job)),
             old_output: self.old.sealed().next().map(|old| old.top()),
-            has_same_inputs: true,
             is_reused: false,
         };
-        let shown = self.outputs_shown(folder, &hidden)?;
         let seen = shown.iter().map(|(path, node)| (path.as_str(), *node, Sight::InFolder));
-        let objection = reader.objection(seen.clone()).or_else(|| {
-            // The program's last run may have been alone, on this very job's earlier outputs. So that run vouches for
-            // nothing beside this job's outputs, except for what came with the folder.
-            shown.iter().find(|(_, node)| node.last_job() == Some(self.job))?;
-            let seal = |node: &Node| node.sealed().map(|it| it.imprint.seal);
-            let folders_seal = folder.tree.get("").and_then(seal);
-            let added = seen.filter(|(_, node, _)| folders_seal.is_none() || seal(node) != folders_seal);
-            Reader { is_first: false, has_same_inputs: false, ..reader }.objection(added)
-        });
-        objection.map_or(Ok(hidden), |why| Err(AttemptError::Failed(why)))
+        reader.objection(seen).map_or(Ok(hidden), |why| Err(AttemptError::Failed(why)))
     }
 
     pub async fn tell_commit(

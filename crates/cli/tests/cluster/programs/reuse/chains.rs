@@ -1,11 +1,11 @@
 //! Jobs that read other jobs' outputs. `--reuse` lets them, unless the output could be a remnant of an earlier run.
 
 use super::super::error;
-use super::{Gate, copies, refusal, resume, step};
+use super::{Gate, copies, ran, refusal, resume, step};
 use crate::harness::{Cluster, Outcome};
 use serde_json::{Value, json};
 use std::fs;
-use std::process::Command;
+use std::process::{Child, Command};
 
 fn says(cluster: &Cluster, id: &str, word: &str, output: &str) -> Value {
     step(cluster, id, &[], &format!("printf {word} > out"), json!({"outputs": {"out": output}}))
@@ -13,6 +13,11 @@ fn says(cluster: &Cluster, id: &str, word: &str, output: &str) -> Value {
 
 fn joins(cluster: &Cluster, id: &str, after: &[&str], [a, b]: [&str; 2], output: &str) -> Value {
     step(cluster, id, after, "cat a b > out", json!({"inputs": {"a": a, "b": b}, "outputs": {"out": output}}))
+}
+
+fn make(cluster: &Cluster, rules: &str) -> Child {
+    let arguments = ["--silent", "-C", &cluster.path(""), "-f", "/dev/null", "--eval", rules];
+    Command::new("make").args(arguments).spawn().unwrap()
 }
 
 pub(super) fn giving(cluster: &Cluster, path: &str, tasks: &[Value]) -> Outcome {
@@ -51,7 +56,7 @@ fn what_a_first_task_has_read_is_an_input_of_its_whole_job() {
 }
 
 #[test]
-fn a_program_keeps_the_inputs_that_it_had_from_other_jobs() {
+fn only_a_reused_program_keeps_the_inputs_that_it_had_from_other_jobs() {
     let cluster = &Cluster::start(&[]);
     resume(cluster, &[says(cluster, "index", "g", "/genome"), says(cluster, "other", "o", "/other")]);
     let job = |word, genome| {
@@ -62,7 +67,10 @@ fn a_program_keeps_the_inputs_that_it_had_from_other_jobs() {
     };
     cluster.with_job("run", "first", job("1", "/genome")).ok();
     resume(cluster, &job("1", "/genome"));
-    assert_eq!(resume(cluster, &job("2", "/genome")), "align trim");
+    assert_eq!(resume(cluster, &job("1", "/genome")), "");
+    assert!(refusal(cluster, &job("2", "/genome"), "align").contains("--given"));
+    assert_eq!(cluster.get("/aligned"), b"1g");
+    giving(cluster, "/genome", &job("2", "/genome")).ok();
     assert_eq!(cluster.get("/aligned"), b"2g");
     assert!(refusal(cluster, &job("2", "/other"), "align").contains("--given"));
     giving(cluster, "/other", &job("2", "/other")).ok();
@@ -176,4 +184,75 @@ fn a_piece_of_a_pipeline_that_has_run_alone_vouches_for_no_input() {
         assert!(refusal(cluster, &job("/hg38"), "report").contains("it reads /hg19"));
         assert_eq!(cluster.get("/calls"), b"hg38");
     }
+}
+
+#[test]
+fn nor_do_several_tasks_that_have_run_again_without_the_flag() {
+    for (name, suffix) in [("in", "/bam"), ("in/", "")] {
+        let cluster = &Cluster::start(&[]);
+        let align = |genome| says(cluster, "align", genome, &format!("/{genome}/bam"));
+        let call = |after, read| step(cluster, "call", after, "cp in out", copies(read, "/calls"));
+        let report = |genome| {
+            let files =
+                json!({"inputs": {name: format!("/{genome}{suffix}")}, "outputs": {"out": "/report"}});
+            step(cluster, "report", &["call"], &format!("cat {name}* > out"), files)
+        };
+        resume(cluster, &[align("hg19"), call(&["align"], "/hg19/bam"), report("hg19")]);
+        for output in ["/calls", "/report"] {
+            cluster.run(&["fs", "rm", output]).ok();
+        }
+        cluster.with_job("run", "piece", [call(&[], "/hg19/bam"), report("hg19")]).ok();
+        let job = |genome| [align("hg38"), call(&["align"], "/hg38/bam"), report(genome)];
+        assert!(refusal(cluster, &job("hg19"), "report").contains("it reads /hg19/bam"));
+        resume(cluster, &job("hg38"));
+        assert_eq!(cluster.get("/report"), b"hg38");
+    }
+}
+
+/// Neither runs anything on the old file, and both keep the result that the user's own run has made of it.
+#[test]
+fn an_unchanged_program_stays_up_to_date_without_its_inputs_writer_as_in_make() {
+    let cluster = &Cluster::start(&[]);
+    let write = |path| json!({"id": "write", "sim": {"writes": [{"path": path, "bytes": 8}]}});
+    let call = |after| step(cluster, "call", after, "true > out", json!({"outputs": {"out": "/calls"}}));
+    let report = || step(cluster, "report", &["call"], "cp in out", copies("/old", "/report"));
+    cluster.with_job("run", "first", [write("/old")]).ok();
+    cluster.with_job("run", "piece", [call(&[]), report()]).ok();
+    ran(cluster);
+    assert_eq!(resume(cluster, &[write("/new"), call(&["write"]), report()]), "");
+    assert_eq!(cluster.get("/report"), cluster.get("/old"));
+
+    for written in ["old", "new"] {
+        let rules =
+            format!("all: {written} report\n{written}:\n\tprintf $@ > $@\nreport: old\n\tcp old $@\n");
+        assert!(make(cluster, &rules).wait().unwrap().success());
+    }
+    assert_eq!(fs::read(cluster.path("report")).unwrap(), b"old");
+}
+
+#[test]
+fn a_file_that_is_deleted_and_written_anew_is_read_by_a_running_job_as_by_make() {
+    let cluster = &Cluster::start(&[]);
+    let gate = Gate::new(cluster, "job-gate");
+    let running = [
+        says(cluster, "make", "early", "/made"),
+        step(cluster, "wait", &["make"], &gate.command(), json!({})),
+        step(cluster, "read", &["wait"], "cp in out", copies("/made", "/result")),
+    ];
+    cluster.with_job("submit", "running", running).ok();
+    gate.await_program();
+    let mut write = says(cluster, "write", "later", "/made");
+    write["after"] = json!(["delete"]);
+    resume(cluster, &[step(cluster, "delete", &[], "true", json!({"deletes": ["/made"]})), write]);
+    gate.open();
+    cluster.run(&["job", "wait", "running"]).ok();
+
+    let gate = Gate::new(cluster, "make-gate");
+    let rules = format!("result: made\n\t{}\n\tcp made $@\nmade:\n\tprintf early > $@\n", gate.command());
+    let mut running = make(cluster, &rules);
+    gate.await_program();
+    let later = make(cluster, "later:\n\trm made\n\tprintf later > made\n").wait();
+    gate.open();
+    assert!(running.wait().unwrap().success() && later.unwrap().success());
+    assert_eq!([cluster.get("/result"), fs::read(cluster.path("result")).unwrap()], [b"later"; 2]);
 }

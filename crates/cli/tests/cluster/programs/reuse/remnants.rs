@@ -66,7 +66,7 @@ fn a_dropped_tasks_part_is_not_merged_whatever_made_it_and_its_folder() {
         giving(cluster, &folder, &job(&["1", "2"])).ok();
         assert!(refusal(cluster, &job(&["1"]), "merge").contains(&format!("{folder}/2")));
         cluster.run(&["fs", "rm", &format!("{folder}/2")]).ok();
-        resume(cluster, &job(&["1"]));
+        giving(cluster, &folder, &job(&["1"])).ok();
         assert_eq!(cluster.get(&merged), b"0\n1\n");
     }
 }

@@ -84,8 +84,6 @@ pub(crate) struct Plan<'a, 'p> {
     is_reading: bool,
     /// Whether the input that was read last has replaced an output of the reader's job.
     pub is_overtaken: bool,
-    /// See [`Sealed::reads`](tablestack_protocol::seals::Sealed::reads).
-    pub reads_hash: Option<u64>,
     /// See [`Sealed::may_be_partial`](tablestack_protocol::seals::Sealed::may_be_partial).
     pub may_be_partial: bool,
     changes: Changes,
@@ -133,7 +131,6 @@ impl<'a, 'p> Plan<'a, 'p> {
             may_walk: false,
             is_reading: false,
             is_overtaken: false,
-            reads_hash: None,
             may_be_partial: false,
             steps: 0,
             left_out: 0,

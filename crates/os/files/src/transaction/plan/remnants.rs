@@ -20,7 +20,7 @@ impl<'p> Plan<'_, 'p> {
         reads: impl Iterator<Item = &'p str>,
         ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
     ) -> Option<Unapplied> {
-        let (old_output, maker) = self.old_output(ops.clone()).unzip();
+        let old_output = self.old_output(ops.clone());
         let changed = ChangedPaths::of(ops.clone());
         let others = ops.filter_map(|op| match op {
             FileOp::Saw { path, sight: Sight::Name } if changed.covers(path.as_str()) => None,
@@ -45,32 +45,20 @@ impl<'p> Plan<'_, 'p> {
             }
             earlier.extend((node.last_job() < Some(job)).then_some((path, node, sight)));
         }
-        let old_seal = old_output.as_ref().and_then(Node::sealed);
-        let has_same_inputs =
-            old_seal.is_some_and(|it| (it.reads, Some(it.imprint.maker)) == (self.reads_hash, maker));
-        let reader =
-            Reader { job, given, is_first, old_output: old_output.as_ref(), has_same_inputs, is_reused };
+        let reader = Reader { job, given, is_first, old_output: old_output.as_ref(), is_reused };
         self.may_be_partial |= earlier.iter().any(|(path, node, _)| !reader.is_known_input(path, node));
         let objection = reader.objection(earlier.iter().map(|(path, node, sight)| (path, node, *sight)));
         overtaken.or(objection.map(Unapplied::Objection)).filter(|_| !self.is_blocked())
     }
 
-    /// What a program has left at one of this program's output paths, and this program's maker.
-    fn old_output(
-        &mut self,
-        ops: impl Iterator<Item = &'p FileOp<Content>> + Clone,
-    ) -> Option<(Node, Option<u32>)> {
-        let (mut outputs, mut maker) = (BTreeSet::new(), None);
-        for op in ops.clone() {
-            if let FileOp::Seal { path, imprint } = op {
-                outputs.insert(path);
-                maker = imprint.maker;
-            }
-        }
+    /// What a program has left at one of this program's output paths.
+    fn old_output(&mut self, ops: impl Iterator<Item = &'p FileOp<Content>> + Clone) -> Option<Node> {
+        let seals = ops.clone().filter(|op| matches!(op, FileOp::Seal { .. }));
+        let outputs = BTreeSet::from_iter(seals.flat_map(FileOp::paths));
         let mut expected =
             ops.filter(|op| matches!(op, FileOp::ExpectVersion { .. })).flat_map(FileOp::paths);
         let node = self.look_at_output(expected.find(|path| outputs.contains(path))?.as_str(), None)?;
-        node.sealed().is_some().then_some((node, maker))
+        node.sealed().is_some().then_some(node)
     }
 
     /// The node as it was. If an earlier job than `reader` has left it, it is marked as read.

@@ -56,7 +56,6 @@ impl<'p> Plan<'_, 'p> {
             renamed_at: node.renamed_at(),
             temporary_of: None,
             also_read_by: Box::default(),
-            reads: self.reads_hash,
             may_be_partial: self.may_be_partial,
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(Box::new(sealed)), ..node }));
