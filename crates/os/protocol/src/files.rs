@@ -442,6 +442,11 @@ impl Node {
         Node { mark: marks.into(), ..self }
     }
 
+    /// The same plain directory, as if this task had made it.
+    pub fn with_writer(self, writer: (JobId, TaskRef)) -> Node {
+        Node { mark: DirectoryMarks { writer: Some(writer), ..self.directory_marks() }.into(), ..self }
+    }
+
     /// When this directory was last moved, if ever. The repair after an unsafe recovery relies on it.
     pub fn moved_at(&self) -> Option<Time> {
         match &self.mark {

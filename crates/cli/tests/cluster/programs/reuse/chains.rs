@@ -256,3 +256,30 @@ fn a_file_that_is_deleted_and_written_anew_is_read_by_a_running_job_as_by_make()
     assert!(running.wait().unwrap().success() && later.unwrap().success());
     assert_eq!([cluster.get("/result"), fs::read(cluster.path("result")).unwrap()], [b"later"; 2]);
 }
+
+#[test]
+fn a_folder_that_the_job_itself_empties_is_no_remnant() {
+    for moves in [false, true] {
+        let cluster = &Cluster::start(&["--partitions=4"]);
+        let make = says(cluster, "make", "a", "/work/tmp/a");
+        let mut copy = step(cluster, "copy", &["make"], "cp in out", copies("/work/tmp/a", "/work/b"));
+        copy["exec"]["deletes"] = json!(["/work/tmp/a"]);
+        if moves {
+            let renames = json!([{"from": "/work/tmp/a", "to": "/work/b"}]);
+            copy = json!({"id": "copy", "after": ["make"], "sim": {"renames": renames}});
+        }
+        let files = json!({"inputs": {"work/": "/work"}, "outputs": {"out": "/report"}});
+        let report = step(cluster, "report", &["copy"], "ls work > out", files);
+        let job = [make, copy, report.clone()];
+        cluster.with_job("run", "first", job.clone()).ok();
+        for _ in 0..2 {
+            resume(cluster, &job);
+            assert_eq!(cluster.get("/report"), b"b\ntmp\n");
+        }
+        resume(cluster, &job[..1]);
+        let mut clear = says(cluster, "copy", "b", "/work/b");
+        clear["exec"]["deletes"] = json!(["/work/tmp/a"]);
+        let dropped = [clear, report];
+        assert!(refusal(cluster, &dropped, "report").contains("it reads /work/tmp,"));
+    }
+}

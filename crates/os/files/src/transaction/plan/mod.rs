@@ -111,6 +111,8 @@ pub(crate) struct Plan<'a, 'p> {
     listed: BTreeMap<Inode, Listed>,
     /// The folders that the plan has declared temporary.
     temporary_folders: Vec<(&'p Path, Inode)>,
+    /// See [`Plan::adopt_directories`].
+    adopted: BTreeSet<&'p str>,
 }
 
 impl<'a, 'p> Plan<'a, 'p> {
@@ -147,6 +149,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             expected: BTreeSet::new(),
             listed: BTreeMap::new(),
             temporary_folders: Vec::new(),
+            adopted: BTreeSet::new(),
             missing: Missing::default(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
@@ -180,6 +183,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         }
         give(&mut self);
         self.mark_temporary_folders();
+        self.adopt_directories();
         self.end_names_watches();
         match self.refusal {
             Some(error) => Err(Stop::Refused(error)),
@@ -360,6 +364,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         if from == to && replace {
             return Ok(());
         }
+        self.note_removal(from, &node);
         node = self.take_to_move(from, node)?;
         if from != to && from.contains(to) && node.is_directory() {
             return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
@@ -396,6 +401,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             return Err(FileError::IsADirectory(path.to_string()).into());
         }
         self.note_name(&key);
+        self.note_removal(path, &node);
         self.change_paths(key, None);
         self.changes.deleted.push(node);
         Ok(())

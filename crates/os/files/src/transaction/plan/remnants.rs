@@ -4,9 +4,10 @@ use super::{Found, Halt, Plan};
 use crate::commits::{Reuse, Unapplied};
 use crate::tables::Need;
 use std::collections::BTreeSet;
+use std::mem;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileOp, Mark, Node};
-use tablestack_protocol::path::ancestors;
+use tablestack_protocol::path::{ancestors, split};
 use tablestack_protocol::remnants::{Reader, Sight, is_given};
 use tablestack_protocol::{JobId, Path};
 
@@ -49,6 +50,37 @@ impl<'p> Plan<'_, 'p> {
         self.may_be_partial |= earlier.iter().any(|(path, node, _)| !reader.is_known_input(path, node));
         let objection = reader.objection(earlier.iter().map(|(path, node, sight)| (path, node, *sight)));
         overtaken.or(objection.map(Unapplied::Objection)).filter(|_| !self.is_blocked())
+    }
+
+    /// Only its own job's output shows that a fresh run would have made the directory.
+    pub(super) fn note_removal(&mut self, path: &'p Path, node: &Node) {
+        let reuses = self.replaces_stale_but.is_some() && self.system.format().has::<14>();
+        if reuses && !node.is_users() && node.last_job() == self.writer.map(|(job, _)| job) {
+            self.adopted.extend(split(path.as_str()).map(|(parent, _)| parent).filter(|it| !it.is_empty()));
+        }
+    }
+
+    /// Makes the earlier jobs' plain directories from which the task removes an output its own. A fresh run would leave
+    /// them too, so they are no remnants once they are empty.
+    ///
+    /// It comes after the last step, or the task could declare such a directory temporary, with all that it holds.
+    #[inline]
+    pub(super) fn adopt_directories(&mut self) {
+        let Some(writer @ (job, _)) = self.writer.filter(|_| !self.adopted.is_empty()) else { return };
+        for path in mem::take(&mut self.adopted) {
+            self.step(|plan| {
+                let (key, Found { node, .. }) = match plan.existing(path, Need::Read) {
+                    Err(Halt::Refused(_)) => return Ok(()),
+                    found => found?,
+                };
+                let is_plain = !node.is_users() && !node.is_output() && node.temporary_of().is_none();
+                if is_plain && node.last_job() < Some(job) {
+                    plan.get_last(&key, Need::Write)?;
+                    plan.changes.rows.insert(key, Some(node.with_writer(writer)));
+                }
+                Ok(())
+            });
+        }
     }
 
     /// What a program has left at one of this program's output paths.
