@@ -21,7 +21,7 @@ That replaced a loop which read `/proc` to wait for the end of a `write`, and ga
 So a write counts from its save, as on NFS: bytes that are still unsaved can follow another machine's truncation. A truncation on the writer's own machine removes them.
 
 A read of Linux's pages can wait behind the truncation, and be answered before Linux has the new size. Linux then shows the empty answer as zeros: in 61 reads during 150 truncations, against 3 when a truncation was local.
-Such a read now gets `ESTALE` if the file had those bytes when the read began.
+Such a read now gets `ESTALE`, [as do others](mount-readers-of-busy-logs.md).
 
 The price is that other machines see an empty file between the `open` and the first save, and that a refused save leaves it empty. A local disk does the same.
 

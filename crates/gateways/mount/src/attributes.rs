@@ -74,7 +74,7 @@ impl Entry {
             Kind::Directory(directory) => (FileType::Directory, 0, directory.times(), false),
             Kind::File(file) => {
                 let status = *file.status.lock();
-                let size = file.pages.lock().hold.map_or(status.size, |it| it.size.min(status.size));
+                let size = file.pages.lock().hold.map_or(status.size, |it| it.size);
                 let size = self.special.as_ref().and_then(Special::target).map_or(size, |it| it.len() as u64);
                 (
                     type_of_file(self.special.as_ref()),

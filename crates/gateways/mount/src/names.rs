@@ -36,6 +36,13 @@ impl Volume {
                 let mut entries = self.entries.lock();
                 let mut known = entries.at(place);
                 known.retain(|entry| entry.identity == node.first_version());
+                // These are left to those who have them open, but their appends must be seen.
+                let is_left = |it: &mut Arc<Entry>| {
+                    it.is_overcounted()
+                        && (self.is_overcounted_for(thread, it) || !self.is_open_in_lineage(thread, it))
+                };
+                let mut left = Vec::from_iter(known.extract_if(.., is_left));
+                left.retain(|entry| entry.has_appends_to_save());
                 let is_fresh = |it: &Entry| {
                     it.shows(&node)
                         || caught_up.iter().flatten().any(|number| *number == it.number)
@@ -53,6 +60,7 @@ impl Volume {
                             || it.may_catch_up_with(&node)
                                 && (it.has_appends_to_save() || self.openers.is_open(it)))
                 });
+                behind.extend(left);
                 if behind.is_empty() || caught_up.is_some() {
                     known.retain(|entry| is_fresh(entry));
                     // A lock can bring an older entry up to date. A newcomer then joins those who work in that one.

@@ -190,6 +190,72 @@ def read_during_a_truncation():
             remote.do("os.close(log)")
 
 
+def sent(file):
+    """Code that gives what one `sendfile` sends."""
+    return f"out = os.memfd_create('out'); os.pread(out, os.sendfile(out, {file}, 0, 1 << 20), 0)"
+
+
+def await_argument(remote, place, value):
+    """Returns once the program waits in a system call with this argument."""
+    until(lambda: Path(f"/proc/{remote.process.pid}/syscall").read_text().split()[place:][:1] == [hex(value)])
+
+
+def unfollowed_version():
+    """The cluster frees the reader's version, and a neighbour's lock keeps their entry from taking the next."""
+    sizes = [300_000, (3 << 20) + 5]
+    for size in sizes:
+        (THERE / f"{size}").write_bytes(b"x" * size)
+    editors = [Remote(HERE, f"log = os.open('{size}', O_RDWR); flock(log, LOCK_EX)") for size in sizes]
+    readers = [Remote(HERE, f"log = os.open('{size}', O_RDONLY)") for size in sizes]
+    # A file that is replaced afterwards tells when the freeing has come so far. Each try takes a block that is not cached.
+    (THERE / "witness").write_bytes(bytes(64 << 20))
+    witness, blocks = Remote(HERE, "file = os.open('witness', O_RDONLY)"), iter(range(63, -1, -1))
+    for size in sizes:
+        append(THERE / f"{size}", b"theirs\n")
+    (THERE / "witness").unlink()
+    until(lambda: witness.ask(f"os.pread(file, 1, {next(blocks) << 20})") == "ESTALE", pause=1)
+    for size, reader, editor in zip(sizes, readers, editors):
+        assert reader.ask(f"os.read(log, {size}).count(b'x')") == size
+        editor.do("os.close(log)")
+
+
+def sendfile_after_open():
+    """A neighbour's `stat` during the lookup makes Linux ignore the size in the lookup's answer."""
+    for number, opening in enumerate([APPEND, os.O_RDONLY]):
+        log = f"{number}"
+        append(THERE / log, b"start ")
+        neighbour, reader = Remote(HERE, f"log = os.open('{log}', {opening})"), Remote(HERE)
+        append(THERE / log, b"theirs")
+        with outage():
+            reader.begin(f"log = os.open('{log}', O_RDONLY | os.O_NOATIME); {sent('log')}")
+            await_argument(reader, 3, os.O_NOATIME | os.O_CLOEXEC)
+            neighbour.begin("os.fstat(log).st_size")
+            # It waits for the stores if the mount has just seen the append by itself.
+            select.select([neighbour.process.stdout], [], [], 1)
+        assert reader.answer() == b"start theirs"
+
+
+def shrunk_by_a_save():
+    """The read saves an append, and so learns of the truncation. A `stat` meanwhile makes Linux ignore the short answer."""
+    for number, has_editor in enumerate([False, True]):
+        log, old = f"{number}", b"x" * 5000
+        (THERE / log).write_bytes(old)
+        logger = Remote(HERE, f"log = os.open('{log}', {APPEND})")
+        reader = Remote(HERE, f"log = os.open('{log}', O_RDONLY)")
+        if has_editor:
+            logger.do(f"editor = os.open('{log}', O_RDWR); Path('{log}').read_bytes()")
+        logger.do("os.write(log, b'ours'); os.fstat(log)")
+        (THERE / log).write_bytes(b"new ")
+        with outage():
+            reader.begin(sent("log"))
+            await_argument(reader, 4, 1 << 20)
+            logger.do("os.fstat(log)")
+        seen = reader.answer()
+        assert seen in ("ESTALE", "EIO", b"new ours") or seen and old.startswith(seen), seen[-20:]
+        logger.do("os.close(log)")
+        assert reader.ask(f"log = os.open('{log}', O_RDONLY); {sent('log')}") == b"new ours"
+
+
 def mapped_last_page():
     for number, opening in enumerate(["a+b", "r+b"]):
         (HERE / f"{number}").write_bytes(b"0 header\n")

@@ -54,6 +54,21 @@ fn a_read_that_waits_for_a_truncation_gets_no_zeros() {
 }
 
 #[test]
+fn a_growing_log_is_read_though_its_entry_cannot_follow() {
+    play_from("logs.py", "unfollowed_version", &[]);
+}
+
+#[test]
+fn sendfile_has_all_that_was_saved_before_the_open() {
+    play_from("logs.py", "sendfile_after_open", &[]);
+}
+
+#[test]
+fn a_reader_of_pages_gets_no_zeros_after_another_machines_truncation() {
+    play_from("logs.py", "shrunk_by_a_save", &[]);
+}
+
+#[test]
 fn a_mapped_last_page_saves_no_zeros_over_an_append() {
     play_from("logs.py", "mapped_last_page", &[]);
 }

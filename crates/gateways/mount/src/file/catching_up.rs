@@ -124,26 +124,57 @@ impl Volume {
         Ok(file.state.draft.base.id == wanted.id || file.state.draft.base.extends(&wanted))
     }
 
+    /// Comes before an `open` for reading returns. Linux may have ignored the size in the lookup's answer, and `sendfile`
+    /// does not ask again.
+    pub async fn announce_size(&self, entry: &Entry) -> Result<()> {
+        let File { pages, state, .. } = entry.file()?;
+        if !pages.lock().is_unannounced {
+            return Ok(());
+        }
+        {
+            let state = state.read().await;
+            let mut pages = pages.lock();
+            if pages.is_unannounced {
+                pages.hold_at(state.draft.size, state.draft.size, true);
+            }
+        }
+        self.end_hold(entry).await?.map_or(Ok(()), Err)
+    }
+
     /// Ends a [hold](crate::state::pages::Hold). Linux then has no stale page, and knows of all saved bytes.
     pub async fn release_size(&self, entry: &Entry) -> Result<()> {
-        let Ok(File { pages, state, releasing_size, .. }) = entry.file() else { return Ok(()) };
+        self.end_hold(entry).await.map(drop)
+    }
+
+    /// Returns why the new size could not be announced, if so.
+    async fn end_hold(&self, entry: &Entry) -> Result<Option<Failure>> {
+        let Ok(File { pages, state, releasing_size, .. }) = entry.file() else { return Ok(None) };
         if pages.lock().hold.is_none() {
-            return Ok(());
+            return Ok(None);
         }
         let _releasing = releasing_size.lock().await;
         loop {
-            let state = state.read().await;
-            let Some(hold) = pages.lock().hold else { return Ok(()) };
+            let reading = state.read().await;
+            let Some(hold) = pages.lock().hold else { return Ok(None) };
+            let draft = &reading.draft;
             let (size, version, last) =
-                (state.draft.size, state.draft.base.id, state.draft.base.size().saturating_sub(1));
-            let byte =
-                if hold.is_news { state.draft.read(&self.space, last, 1).await } else { Ok(Vec::new()) };
-            drop(state);
-            let byte = match byte.map_err(Failure::from) {
+                (draft.size, draft.base.source().id, draft.base.size().saturating_sub(1));
+            let byte = if hold.is_news { draft.read(&self.space, last, 1).await } else { Ok(Vec::new()) };
+            drop(reading);
+            let (byte, failure) = match byte.map_err(Failure::from) {
                 Err(failure) if self.lock(entry).await?.recovers_from(&failure, version).await => continue,
-                byte => byte.unwrap_or_default(),
+                Err(failure) => (Vec::new(), Some(failure)),
+                Ok(byte) => (byte, None),
             };
             self.drop_pages_from(entry, hold.stale_from).await?;
+            if !byte.is_empty() {
+                // A truncation that is under way must not be followed by the size from before it.
+                drop(state.read().await);
+            }
+            // This comes first, or the answer to a lookup would take the announced size back.
+            if !pages.lock().advance(hold, size) {
+                continue;
+            }
             if !byte.is_empty() {
                 // Linux ignores the size in the answer to any request during which it has dropped pages. It takes one
                 // unasked, but only together with some bytes. Those may have been changed meanwhile, so they go again.
@@ -152,8 +183,8 @@ impl Volume {
                     .await;
                 self.drop_pages_from(entry, last).await?;
             }
-            pages.lock().release(hold, size);
-            return Ok(());
+            pages.lock().release(hold, hold.is_news && failure.is_none());
+            return Ok(failure);
         }
     }
 
@@ -226,6 +257,7 @@ impl Locked<'_> {
             return self.show_and_announce(version);
         }
         self.status.lock().size = self.state.draft.size;
+        self.pages.lock().is_overcounted = true;
         writers.iter().for_each(|handle| self.readers.lock().cut_off(*handle));
     }
 
@@ -245,19 +277,28 @@ impl Locked<'_> {
     fn show_and_announce(&mut self, version: Arc<Version>) {
         let base = &self.state.draft.base;
         let kept = if version.extends(base) { base.size() } else { 0 };
-        let is_read = self.state.readers > 0 || self.state.may_be_mapped();
-        if is_read {
-            let size = self.status.lock().size;
-            self.pages.lock().hold_at(size, kept, true);
-        }
-        self.show(version, kept);
-        if is_read {
-            self.volume.release_size_soon(self.entry.number);
-        }
+        self.take_in(version, kept, true);
     }
 
     /// Replaces the draft, all of whose changes are saved, by a version with other machines' bytes from `kept` on.
     pub(super) fn show(&mut self, version: Arc<Version>, kept: u64) {
+        self.take_in(version, kept, kept > 0);
+    }
+
+    fn take_in(&mut self, version: Arc<Version>, kept: u64, announces: bool) {
+        let size = self.status.lock().size;
+        let mut pages = self.pages.lock();
+        pages.is_unannounced = true;
+        if self.state.readers > 0 || self.state.may_be_mapped() {
+            pages.hold_at(size, kept, announces);
+            self.volume.release_size_soon(self.entry.number);
+        }
+        if version.size() < size {
+            pages.note_shrunk();
+            // Without appends, the size that a lock's taker asks for stands.
+            pages.is_overcounted |= announces || self.state.writers.values().any(|it| it.is_appending);
+        }
+        drop(pages);
         self.note_growth(kept);
         let mut readers = self.readers.lock();
         readers.replace_from(kept);
@@ -293,8 +334,10 @@ impl Locked<'_> {
         if self.volume.is_shared_by_ranges(self.entry) && !self.standing().is_refused() {
             let _ = self.catch_up(Thread::UNKNOWN).await;
         } else if let Ok(newest) = self.newest().await {
+            // Unsaved changes and an editor's lock keep the draft on its version.
+            self.state.draft.base.read_from(&newest);
             self.follow(newest);
         }
-        self.state.draft.base.id != failed_on
+        self.state.draft.base.source().id != failed_on
     }
 }

@@ -261,7 +261,8 @@ impl Locked<'_> {
             drop(status);
             self.drop_fence();
             self.volume.drafts.remove(self.entry.number);
-            (*self.readers.lock(), *self.pages.lock()) = Default::default();
+            *self.readers.lock() = Default::default();
+            self.pages.lock().note_closed();
             *self.state = State { is_awaited: self.state.is_awaited, ..State::new(base) };
         }
     }

@@ -141,8 +141,8 @@ impl Locked<'_> {
     pub(super) fn note(&mut self, handle: FileHandle, change: Change) {
         self.state.writers.entry(handle).and_modify(|writer| writer.has_changes = true);
         if change == Change::Edited {
-            // An editor must be told of its own size, or Linux would cut off its pages.
-            (self.state.long_write, self.pages.lock().hold) = (None, None);
+            self.state.long_write = None;
+            self.pages.lock().note_edit();
         }
         self.volume.drafts.note_change(self.entry.number, &self.state.draft);
         let mut status = self.status.lock();

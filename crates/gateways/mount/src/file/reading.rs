@@ -23,7 +23,6 @@ impl Volume {
         range: Range<u64>,
         is_direct: bool,
     ) -> Result<Vec<u8>> {
-        let mut has_failed = false;
         if !is_direct && only_reads(caller.handle) {
             // `sendfile` has not asked for the size.
             let size = entry.file()?.status.lock().size;
@@ -31,24 +30,18 @@ impl Volume {
         }
         loop {
             let mut state = entry.file()?.state.read().await;
-            if entry.has_appends_to_save() && (has_failed || range.end > state.draft.base.size()) {
+            if entry.has_appends_to_save() && range.end > state.draft.base.size() {
                 drop(state);
                 let turn = self.await_backlog(Occasion::Look(caller.thread).thread(), Some(entry)).await;
                 let mut file = self.lock(entry).await?;
                 file.save(Occasion::Look(caller.thread), turn).await?;
                 state = file.state.downgrade();
             }
-            let version = state.draft.base.id;
+            let version = state.draft.base.source().id;
             let bytes = self.serve(entry, &state, caller, range.clone(), is_direct).await;
             drop(state);
             match bytes {
-                // A draft with unsaved appends cannot take in the version that has replaced its own.
-                Err(failure) if failure.was_replaced() && entry.has_appends_to_save() && !has_failed => {
-                    has_failed = true
-                }
-                Err(failure) if self.lock(entry).await?.recovers_from(&failure, version).await => {
-                    has_failed = false
-                }
+                Err(failure) if self.lock(entry).await?.recovers_from(&failure, version).await => {}
                 bytes => return bytes,
             }
         }
@@ -76,11 +69,12 @@ impl Volume {
             .await
             .map_err(Failure::from)?;
         let served = range.start..range.start + bytes.len() as u64;
+        // Linux shows zeros for what an answer lacks, up to the size that it remembers. It asks for no page beyond that.
+        if !is_direct && (served.is_empty() || self.is_overcounted_for(caller.thread, entry)) {
+            return Err(Errno::ESTALE.into());
+        }
         if !served.is_empty() {
             file.readers.lock().note_served(served.end);
-        } else if !is_direct && file.readers.lock().expects(caller.handle, range.start) {
-            // Until Linux has heard of the truncation, it would show an empty answer as zeros.
-            return Err(Errno::ESTALE.into());
         }
         // A writable map is memory that all share.
         if is_direct || only_reads(caller.handle) {

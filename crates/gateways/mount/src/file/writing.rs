@@ -77,6 +77,7 @@ impl Locked<'_> {
         if is_direct {
             self.note_growth(start);
             self.pages.lock().note_append(start);
+            self.pages.lock().is_overcounted |= has_o_append && offset > start;
             self.note(caller.handle, Change::Appended);
             return Ok(Where::End(start));
         }
@@ -149,7 +150,7 @@ impl Locked<'_> {
         loop {
             self.require_leases(thread)?;
             let draft = &mut self.state.draft;
-            let (start, version) = (offset.unwrap_or(draft.size), draft.base.id);
+            let (start, version) = (offset.unwrap_or(draft.size), draft.base.source().id);
             match draft.write(&self.volume.space, start, bytes).await.map_err(Failure::from) {
                 Err(failure) if self.recovers_from(&failure, version).await => check(self)?,
                 written => return written.map(|()| start),

@@ -225,9 +225,11 @@ async fn open(volume: &Volume, thread: Thread, entry: &Arc<Entry>, flags: i32) -
         }
         file.open(thread, access)?
     };
-    if let Err(failure) =
-        volume.note_open(handle, thread, entry, access.reads, has(flags, OFlags::RDWR)).await
-    {
+    let mut outcome = volume.note_open(handle, thread, entry, access.reads, has(flags, OFlags::RDWR)).await;
+    if outcome.is_ok() && access.reads {
+        outcome = volume.announce_size(entry).await;
+    }
+    if let Err(failure) = outcome {
         volume.openers.remove(handle);
         volume.lock(entry).await?.forget(handle);
         return Err(failure);

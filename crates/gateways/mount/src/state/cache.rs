@@ -31,6 +31,8 @@ pub struct Version {
     pub was_saved_under_lock: bool,
     pub is_temporary: bool,
     pub file: File,
+    /// A later version that extends this one. The cluster keeps only the newest.
+    extension: Mutex<Option<Arc<Version>>>,
 }
 
 impl Version {
@@ -45,6 +47,7 @@ impl Version {
             was_saved_under_lock: node.signature().is_some_and(|it| it & UNDER_LOCK != 0),
             is_temporary: node.temporary_of().is_some(),
             file: client.files().open_content(path, content),
+            extension: Mutex::default(),
         })
     }
 
@@ -57,6 +60,18 @@ impl Version {
         self.appends.since == earlier.appends.since
             && !self.appends.signatures.is_empty()
             && self.size() > earlier.size()
+    }
+
+    /// The version from which this one's bytes are read.
+    pub fn source(self: &Arc<Self>) -> Arc<Version> {
+        self.extension.lock().clone().unwrap_or_else(|| self.clone())
+    }
+
+    /// Reads from `later` from now on, if that has all of this version's bytes.
+    pub fn read_from(&self, later: &Arc<Version>) {
+        if later.extends(self) {
+            *self.extension.lock() = Some(later.clone());
+        }
     }
 
     async fn fill(&self, block: u64, cell: &OnceCell<Bytes>) -> Result<Bytes> {
@@ -80,7 +95,7 @@ impl Cache {
 
     /// Adds a range, which lies within the version, to `bytes`.
     pub async fn read(&self, version: &Arc<Version>, range: Range<u64>, bytes: &mut Vec<u8>) -> Result<()> {
-        let mut offset = range.start;
+        let (version, mut offset) = (&version.source(), range.start);
         while offset < range.end {
             let (block, start) = (offset / BLOCK, offset % BLOCK);
             let whole = version.fill(block, &self.cell(version, block)).await?;

@@ -36,6 +36,11 @@ impl Entry {
         self
     }
 
+    /// See [`Pages::is_overcounted`](super::pages::Pages::is_overcounted).
+    pub fn is_overcounted(&self) -> bool {
+        self.file().is_ok_and(|file| file.pages.lock().is_overcounted)
+    }
+
     pub fn was_saved_since(&self, instant: Instant) -> bool {
         self.status().is_some_and(|status| status.saved_at >= Some(instant))
     }

@@ -14,9 +14,17 @@ pub struct Pages {
     unseen: BTreeSet<u64>,
     pub hold: Option<Hold>,
     holds: u64,
+    /// Whether Linux may take the file for longer than it is, and so show padding. No answer surely corrects that: Linux
+    /// ignores one that another has overtaken, and counts an append from the end that it knew before. So it gets no more
+    /// pages of this entry, and the next lookup makes another.
+    pub is_overcounted: bool,
+    /// Whether a size is on its way to Linux.
+    is_announcing: bool,
+    /// Whether the file has taken in another machine's version, whose size Linux may have ignored.
+    pub is_unannounced: bool,
 }
 
-/// The file has grown, but Linux is to keep its old size until it has dropped its stale pages. Given a new size, it drops
+/// The file has changed, but Linux is to keep its old size until it has dropped its stale pages. Given a new size, it drops
 /// them only afterwards, and a reader can come in between.
 #[derive(Clone, Copy)]
 pub struct Hold {
@@ -25,6 +33,8 @@ pub struct Hold {
     /// Whether Linux has had no part in the growth, and must be told of it.
     pub is_news: bool,
     serial: u64,
+    /// The same for as long as the file only grows.
+    run: u64,
 }
 
 fn page_of(offset: u64) -> Range<u64> {
@@ -51,7 +61,7 @@ impl Pages {
     /// Keeps Linux at this size, unless it is held already.
     pub fn hold_at(&mut self, size: u64, stale_from: u64, is_news: bool) {
         self.holds += 1;
-        let hold = self.hold.get_or_insert(Hold { size, stale_from, is_news, serial: 0 });
+        let hold = self.hold.get_or_insert(Hold { size, stale_from, is_news, serial: 0, run: self.holds });
         (hold.stale_from, hold.serial) = (hold.stale_from.min(stale_from), self.holds);
         hold.is_news |= is_news;
     }
@@ -63,14 +73,43 @@ impl Pages {
         }
     }
 
-    /// The stale pages of this hold have gone. The file had `size` before they went.
-    pub fn release(&mut self, hold: Hold, size: u64) {
-        self.hold.take_if(|it| it.serial == hold.serial);
-        self.hold.iter_mut().for_each(|later| later.size = later.size.max(size));
+    /// The stale pages of this hold have gone, so Linux may have the size that the file had before they went. Returns false
+    /// if the file has been edited or has shrunk since.
+    pub fn advance(&mut self, hold: Hold, size: u64) -> bool {
+        let Some(held) = self.hold.as_mut().filter(|it| it.run == hold.run) else { return false };
+        (held.size, self.is_announcing) = (size, hold.is_news);
+        true
     }
 
+    /// Ends the hold, unless the file has changed again.
+    pub fn release(&mut self, hold: Hold, is_announced: bool) {
+        let has_ended = self.hold.take_if(|it| it.serial == hold.serial).is_some();
+        self.is_announcing = false;
+        self.is_unannounced &= !(has_ended && is_announced);
+    }
+
+    /// An editor must be told of its own size, or Linux would cut off its pages.
+    pub fn note_edit(&mut self) {
+        (self.hold, self.is_unannounced) = (None, false);
+    }
+
+    pub fn note_shrunk(&mut self) {
+        self.is_overcounted |= self.is_announcing;
+        self.holds += 1;
+        self.hold.iter_mut().for_each(|it| it.run = self.holds);
+    }
+
+    /// This machine has truncated the file.
     pub fn note_resized(&mut self, size: u64) {
         self.unseen.split_off(&size);
+        self.note_shrunk();
+        self.note_edit();
+    }
+
+    /// Linux drops the pages at the next `open`, but keeps the size.
+    pub fn note_closed(&mut self) {
+        (self.padded_from, self.hold) = (None, None);
+        self.unseen.clear();
     }
 
     /// The parts of pages that Linux writes back in which a zero is only its padding.

@@ -26,11 +26,6 @@ impl Readers {
         self.served = self.served.max(end);
     }
 
-    /// Whether the file had a byte at this offset when the handle's last read began.
-    pub fn expects(&self, handle: FileHandle, offset: u64) -> bool {
-        matches!(self.by_handle.get(&handle), Some(Seen::UpTo(size)) if offset < *size)
-    }
-
     /// The bytes from this offset on are being replaced.
     pub fn replace_from(&mut self, offset: u64) {
         for seen in self.by_handle.values_mut() {
