@@ -5,6 +5,7 @@
 
 use crate::repair::{Consent, Progress};
 use crate::roles::Credential;
+use crate::teams::Teams;
 use crate::{Format, Name, NodeId, PartitionId, Since, Time, ids};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,6 +36,8 @@ pub struct ClusterMap {
     /// How many work partitions were [in use](Self::in_use) before the last restore, here or where the backup was taken.
     #[serde(with = "Since::<12>")]
     pub restored_in_use: u16,
+    #[serde(with = "Since::<14>")]
+    pub teams: Teams,
 }
 
 /// A map's [history](crate::history) in a few bytes. The map that is computed from the stores' file has none yet.
@@ -289,6 +292,7 @@ impl ClusterMap {
             copies: copies as u16,
             hashed_partitions: in_use,
             restored_in_use: 0,
+            teams: Teams::default(),
             revoked: BTreeSet::new(),
             bootstrap_folders: BTreeMap::new(),
             impositions: Vec::new(),

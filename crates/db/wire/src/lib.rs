@@ -37,6 +37,7 @@ pub mod repair;
 pub mod roles;
 pub mod shared;
 pub mod streams;
+pub mod teams;
 pub mod time;
 pub mod volumes;
 

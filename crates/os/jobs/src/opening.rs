@@ -171,6 +171,7 @@ impl Jobs {
             submitter_lost: false,
             partitions_used: 0,
             reuses,
+            steering: Default::default(),
             progress: Progress::default(),
         };
         let row = JobRow { job, blocks_pinned: 0, file_ended: false, round: 0 };

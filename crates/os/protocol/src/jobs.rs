@@ -10,6 +10,7 @@
 
 use crate::histogram::Histogram;
 use crate::roles::{Credential, Right};
+use crate::steering::Steering;
 use crate::{JobId, Name, PartitionId, Refusal, Since, Time, ensure};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -193,6 +194,9 @@ pub struct Job {
     /// How many partitions have reported tasks of it. Like its progress, this is worked out when the job is read.
     #[serde(with = "Since::<12>")]
     pub partitions_used: u32,
+    /// Its team, whether it is paused, and the priority that it was given while it ran.
+    #[serde(with = "Since::<14>")]
+    pub steering: Steering,
     /// The sum of the partitions' latest reports. It lags a little until the job has settled.
     #[column(flatten)]
     pub progress: Progress,

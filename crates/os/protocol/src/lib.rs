@@ -36,6 +36,7 @@ pub mod remnants;
 pub mod resources;
 pub mod seals;
 pub mod sections;
+pub mod steering;
 pub mod tasks;
 pub mod unix;
 mod workers;
@@ -46,5 +47,6 @@ pub use path::Path;
 pub use tablestack_wire::{
     Clock, Epoch, FORMAT_VERSION, Format, HolderId, Limit, Misuse, Name, NodeId, PartitionId, Refusal, Since,
     Stamp, Time, UploadId, backup, builtin, cluster, codec, content, cost, ensure, excuses, frames,
-    histogram, holders, membership, placement, procedure, refusal, refusals, repair, roles, streams, volumes,
+    histogram, holders, membership, placement, procedure, refusal, refusals, repair, roles, streams, teams,
+    volumes,
 };

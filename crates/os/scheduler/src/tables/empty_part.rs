@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tablestack_jobs::Tally;
 use tablestack_protocol::growing::JobKey;
 use tablestack_protocol::jobs::{JobState, Owner};
+use tablestack_protocol::steering::Steering;
 use tablestack_protocol::{PartitionId, Since};
 use tablestack_tables::Row;
 
@@ -26,11 +27,14 @@ pub struct EmptyPart {
     /// Whether the job reuses outputs.
     #[serde(with = "Since::<12>")]
     reuses: bool,
+    /// The job's team, whether it is paused, and the priority that it was given while it ran.
+    #[serde(with = "Since::<14>")]
+    steering: Steering,
 }
 
 impl From<EmptyPart> for Part {
-    fn from(EmptyPart { stopped, round, growth, owner, reuses }: EmptyPart) -> Part {
-        let mut part = Part { stopped, round, owner, reuses, ..Part::default() };
+    fn from(EmptyPart { stopped, round, growth, owner, reuses, steering }: EmptyPart) -> Part {
+        let mut part = Part { stopped, round, owner, reuses, steering, ..Part::default() };
         if let Some((homes, key, tally)) = growth.map(|growth| *growth) {
             part.growth = Growth { homes, key, tally, ..Growth::default() };
         }
@@ -39,7 +43,9 @@ impl From<EmptyPart> for Part {
 }
 
 impl EmptyPart {
-    pub(crate) fn of(&Part { stopped, round, owner, reuses, ref growth, .. }: &Part) -> EmptyPart {
+    pub(crate) fn of(
+        &Part { stopped, round, owner, reuses, ref growth, ref steering, .. }: &Part,
+    ) -> EmptyPart {
         // The other fields matter only where the job has tasks.
         let Growth {
             homes,
@@ -53,6 +59,6 @@ impl EmptyPart {
             identities: _,
         } = growth;
         let growth = growth.is_in_use().then(|| Box::new((homes.clone(), *key, tally.clone())));
-        EmptyPart { stopped, round, growth, owner, reuses }
+        EmptyPart { stopped, round, growth, owner, reuses, steering: steering.clone() }
     }
 }

@@ -19,6 +19,7 @@ use tablestack_protocol::jobs::{JobState, Owner, Progress};
 use tablestack_protocol::logs::AttemptLog;
 use tablestack_protocol::programs::Log;
 use tablestack_protocol::seals::Seal;
+use tablestack_protocol::steering::Steering;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{PartitionId, Path, TaskNumber};
 use tablestack_tables::{Fold, Row, Tables, Tree};
@@ -133,6 +134,12 @@ pub struct Part {
     /// The paths at and below which earlier jobs' outputs are inputs of this job.
     #[since(14)]
     pub(crate) given: Vec<Path>,
+    /// The job's team, whether it is paused, and the priority that it was given while it ran.
+    #[since(14)]
+    pub steering: Steering,
+    /// The slots that count as the job's beyond those that it holds, because it has had more than its share.
+    #[since(14)]
+    pub(crate) handicap: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
