@@ -32,12 +32,13 @@ An entry shrinks when its appends are placed after another machine's truncation.
 About one in ten of those reads now gets `ESTALE`, against one in 27. A plain `read` of a descriptor that only reads uses no pages, and is not refused.
 An empty answer for a page is always `ESTALE`, since Linux asks for none beyond its size. That deleted the guess from the handle's last read.
 
-At first the rule held for the holders of locks too. Their descriptors and their next `open` then had two entries, and the comparison with a local disk failed. So a holder keeps its entry and its pages.
+At first the rule held for the holders of locks too. Their descriptors and their next `open` then had two entries, and the comparison with a local disk failed. So a holder kept its entry and its pages.
+That spared too many: readers that held a lock on another file got zeros in 5 of 2,141 reads. Now a holder is spared only if its lock has refreshed the entry since Linux was last misled, and 0 of 13,452 had zeros.
 
 ## What is left
 
 These are from reading, and no run has shown them.
 
-- A process that holds a lock still gets pages of such an entry. It could get zeros while others empty the log and append to it without that lock.
+- A process whose lock has just refreshed such an entry gets its pages. It could get zeros if others, who take no lock, make Linux ignore that refresh.
 - So could a reader without a lock, in the moment in which a neighbour's lock shows a shorter version of a file that has no appender.
 - Linux reads its size only after it has taken a page. A reader that is preempted in between, for as long as the mount takes to drop that page and announce a size, would see padding.

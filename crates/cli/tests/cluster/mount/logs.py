@@ -7,6 +7,7 @@ import sys
 import tempfile
 import time
 from functools import partial
+from itertools import product
 from pathlib import Path
 
 from appending import STOP, keep_doing
@@ -237,11 +238,12 @@ def sendfile_after_open():
 
 def shrunk_by_a_save():
     """The read saves an append, and so learns of the truncation. A `stat` meanwhile makes Linux ignore the short answer."""
-    for number, has_editor in enumerate([False, True]):
+    for number, (has_editor, has_lock) in enumerate(product([False, True], repeat=2)):
         log, old = f"{number}", b"x" * 5000
         (THERE / log).write_bytes(old)
         logger = Remote(HERE, f"log = os.open('{log}', {APPEND})")
-        reader = Remote(HERE, f"log = os.open('{log}', O_RDONLY)")
+        reader = Remote(HERE, f"flock(os.open('{log}.lock', O_CREAT), LOCK_EX)" if has_lock else "pass")
+        reader.do(f"log = os.open('{log}', O_RDONLY)")
         if has_editor:
             logger.do(f"editor = os.open('{log}', O_RDWR); Path('{log}').read_bytes()")
         logger.do("os.write(log, b'ours'); os.fstat(log)")

@@ -88,6 +88,10 @@ impl Volume {
             let file = self.file_id(entry);
             tokio::task::spawn_blocking(move || thread.refresh(file)).await.map_err(|_| Errno::EIO)?;
         }
+        if entry.is_overcounted() {
+            let process = thread.process();
+            entry.file()?.pages.lock().refreshed_for.insert(process);
+        }
         Ok(())
     }
 
@@ -257,7 +261,7 @@ impl Locked<'_> {
             return self.show_and_announce(version);
         }
         self.status.lock().size = self.state.draft.size;
-        self.pages.lock().is_overcounted = true;
+        self.pages.lock().note_overcounted();
         writers.iter().for_each(|handle| self.readers.lock().cut_off(*handle));
     }
 
@@ -296,7 +300,9 @@ impl Locked<'_> {
         if version.size() < size {
             pages.note_shrunk();
             // Without appends, the size that a lock's taker asks for stands.
-            pages.is_overcounted |= announces || self.state.writers.values().any(|it| it.is_appending);
+            if announces || self.state.writers.values().any(|it| it.is_appending) {
+                pages.note_overcounted();
+            }
         }
         drop(pages);
         self.note_growth(kept);

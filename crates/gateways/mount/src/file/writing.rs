@@ -77,7 +77,9 @@ impl Locked<'_> {
         if is_direct {
             self.note_growth(start);
             self.pages.lock().note_append(start);
-            self.pages.lock().is_overcounted |= has_o_append && offset > start;
+            if has_o_append && offset > start {
+                self.pages.lock().note_overcounted();
+            }
             self.note(caller.handle, Change::Appended);
             return Ok(Where::End(start));
         }

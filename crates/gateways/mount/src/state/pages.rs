@@ -3,7 +3,8 @@
 //! Appends bypass Linux's pages. So a page that Linux already has can hold zeros where the file has since got bytes. Those
 //! zeros must be neither shown to a reader, nor saved when a map has changed another part of the page.
 
-use std::collections::BTreeSet;
+use crate::process::Thread;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 
 #[derive(Default)]
@@ -18,6 +19,8 @@ pub struct Pages {
     /// ignores one that another has overtaken, and counts an append from the end that it knew before. So it gets no more
     /// pages of this entry, and the next lookup makes another.
     pub is_overcounted: bool,
+    /// The processes whose locks have had Linux ask for the size since it was last misled.
+    pub refreshed_for: HashSet<Thread>,
     /// Whether a size is on its way to Linux.
     is_announcing: bool,
     /// Whether the file has taken in another machine's version, whose size Linux may have ignored.
@@ -93,8 +96,15 @@ impl Pages {
         (self.hold, self.is_unannounced) = (None, false);
     }
 
+    pub fn note_overcounted(&mut self) {
+        self.is_overcounted = true;
+        self.refreshed_for.clear();
+    }
+
     pub fn note_shrunk(&mut self) {
-        self.is_overcounted |= self.is_announcing;
+        if self.is_announcing {
+            self.note_overcounted();
+        }
         self.holds += 1;
         self.hold.iter_mut().for_each(|it| it.run = self.holds);
     }
