@@ -162,7 +162,7 @@ impl Restore<'_> {
     /// Makes a plan, and gives the stores and holders all that it asks of them.
     fn send(&self, term: u64) -> Result<Plan> {
         let plan = self.plan(term, false)?;
-        let bytes = self.manifest.contents().bytes() * u64::from(plan.map.copies);
+        let bytes = self.manifest.contents().bytes() * u64::from(plan.map.volume_copies());
         self.progress.begin("sending all copies", Some(bytes));
         in_parallel(plan.map.members(), STORES_AT_ONCE, |(node, store)| self.stage(&plan, node, store))?;
         let (destinations, sites) = (Destinations::of(&plan), sites_of(&plan));

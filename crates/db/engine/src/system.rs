@@ -181,7 +181,7 @@ impl System {
     /// Large content then goes on with those that are left, as the rows do.
     pub fn copies(&self) -> usize {
         let stores = (self.map.stores.len() as u64).saturating_sub(self.holders.removed_stores);
-        (stores + self.holders.separate).min(self.map.copies.into()).max(1) as usize
+        (stores + self.holders.separate).min(self.map.volume_copies().into()).max(1) as usize
     }
 
     pub(crate) fn policy(&self) -> Policy<'_> {

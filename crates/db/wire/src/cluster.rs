@@ -38,6 +38,9 @@ pub struct ClusterMap {
     pub restored_in_use: u16,
     #[serde(with = "Since::<14>")]
     pub teams: Teams,
+    /// How many [copies each volume should have](Self::volume_copies), if an operator has set that.
+    #[serde(with = "Since::<14>")]
+    pub chosen_volume_copies: Option<u16>,
 }
 
 /// A map's [history](crate::history) in a few bytes. The map that is computed from the stores' file has none yet.
@@ -293,6 +296,7 @@ impl ClusterMap {
             hashed_partitions: in_use,
             restored_in_use: 0,
             teams: Teams::default(),
+            chosen_volume_copies: None,
             revoked: BTreeSet::new(),
             bootstrap_folders: BTreeMap::new(),
             impositions: Vec::new(),
@@ -305,6 +309,11 @@ impl ClusterMap {
     /// The format in which the cluster's processes store and send everything, whichever releases they run.
     pub fn format(&self) -> Format {
         self.raised_to.unwrap_or(Format::FIRST_ROLLING)
+    }
+
+    /// How many holders each volume should have. Until an operator sets it, it is the number of a partition's replicas.
+    pub fn volume_copies(&self) -> u16 {
+        self.chosen_volume_copies.unwrap_or(self.copies)
     }
 
     pub fn raise(&mut self, format: Format) {

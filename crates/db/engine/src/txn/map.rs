@@ -20,7 +20,9 @@ impl Txn {
         let map = Arc::new(map);
         let old = std::mem::replace(&mut self.system.map, map.clone());
         self.log_changes(&old, &map);
-        let outline = |map: &ClusterMap| (map.stores.len(), map.partitions.len(), map.format().has::<14>());
+        let outline = |map: &ClusterMap| {
+            (map.volume_copies(), map.stores.len(), map.partitions.len(), map.format().has::<14>())
+        };
         if outline(&old) != outline(&map) {
             let mut copy = map.clone();
             if map.format().has::<14>() {

@@ -22,7 +22,7 @@ impl Destinations {
     pub fn of(plan: &Plan) -> Destinations {
         let mut holders = Holders::default();
         plan.holders.iter().for_each(|(holder, row)| holders.set(*holder, row.clone()));
-        let (mut counted, copies) = (holders.clone(), plan.map.copies.into());
+        let (mut counted, copies) = (holders.clone(), plan.map.volume_copies().into());
         counted.count_domains(&plan.map, copies, plan.map.format());
         Destinations { holders, counted, copies, full_from: plan.full_from.clone() }
     }
