@@ -1,8 +1,8 @@
 //! What the plan of a commit takes from its caller, and how it can fail.
 
 use crate::tables::TxnTimestamp;
-use tablestack_protocol::Path;
 use tablestack_protocol::files::FileError;
+use tablestack_protocol::{Inode, Path};
 
 /// What the check for [remnants](tablestack_protocol::remnants) needs to know of a task.
 #[derive(Clone, Copy)]
@@ -28,4 +28,20 @@ pub enum Unapplied {
     Objection(String),
     /// The program reads this file, which a later job has put in the place of its own job's.
     Overtaken(String),
+}
+
+/// A file that a commit has touched.
+pub struct Touch {
+    pub how: Touched,
+    pub path: Path,
+    pub version: Inode,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Touched {
+    /// The attempt has seen this version, which is not among its declared reads.
+    Seen,
+    Written,
+    /// The path is the new one.
+    Moved,
 }

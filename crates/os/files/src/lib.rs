@@ -24,8 +24,8 @@ mod tables;
 mod temporaries;
 mod transaction;
 
-pub use commits::{Reuse, Unapplied};
-pub use messages::{FileMessage, Walk};
+pub use commits::{Reuse, Touch, Touched, Unapplied};
+pub use messages::{FileMessage, Gone, Walk};
 pub use namespace::{Attempt, Committed, Inputs, Namespace, Starter};
 pub use repair::RepairMessage;
 pub use tables::*;

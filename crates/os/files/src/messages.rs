@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tablestack_engine::Message;
 use tablestack_protocol::files::{Node, Spread};
 use tablestack_protocol::procedure::ServiceId;
-use tablestack_protocol::procedures::FILES;
+use tablestack_protocol::procedures::{FILES, LINEAGE};
 use tablestack_protocol::{Inode, PartitionId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,4 +117,12 @@ impl Message for FileMessage {
     fn is_awaited(&self) -> bool {
         !matches!(self, FileMessage::Purge(_))
     }
+}
+
+/// Tells the partition that made a [traced](Node::is_traced) version of a file that it has been deleted or replaced.
+#[derive(Serialize, Deserialize)]
+pub struct Gone(pub Inode);
+
+impl Message for Gone {
+    const TO: ServiceId = LINEAGE;
 }

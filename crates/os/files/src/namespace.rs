@@ -3,7 +3,7 @@
 //! A caller sees transactions that succeed, are refused or must wait. It sees no loan, lock or cache. The file
 //! service never calls back: when a wait ends, the caller finds that among the [`Woken`].
 
-use crate::commits::{Reuse, Unapplied};
+use crate::commits::{Reuse, Touch, Unapplied};
 use crate::sharing::likely_readers;
 use crate::tables::{Files, Purpose, ReadSet, Temporary, Trail, TxnTimestamp, Woken};
 use crate::transaction::{Changes, Plan, Stop};
@@ -42,6 +42,8 @@ pub struct Committed {
     /// Whether a changed name is at home elsewhere.
     pub is_remote: bool,
     pub temporaries: Vec<Temporary>,
+    /// Set if the attempt [is traced](Attempt::is_traced).
+    pub touches: Option<Vec<Touch>>,
 }
 
 /// A task that is about to start.
@@ -77,6 +79,8 @@ pub struct Attempt<'a, D> {
     pub waits: bool,
     /// Set if its job reuses, and it is a program or a function that has succeeded.
     pub reuse: Option<Reuse<'a>>,
+    /// Whether its lineage is to be recorded.
+    pub is_traced: bool,
     /// If its task will be done: the partition of each task that waits for it. They may be about to read its files.
     pub dependants: Option<D>,
 }
@@ -153,6 +157,7 @@ impl Namespace<'_> {
             has_lineage,
             waits,
             reuse,
+            is_traced,
             dependants,
         } = attempt;
         let inputs_stand = self.0.names.cache().holds(&inputs.read_set, txn.ticks())
@@ -166,6 +171,9 @@ impl Namespace<'_> {
         let mut invalid = None;
         let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
             plan.may_be_partial = !waits && !is_before14;
+            if is_traced {
+                plan.trace();
+            }
             if reuses {
                 plan.replace_stale(inputs.files.iter().map(|(inode, _)| *inode).collect(), is_program);
             }
@@ -212,7 +220,7 @@ impl Namespace<'_> {
             stop => stop,
         });
         let mut changes = self.settle(txn, planned, parked, Purpose::Commit { session, lease_id })?;
-        let temporaries = std::mem::take(&mut changes.temporaries);
+        let (temporaries, touches) = (std::mem::take(&mut changes.temporaries), changes.touches.take());
         // Tasks elsewhere will walk through the new directories, and look for their names at home.
         let are_walked = dependants
             .clone()
@@ -232,7 +240,13 @@ impl Namespace<'_> {
             leaving.into_iter().for_each(|key| self.0.pass_around(txn, key, &readers));
         }
         homeward.into_iter().take_while(|_| remote).for_each(|key| self.0.pass_around(txn, key, &[]));
-        Ok(Committed { is_remote: remote, temporaries })
+        Ok(Committed { is_remote: remote, temporaries, touches })
+    }
+
+    /// Returns the next inode, which no file will have.
+    pub fn take_inode(&mut self, txn: &Txn) -> Inode {
+        self.0.inodes_made += 1;
+        Inode::new(txn.here(), self.0.inodes_made)
     }
 
     /// Says that a task has started. Its outputs are unknown until it ends, but are mostly beside its inputs. So the

@@ -1,7 +1,8 @@
-//! The operating system: six services, put together as one application of the database.
+//! The operating system: seven services, put together as one application of the database.
 //!
-//! This is the one place that says what each service can reach. The scheduler gets the [`Namespace`] and the [`Post`],
-//! which are ways to call the file and mail services. Every other service gets only its own tables and the transaction.
+//! This is the one place that says what each service can reach. The scheduler gets the [`Namespace`], the [`Post`]
+//! and a way to record lineage. The lineage service may read the list of jobs. Every other service gets only its own tables
+//! and the transaction.
 //!
 //! [`Namespace`]: tablestack_files::Namespace
 //! [`Post`]: tablestack_mail::Post
@@ -13,6 +14,7 @@ use tablestack_cluster::Cluster;
 use tablestack_engine::Application;
 use tablestack_files::Files;
 use tablestack_jobs::Jobs;
+use tablestack_lineage::Lineage;
 use tablestack_locks::Locks;
 use tablestack_mail::Mail;
 use tablestack_scheduler::{Context, Scheduler};
@@ -35,6 +37,9 @@ pub struct Os {
     #[tables]
     #[since(12)]
     pub locks: Locks,
+    #[tables]
+    #[since(14)]
+    pub lineage: Lineage,
 }
 
 /// The services, from the bottom up.
@@ -46,11 +51,18 @@ pub static OS: LazyLock<Application> = LazyLock::new(|| {
         .service(|os| &os.jobs, |os, txn| (&mut os.jobs, txn))
         .service(
             |os| &os.scheduler,
-            |Os { scheduler, files, mail, .. }, txn| {
-                (scheduler, Context { txn, files: files.into(), mail: (&*mail).into() })
+            |Os { scheduler, files, mail, lineage, .. }, txn| {
+                (
+                    scheduler,
+                    Context { txn, files: files.into(), mail: (&*mail).into(), lineage: lineage.into() },
+                )
             },
         )
         .service(|os| &os.locks, |os, txn| (&mut os.locks, txn))
+        .service(
+            |os| &os.lineage,
+            |Os { lineage, jobs, .. }, txn| (lineage, tablestack_lineage::Context { txn, jobs }),
+        )
         .upgrading()
         .build()
 });

@@ -105,6 +105,9 @@ pub struct Revision {
     /// See [`Node::first_displaced`].
     #[serde(with = "Since::<14>")]
     pub first_displaced: Option<JobId>,
+    /// See [`Node::is_traced`].
+    #[serde(with = "Since::<14>")]
+    pub is_traced: bool,
 }
 
 /// The run of appends that has led to a version.
@@ -193,6 +196,15 @@ impl Node {
             Mark::Revision(revision) => revision.first,
             Mark::Sealed(sealed) => sealed.first,
             _ => self.inode,
+        }
+    }
+
+    /// Whether it is a file that a program or a function has written. A record of its lineage then waits for its end.
+    pub fn is_traced(&self) -> bool {
+        match &self.mark {
+            Mark::Revision(revision) => revision.is_traced,
+            Mark::Sealed(sealed) => sealed.writer.is_some() && !self.is_directory(),
+            _ => false,
         }
     }
 
@@ -324,6 +336,7 @@ impl Node {
             temporary_of: None,
             displaced: None,
             first_displaced: None,
+            is_traced: self.is_traced() && Format::in_force().has::<14>(),
         };
         Node { mark: Mark::Revision(Box::new(revision)), ..self }
     }
@@ -369,6 +382,7 @@ impl Node {
             temporary_of: None,
             displaced: None,
             first_displaced: None,
+            is_traced: false,
         }
     }
 

@@ -3,6 +3,7 @@
 use crate::tables::Scheduler;
 use tablestack_engine::Txn;
 use tablestack_files::Namespace;
+use tablestack_lineage::Recorder;
 use tablestack_mail::Post;
 use tablestack_tables::Persist;
 
@@ -11,6 +12,7 @@ pub struct Context<'a> {
     pub txn: &'a mut Txn,
     pub files: Namespace<'a>,
     pub mail: Post<'a>,
+    pub lineage: Recorder<'a>,
 }
 
 impl Scheduler {

@@ -3,7 +3,7 @@
 //! Deleting a directory removes one row, after which no path reaches the rest. The rows below it are freed a few at a
 //! time, on whichever partitions have them.
 
-use crate::messages::FileMessage;
+use crate::messages::{FileMessage, Gone};
 use crate::tables::{Files, Key, in_directory};
 use std::sync::Arc;
 use tablestack_engine::Txn;
@@ -13,6 +13,9 @@ use tablestack_protocol::files::{Node, Spread};
 
 /// Frees a node that no longer has a name.
 pub(crate) fn destroy(txn: &mut Txn, node: Node) {
+    if node.is_traced() && txn.format().has::<14>() {
+        txn.send(node.inode.maker(), &Gone(node.inode));
+    }
     match node.content {
         Some(content) => txn.free([content]),
         None => txn.send(node.inode.maker(), &FileMessage::Purge(node.inode)),

@@ -1,5 +1,6 @@
 //! The changes that a plan has worked out, and applying them.
 
+use crate::commits::Touch;
 use crate::sharing::destroy;
 use crate::tables::{Files, Key, ReadSet, Temporary, TxnTimestamp};
 use hashbrown::HashTable;
@@ -25,6 +26,7 @@ pub(crate) struct Changes {
     pub(super) answers: Vec<Option<Node>>,
     pub(super) read_set: ReadSet,
     pub temporaries: Vec<Temporary>,
+    pub touches: Option<Vec<Touch>>,
 }
 
 impl Changes {

@@ -9,4 +9,4 @@ mod scheduler;
 mod services;
 
 pub use files::{directories_of_paths, rows_of_ops, rows_of_paths, weight_of_ops};
-pub use services::{CLUSTER, FILES, JOBS, LOCKS, MAIL, SCHEDULER};
+pub use services::{CLUSTER, FILES, JOBS, LINEAGE, LOCKS, MAIL, SCHEDULER};

@@ -4,6 +4,7 @@
 //! of the task's reads still names the file that it was given, and all else that the attempt has seen. So the task behaves
 //! as if it had run at that instant, and one that lost a race runs again at no cost, [in turn](super::races) if need be.
 
+use super::tracing::is_traced;
 use crate::context::Context;
 use crate::tables::{Finished, Lease, PartMut, Pending, Scheduler, Stopped};
 use std::mem;
@@ -97,6 +98,7 @@ impl Scheduler {
                 || pending.spec.messages > 0
                 || part.reuses && part.growth.is_in_use(),
             reuse,
+            is_traced: is_traced(cx.txn, pending, finished.outcome.as_ref()),
             dependants: is_done.then(|| pending.dependants().map(|task| task.partition)),
         };
         let staged = self.staged.of(session, lease_id, finished);
@@ -164,7 +166,10 @@ impl PartMut<'_> {
             }
             outcome => outcome,
         };
-        let applied = applied.map(|Committed { is_remote, temporaries }| {
+        let applied = applied.map(|Committed { is_remote, temporaries, touches }| {
+            if let Some(touches) = touches {
+                self.trace(cx, lease, touches, &effects);
+            }
             self.add_temporaries(cx.txn, temporaries);
             is_remote
         });

@@ -11,6 +11,7 @@ mod probes;
 mod races;
 mod staging;
 mod stuck;
+mod tracing;
 mod waits;
 
 pub(crate) use probes::WaitMessage;

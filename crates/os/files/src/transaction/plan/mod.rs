@@ -7,10 +7,12 @@ mod remnants;
 mod remnants_before14;
 mod seals;
 mod temporaries;
+mod touches;
 mod trails;
 
 use super::changes::Changes;
 use super::parked::{MISSES_AT_ONCE, Missing};
+use crate::commits::Touched;
 use crate::tables::{Files, Intent, Key, Need, PathCache, Step, Trail, TxnTimestamp};
 use hashbrown::HashTable;
 use std::collections::{BTreeMap, BTreeSet};
@@ -295,15 +297,15 @@ impl<'a, 'p> Plan<'a, 'p> {
 
     fn write(&mut self, path: &'p Path, content: &Content, replace: bool) -> Result<(), Halt> {
         let (key, replaced) = self.vacate(path, true, replace)?;
-        self.add_version(key, content.clone(), replaced);
+        self.add_version(path, key, content.clone(), replaced);
         Ok(())
     }
 
     #[inline]
-    fn add_version(&mut self, key: Key, content: Content, replaced: Option<Heritage>) {
+    fn add_version(&mut self, path: &Path, key: Key, content: Content, replaced: Option<Heritage>) {
         let mut node = self.new_node(Some(content));
         let lead_micros = self.system.stamp().lead_micros;
-        if replaced.is_some() || lead_micros > 0 {
+        if replaced.is_some() || lead_micros > 0 || self.is_traced() {
             let Heritage { first, unix, displaced } =
                 replaced.unwrap_or(Heritage { first: node.inode, unix: None, displaced: None });
             let (first_displaced, displaced) = displaced.unzip();
@@ -321,9 +323,11 @@ impl<'a, 'p> Plan<'a, 'p> {
                 temporary_of: None,
                 displaced,
                 first_displaced,
+                is_traced: self.is_traced(),
             };
             node.mark = Mark::Revision(Box::new(revision));
         }
+        self.touch(Touched::Written, path, &node);
         self.note_name(&key);
         self.changes.rows.insert(key, Some(node));
     }
@@ -388,6 +392,7 @@ impl<'a, 'p> Plan<'a, 'p> {
                 node = node.renamed(now);
             }
         }
+        self.touch(Touched::Moved, to, &node);
         self.note_name(&source);
         self.note_name(&target);
         self.change_paths(source, None);
@@ -410,6 +415,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     fn expect(&mut self, path: &'p Path, inode: Inode) -> Result<(), Halt> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
         self.has_expected_version |= !node.is_directory();
+        self.touch(Touched::Seen, path, &node);
         if node.inode == inode { Ok(()) } else { Err(FileError::Changed(path.to_string()).into()) }
     }
 
@@ -424,6 +430,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     fn expect_version(&mut self, path: &'p Path, version: VersionId) -> Result<(), Halt> {
         let (_, Found { node, .. }) = self.existing(path.as_str(), Need::Read)?;
         self.has_expected_version = true;
+        self.touch(Touched::Seen, path, &node);
         if VersionId::of(&node) == version {
             if !node.is_directory() || node.watch().is_some() {
                 self.expected.insert(node.inode);
@@ -474,6 +481,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             temporary_of: None,
             displaced: None,
             first_displaced: None,
+            is_traced: node.is_traced() && self.system.format().has::<14>(),
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Revision(Box::new(revision)), ..node }));
         Ok(())

@@ -41,7 +41,7 @@ impl<'p> Plan<'_, 'p> {
         // Like any write, this ends the watches on the way to the file.
         self.locate(path.as_str(), (Need::Create, Need::Write))?;
         self.changes.extensions.push(extension);
-        self.add_version(key, content, Heritage::of(&node));
+        self.add_version(path, key, content, Heritage::of(&node));
         Ok(())
     }
 }

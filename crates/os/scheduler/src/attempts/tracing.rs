@@ -1,0 +1,81 @@
+//! Giving the lineage service what a program or function has read and written, in the transaction that records its result.
+
+use crate::context::Context;
+use crate::tables::{Lease, PartMut, Pending};
+use std::collections::{BTreeMap, BTreeSet};
+use tablestack_engine::System;
+use tablestack_files::{Touch, Touched};
+use tablestack_lineage::{Access, Finished, Version};
+use tablestack_protocol::command_line::command_line;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::exchange::{Effects, Outcome};
+use tablestack_protocol::files::FileOp;
+use tablestack_protocol::path::ancestors;
+use tablestack_protocol::tasks::Kind;
+
+/// Whether an attempt with this outcome leaves a record. One that has reused its outputs leaves them their first record.
+pub(super) fn is_traced(system: &System, pending: &Pending, outcome: Option<&Outcome>) -> bool {
+    let has_run = match outcome {
+        Some(Outcome::Sealed(sealed)) => !sealed.is_reused,
+        outcome => matches!(outcome, Some(Outcome::Done { .. })),
+    };
+    has_run
+        && matches!(Kind::of(&pending.spec.work), Some(Kind::Exec | Kind::Python))
+        && system.format().has::<14>()
+}
+
+impl PartMut<'_> {
+    /// The commit has just been applied, and the task is not yet done.
+    pub(super) fn trace(
+        &self,
+        cx: &mut Context,
+        lease: &Lease,
+        touches: Vec<Touch>,
+        effects: &Effects<Content>,
+    ) {
+        let Some((task, pending)) = self.unfinished(lease.task) else { return };
+        let declared = self.reads(lease.task, pending).zip(&*lease.inputs.files);
+        let read = |(path, (inode, _)): (&str, &_)| Access {
+            wrote: false,
+            path: path.into(),
+            version: Version::File(*inode),
+        };
+        let accesses = Vec::from_iter(declared.map(read).chain(accesses_of(touches, &effects.files)));
+        if accesses.is_empty() {
+            return;
+        }
+        let finished = Finished {
+            job: self.job,
+            task: task.id.clone(),
+            worker: self.workers.get(&task.worker).map(|worker| worker.name.clone()).unwrap_or_default(),
+            command: command_line(&pending.spec.work).map(Into::into),
+            accesses,
+        };
+        let number = cx.files.take_inode(cx.txn);
+        cx.lineage.record(cx.txn, number, finished);
+    }
+}
+
+fn accesses_of(touches: Vec<Touch>, ops: &[FileOp<Content>]) -> impl Iterator<Item = Access> {
+    // A program that reuses looks at its old outputs before it replaces them. They are no inputs of it.
+    let has_seen = touches.iter().any(|touch| touch.how == Touched::Seen);
+    let outputs = BTreeSet::from_iter(ops.iter().take_while(|_| has_seen).filter_map(|op| match op {
+        FileOp::Seal { path, .. } => Some(path.as_str()),
+        _ => None,
+    }));
+    let moves = touches.iter().filter(|touch| touch.how == Touched::Moved);
+    let mut last_paths = BTreeMap::new();
+    last_paths.extend(moves.map(|touch| (touch.version, touch.path.clone())));
+    touches.into_iter().filter_map(move |Touch { how, path, version }| {
+        let path = match how {
+            Touched::Written => last_paths.remove(&version).unwrap_or(path),
+            Touched::Seen if !ancestors(path.as_str()).any(|it| outputs.contains(it)) => path,
+            Touched::Seen | Touched::Moved => return None,
+        };
+        Some(Access {
+            wrote: how == Touched::Written,
+            path: path.as_str().into(),
+            version: Version::File(version),
+        })
+    })
+}
