@@ -36,6 +36,6 @@ So the steps are taken on Raft's tracker, and Raft counts once, at the end.
 
 **The planner.** A drain used to take the best store that was up. If the zone's other store was silent for a few seconds, as one is that has just joined, replicas went into a second zone and later moved back. A drain now waits until that store is up or dead. A rebuild does not wait.
 
-**Changing the number of voters** has the same trouble: three zones cannot hold four voters safely. It should go from three to five in one joint step, with two learners. Only `Partition::electorates` and `Move` would change for that.
+**Changing the number of voters** has the same trouble: three zones cannot hold four voters safely. So it [goes from three to five](number-of-replicas.md) in one joint step, with two learners.
 
 **Tests.** The stories in `zones.rs` lose each zone at nine moments of each partition's move, for good and with empty disks. One shows format 13 stopping. The simulator's `--zones` does the same under load, and finds the old counting as the planted bug `MoveWithOneMajority`.

@@ -12,6 +12,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use tablestack_net::{Access, Authority, Role, private};
 use tablestack_protocol::cluster::{ClusterMap, Store};
+use tablestack_protocol::limits::MAX_REPLICAS;
 use tablestack_protocol::{Name, NodeId};
 use tablestack_store::Settings;
 
@@ -26,7 +27,7 @@ const PARTITIONS: u16 = 64;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::Args, Serialize, Deserialize)]
 pub struct Partitioning {
     /// Copies of each partition [default: 3, or one on each store if there are fewer]
-    #[arg(long, value_parser = value_parser!(u16).range(1..=9))]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_REPLICAS.into()))]
     pub replicas: Option<u16>,
     /// Partitions for tasks, mail, names and small files [default: two for each store up to 64, at least 16, and at least one for each store; `init` adds spare ones, up to 64, for stores that join later]
     #[arg(long, value_parser = value_parser!(u16).range(1..=4096))]
@@ -50,6 +51,9 @@ pub struct StoreFile {
     /// Only a cluster that began in format 11 or earlier has any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     bulk_partitions: Option<u16>,
+    /// Whether the replicas began [in groups](ClusterMap::group_replicas), as they do from format 14 on.
+    #[serde(default)]
+    grouped: bool,
     /// The hosts and zones of the initial stores, which decided where the replicas began.
     places: Vec<Location>,
     /// The stores' credential. It lists the initial stores, in the order of their numbers.
@@ -104,12 +108,16 @@ impl StoreFile {
             ..Store::new(NodeId(number), address, &place.zone)
         };
         let stores = (1..).zip(&self.access.stores).zip(&self.places).map(store).collect();
-        ClusterMap::bootstrap_with_spares(
+        let mut map = ClusterMap::bootstrap_with_spares(
             stores,
             self.replicas.into(),
             (self.partitions, self.spare_partitions),
             self.bulk_partitions.unwrap_or(0),
-        )
+        );
+        if self.grouped {
+            map.group_replicas();
+        }
+        map
     }
 }
 
@@ -171,6 +179,7 @@ impl NewCluster {
         let partitions = partitioning.partitions.unwrap_or((2 * count).clamp(16, PARTITIONS).max(count));
         let store_file = StoreFile {
             places,
+            grouped: true,
             replicas,
             bulk_partitions: partitioning.inherited_partitions,
             partitions,

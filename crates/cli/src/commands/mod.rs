@@ -37,6 +37,7 @@ pub mod keeper;
 pub mod mail;
 pub mod mount;
 pub mod node;
+pub mod replicas;
 pub mod restore;
 pub mod run;
 pub mod slurm_commands;
@@ -61,6 +62,7 @@ commands! {
     Status => status,
     Dashboard => dashboard,
     Node => node,
+    Replicas => replicas,
     Backup => backup,
     Restore => restore,
     Upgrade => upgrade,

@@ -31,6 +31,9 @@ pub fn run(_: Args, global: &Global) -> anyhow::Result<()> {
         );
     }
     match survey.health {
+        Health::Healthy if survey.outgrown_copies().is_some() => {
+            Err(Exit::Failed.because("the cluster keeps too few replicas"))
+        }
         Health::Healthy => Ok(()),
         Health::Degraded => Err(Exit::Failed.because(survey.summary())),
         Health::Unavailable => Err(Exit::Unavailable.because(survey.summary())),

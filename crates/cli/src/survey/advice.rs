@@ -71,6 +71,7 @@ impl Survey {
             .chain(set_aside)
             .chain(alerts)
             .chain((lacking > 0).then_some(few))
+            .chain(self.outgrown_copies())
             .chain(self.volumes.warning())
             .chain((self.nodes.iter().any(|store| store.format > Some(self.map.format()))).then(|| {
                 format!(
@@ -79,6 +80,19 @@ impl Survey {
                 )
             }))
             .collect()
+    }
+
+    /// A cluster that began on too few stores for three replicas is unsafe until an operator chooses a number.
+    pub fn outgrown_copies(&self) -> Option<String> {
+        let (map, stores) = (&self.map, self.map.members().count());
+        let was_too_small = map.copies < 3 && usize::from(map.copies) == map.bootstrap_folders.len();
+        (was_too_small && stores >= 3 && map.chosen_volume_copies.is_none()).then(|| {
+            format!(
+                "the cluster has grown to {stores} stores, but each partition has only {} of 3 replicas, so losing one \
+                 store stops it; run `tablestack replicas set 3`",
+                map.copies
+            )
+        })
     }
 
     /// A line for each reason why partitions are stuck.

@@ -367,7 +367,7 @@ impl PartitionView {
             committed,
             stale: health == Health::Unavailable,
             stuck,
-            replicas: partition.replicas.iter().copied().chain(partition.learner()).map(view).collect(),
+            replicas: partition.stores().map(view).collect(),
         }
     }
 }
@@ -427,7 +427,7 @@ impl Stuck {
 /// The role of a replica whose store answers.
 fn role_of(partition: &Partition, node: NodeId, replica: Option<&ReplicaStatus>) -> &'static str {
     match replica {
-        _ if partition.learner() == Some(node) => "learner",
+        _ if partition.learners().any(|it| it == node) => "learner",
         None => "starting",
         Some(_) if partition.excused.contains_key(&node) => "excused",
         Some(replica) => role_name(replica),

@@ -43,6 +43,7 @@ mod raising;
 mod recordings;
 mod recovery;
 mod repairs;
+mod replicas;
 mod restores;
 mod retired;
 mod revivals;

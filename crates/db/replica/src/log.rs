@@ -161,7 +161,7 @@ impl Log {
         ConfState {
             voters: electorates.pop().unwrap_or_default(),
             voters_outgoing: electorates.pop().unwrap_or_default(),
-            learners: self.members.learner().iter().map(|node| node.0.into()).collect(),
+            learners: self.members.learners().map(|node| node.0.into()).collect(),
             ..Default::default()
         }
     }

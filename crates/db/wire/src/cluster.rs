@@ -122,11 +122,24 @@ pub struct Partition {
     /// The voters that have stayed away, and are not [counted on](crate::excuses) until they are back.
     #[serde(with = "Since::<9>")]
     pub excused: BTreeMap<NodeId, Excuse>,
+    /// A partition does not resize and move at once.
+    #[serde(with = "Since::<14>")]
+    pub resizing: Option<Resize>,
+}
+
+/// A change of the number of voters. It adds several or drops several in one step, since the numbers in between may not
+/// survive the loss of a zone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Resize {
+    pub joining: Vec<NodeId>,
+    pub leaving: Vec<NodeId>,
+    /// A decision takes [a majority](crate::quorums) of the voters before, and a majority of the voters after.
+    pub is_joint: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Move {
-    /// `None` if the move only adds a replica, because the partition is short of one.
+    /// `None` if the move only adds a replica, which from format 14 on is a [`Resize`].
     pub from: Option<NodeId>,
     pub to: NodeId,
     /// Both stores are voters, and a decision takes [a majority with each](crate::quorums). Before format 14 it took one
@@ -230,25 +243,54 @@ impl Partition {
             unsafe_recoveries: 0,
             accepts_loss: false,
             excused: BTreeMap::new(),
+            resizing: None,
         }
     }
 
-    /// The store that is catching up, and does not vote yet.
-    pub fn learner(&self) -> Option<NodeId> {
-        self.moving.map(|moving| moving.to).filter(|to| !self.replicas.contains(to))
+    /// The stores that the move or resize under way adds, and those that it drops.
+    pub fn change(&self) -> (&[NodeId], &[NodeId]) {
+        match (&self.moving, &self.resizing) {
+            (Some(Move { from, to, .. }), _) => (std::slice::from_ref(to), from.as_slice()),
+            (_, Some(Resize { joining, leaving, .. })) => (joining, leaving),
+            _ => (&[], &[]),
+        }
     }
 
-    /// The voter that is about to be dropped.
-    pub fn leaver(&self) -> Option<NodeId> {
-        self.moving.filter(|_| self.learner().is_none())?.from
+    pub fn is_joint(&self) -> bool {
+        self.moving.is_some_and(|it| it.is_joint) || self.resizing.as_ref().is_some_and(|it| it.is_joint)
+    }
+
+    /// The stores that are catching up, and do not vote yet.
+    pub fn learners(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.change().0.iter().copied().filter(|node| !self.replicas.contains(node))
+    }
+
+    /// The first of those.
+    pub fn learner(&self) -> Option<NodeId> {
+        self.learners().next()
+    }
+
+    /// The voters that are about to be dropped.
+    pub fn leavers(&self) -> &[NodeId] {
+        let is_last_step = self.is_joint() || self.moving.is_some() && self.learner().is_none();
+        if is_last_step { self.change().1 } else { &[] }
+    }
+
+    /// The voters, and then the learners.
+    pub fn stores(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.replicas.iter().copied().chain(self.learners())
     }
 
     pub fn is_on(&self, node: NodeId) -> bool {
-        self.replicas.contains(&node) || self.learner() == Some(node)
+        self.replicas.contains(&node) || self.change().0.contains(&node)
+    }
+
+    pub fn is_changing(&self) -> bool {
+        self.moving.is_some() || self.resizing.is_some()
     }
 
     pub fn is_at_rest(&self) -> bool {
-        self.settled && self.moving.is_none()
+        self.settled && !self.is_changing()
     }
 
     /// Whether the configurations since `old` have done more than give or take back an excuse.

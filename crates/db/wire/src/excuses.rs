@@ -27,7 +27,9 @@ impl Partition {
     pub(crate) fn excuse(&mut self, node: NodeId) {
         let next = match self.excused.get(&node) {
             // In the middle of a move, the others are about to be one fewer.
-            None if self.replicas.contains(&node) && self.leaver().is_none() => Excuse::Commits,
+            None if self.replicas.contains(&node) && self.leavers().is_empty() && !self.is_joint() => {
+                Excuse::Commits
+            }
             Some(Excuse::Commits) => Excuse::Elections,
             Some(Excuse::Elections) => Excuse::Recoveries,
             None | Some(Excuse::Recoveries) => return,

@@ -15,6 +15,8 @@ pub const SUBSCRIPTION: Duration = Duration::from_secs(20);
 
 /// All the stores that a cluster has ever had.
 pub const MAX_STORES: usize = 1 << 14;
+/// The replicas of a partition, and the copies of a volume.
+pub const MAX_REPLICAS: u16 = 9;
 /// All the credentials that a cluster has ever revoked. Every map carries them.
 pub const MAX_REVOKED: usize = 1 << 14;
 /// The unsafe recoveries of one partition. Each skips a share of the serial numbers that the partition gives out.

@@ -26,7 +26,7 @@ pub struct MoveReport {
     pub partition: PartitionId,
     pub configuration: u64,
     pub leader: NodeId,
-    /// The learner, if it has caught up.
+    /// The first of the [awaited](Partition::awaited) replicas, once all of them have caught up.
     pub caught_up: Option<NodeId>,
     /// A voter that the leader has not heard for long, and can do without.
     #[serde(with = "Since::<9>")]
@@ -69,15 +69,14 @@ impl ClusterMap {
     /// Whether the map has what all code takes for granted.
     pub fn is_sound(&self) -> bool {
         let is_sound = |partition: &Partition| {
-            let mut nodes =
-                partition.replicas.iter().copied().chain(partition.moving.map(|moving| moving.to));
             let voters: BTreeSet<_> = partition.replicas.iter().collect();
             let is_swap = |Move { from, to, .. }| {
                 from.is_some_and(|from| from != to && voters.contains(&from)) && voters.contains(&to)
             };
             voters.len() == partition.replicas.len().max(1)
-                && nodes.all(|node| self.stores.contains_key(&node))
+                && partition.stores().all(|node| self.stores.contains_key(&node))
                 && partition.moving.is_none_or(|it| !it.is_joint || is_swap(it))
+                && partition.has_sound_resize()
                 && partition.excused.keys().all(|node| voters.contains(node))
                 && partition.can_commit_with(|_| true)
                 && partition.unsafe_recoveries <= MAX_UNSAFE_RECOVERIES
@@ -115,7 +114,7 @@ impl ClusterMap {
                 return Err(MapRefusal::TooManyUnsafeRecoveries(id));
             }
             if stores.iter().any(|&node| partition.is_on(node)) {
-                partition.moving = None;
+                (partition.moving, partition.resizing) = (None, None);
             }
             partition.replicas.retain(|node| !stores.contains(node));
             if partition.replicas.is_empty() {
@@ -151,5 +150,7 @@ refusals! {
         TooFewStores { store: Name, others: usize, copies: usize },
         #[error("{store} still has {replicas} replicas; drain it first")]
         NotDrained { store: Name, replicas: usize },
+        #[error("{replicas} replicas of each partition need as many stores, and {stores} are active; join more first")]
+        TooManyReplicas { replicas: usize, stores: usize },
     }
 }

@@ -9,11 +9,13 @@
 //! No configuration begins before the last has settled. These are Raft's changes of membership, except that the
 //! configuration is kept in the map, and not in the partition's log.
 //!
+//! A partition with too few or too many voters is [resized](crate::cluster::Resize) in much the same steps.
+//!
 //! Repairs come before balance. A partition's replicas are kept apart first by zone and then by host,
 //! and only then are the stores' loads evened out. Every move for balance makes one of these strictly
 //! better and none before it worse, so the planner comes to rest.
 
-use crate::cluster::{ClusterMap, Health, Move, Partition, PartitionKind, Store, StoreState};
+use crate::cluster::{ClusterMap, Health, Move, Partition, PartitionKind, Resize, Store, StoreState};
 use crate::membership::MoveReport;
 use crate::planted::Bug;
 use crate::{Format, NodeId, PartitionId};
@@ -78,7 +80,7 @@ impl ClusterMap {
                     partition.drop_voter(dropped);
                 }
             }
-            _ => {}
+            _ => partition.advance_resize(&report),
         }
         if let Some(node) = report.returned.filter(|_| partition.settled) {
             partition.recall(node);
@@ -100,8 +102,13 @@ impl ClusterMap {
         idle.sort_by_key(|(_, it)| it.replicas.iter().filter(|&&node| self.is_up(node)).count());
         let (needy, sound): (Vec<_>, Vec<_>) = idle.into_iter().partition(|(_, it)| planner.needs_repair(it));
         let sort = |id, partition| Sort::of(id, partition, self.most_in_use());
-        let mut moves: Vec<_> =
-            needy.iter().filter_map(|&(&id, it)| Some((id, planner.repair(sort(id, it), it)?))).collect();
+        let (mut moves, mut resizes) = (Vec::new(), Vec::new());
+        for (&id, it) in needy {
+            match planner.resize(sort(id, it), it) {
+                Some(planned) => resizes.push((id, planned)),
+                None => moves.extend(planner.repair(sort(id, it), it).map(|planned| (id, planned))),
+            }
+        }
         // A store that has only just fallen silent will probably be back, and want its share.
         let is_calm =
             self.stores.values().all(|it| it.health != Health::Silent || it.state != StoreState::Active);
@@ -111,6 +118,9 @@ impl ClusterMap {
         }
         for (id, planned) in moves {
             self.partitions.entry(id).and_modify(|partition| partition.moving = Some(planned));
+        }
+        for (id, planned) in resizes {
+            self.partitions.entry(id).and_modify(|partition| partition.resizing = Some(planned));
         }
         if is_calm {
             while self.balance_leaders() {}
@@ -140,8 +150,11 @@ impl ClusterMap {
     fn drop_hopeless(&mut self, id: PartitionId) {
         let mut partition = self.partitions[&id].clone();
         let is_removed = |node| self.stores.get(&node).is_none_or(|it| it.state == StoreState::Removed);
-        if partition.learner().is_some_and(|learner| !self.takes(learner, &partition)) {
-            partition.moving = None;
+        let is_shrinking = partition.awaited().next().is_some() && partition.learner().is_none();
+        if partition.learners().any(|learner| !self.takes(learner, &partition))
+            || is_shrinking && !self.may_shrink_to(&partition, &partition.destination())
+        {
+            (partition.moving, partition.resizing) = (None, None);
             // The learner's store will drop its replica, so no report on that replica may count for a later move.
             partition.begin_configuration();
         }
@@ -155,6 +168,11 @@ impl ClusterMap {
         self.partitions.insert(id, partition);
     }
 
+    fn may_shrink_to(&self, partition: &Partition, staying: &[NodeId]) -> bool {
+        staying.len() >= self.copies.into()
+            && staying.iter().all(|node| self.is_up(*node) && !partition.excused.contains_key(node))
+    }
+
     /// Changes each partition's preferred leader, where another of its voters leads at least two partitions fewer.
     fn balance_leaders(&mut self) -> bool {
         let (mut leads, in_use) = (Tally::new(), self.most_in_use());
@@ -163,7 +181,7 @@ impl ClusterMap {
         }
         let willing: Vec<_> = self.stores.keys().copied().filter(|&node| self.takes_replicas(node)).collect();
         let mut changed = false;
-        for (&id, partition) in self.partitions.iter_mut().filter(|(_, it)| it.moving.is_none()) {
+        for (&id, partition) in self.partitions.iter_mut().filter(|(_, it)| !it.is_changing()) {
             let (sort, first) = (Sort::of(id, partition, in_use), partition.replicas[0]);
             let count = |node| leads.get(&(sort, node)).copied().unwrap_or(0);
             let others =
@@ -186,7 +204,7 @@ impl ClusterMap {
         let key = |id, partition: &Partition, rank: usize| {
             (Sort::of(id, partition, in_use), partition.replicas[0], partition.replicas[rank])
         };
-        let has_choice = |partition: &Partition| partition.replicas.len() > 2 && partition.moving.is_none();
+        let has_choice = |partition: &Partition| partition.replicas.len() > 2 && !partition.is_changing();
         let mut transferees = BTreeMap::<_, usize>::new();
         for (&id, partition) in self.partitions.iter().filter(|(_, it)| has_choice(it)) {
             *transferees.entry(key(id, partition, 1)).or_default() += 1;
@@ -228,9 +246,11 @@ impl Partition {
         self.begin_configuration();
     }
 
-    /// Its replicas, once the move that is under way has ended.
+    /// Its replicas, once the move or resize that is under way has ended.
     fn destination(&self) -> Vec<NodeId> {
-        let Some(Move { from, to, .. }) = self.moving else { return self.replicas.clone() };
+        let Some(Move { from, to, .. }) = self.moving else {
+            return self.stores().filter(|node| !self.change().1.contains(node)).collect();
+        };
         let staying = self.replicas.iter().filter(|&&node| node != to);
         let replaced = staying.map(|&node| if Some(node) == from { to } else { node });
         replaced.chain(from.is_none().then_some(to)).collect()
@@ -241,27 +261,71 @@ impl Partition {
 struct Planner<'a> {
     map: &'a ClusterMap,
     load: Tally,
+    /// How many partitions each pair of stores shares. Before format 14 it is left empty.
+    pairs: BTreeMap<(Sort, NodeId, NodeId), usize>,
     receiving: BTreeMap<NodeId, usize>,
     sending: BTreeMap<NodeId, usize>,
 }
 
 impl<'a> Planner<'a> {
     fn new(map: &'a ClusterMap) -> Planner<'a> {
-        let mut planner =
-            Planner { map, load: Tally::new(), receiving: BTreeMap::new(), sending: BTreeMap::new() };
+        let (load, pairs, receiving, sending) = Default::default();
+        let mut planner = Planner { map, load, pairs, receiving, sending };
         for (&id, partition) in &map.partitions {
-            for node in partition.destination() {
-                *planner.load.entry((Sort::of(id, partition, map.most_in_use()), node)).or_default() += 1;
-            }
-            if let Some(learner) = partition.learner() {
-                planner.occupy(partition, learner);
-            }
+            planner.count(Sort::of(id, partition, map.most_in_use()), &partition.destination(), 1);
+            partition.learners().for_each(|learner| planner.occupy(partition, learner));
         }
         planner
     }
 
+    /// Adds one partition's replicas to the tallies, or takes them away.
+    fn count(&mut self, sort: Sort, replicas: &[NodeId], sign: isize) {
+        let add = |count: &mut usize| *count = count.saturating_add_signed(sign);
+        for &node in replicas {
+            add(self.load.entry((sort, node)).or_default());
+            for &other in replicas.iter().filter(|&&it| it != node && self.map.format().has::<14>()) {
+                add(self.pairs.entry((sort, node, other)).or_default());
+            }
+        }
+    }
+
     fn needs_repair(&self, partition: &Partition) -> bool {
-        partition.replicas.len() < self.map.copies.into() || self.doomed(partition).is_some()
+        let has_surplus = partition.replicas.len() > self.map.copies.into() && self.map.format().has::<14>();
+        self.map.lacks_copies(partition) || has_surplus || self.doomed(partition).is_some()
+    }
+
+    fn resize(&mut self, sort: Sort, partition: &Partition) -> Option<Resize> {
+        if !self.map.format().has::<14>() {
+            return None;
+        }
+        let (mut after, mut planned) = (partition.clone(), Resize::default());
+        while self.map.lacks_copies(&after)
+            && let Some(to) = self.best_place(sort, &after, None)
+        {
+            after.replicas.push(to);
+            planned.joining.push(to);
+        }
+        // Four voters survive no more failures than three, and fewer zones.
+        if self.map.lacks_copies(&after) && after.replicas.len() > 2 && after.replicas.len() % 2 == 0 {
+            planned.joining.pop();
+        }
+        while after.replicas.len() > self.map.copies.into() {
+            let rank = |&node: &NodeId| {
+                let store = &self.map.stores[&node];
+                let is_unwanted = after.excused.contains_key(&node) || store.state != StoreState::Active;
+                (store.health, is_unwanted, self.crowding(&after, Some(node), node), self.load(sort, node))
+            };
+            let worst = after.replicas.iter().copied().max_by_key(rank)?;
+            after.replicas.retain(|&node| node != worst);
+            planned.leaving.push(worst);
+        }
+        after = Partition { resizing: Some(planned), ..partition.clone() };
+        let is_due = match after.change() {
+            ([], []) => false,
+            ([], _) => self.map.may_shrink_to(partition, &after.destination()),
+            _ => true,
+        };
+        (is_due && self.begin(sort, partition, &after)).then_some(after.resizing?)
     }
 
     /// A replica that must go. A dead one goes before one that is only draining.
@@ -272,12 +336,15 @@ impl<'a> Planner<'a> {
     }
 
     fn repair(&mut self, sort: Sort, partition: &Partition) -> Option<Move> {
-        let from = self.doomed(partition).filter(|_| partition.replicas.len() >= self.map.copies.into());
+        let from = match self.map.format().has::<14>() {
+            true => Some(self.doomed(partition)?),
+            false => self.doomed(partition).filter(|_| !self.map.lacks_copies(partition)),
+        };
         let to = self.best_place(sort, partition, from)?;
         if self.map.format().has::<14>() && self.awaits_better_zone(partition, from, to) {
             return None;
         }
-        self.begin(sort, partition, Move::new(from, to))
+        self.begin_move(sort, partition, Move::new(from, to))
     }
 
     /// A store that has only just fallen silent will probably be back. A drain waits for it, if the replica would
@@ -301,7 +368,7 @@ impl<'a> Planner<'a> {
             let afterwards = (self.crowding(partition, Some(*from), to), self.load(sort, to) + 1);
             (afterwards < worst(from)).then_some(Move::new(Some(*from), to))
         })?;
-        self.begin(sort, partition, planned)
+        self.begin_move(sort, partition, planned)
     }
 
     /// The best store for a new replica, even if that store is busy. A move waits for it, or the replica would move
@@ -311,7 +378,8 @@ impl<'a> Planner<'a> {
         let free =
             stores.filter(|node| self.map.takes(*node, partition) && !partition.replicas.contains(node));
         free.min_by_key(|&to| {
-            (self.crowding(partition, from, to), self.load(sort, to), self.receiving.get(&to).copied())
+            let (pairs, busy) = (self.new_pairs(sort, partition, from, to), self.receiving.get(&to).copied());
+            (self.crowding(partition, from, to), self.load(sort, to), pairs, busy)
         })
     }
 
@@ -330,22 +398,30 @@ impl<'a> Planner<'a> {
         self.load.get(&(sort, node)).copied().unwrap_or(0)
     }
 
-    fn begin(&mut self, sort: Sort, partition: &Partition, planned: Move) -> Option<Move> {
+    /// With how many of the partition's replicas, other than `without`, `node` shares no partition yet.
+    fn new_pairs(&self, sort: Sort, partition: &Partition, without: Option<NodeId>, node: NodeId) -> usize {
+        let others = partition.replicas.iter().filter(|&&it| Some(it) != without);
+        others.filter(|&&it| self.pairs.get(&(sort, node, it)).is_none_or(|&shared| shared == 0)).count()
+    }
+
+    fn begin_move(&mut self, sort: Sort, partition: &Partition, planned: Move) -> Option<Move> {
+        let after = Partition { moving: Some(planned), ..partition.clone() };
+        self.begin(sort, partition, &after).then_some(planned)
+    }
+
+    /// Counts the change that `after` has begun, if there is room for it.
+    fn begin(&mut self, sort: Sort, partition: &Partition, after: &Partition) -> bool {
         let is_busy =
             |moves: &BTreeMap<_, usize>, node| moves.get(&node).is_some_and(|&n| n >= MOVES_AT_A_STORE);
+        let must_wait = |to| is_busy(&self.receiving, to) || is_busy(&self.sending, self.sender(partition));
         // A partition without a majority has no leader, and its move would only keep other moves waiting.
-        if !partition.can_commit_with(|node| self.map.is_up(node))
-            || is_busy(&self.receiving, planned.to)
-            || is_busy(&self.sending, self.sender(partition))
-        {
-            return None;
+        if !partition.can_commit_with(|node| self.map.is_up(node)) || after.learners().any(must_wait) {
+            return false;
         }
-        self.occupy(partition, planned.to);
-        *self.load.entry((sort, planned.to)).or_default() += 1;
-        if let Some(from) = planned.from {
-            self.load.entry((sort, from)).and_modify(|load| *load -= 1);
-        }
-        Some(planned)
+        after.learners().for_each(|learner| self.occupy(partition, learner));
+        self.count(sort, &partition.replicas, -1);
+        self.count(sort, &after.destination(), 1);
+        true
     }
 
     fn occupy(&mut self, partition: &Partition, learner: NodeId) {

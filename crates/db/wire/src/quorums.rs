@@ -1,7 +1,7 @@
 //! Which of a partition's voters are enough. Every rule that counts voters is here.
 //!
-//! A partition has one *electorate*, which is all its voters, except in the middle of a move. It then has two: the
-//! voters before the move, and the voters after it. A decision takes a majority of each. This is Raft's joint consensus
+//! A partition has one *electorate*, which is all its voters, except in the middle of a move or a resize. It then has two: the
+//! voters before it, and the voters after it. A decision takes a majority of each. This is Raft's joint consensus
 //! (Ongaro and Ousterhout, 2014, section 6), so a move survives whatever both of its ends survive.
 
 use crate::NodeId;
@@ -11,12 +11,12 @@ use crate::cluster::{Excuse, Partition};
 #[derive(Clone, Copy)]
 pub struct Electorate<'a> {
     replicas: &'a [NodeId],
-    without: Option<NodeId>,
+    without: &'a [NodeId],
 }
 
 impl Electorate<'_> {
     pub fn voters(self) -> impl Iterator<Item = NodeId> {
-        self.replicas.iter().copied().filter(move |&node| Some(node) != self.without)
+        self.replicas.iter().copied().filter(move |node| !self.without.contains(node))
     }
 
     fn size(self) -> usize {
@@ -31,9 +31,9 @@ impl Electorate<'_> {
 impl Partition {
     /// The electorate, or the old one and then the new one.
     pub fn electorates(&self) -> impl Iterator<Item = Electorate<'_>> {
-        let joint = self.moving.filter(|moving| moving.is_joint);
+        let joint = self.is_joint().then(|| self.change());
         let without = |without| Electorate { replicas: &self.replicas, without };
-        std::iter::once(without(joint.map(|it| it.to))).chain(joint.map(|it| without(it.from)))
+        std::iter::once(without(joint.unwrap_or_default().0)).chain(joint.map(|it| without(it.1)))
     }
 
     /// Whether the voters of which this `holds` are a majority, of each electorate.
@@ -49,8 +49,8 @@ impl Partition {
     /// Whether the voters of which this `holds` could be the only ones that have some committed write.
     pub fn could_have_saved_on(&self, holds: impl Fn(NodeId) -> bool) -> bool {
         // The voters that stay after a move may have committed without the leaver, and then lost the map that says so.
-        let staying = self.replicas.len() - usize::from(self.leaver().is_some());
-        self.electorates().any(|it| it.count(&holds) > staying / 2)
+        let leaving = if self.is_joint() { 0 } else { self.leavers().len() };
+        self.electorates().any(|it| it.count(&holds) > (it.size() - leaving) / 2)
     }
 
     /// Whether the voters of which this `holds` could be all that have heard of the next configuration, once that has

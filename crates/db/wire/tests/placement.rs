@@ -266,3 +266,78 @@ fn a_restore_into_fewer_stores_moves_no_key_and_leaves_no_partition_with_work_sp
     assert_eq!(restored.in_use().count(), 22);
     assert!(["a", "b", "c", "d"].iter().all(|key| restored.home_of(key) == origin.home_of(key)));
 }
+
+fn shared_pairs(map: &ClusterMap) -> usize {
+    let pairs = map.in_use().map(|id| &map.partitions[&id].replicas).flat_map(|replicas| {
+        replicas.iter().flat_map(|one| replicas.iter().filter(move |&it| it > one).map(move |it| (one, it)))
+    });
+    BTreeSet::from_iter(pairs).len()
+}
+
+#[test]
+fn a_new_cluster_has_few_pairs_of_stores_that_share_a_partition() {
+    for (count, zones, most) in
+        [(6, 3, 6), (9, 3, 9), (9, 5, 9), (12, 4, 12), (16, 1, 32), (16, 4, 36), (32, 5, 75)]
+    {
+        // Each zone's stores are listed together.
+        let place = |number: u32| {
+            let zone = ((number - 1) * zones / count).to_string();
+            Store::new(NodeId(number), &format!("host{number}:1"), &zone)
+        };
+        let in_use = (2 * count as u16).max(16);
+        let mut map =
+            ClusterMap::bootstrap_with_spares((1..=count).map(place).collect(), 3, (in_use, 64 - in_use), 0);
+        let before = shared_pairs(&map);
+        map.group_replicas();
+        println!("{count} stores in {zones} zones: {before} pairs, and {} in groups", shared_pairs(&map));
+        assert!(shared_pairs(&map) <= most, "{count} stores in {zones} zones have {}", shared_pairs(&map));
+        assert!(map.is_sound() && is_spread(&map, |store| &store.zone, zones.min(3) as usize));
+        map.raise(Format::CURRENT);
+        assert_eq!(settle(&mut map), 0);
+    }
+}
+
+#[test]
+fn every_step_between_odd_numbers_of_replicas_survives_any_zone() {
+    let mut map = bootstrap("aa ab ac ba bb bc ca cb cc", 23);
+    map.raise(Format::CURRENT);
+    for copies in [5, 9, 7, 3, 7, 5, 3] {
+        map.copies = copies;
+        map.plan();
+        while !map.is_at_rest() {
+            for (id, it) in map.partitions.clone() {
+                let leader = *it.replicas.iter().find(|node| !it.leavers().contains(node)).unwrap();
+                let (configuration, caught_up) = (it.configuration, it.awaited().next());
+                let report =
+                    MoveReport { partition: id, configuration, leader, caught_up, ..MoveReport::default() };
+                Format::CURRENT.during(|| map.advance(report));
+            }
+            map.plan();
+            assert!(map.is_sound());
+            for (partition, zone) in
+                map.partitions.values().flat_map(|it| ["a", "b", "c"].map(|zone| (it, zone)))
+            {
+                assert!(partition.can_commit_with(|node| map.stores[&node].zone != zone), "{partition:?}");
+            }
+        }
+        assert!(map.partitions.values().all(|it| it.replicas.len() == usize::from(copies)));
+    }
+}
+
+#[test]
+fn three_voters_wait_for_two_more_and_five_drop_the_dead() {
+    let mut map = bootstrap("aa ab ba bb ca", 5);
+    map.raise(Format::CURRENT);
+    (map.copies, edit(&mut map, 1).health) = (5, Health::Silent);
+    map.plan();
+    assert!(map.partitions.values().all(|it| it.stores().count() != 4));
+
+    let mut map = ClusterMap::bootstrap("aa ab ba bb ca".split(' ').zip(1..).map(store).collect(), 5, 5, 0);
+    map.raise(Format::CURRENT);
+    (map.copies, edit(&mut map, 5).health) = (3, Health::Dead);
+    map.plan();
+    assert!(map.partitions.values().all(|it| it.change().1.contains(&NodeId(5))));
+    edit(&mut map, 1).health = Health::Silent;
+    map.plan();
+    assert!(map.partitions.values().all(|it| !it.is_changing() || it.change().1.contains(&NodeId(1))));
+}

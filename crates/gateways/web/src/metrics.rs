@@ -53,7 +53,7 @@ const OF_STORE: [Metric<Readings<Work>, Option<u64>>; 20] = [
     ("tunnel_requests_total", "Times that it was asked for one.", |it| Some(it.tunnels_asked_for)),
     ("map_version", "The version of the cluster's map that it has.", |it| Some(it.map.version)),
     ("map_partitions", "The partitions in that map.", |it| Some(it.map.partitions.len() as u64)),
-    ("map_partitions_moving", "Those with a replica that is moving.", |it| Some(it.map.partitions.values().filter(|it| it.moving.is_some()).count() as u64)),
+    ("map_partitions_moving", "Those with a replica that is moving.", |it| Some(it.map.partitions.values().filter(|it| it.is_changing()).count() as u64)),
     ("map_partitions_lacking_copies", "Those with fewer replicas than the cluster keeps.", |it| Some(it.map.partitions.values().filter(|partition| it.map.lacks_copies(partition)).count() as u64)),
     ("map_stores", "The stores in that map.", |it| Some(it.map.members().count() as u64)),
 ];

@@ -4,21 +4,25 @@
 //! the map and commits it, and the database's placement controller then moves the replicas.
 
 use tablestack_engine::{Run, Service, Stored, System, Txn, check};
-use tablestack_protocol::admin::{AddStore, AdminMisuse, Revoke, SetStoreState};
+use tablestack_protocol::admin::{AddStore, AdminMisuse, Revoke, SetReplicas, SetStoreState};
 use tablestack_protocol::cluster::{ClusterMap, Health, PartitionKind, Store, StoreState};
-use tablestack_protocol::limits::{MAX_PART_BYTES, MAX_REVOKED, MAX_STORES};
+use tablestack_protocol::limits::{MAX_PART_BYTES, MAX_REPLICAS, MAX_REVOKED, MAX_STORES};
 use tablestack_protocol::membership::MapRefusal;
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::CLUSTER;
-use tablestack_protocol::{HolderId, NodeId, Refusal, ensure};
+use tablestack_protocol::{HolderId, Misuse, NodeId, Refusal, ensure};
 
 #[derive(Clone, Default)]
 pub struct Cluster;
 
 impl Service for Cluster {
     const ID: ServiceId = CLUSTER;
-    const PROCEDURES: &[Stored<Cluster>] =
-        &[Stored::call::<AddStore>(), Stored::call::<SetStoreState>(), Stored::call::<Revoke>()];
+    const PROCEDURES: &[Stored<Cluster>] = &[
+        Stored::call::<AddStore>(),
+        Stored::call::<SetStoreState>(),
+        Stored::call::<Revoke>(),
+        Stored::call::<SetReplicas>(),
+    ];
     type Context<'a> = &'a mut Txn;
 
     fn check(&self, system: &System) -> Result<(), String> {
@@ -88,6 +92,30 @@ fn require_safe(change: &SetStoreState, store: &Store, map: &ClusterMap) -> Resu
         }
         StoreState::Removed if replicas > 0 => Err(MapRefusal::NotDrained { store, replicas }),
         _ => Ok(()),
+    }
+}
+
+impl Run<Cluster> for SetReplicas {
+    fn run(self, _: &mut Cluster, txn: &mut Txn) -> Result<(), Refusal> {
+        txn.require_kind(PartitionKind::Map)?;
+        ensure(txn.format().has::<14>(), Misuse::NoSuchProcedure)?;
+        let counts = [self.replicas, self.volume_copies];
+        ensure(counts.iter().all(|it| (1..=MAX_REPLICAS).contains(it)), AdminMisuse::CopiesOutOfRange)?;
+        let mut map = txn.map().clone();
+        let stores = map.members().filter(|(_, store)| store.state == StoreState::Active).count();
+        let replicas = self.replicas.into();
+        ensure(
+            self.replicas <= map.copies || replicas <= stores,
+            MapRefusal::TooManyReplicas { replicas, stores },
+        )?;
+        (map.copies, map.chosen_volume_copies) = (self.replicas, Some(self.volume_copies));
+        txn.log_event(
+            "replicas_set",
+            "cluster",
+            format!("{replicas}, and {} of large files", self.volume_copies),
+        );
+        txn.commit_map(map);
+        Ok(())
     }
 }
 

@@ -2,6 +2,7 @@
 
 use crate::NodeId;
 use crate::cluster::{Store, StoreState};
+use crate::limits::MAX_REPLICAS;
 use crate::roles::Credential;
 use serde::{Deserialize, Serialize};
 use tablestack_wire::{Since, refusals};
@@ -20,6 +21,13 @@ pub struct SetStoreState {
     pub accepts_loss: bool,
 }
 
+/// Sets how many replicas each partition has, and how many holders each volume. The planner then adds or drops them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetReplicas {
+    pub replicas: u16,
+    pub volume_copies: u16,
+}
+
 /// Revokes a credential for good. It goes into the map, so every store comes to know, and remembers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revoke(pub Credential);
@@ -32,5 +40,7 @@ refusals! {
         TooManyStores,
         #[error("too many credentials have been revoked")]
         TooManyRevoked,
+        #[error("a cluster keeps from 1 to {MAX_REPLICAS} copies")]
+        CopiesOutOfRange,
     }
 }

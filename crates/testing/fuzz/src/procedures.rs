@@ -4,7 +4,7 @@ use crate::decoders::{Decoder, of};
 use serde::Deserialize;
 use tablestack_engine::Listed;
 use tablestack_kernel::OS;
-use tablestack_protocol::admin::{AddStore, Revoke, SetStoreState};
+use tablestack_protocol::admin::{AddStore, Revoke, SetReplicas, SetStoreState};
 use tablestack_protocol::backup::{
     CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, PlanRestore, UnpinBytes,
 };
@@ -74,7 +74,7 @@ any_of!(Call:
     Heartbeat, ReportHoldings, SetHolderState,
     PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore, ReserveRoom,
     RaiseFormat, GivePaths,
-    ConsumeMail, OpenOrResumeJob, RelayPins, CloseRelay
+    ConsumeMail, OpenOrResumeJob, RelayPins, CloseRelay, SetReplicas
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,

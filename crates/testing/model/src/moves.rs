@@ -1,4 +1,4 @@
-//! A model of how one replica of three moves to another store of its zone.
+//! A model of how one replica of three moves to another store of its zone, and of how the voters become more or fewer.
 //!
 //! Stores hear of each configuration whenever they like, elect leaders, and copy their logs. The move may turn back, and
 //! once all the disks of one zone are emptied. Three properties must hold in every state:
@@ -19,12 +19,39 @@ pub const ENDS: &str = "the move ends after a zone has lost its disks";
 /// One bit for each store.
 type Stores = u8;
 
-const STORES: usize = 4;
-const ALL: Stores = 0b1111;
-const OLD: Stores = 0b0111;
-const NEW: Stores = 0b1011;
-const ZONES: [Stores; 3] = [0b0001, 0b0010, 0b1100];
-const MOST_TERMS: u8 = 2;
+const STORES: usize = 5;
+
+/// The voters before and after, and the zones that either can do without.
+#[derive(Clone, Copy, Debug)]
+pub struct Change {
+    old: Stores,
+    new: Stores,
+    zones: &'static [Stores],
+    pub most_terms: u8,
+}
+
+impl Change {
+    pub const MOVE: Change = Change { old: 0b0111, new: 0b1011, zones: &[0b0001, 0b0010, 0b1100], most_terms: 2 };
+    pub const ONE_TO_THREE: Change = Change { old: 0b001, new: 0b111, zones: &[0b010], most_terms: 3 };
+    pub const THREE_TO_FIVE: Change =
+        Change { old: 0b00111, new: 0b11111, zones: &[0b00001, 0b01010, 0b10100], most_terms: 2 };
+
+    pub fn reversed(self) -> Change {
+        Change { old: self.new, new: self.old, ..self }
+    }
+
+    fn voters(self, configuration: Configuration) -> Stores {
+        match configuration {
+            Before | TurnedBack => self.old,
+            Middle => self.old | self.new,
+            After => self.new,
+        }
+    }
+
+    fn has_replica_on(self, configuration: Configuration, store: usize) -> bool {
+        has(self.voters(if configuration == Before { Middle } else { configuration }), store)
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Bug {
@@ -40,7 +67,7 @@ pub enum Bug {
     SkipRecovery,
 }
 
-pub struct Protocol(pub Option<Bug>);
+pub struct Protocol(pub Option<Bug>, pub Change);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Configuration {
@@ -107,20 +134,6 @@ fn has(stores: Stores, store: usize) -> bool {
     stores >> store & 1 == 1
 }
 
-impl Configuration {
-    fn voters(self) -> Stores {
-        match self {
-            Before | TurnedBack => OLD,
-            Middle => ALL,
-            After => NEW,
-        }
-    }
-
-    fn has_replica_on(self, store: usize) -> bool {
-        self == Before || has(self.voters(), store)
-    }
-}
-
 impl Store {
     fn end(&self) -> (u8, usize) {
         (self.log.last().copied().unwrap_or(0), self.log.len())
@@ -141,10 +154,10 @@ impl Store {
 impl Protocol {
     fn electorates(&self, configuration: Configuration) -> Vec<Stores> {
         match (configuration, self.0) {
-            (Middle, Some(Bug::OneMajority)) => vec![ALL],
-            (Middle, Some(Bug::SwapAtOnce)) => vec![NEW],
-            (Middle, _) => vec![OLD, NEW],
-            _ => vec![configuration.voters()],
+            (Middle, Some(Bug::OneMajority)) => vec![self.1.voters(Middle)],
+            (Middle, Some(Bug::SwapAtOnce)) => vec![self.1.new],
+            (Middle, _) => vec![self.1.old, self.1.new],
+            _ => vec![self.1.voters(configuration)],
         }
     }
 
@@ -152,10 +165,10 @@ impl Protocol {
         self.electorates(configuration).iter().all(|it| (it & stores).count_ones() > it.count_ones() / 2)
     }
 
-    /// Whether the incomplete logs are a majority of three voters, who may have been the last to commit.
+    /// Whether the incomplete logs are a majority of some voters, who may have been the last to commit.
     fn looks_lost(&self, state: &State, configuration: Configuration) -> bool {
         let incomplete = those(|store| state.stores[store].is_incomplete());
-        self.electorates(configuration).iter().any(|it| (it & incomplete).count_ones() >= 2)
+        self.electorates(configuration).iter().any(|it| (it & incomplete).count_ones() > it.count_ones() / 2)
     }
 
     fn has_settled(&self, store: &Store) -> bool {
@@ -166,7 +179,7 @@ impl Protocol {
         let mut current = state.stores.iter().filter(|it| it.configuration == state.issued);
         match (state.issued, next) {
             (Before, Middle) => current.any(|it| {
-                self.has_settled(it) && it.leader.as_ref().is_some_and(|leader| leader.settled & !OLD != 0)
+                self.has_settled(it) && it.leader.as_ref().is_some_and(|leader| self.1.new & !self.1.old & !leader.settled == 0)
             }),
             (Middle, After | TurnedBack) => {
                 self.0 == Some(Bug::LeaveBeforeSettled) || current.any(|it| self.has_settled(it))
@@ -182,7 +195,7 @@ impl Protocol {
         let store = &mut state.stores[at];
         store.configuration = configuration;
         store.leader.take_if(|_| !leads_on);
-        if configuration.has_replica_on(at) {
+        if self.1.has_replica_on(configuration, at) {
             self.log_entry(state, at);
         } else {
             *store = Store { configuration, ..Store::default() };
@@ -225,9 +238,9 @@ impl Protocol {
     }
 
     fn survives_each_zone(&self, state: &State) -> bool {
-        ZONES.iter().all(|&zone| {
-            let newest = each(ALL & !zone).map(|store| state.stores[store].configuration).max();
-            self.is_majority(newest.unwrap_or_default(), ALL & !zone)
+        self.1.zones.iter().all(|&zone| {
+            let newest = each(self.1.voters(Middle) & !zone).map(|store| state.stores[store].configuration).max();
+            self.is_majority(newest.unwrap_or_default(), self.1.voters(Middle) & !zone)
         })
     }
 }
@@ -243,9 +256,9 @@ impl Model for Protocol {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let issues = [Middle, After, TurnedBack].into_iter().filter(|&next| self.may_issue(state, next));
         actions.extend(issues.map(Action::Issue));
-        actions.extend(ZONES.into_iter().filter(|_| !state.has_lost_disks).map(Action::Empty));
-        for (at, store) in state.stores.iter().enumerate() {
-            let (configuration, voters) = (store.configuration, store.configuration.voters());
+        actions.extend(self.1.zones.iter().copied().filter(|_| !state.has_lost_disks).map(Action::Empty));
+        for (at, store) in each(self.1.voters(Middle)).map(|at| (at, &state.stores[at])) {
+            let (configuration, voters) = (store.configuration, self.1.voters(store.configuration));
             let news =
                 [Middle, state.issued].into_iter().filter(|&it| configuration < it && it <= state.issued);
             actions.extend(news.map(|it| Action::Hear(at, it)));
@@ -253,8 +266,8 @@ impl Model for Protocol {
                 continue;
             }
             let willing = voters & those(|it| state.stores[it].elects(store));
-            let elections = (0..=ALL).filter(|&by| {
-                store.term < MOST_TERMS
+            let elections = (0..=self.1.voters(Middle)).filter(|&by| {
+                store.term < self.1.most_terms
                     && has(by, at)
                     && by & !willing == 0
                     && self.is_majority(configuration, by)
@@ -262,8 +275,8 @@ impl Model for Protocol {
             actions.extend(elections.map(|by| Action::Elect(at, by)));
             let follows = |&to: &usize| {
                 let it = &state.stores[to];
-                let heeds = has(it.configuration.voters(), at) && it.term <= store.term;
-                let is_member = configuration.has_replica_on(to) && it.configuration.has_replica_on(to);
+                let heeds = has(self.1.voters(it.configuration), at) && it.term <= store.term;
+                let is_member = self.1.has_replica_on(configuration, to) && self.1.has_replica_on(it.configuration, to);
                 store.leader.is_some() && to != at && heeds && is_member
             };
             actions.extend((0..STORES).filter(follows).map(|to| Action::Copy { from: at, to }));
@@ -293,7 +306,7 @@ impl Model for Protocol {
                 state.has_lost_disks = true;
             }
             Action::Recover(at) => {
-                let asked = || each(last.stores[at].configuration.voters()).map(|it| &last.stores[it]);
+                let asked = || each(self.1.voters(last.stores[at].configuration)).map(|it| &last.stores[it]);
                 let store = &mut state.stores[at];
                 (store.is_recovering, store.term) = (false, asked().map(|it| it.term).max()?);
                 store.best = asked().map(Store::end).max().filter(|&best| best > last.stores[at].end());

@@ -15,10 +15,9 @@ pub fn zone_of(node: NodeId) -> &'static str {
 
 /// Whether no zone has half of a partition's replicas, before or after its move, and none of them is excused.
 fn is_spread(partition: &Partition) -> bool {
-    let (to, from) = (partition.moving.map(|it| it.to), partition.moving.and_then(|it| it.from));
-    let all = || partition.replicas.iter().copied().chain(partition.learner());
-    let survives = |without: Option<NodeId>| {
-        let voters = || all().filter(|&node| Some(node) != without);
+    let (to, from) = partition.change();
+    let survives = |without: &[NodeId]| {
+        let voters = || partition.stores().filter(|node| !without.contains(node));
         ZONES
             .iter()
             .all(|&zone| 2 * voters().filter(|&node| zone_of(node) == zone).count() < voters().count())
@@ -35,7 +34,7 @@ pub(crate) async fn await_middle_of_move(sim: &Sim, is_ready: impl Fn(&World) ->
     while sim.is_stormy() {
         {
             let mut world = sim.world();
-            let leaver = world.learn_map().partitions.values().find_map(Partition::leaver);
+            let leaver = world.learn_map().partitions.values().find_map(|it| it.leavers().first().copied());
             if leaver.is_some() && is_ready(&world) {
                 return leaver;
             }

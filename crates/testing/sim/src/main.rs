@@ -31,6 +31,9 @@ struct Arguments {
     /// Has stores join, drain, leave and be rebuilt throughout
     #[arg(long)]
     moves: bool,
+    /// Have the operator raise and lower the number of replicas too
+    #[arg(long, conflicts_with_all = ["unsafe_recovery", "retired"])]
+    resizes: bool,
     /// Loses a majority for good, and brings its partitions back by an unsafe recovery
     #[arg(long, conflicts_with = "moves")]
     unsafe_recovery: bool,
@@ -116,6 +119,7 @@ fn main() -> ExitCode {
         heavy,
         bytes,
         moves,
+        resizes,
         unsafe_recovery,
         bystanders,
         overload,
@@ -165,6 +169,7 @@ fn main() -> ExitCode {
     let draw = |seed| if giants { draw(seed).with_giants() } else { draw(seed) };
     let draw = |seed| if laggards { draw(seed).with_laggards() } else { draw(seed) };
     let draw = |seed| if zones { draw(seed).with_zones() } else { draw(seed) };
+    let draw = |seed| if resizes { draw(seed).with_resizes() } else { draw(seed) };
     let draw = |seed| if raise { draw(seed).with_raise() } else { draw(seed) };
     let take = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed)).map(draw);
     thread::scope(|scope| {

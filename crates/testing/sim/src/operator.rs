@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::Client;
-use tablestack_protocol::admin::{AddStore, SetStoreState};
+use tablestack_protocol::admin::{AddStore, SetReplicas, SetStoreState};
 use tablestack_protocol::cluster::{ClusterMap, Store, StoreState};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_replica::Config;
@@ -24,6 +24,11 @@ impl Scenario {
     pub fn with_moves(self) -> Scenario {
         let dead_after = Duration::from_secs([2, 4, 8, 300][self.seed as usize % 4]);
         Scenario { moves: true, config: Config { dead_after, ..self.config }, ..self }
+    }
+
+    /// The operator also adds two replicas to every partition, and takes them away again.
+    pub fn with_resizes(self) -> Scenario {
+        Scenario { resizes: true, stores: self.stores.max(self.replicas as u32 + 2), ..self.with_moves() }
     }
 
     /// Outside a storm, losing a zone is the only fault, and must stall nothing.
@@ -44,6 +49,14 @@ pub async fn operate(sim: &Arc<Sim>) {
     while sim.is_stormy() {
         sleep(a_while(random, Duration::from_secs(8))).await;
         let map = sim.world().learn_map();
+        if sim.scenario.resizes && random.random() {
+            let least = sim.scenario.replicas as u16;
+            let replicas = if map.copies == least { least + 2 } else { least };
+            if client.call(PartitionId::MAP, SetReplicas { replicas, volume_copies: least }).await.is_ok() {
+                tracing::info!(target: "fault", replicas, "the operator set the number of replicas");
+            }
+            continue;
+        }
         let (node, store) = pick(random, &map.members().collect::<Vec<_>>());
         // Whatever is refused or times out is simply not done.
         let set = async |state| {

@@ -46,6 +46,7 @@ pub struct Scenario {
     pub bytes: bool,
     /// Whether stores join and leave.
     pub moves: bool,
+    pub resizes: bool,
     /// Whether a majority is lost for good, in place of all other faults.
     pub unsafe_recovery: bool,
     /// Whether that happens to a few files and their neighbours, in place of all other workloads.
@@ -95,6 +96,7 @@ impl Scenario {
             heavy: false,
             bytes: false,
             moves: false,
+            resizes: false,
             unsafe_recovery: false,
             bystanders: false,
             overload: false,

@@ -164,3 +164,9 @@ fn a_seed_repeats_exactly() {
 fn a_large_write_does_not_wait_for_a_tunnel_to_a_dead_store() {
     assert_eq!(run(&Scenario::draw(46_006_553), false).violation, None);
 }
+
+#[test]
+fn the_number_of_replicas_changes_among_faults() {
+    sweep(8, Scenario::with_resizes);
+    sweep(4, |scenario| scenario.with_zones().with_resizes());
+}

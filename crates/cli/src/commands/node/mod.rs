@@ -12,7 +12,7 @@ use holders::{Named, Until};
 use tablestack_client::Client;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::SetStoreState;
-use tablestack_protocol::cluster::{GetMap, Health, Partition, StoreState};
+use tablestack_protocol::cluster::{GetMap, Health, Move, Partition, StoreState};
 use tablestack_protocol::holders::SetHolderState;
 use waiting::{await_bytes, await_news, await_none, await_safety, once_drained};
 
@@ -81,7 +81,10 @@ async fn list(survey: &Survey, global: &Global) -> anyhow::Result<()> {
     }
     let holders = holders::separate(survey, global).await;
     let name = |node| map.stores[&node].name.as_str();
-    let moves = map.partitions.iter().filter_map(|(id, partition)| Some((id, partition.moving?)));
+    let moves = map.partitions.iter().flat_map(|(id, partition)| {
+        let (joining, leaving) = partition.change();
+        joining.iter().map(move |&to| (id, Move::new(leaving.first().copied(), to)))
+    });
     if global.json {
         let moves = moves.map(|(id, it)| serde_json::json!({ "partition_id": id, "from": it.from.map(name), "to": name(it.to) }));
         return output::json(
@@ -168,7 +171,7 @@ async fn remove(global: &Global, names: &[String], accepts_loss: bool) -> anyhow
     Ok(())
 }
 
-async fn settle(global: &Global) -> anyhow::Result<()> {
+pub(super) async fn settle(global: &Global) -> anyhow::Result<()> {
     let client = &global.client().await?;
     await_none(client, "partitions and stores not yet at rest", |map| {
         let is_sound = |partition: &Partition| {

@@ -51,11 +51,13 @@ impl Configuration {
         if !members.is_at_rest() || returned.is_some() || absent.is_some() {
             // A learner that is still in an earlier configuration may yet be dropped, by a map that its store has not
             // saved.
-            let is_ready = |&learner: &NodeId| {
-                followers.is_as_near_as_it_gets(cx, learner)
-                    && followers.configuration_of(learner) == Some(members.configuration)
+            let is_ready = |node: NodeId| {
+                node == cx.node
+                    || followers.is_as_near_as_it_gets(cx, node)
+                        && followers.configuration_of(node) == Some(members.configuration)
+                        && (has_it(node) || !members.replicas.contains(&node))
             };
-            let caught_up = members.learner().filter(is_ready);
+            let caught_up = members.awaited().next().filter(|_| members.awaited().all(is_ready));
             let (partition, configuration, leader) = (self.partition, members.configuration, cx.node);
             let report = MoveReport { partition, configuration, leader, caught_up, absent, returned };
             cx.send_to_map(Says::Moved(report));

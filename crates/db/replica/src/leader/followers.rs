@@ -126,8 +126,7 @@ impl Followers {
     pub fn adopt(&mut self, cx: &Context, raft: &Raft) {
         let members = &raft.store().members;
         self.all.retain(|&node, _| members.is_on(node));
-        for node in members.replicas.iter().copied().chain(members.learner()).filter(|&node| node != cx.node)
-        {
+        for node in members.stores().filter(|&node| node != cx.node) {
             let follower = self.all.entry(node).or_insert_with(|| Follower::new(cx, None));
             follower.knows_lives = false;
             follower.votes = members.needed_for(Excuse::Commits).any(|voter| voter == node);

@@ -175,7 +175,7 @@ impl LeadershipTransfer {
         if raft.store().state.diverged {
             return Some((transferee, false));
         }
-        if cx.leaving || raft.store().members.leaver() == Some(cx.node) {
+        if cx.leaving || raft.store().members.leavers().contains(&cx.node) {
             return Some((transferee, true));
         }
         // A ping finds its way through a thin link, or past a store's crowd of clients, long before an entry does.
@@ -203,7 +203,8 @@ impl LeadershipTransfer {
             cx.pace.mark_slow(cx.now);
             return Some((transferee, false));
         }
-        let Some(learner) = raft.store().members.learner() else {
+        let learners = raft.store().members.learners();
+        let Some(learner) = learners.max_by_key(|&node| followers.silence_of(cx, node)) else {
             return deserving.map(|preferred| (preferred, true));
         };
         // The map gives up a learner whose store is silent. The preferred replica waits, since it may be the one that is
@@ -251,12 +252,12 @@ fn able<'a>(
     raft: &Raft,
     followers: &'a Followers,
 ) -> impl Iterator<Item = (NodeId, &'a Follower)> {
-    let leaver = raft.store().members.leaver();
+    let leavers = raft.store().members.leavers();
     let is_staying = move |&(node, it): &(NodeId, &Follower)| {
-        it.standing.readiness != Readiness::Leaving && leaver != Some(node)
+        it.standing.readiness != Readiness::Leaving && !leavers.contains(&node)
     };
     let staying = move || followers.fit(cx).filter(is_staying);
-    let takes_slow = leaver == Some(cx.node) && !staying().any(|(node, _)| followers.keeps_up(cx, node));
+    let takes_slow = leavers.contains(&cx.node) && !staying().any(|(node, _)| followers.keeps_up(cx, node));
     staying().filter(move |&(node, _)| {
         followers.keeps_up(cx, node) || takes_slow && followers.is_as_near_as_it_gets(cx, node)
     })

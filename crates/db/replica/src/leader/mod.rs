@@ -214,7 +214,8 @@ impl Leader {
             && let Some(news) = self.placement_controller.poll(cx, database)
             && !self.queues.has_own_call()
         {
-            let _ = self.queues.push(cx, Class::Vital, Queued::own(&news));
+            // An imposed map may be of an older format than this process has heard of, and the entry will be too.
+            let _ = self.queues.push(cx, Class::Vital, cx.map.format().during(|| Queued::own(&news)));
         }
         self.senders.poll(cx, database);
         self.receipts.poll(cx);

@@ -111,7 +111,7 @@ impl Replica {
             tracing::error!(partition = %self.partition, index, "the replicas' tables differ; please report this");
         }
         let members = self.members();
-        for node in members.replicas.iter().copied().chain(members.learner()) {
+        for node in members.stores() {
             if node != cx.node {
                 cx.send(node, self.partition, Says::Sample { index, sample: own });
             }

@@ -67,7 +67,7 @@ impl Replica {
         mut message: RaftMessage,
     ) {
         let is_response = matches!(message.kind, Kind::AppendResponse | Kind::HeartbeatResponse);
-        let is_member = self.is_voter(from) || is_response && self.members().learner() == Some(from);
+        let is_member = self.is_voter(from) || is_response && self.members().is_on(from);
         if !is_member
             || self.is_revived()
             || self.is_of_later_recovery(&message)

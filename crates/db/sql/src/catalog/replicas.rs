@@ -37,9 +37,9 @@ view! {
         /// recovery until there are stores for more.
         lacks_copies: Boolean = row.lacks_copies,
         /// The store that one of its replicas is moving away from.
-        moving_from: Text = Store::name_of(row.in_map.moving?.from?),
+        moving_from: Text = Store::name_of(*row.in_map.change().1.first()?),
         /// The store that one is moving to.
-        moving_to: Text = Store::name_of(row.in_map.moving?.to),
+        moving_to: Text = Store::name_of(*row.in_map.change().0.first()?),
         /// Whether the row is outside the snapshot, because partition 0 has no majority.
         stale: Boolean = row.stale,
     }
@@ -164,14 +164,14 @@ async fn partitions(wanted: &Wanted) -> Result<Vec<Partition>> {
         let status_on =
             |store: &NodeId| statuses.get(store)?.replicas.iter().find(|status| status.partition == id);
         let committed = partition.replicas.iter().filter_map(status_on).map(|status| status.committed).max();
-        let learner = partition.learner();
-        let replicas = partition.replicas.iter().chain(&learner).map(|store| Replica {
+        let stores = Vec::from_iter(partition.stores());
+        let replicas = stores.iter().map(|store| Replica {
             partition: id,
             node: map.stores.get(store).map(|store| store.name.clone()).unwrap_or_default(),
             status: status_on(store).cloned(),
             short_of: statuses.get(store).and_then(|status| status.short_of),
             committed: committed.unwrap_or(0),
-            is_voter: learner != Some(*store) && !partition.excused.contains_key(store),
+            is_voter: partition.replicas.contains(store) && !partition.excused.contains_key(store),
             stale,
         });
         let lacks_copies = map.lacks_copies(partition) || !partition.excused.is_empty();

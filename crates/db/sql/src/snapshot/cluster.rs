@@ -167,7 +167,7 @@ impl Cut {
         let unavailable = |cause| Error::Unavailable { partition, cause };
         let row = self.map.partitions.get(&partition);
         let row = row.ok_or_else(|| unavailable("it is not in the map".into()))?;
-        let mut replicas: Vec<_> = row.replicas.iter().copied().chain(row.learner()).collect();
+        let mut replicas: Vec<_> = row.stores().collect();
         let hint = lock(&self.cluster.leaders).get(&partition).copied();
         replicas.sort_by_key(|&store| Some(store) != hint);
         let (started, mut cause) = (Instant::now(), String::new());

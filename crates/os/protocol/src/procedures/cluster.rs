@@ -1,6 +1,6 @@
 use super::CLUSTER;
 use crate::NodeId;
-use crate::admin::{AddStore, Revoke, SetStoreState};
+use crate::admin::{AddStore, Revoke, SetReplicas, SetStoreState};
 use crate::cost::Class;
 use crate::procedure::Call;
 
@@ -9,6 +9,7 @@ tablestack_wire::procedures! {
     0: AddStore -> NodeId, needs Administer to "change the cluster";
     1: SetStoreState -> (), needs Administer to "change the cluster";
     3: Revoke -> (), needs Administer to "change the cluster";
+    4: SetReplicas -> (), needs Administer to "change the cluster";
 }
 
 impl Call for AddStore {
@@ -20,6 +21,12 @@ impl Call for AddStore {
 }
 
 impl Call for SetStoreState {
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
+
+impl Call for SetReplicas {
     fn class(&self) -> Class {
         Class::Vital
     }

@@ -27,6 +27,7 @@ mod moving;
 mod overload;
 mod presence;
 mod recovering;
+mod resizing;
 mod restores;
 mod retired;
 mod slowness;

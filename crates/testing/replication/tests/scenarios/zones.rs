@@ -5,7 +5,7 @@ use crate::{A, AWAY, B, C, D, HOME};
 use tablestack_protocol::cluster::{RaiseFormat, ReplicaRole};
 use tablestack_protocol::{Format, NodeId, PartitionId};
 
-const PARTITIONS: [PartitionId; 3] = [PartitionId::MAP, HOME, AWAY];
+pub const PARTITIONS: [PartitionId; 3] = [PartitionId::MAP, HOME, AWAY];
 
 /// Returns as soon as some store has a map in which both `old` and D are voters of the partition.
 fn in_mid_move(format: Format, old: NodeId, partition: PartitionId) -> Cluster {
@@ -13,7 +13,7 @@ fn in_mid_move(format: Format, old: NodeId, partition: PartitionId) -> Cluster {
     cluster.administer(RaiseFormat(format));
     cluster.save(A, "kept");
     cluster.replace(old, D);
-    cluster.run_until(|cluster| cluster.newest_map().partitions[&partition].leaver().is_some());
+    cluster.run_until(|cluster| cluster.newest_map().partitions[&partition].leavers().len() == 1);
     cluster
 }
 
@@ -36,7 +36,7 @@ fn zones(old: NodeId) -> Vec<Vec<NodeId>> {
 }
 
 #[track_caller]
-fn all_partitions_commit(cluster: &mut Cluster) {
+pub fn all_partitions_commit(cluster: &mut Cluster) {
     for partition in PARTITIONS {
         let committed = |cluster: &Cluster| cluster.statuses(partition).values().map(|it| it.committed).max();
         let goal = committed(cluster).map(|index| index + 10);
@@ -66,7 +66,7 @@ fn in_format_13_the_zone_of_the_move_was_needed() {
 }
 
 fn has_both_voters(cluster: &Cluster, node: NodeId) -> bool {
-    cluster.stores[&node].map.as_ref().is_some_and(|map| map.partitions[&HOME].leaver().is_some())
+    cluster.stores[&node].map.as_ref().is_some_and(|map| map.partitions[&HOME].leavers().len() == 1)
 }
 
 #[test]
