@@ -31,7 +31,8 @@ pub struct Change {
 }
 
 impl Change {
-    pub const MOVE: Change = Change { old: 0b0111, new: 0b1011, zones: &[0b0001, 0b0010, 0b1100], most_terms: 2 };
+    pub const MOVE: Change =
+        Change { old: 0b0111, new: 0b1011, zones: &[0b0001, 0b0010, 0b1100], most_terms: 2 };
     pub const ONE_TO_THREE: Change = Change { old: 0b001, new: 0b111, zones: &[0b010], most_terms: 3 };
     pub const THREE_TO_FIVE: Change =
         Change { old: 0b00111, new: 0b11111, zones: &[0b00001, 0b01010, 0b10100], most_terms: 2 };
@@ -168,7 +169,9 @@ impl Protocol {
     /// Whether the incomplete logs are a majority of some voters, who may have been the last to commit.
     fn looks_lost(&self, state: &State, configuration: Configuration) -> bool {
         let incomplete = those(|store| state.stores[store].is_incomplete());
-        self.electorates(configuration).iter().any(|it| (it & incomplete).count_ones() > it.count_ones() / 2)
+        self.electorates(configuration)
+            .iter()
+            .any(|it| (it & incomplete).count_ones() >= it.count_ones().div_ceil(2))
     }
 
     fn has_settled(&self, store: &Store) -> bool {
@@ -179,7 +182,11 @@ impl Protocol {
         let mut current = state.stores.iter().filter(|it| it.configuration == state.issued);
         match (state.issued, next) {
             (Before, Middle) => current.any(|it| {
-                self.has_settled(it) && it.leader.as_ref().is_some_and(|leader| self.1.new & !self.1.old & !leader.settled == 0)
+                self.has_settled(it)
+                    && it
+                        .leader
+                        .as_ref()
+                        .is_some_and(|leader| self.1.new & !self.1.old & !leader.settled == 0)
             }),
             (Middle, After | TurnedBack) => {
                 self.0 == Some(Bug::LeaveBeforeSettled) || current.any(|it| self.has_settled(it))
@@ -239,7 +246,8 @@ impl Protocol {
 
     fn survives_each_zone(&self, state: &State) -> bool {
         self.1.zones.iter().all(|&zone| {
-            let newest = each(self.1.voters(Middle) & !zone).map(|store| state.stores[store].configuration).max();
+            let newest =
+                each(self.1.voters(Middle) & !zone).map(|store| state.stores[store].configuration).max();
             self.is_majority(newest.unwrap_or_default(), self.1.voters(Middle) & !zone)
         })
     }
@@ -276,7 +284,8 @@ impl Model for Protocol {
             let follows = |&to: &usize| {
                 let it = &state.stores[to];
                 let heeds = has(self.1.voters(it.configuration), at) && it.term <= store.term;
-                let is_member = self.1.has_replica_on(configuration, to) && self.1.has_replica_on(it.configuration, to);
+                let is_member =
+                    self.1.has_replica_on(configuration, to) && self.1.has_replica_on(it.configuration, to);
                 store.leader.is_some() && to != at && heeds && is_member
             };
             actions.extend((0..STORES).filter(follows).map(|to| Action::Copy { from: at, to }));

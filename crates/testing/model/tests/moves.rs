@@ -54,7 +54,8 @@ fn three_voters_become_five_and_five_three() {
 fn adding_two_voters_at_once_needs_the_joint_step() {
     for change in [Change::ONE_TO_THREE, Change::THREE_TO_FIVE] {
         let is_broken = HasDiscoveries::AnyOf([SAFE].into());
-        let checker = Protocol(Some(Bug::SwapAtOnce), change).checker().finish_when(is_broken).spawn_bfs().join();
+        let checker =
+            Protocol(Some(Bug::SwapAtOnce), change).checker().finish_when(is_broken).spawn_bfs().join();
         println!("{:?}", checker.discovery(SAFE).unwrap().into_actions());
     }
 }
