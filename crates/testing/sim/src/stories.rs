@@ -188,12 +188,18 @@ fn a_large_upload_waits_for_a_disk_that_fills_on_the_way_but_not_for_ever() {
             let uploads =
                 tablestack_client::content::Uploads::new(&client, first_of(&client, PartitionKind::Work));
             let uploads = uploads.waiting_for_room(16 << 20);
-            let blocks = futures::stream::iter((0..48).map(|_| Ok(vec![7; BLOCK_BYTES].into())));
+            let (fill, is_full) = tokio::sync::watch::channel(false);
+            let block = async |number| {
+                is_full.clone().wait_for(|&is_full| is_full || number < 18).await.unwrap();
+                Ok(vec![7; BLOCK_BYTES].into())
+            };
+            let blocks = futures::StreamExt::then(futures::stream::iter(0..48), block);
             // Its size is unknown, so it reserves nothing.
             let write = async move { uploads.write(blocks, None, 16).await };
             let (written, kept) = tokio::join!(biased; write, async {
-                await_blocks(sim, 20).await;
+                await_blocks(sim, 18).await;
                 set_room(sim, false);
+                fill.send_replace(true);
                 sleep(Duration::from_secs(wait)).await;
                 set_room(sim, true);
                 let world = sim.world();

@@ -55,6 +55,17 @@ impl Majority {
     }
 }
 
+/// This counts by itself, so that it would notice a mistake in the product's own count.
 fn is_in_minority(network: &Network, node: NodeId, partition: &Partition) -> bool {
-    !partition.has_majority(|peer| !network.is_cut(Endpoint::Store(peer), Endpoint::Store(node)))
+    let lacks_majority_without = |absent: Option<NodeId>| {
+        let voters = partition.replicas.iter().filter(|&&voter| Some(voter) != absent);
+        let is_heard = |&&voter: &&NodeId| !network.is_cut(Endpoint::Store(voter), Endpoint::Store(node));
+        2 * voters.clone().filter(is_heard).count() <= voters.count()
+    };
+    match partition.moving {
+        Some(moving) if moving.is_joint => {
+            lacks_majority_without(Some(moving.to)) || lacks_majority_without(moving.from)
+        }
+        _ => lacks_majority_without(None),
+    }
 }

@@ -141,7 +141,12 @@ fn a_volume_that_moved_in_the_time_that_an_unsafe_recovery_loses_is_found_on_its
         sim.world().network.mend(&cut);
         sleep(DELIBERATION).await;
         recover(sim, lost, &[]).await;
-        assert!(sim.world().leader(WORK).is_some());
+        // The recovery may have ended with a crash of the leader.
+        let ended_at = sim.now();
+        while sim.world().leader(WORK).is_none() {
+            assert!(sim.now() - ended_at < Duration::from_secs(2), "no leader was elected");
+            sleep(Duration::from_millis(10)).await;
+        }
         sleep(REVIEWS).await;
         read(&client, "/file").await.unwrap();
         await_protection(sim).await;
