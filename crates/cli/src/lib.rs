@@ -12,6 +12,7 @@ mod escape;
 pub mod exit;
 pub mod global;
 pub mod input;
+mod inquiry;
 mod issuer;
 pub mod job_file;
 mod joining;

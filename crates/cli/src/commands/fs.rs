@@ -79,6 +79,8 @@ enum Verb {
         #[arg(value_parser = Path::of_any_length)]
         path: Path,
     },
+    /// List the tasks and files from which a file came, or which came from it
+    Lineage(super::fs_lineage::Args),
     /// Make a directory, and its missing parents
     Mkdir {
         path: Path,
@@ -150,6 +152,7 @@ async fn run_verb(args: Args, client: &Client, global: &Global) -> anyhow::Resul
             get(&files.open_content(&path, content), range, &local).await
         }
         Verb::Ls { path, long } => list(files, &path, long, global.json).await,
+        Verb::Lineage(args) => super::fs_lineage::run(args, global).await,
         Verb::Stat { path } => Description::new(path.to_string(), &files.stat(&path).await?).print(global),
         Verb::Mkdir { path, existing_ok } => Ok(files.make_directory(&path, existing_ok).await?),
         Verb::Mv { from, to, force } => Ok(files.rename(&from, &to, force).await?),

@@ -1,7 +1,8 @@
 //! `tablestack job …`
 
+use super::{job_explain, job_timeline};
 use crate::report::{self, JobReport};
-use crate::{Global, block_on, escape, output};
+use crate::{Global, block_on, escape, inquiry, output};
 use anyhow::{Context, bail};
 use tablestack_client::Client;
 use tablestack_protocol::jobs::{Job, JobState};
@@ -21,6 +22,10 @@ enum Verb {
     Show(Named),
     /// Wait for a job to end, and report on it
     Wait(Named),
+    /// Say what a job's time went on: its critical path, its stragglers and their workers
+    Explain(Inquiry),
+    /// Write a trace of a job's attempts, which Perfetto opens, to standard output
+    Timeline(Inquiry),
     /// Stop a running job
     Cancel(Named),
     /// Run again the tasks that failed or were skipped
@@ -35,6 +40,15 @@ struct Named {
     job: String,
 }
 
+#[derive(clap::Args)]
+struct Inquiry {
+    #[command(flatten)]
+    named: Named,
+    /// Print the queries, and do not run them
+    #[arg(long)]
+    sql: bool,
+}
+
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     block_on(async {
         let client = &global.client().await?;
@@ -47,6 +61,10 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
                 report.print(global)?;
                 report.outcome()
             }
+            Verb::Explain(it) if it.sql => inquiry::print(&job_explain::queries(&get(it.named).await?)),
+            Verb::Explain(it) => job_explain::run(&get(it.named).await?, global).await,
+            Verb::Timeline(it) if it.sql => inquiry::print(&job_timeline::queries(&get(it.named).await?)),
+            Verb::Timeline(it) => job_timeline::run(&get(it.named).await?, global).await,
             Verb::Cancel(named) => cancel(client, &get(named).await?).await?.print(global),
             Verb::Retry(named) => retry(client, &get(named).await?).await,
             Verb::Rm(named) => remove(client, &get(named).await?).await,

@@ -22,6 +22,7 @@ mod hasty_operator;
 mod histories;
 mod holders;
 mod interrupting;
+mod investigating;
 mod jobs;
 mod like_local_tools;
 mod local_files;

@@ -10,8 +10,9 @@ export class Chart {
   #values = [];
   #first = 0;
 
-  constructor(panel) {
-    this.panel = panel;
+  /** It has a value for every `step` seconds. */
+  constructor(panel, step = 1) {
+    Object.assign(this, { panel, step });
     const svg = document.createElementNS(SVG, "svg");
     svg.setAttribute("viewBox", "0 0 1000 100");
     svg.setAttribute("preserveAspectRatio", "none");
@@ -29,8 +30,8 @@ export class Chart {
     this.parts = [make("p.headline", this.figure, this.aside), plot, this.times];
   }
 
-  /** `values` has one for each second from `first` on. */
-  draw(first, values, aside) {
+  /** `values` has one for each step from `first` on. The headline is the latest, unless one is given. */
+  draw(first, values, aside, headline) {
     [this.#first, this.#values] = [first, values];
     const [peak, last] = [Math.max(...values), values.length - 1];
     const top = roundUp(peak);
@@ -38,10 +39,10 @@ export class Chart {
     this.line.setAttribute("d", `M${points.join("L")}`);
     this.area.setAttribute("d", `M0,100L${points.join("L")}L1000,100Z`);
     const latest = values.slice(-HEADLINE_SECONDS).reduce((sum, value) => sum + value) / HEADLINE_SECONDS;
-    this.figure.textContent = whole(latest);
+    this.figure.textContent = whole(headline ?? latest);
     this.aside.textContent = aside ? aside(latest) : `peak ${whole(peak)}`;
     this.scale.replaceChildren(...[top, top / 2, 0].map((value) => make("span", compact(value))));
-    this.times.replaceChildren(...[0, last / 2, last].map((at) => make("span", clock(first + at))));
+    this.times.replaceChildren(...[0, last / 2, last].map((at) => make("span", clock(first + at * this.step))));
     if (!this.times.isConnected) this.panel.body.replaceChildren(...this.parts);
   }
 
@@ -49,7 +50,7 @@ export class Chart {
     const share = Math.min(Math.max((x - left) / width, 0), 1);
     const at = Math.round(share * (this.#values.length - 1));
     this.cursor.style.setProperty("--at", share);
-    this.cursor.replaceChildren(make("span", make("b", whole(this.#values[at])), ` at ${clock(this.#first + at)}`));
+    this.cursor.replaceChildren(make("span", make("b", whole(this.#values[at])), ` at ${clock(this.#first + at * this.step)}`));
     this.cursor.hidden = false;
   }
 }

@@ -4,7 +4,7 @@
 // job's tasks, so they rest between passes, and read only one partition of a large job.
 
 import * as details from "./steps.js";
-import { Panel, ask, bytes, clock, command, duration, make, moment, progressBar, quote, records, whole } from "./kit.js";
+import { LOST_NODES, Panel, ask, bytes, clock, command, duration, make, moment, progressBar, quote, records, whole, withCancelled } from "./kit.js";
 import { Console } from "./tools.js";
 
 const REST_MS = 2000;
@@ -37,7 +37,7 @@ function notify(kind, ...parts) {
   if (notice.textContent !== fresh.textContent) notice.replaceChildren(...fresh.childNodes);
 }
 
-function drawProgress(row, misfit) {
+function drawProgress(row, misfit, lost) {
   Object.assign(byId("state"), { className: `pill ${row.state}`, textContent: row.state });
   const all = row.expected_tasks ?? row.tasks;
   const others = ["running", "failed", "skipped", "cancelled"].filter((state) => row[state] > 0).map((state) => `, ${whole(row[state])} ${state}`);
@@ -48,6 +48,7 @@ function drawProgress(row, misfit) {
   if (row.error) notify("down", row.error);
   else if (row.submitter_lost) notify("down", "Its submitter has gone silent. To see how to resume it: ", command("job show", name));
   else if (misfit) notify("weak", `Task ${misfit.task} waits for a worker that fits: ${misfit.reason}.`);
+  else if (row.state === "running" && lost.length) notify("weak", `Workers are lost on ${lost.slice(0, 8).map(({ node }) => node).join(", ")}${lost.length > 8 ? " and others" : ""}.`);
   else notify("");
 }
 
@@ -59,7 +60,7 @@ async function readTasks(row, largest, rowAskedAt) {
   restsUntil = Infinity;
   const isSampled = row.tasks > MOST_READ && largest?.tasks < row.tasks;
   const sample = isSampled && { partition: largest.partition_id, share: largest.tasks / row.tasks };
-  const isRead = await details.refresh(name, sample).catch(() => false);
+  const isRead = await details.refresh(name, sample, { began: moment(row.submitted_at), until: moment(row.until) }).catch(() => false);
   read = isRead ? key : undefined;
   for (const panel of taskPanels) isRead ? panel.confirm(askedAt) : panel.doubt();
   restsUntil = performance.now() + (isRead ? REST_FACTOR * (performance.now() - began) : 0);
@@ -67,15 +68,15 @@ async function readTasks(row, largest, rowAskedAt) {
 
 async function refresh() {
   const askedAt = Date.now();
-  const { tables, error } = await ask(["begin", progress.query, MISFIT, LARGEST_PART, "commit"].join(";\n"));
+  const { tables, error } = await ask(["begin", progress.query, MISFIT, LARGEST_PART, LOST_NODES, "commit"].join(";\n"));
   if (error) {
     for (const panel of [progress, ...taskPanels]) panel.doubt();
     return notify("down", error.message);
   }
-  const [[row], [misfit], [largest]] = tables.map(records);
+  const [[row], [misfit], [largest], lost] = tables.map(records);
   document.querySelector("main").hidden = byId("state").hidden = !row;
   if (!row) return notify("down", `There is no job named ${name}.`);
-  drawProgress(row, misfit);
+  drawProgress(withCancelled(row), misfit, lost);
   progress.confirm(askedAt);
   readTasks(row, largest, askedAt);
 }

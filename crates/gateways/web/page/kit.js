@@ -61,9 +61,16 @@ export function make(selector, ...parts) {
 
 export const empty = (text) => make("p.empty", text);
 
+/** A job's row counts only the tasks that were cancelled one by one. */
+export const withCancelled = (job) => (job.state === "cancelled" ? { ...job, cancelled: job.tasks - job.done - job.running - job.failed - job.skipped } : job);
+
+/** The processes whose workers were lost, and have not come back. */
+export const LOST_NODES = `select node from workers group by node
+having bool_or(state = 'lost') and not bool_or(state in ('active', 'set aside', 'draining')) order by node`;
+
 /** Takes a job's or a step's count of tasks in each state. */
 export function progressBar(counts, all) {
-  const states = ["done", "running", "failed", "skipped"];
+  const states = ["done", "running", "failed", "skipped", "cancelled"];
   const part = (state) => counts[state] > 0 && make(`i.${state}`, { style: { width: `${(100 * counts[state]) / all}%` } });
   const title = [`${whole(counts.tasks)} saved`, ...states.map((state) => `${whole(counts[state])} ${state}`)].join(", ");
   return make("div.bar", { title }, states.map(part));
@@ -148,6 +155,8 @@ export function bytes(size) {
   const power = Math.min(Math.floor(Math.log10(size || 1) / 3), 5);
   return power ? `${(size / 1000 ** power).toFixed(1)} ${" kMGTP"[power]}B` : `${size} B`;
 }
+
+export const brief = (seconds) => (seconds < 0.95 ? `${whole(1000 * seconds)} ms` : seconds < 9.95 ? `${seconds.toFixed(1)} s` : duration(seconds));
 
 export function duration(exact) {
   const seconds = Math.round(exact);

@@ -4,7 +4,8 @@
 // reads all the rest in one transaction, so the whole page is one instant and costs the cluster one snapshot.
 // Neither asks while the page is hidden, or before its last answer has come.
 
-import { Panel, ask, duration, make, moment, records } from "./kit.js";
+import * as day from "./day.js";
+import { LOST_NODES, Panel, ask, duration, make, moment, records } from "./kit.js";
 import * as live from "./panels.js";
 import { Console, Failures, Files } from "./tools.js";
 
@@ -18,6 +19,8 @@ let trouble = { down: [], weak: [] };
 let misfit;
 let absentHolders = [];
 let lacksWorkers = false;
+let lostNodes = [];
+let hasWorkers = true;
 /** Counting them takes the stores a while if they are many, so that is then done seldom. */
 let volumes = { dueAt: 0 };
 
@@ -74,13 +77,14 @@ const map = new Loop([partitionsPanel], () => live.PARTITIONS, ([partitions]) =>
 
 const rest = new Loop(
   Object.values(otherPanels),
-  () => ["begin", live.NOW, live.activityQuery(span), live.JOBS, live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS, live.ABSENT_HOLDERS,
+  () => ["begin", live.NOW, live.activityQuery(span), live.jobsQuery(), live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS, live.ABSENT_HOLDERS, LOST_NODES,
     ...(Date.now() < volumes.dueAt ? [] : [live.VOLUMES]), "commit"].join(";\n"),
-  ([[{ now }], activity, jobs, workers, events, failing, misfits, holders, counted], askedAt) => {
+  ([[{ now }], activity, jobs, workers, events, failing, misfits, holders, lost, counted], askedAt) => {
     if (counted?.length) volumes = { ...counted[0], dueAt: Date.now() + counted[0].volumes / 20 };
     [misfit] = misfits;
     absentHolders = holders.map(({ holder }) => holder);
-    lacksWorkers = jobs.some(({ state }) => state === "running") && !workers.some(live.isPresent);
+    [lostNodes, hasWorkers] = [lost.map(({ node }) => node), workers.some(live.isPresent)];
+    lacksWorkers = jobs.some(({ state }) => state === "running") && !hasWorkers;
     live.drawActivity(activity, moment(now), span, workers);
     live.drawJobs(jobs, moment(now));
     live.drawWorkers(workers);
@@ -116,6 +120,8 @@ function judge() {
     const others = misfit.jobs > 1 ? ` The table misfits lists ${misfit.jobs} jobs with such tasks.` : "";
     return ["weak", "a task fits no worker", `Task ${misfit.task} of job ${misfit.job} waits for a worker that fits: ${misfit.reason}.${others}`];
   }
+  if (lostNodes.length) return ["weak", "workers lost", `${name(lostNodes, "Node")} stopped answering, and run${lostNodes.length === 1 ? "s" : ""} no tasks. The table workers says more.`];
+  if (!hasWorkers && day.hasLostWorkers) return ["weak", "no workers", "Workers have been lost in the last day, and none is left. Start one with tablestack worker."];
   return ["well", "healthy"];
 }
 
@@ -142,4 +148,5 @@ function offerSpans() {
 Panel.onOpenInConsole = (query) => queryConsole.open(query);
 offerSpans();
 files.list("/");
+day.follow();
 setInterval(report, 1000);

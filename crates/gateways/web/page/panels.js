@@ -3,7 +3,7 @@
 // None of these queries reads a task's row, so they cost the same however many tasks there are.
 
 import { Chart } from "./chart.js";
-import { Panel, clock, count, duration, empty, make, moment, progressBar, total, whole } from "./kit.js";
+import { Panel, clock, count, duration, empty, make, moment, progressBar, quote, total, whole, withCancelled } from "./kit.js";
 
 /** Partitions close a second at their next tick, so the last ones are not yet whole. */
 const UNFINISHED_SECONDS = 2;
@@ -17,12 +17,16 @@ const LAGGING = 100;
 
 export const NOW = "select now() as now";
 
-export const WORKERS = `select state, slots, busy, count(*) as workers
-from workers group by state, slots, busy`;
+/** A worker that has lost its leases goes on under a new name, so its old name is left out. */
+export const WORKERS = `select state, slots, busy, count(*) as workers, string_agg(worker, chr(10) order by worker) as names
+from (select *, bool_or(state = 'active') over (partition by node) as is_back from workers) as w
+where not (state = 'lost' and is_back) group by state, slots, busy`;
 
-export const JOBS = `select job, state, tasks, sealed, expected_tasks, done, running, failed, skipped, cancelled,
+const search = make("input", { type: "search", placeholder: "Find a job", ariaLabel: "Find a job" });
+
+export const jobsQuery = () => `select job, state, tasks, sealed, expected_tasks, done, running, failed, skipped, cancelled,
   submitted_at, finished_at, submitter_lost, sum(case when state = 'running' then 1 else 0 end) over () as all_running, count(*) over () as all_jobs
-from jobs order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
+from jobs ${search.value && `where strpos(job, ${quote(search.value)}) > 0 `}order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
 
 export const MISFITS = "select job, task, reason, count(*) over () as jobs from misfits order by job limit 1";
 
@@ -50,7 +54,7 @@ group by at order by at`;
 export const panels = Object.fromEntries(
   ["tasks", "messages", "slots", "jobs", "workers", "partitions", "events"].map((id) => [id, new Panel(id)]),
 );
-panels.jobs.query = JOBS;
+panels.jobs.note.after(search);
 panels.workers.query = WORKERS;
 panels.partitions.query = PARTITIONS;
 panels.events.query = EVENTS;
@@ -76,6 +80,7 @@ let paces = new Map();
 const about = (job) => (!job.sealed && job.expected_tasks !== null ? "about " : "");
 
 export function drawJobs(jobs, now) {
+  panels.jobs.query = jobsQuery();
   const earlier = paces;
   paces = new Map();
   const timing = (job) => {
@@ -94,14 +99,14 @@ export function drawJobs(jobs, now) {
     return make("tr",
       make("td.name", { title: job.job }, make("a", { href: `job#${new URLSearchParams({ name: job.job })}` }, job.job)),
       make("td", make(`span.pill.${job.state}`, job.state)),
-      make("td.fill", progressBar(job, all)),
+      make("td.fill", progressBar(withCancelled(job), all)),
       make("td.number.counts", whole(job.done), make("span.quiet", ` / ${about(job)}${whole(all)}`)),
       make("td.number.counts.bad", job.failed > 0 && `${whole(job.failed)} failed`),
       make("td.number.timing", timing(job)));
   };
   const { all_running = 0, all_jobs = 0 } = jobs[0] ?? {};
   const note = `${whole(all_running)} running` + (all_jobs > jobs.length ? `; ${jobs.length} of ${count(all_jobs, "job")} are listed` : "");
-  panels.jobs.show(note, jobs.length ? make("table", jobs.map(row)) : empty("No jobs yet. Start one with tablestack run."));
+  panels.jobs.show(note, jobs.length ? make("table", jobs.map(row)) : empty(search.value ? "No job has that in its name." : "No jobs yet. Start one with tablestack run."));
 }
 
 /** A square for each worker, the busiest first. With very many, each stands for several. */
@@ -111,9 +116,10 @@ export function drawWorkers(groups) {
   const all = total(shown, (group) => group.workers);
   const each = Math.ceil(all / MAX_CELLS);
   const cells = shown.flatMap((group) => {
-    const title = `${count(group.workers, "worker")}, ${group.state}, with ${group.busy} of ${group.slots} slots busy`;
+    const names = group.names.split("\n");
+    const title = (at) => `${names[at * each]}${each > 1 ? " and others" : ""}: ${group.state}, with ${group.busy} of ${group.slots} slots busy`;
     // A class cannot have a space.
-    const cell = () => make(`i.${group.state.replaceAll(" ", "-")}`, { title, style: { "--load": `${Math.round(100 * Math.max(load(group), 0))}%` } });
+    const cell = (_, at) => make(`i.${group.state.replaceAll(" ", "-")}`, { title: title(at), style: { "--load": `${Math.round(100 * Math.max(load(group), 0))}%` } });
     return Array.from({ length: Math.ceil(group.workers / each) }, cell);
   });
   const side = Math.min(Math.max(Math.floor(Math.sqrt(44_000 / cells.length)), 4), 30);

@@ -1,6 +1,7 @@
 // The panels of a job's page that read its tasks: steps, failures, waits and memory.
 
-import { Panel, ask, bytes, clock, command, count, duration, empty, make, progressBar, quote, records, total, whole } from "./kit.js";
+import { Panel, ask, brief, bytes, clock, command, count, duration, empty, make, progressBar, quote, records, total, whole } from "./kit.js";
+import * as timeline from "./timeline.js";
 import { failureDetails, readLog } from "./tools.js";
 
 const MAX_STEPS = 100;
@@ -12,53 +13,55 @@ const PHASES = {
   working: ["started_at", "ended_at"],
   saving: ["ended_at", "finished_at"],
 };
-const STATES = ["done", "running", "failed", "skipped"];
+const STATES = ["done", "running", "failed", "skipped", "cancelled"];
 
-export const panels = Object.fromEntries(["steps", "failures", "waits", "memory"].map((id) => [id, new Panel(id)]));
+export const panels = { ...Object.fromEntries(["steps", "failures", "waits", "memory"].map((id) => [id, new Panel(id)])), ...timeline.panels };
 
 const stepsQuery = (where) => `select step, count(*) as tasks,
 ${STATES.map((state) => `  count(*) filter (where state = '${state}') as ${state}`).join(",\n")},
 ${Object.entries(PHASES).map(([phase, [from, to]]) => `  avg(date_part('epoch', ${to} - ${from})) filter (where state = 'done') as ${phase}`).join(",\n")}
 from tasks where ${where} group by step order by min(started_at), step limit ${MAX_STEPS}`;
 
-/** Errors that differ only in paths and sizes count as one. Cancelled tasks come last, since one can fail its job too. */
-const failuresQuery = (where) => `select step, regexp_replace(regexp_replace(error, '/[^ ]+', '/…', 'g'), '[0-9]+ MB', '… MB', 'g') as kind,
-  sum(tasks) as tasks, min(id) as id, count(*) over () as kinds
+/** Errors that differ only in paths and numbers count as one. Skipped and cancelled tasks come last, since one can fail its job too. */
+const failuresQuery = (where) => `select step, ltrim(regexp_replace(regexp_replace(' ' || error, '([^A-Za-z0-9])/[^ ]+', '\\1/…', 'g'), '[0-9]+', '…', 'g')) as kind,
+  min(error) as example, count(*) as variants, sum(tasks) as tasks, min(id) as id, count(*) over () as kinds
 from (select step, error, count(*) as tasks, min(id) as id from tasks where ${where} and state = 'failed' group by step, error
+  union all select step, 'skipped', count(*), min(id) from tasks where ${where} and state = 'skipped' group by step
   union all select step, 'cancelled', count(*), min(id) from tasks where ${where} and state = 'cancelled' group by step) as errors
-group by 1, 2 order by bool_and(error = 'cancelled'), 3 desc, 1, 2 limit ${MAX_ERRORS}`;
+group by 1, 2 order by bool_and(error in ('skipped', 'cancelled')), 5 desc, 1, 2 limit ${MAX_ERRORS}`;
 
 const waitsQuery = (where) => `select waits_for, count(*) as tasks, min(id) as id
 from tasks where ${where} and waits_for is not null group by waits_for order by tasks desc`;
 
 const memoryQuery = (where) => `select step, count(*) as attempts, max(memory_mb) as asked_mb,
+  min(memory_mb) as least_mb,
   avg(peak_memory_bytes) as mean, max(peak_memory_bytes) as most, max(peak_memory_bytes::float8 / nullif(memory_mb, 0)) as most_a_mb
 from attempts where ${where} and peak_memory_bytes is not null group by step order by min(started_at) limit ${MAX_STEPS}`;
 
-/** Draws all four from one snapshot, and returns whether it could. A `sample` names the one partition to read. Failures are never sampled. */
-export async function refresh(name, sample) {
+/** Draws them all from one snapshot, and returns whether it could. A `sample` names the one partition to read. Failures and the timeline are never sampled. */
+export async function refresh(name, sample, span) {
   const all = `job = ${quote(name)}`;
   const some = sample ? `${all} and partition_id = ${sample.partition}` : all;
-  const queries = { steps: stepsQuery(some), failures: failuresQuery(all), waits: waitsQuery(some), memory: memoryQuery(some) };
+  const queries = { steps: stepsQuery(some), failures: failuresQuery(all), waits: waitsQuery(some), memory: memoryQuery(some), ...timeline.queries(name) };
   const { tables, error } = await ask(["begin", ...Object.values(queries), "commit"].join(";\n"));
   for (const [id, query] of Object.entries(queries)) panels[id].query = query;
   if (error) {
     panels.steps.note.textContent = error.message;
     return false;
   }
-  const [steps, failures, waits, memory] = tables.map(records);
+  const [steps, failures, waits, memory, ...delays] = tables.map(records);
   const when = `as of ${clock(Date.now() / 1000)}`;
   const note = sample ? `a sample of ${Math.round(100 * sample.share)}% of the tasks, ${when}` : when;
   drawSteps(steps, note);
   drawWaits(waits, name, note);
   drawMemory(memory, note);
+  timeline.draw(delays, { name, ...span }, when);
   latest = { failures, name, note: failures[0]?.kinds > MAX_ERRORS ? `${MAX_ERRORS} of ${count(failures[0].kinds, "kind")}, ${when}` : when };
   while (!(await drawFailures()));
   return true;
 }
 
 const heading = (...names) => make("tr", names.map((name, at) => make(at && name ? "th.number" : "th", name)));
-const brief = (seconds) => (seconds < 0.95 ? `${whole(1000 * seconds)} ms` : seconds < 9.95 ? `${seconds.toFixed(1)} s` : duration(seconds));
 
 function drawSteps(steps, note) {
   const phases = Object.keys(PHASES);
@@ -70,7 +73,8 @@ function drawSteps(steps, note) {
     return make("tr",
       make("td.name", { title: step.step }, step.step),
       make("td.half", progressBar(step, step.tasks)),
-      make("td.number", whole(step.done), make("span.quiet", ` / ${whole(step.tasks)}`), step.failed > 0 && make("span.bad", `, ${whole(step.failed)} failed`)),
+      make("td.number", whole(step.done), make("span.quiet", ` / ${whole(step.tasks)}`), step.failed > 0 && make("span.bad", `, ${whole(step.failed)} failed`),
+        ["skipped", "cancelled"].map((state) => step[state] > 0 && make("span.quiet", `, ${whole(step[state])} ${state}`))),
       phases.map((phase) => make("td.number", step[phase] !== null && brief(spent(step, phase)))),
       make("td.half", make("div.bar.phases", phases.map(part))));
   };
@@ -97,11 +101,11 @@ function drawMemory(steps, note) {
       make("td.name", { title: step.step }, step.step),
       [whole(step.attempts), step.asked_mb ? megabytes(asked(step)) : "no limit", megabytes(step.mean), megabytes(step.most)].map((text) => make("td.number", text)),
       make("td.fill", bar),
-      make("td.number", step.asked_mb && `${share}%`));
+      make("td.number", step.asked_mb && `${share}%${step.least_mb < step.asked_mb ? " of its own limit, in the tightest attempt" : ""}`));
   };
   const names = heading("step", "attempts", "asked for", "mean peak", "highest peak", "", "used");
   const cut = steps.length === MAX_STEPS ? `the first ${MAX_STEPS}, ` : "";
-  panels.memory.show(cut + note, steps.length ? make("table", names, steps.map(row)) : empty("No program or function has ended."));
+  panels.memory.show(cut + note, steps.length ? make("table", names, steps.map(row)) : empty("No program or function has run for long enough to be measured."));
 }
 
 /** The failure that is open, by its step and kind. It is null if the reader has closed it. */
@@ -122,7 +126,7 @@ async function drawFailures() {
   };
   const entry = (failure) => [
     make("button.line.group", { ariaExpanded: `${failure === open}`, onclick: () => toggle(failure) },
-      make("span.quiet", count(failure.tasks, "task")), make("span.name.clip", failure.step), make("span.clip.bad", { title: failure.kind }, failure.kind)),
+      make("span.quiet", count(failure.tasks, "task")), make("span.name.clip", failure.step), make("span.clip.bad", { title: failure.example }, failure.variants > 1 ? failure.kind : failure.example)),
     failure === open && example,
   ];
   panels.failures.show(note, failures.length ? failures.map(entry) : empty("No task has failed."));

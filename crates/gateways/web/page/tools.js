@@ -2,6 +2,7 @@
 
 import { Panel, ask, bytes, clock, command, count, empty, make, moment, quote, records, total, whole } from "./kit.js";
 
+const LINEAGE_DEPTH = 3;
 const FAILED_JOBS_READ = 3;
 const FAILURES_A_JOB = 20;
 /** Finding failures is a pass over tasks, so the page rests this many times as long as the last one took. */
@@ -123,9 +124,24 @@ order by path limit ${NAMES_A_PAGE}`);
     if (!rows) return;
     if (!rows.length) return this.#show(path, empty("It has been moved or deleted."));
     const [{ size, created_at, job, writer }] = rows;
+    const lineage = make("div.lineage");
     const facts = { Size: count(size, "byte"), Written: new Date(1000 * moment(created_at)).toLocaleString("en-GB"), Job: job, Task: writer };
     const row = ([name, value]) => value && make("tr", make("td.quiet", name), make("td.fill.clip", value));
-    this.#show(path, make("table", Object.entries(facts).map(row)), make("p.quiet", "To read it: ", command("fs get", path, "-")));
+    this.#show(path, make("table", Object.entries(facts).map(row)), make("p.quiet", "To read it: ", command("fs get", path, "-")), lineage);
+    const number = this.#asked;
+    const side = (view, access) => `select depth, job, task, path, command from ${view}
+where origin = ${quote(path)} and depth <= ${LINEAGE_DEPTH} and access = '${access}' order by depth, job, task, path limit ${NAMES_A_PAGE}`;
+    const queries = [side("ancestors", "read"), side("descendants", "wrote")].join(";\n");
+    this.panel.query += `;\n${queries}`;
+    const { tables, error } = await ask(`begin;\n${queries};\ncommit`);
+    if (number !== this.#asked) return;
+    const link = (it) =>
+      make("button.line", { title: `${it.path}\n${it.command ?? ""}`, onclick: () => this.describe(it.path) },
+        make("span.quiet", `${it.depth}`), make("span.clip", it.path), make("span.quiet.clip", `${it.job} · ${it.task}`));
+    const list = (title, links) => [make("h3", `${title}, up to ${LINEAGE_DEPTH} tasks away${links.length === NAMES_A_PAGE ? `; the first ${NAMES_A_PAGE}` : ""}`),
+      links.length ? links.map(link) : make("div.quiet", "Nothing is recorded.")];
+    const lists = error ? problem(error) : [list("It came from", records(tables[0])), list("From it came", records(tables[1]))];
+    this.panel.body.querySelector(".lineage")?.replaceChildren(make("div", lists));
   }
 
   /** Asks until it is answered. Returns nothing if something else has been asked for since. */

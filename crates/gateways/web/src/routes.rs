@@ -26,7 +26,7 @@ const TEXT: &str = "text/plain; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const HTML: &str = "text/html; charset=utf-8";
 /// These hold nothing of the cluster, and so need no password.
-const PAGE: [(&str, &str, &str); 12] = [
+const PAGE: [(&str, &str, &str); 14] = [
     ("/", HTML, include_str!("../page/index.html")),
     ("/job", HTML, include_str!("../page/job.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
@@ -34,6 +34,8 @@ const PAGE: [(&str, &str, &str); 12] = [
     ("/main.js", SCRIPT, include_str!("../page/main.js")),
     ("/job.js", SCRIPT, include_str!("../page/job.js")),
     ("/steps.js", SCRIPT, include_str!("../page/steps.js")),
+    ("/timeline.js", SCRIPT, include_str!("../page/timeline.js")),
+    ("/day.js", SCRIPT, include_str!("../page/day.js")),
     ("/panels.js", SCRIPT, include_str!("../page/panels.js")),
     ("/tools.js", SCRIPT, include_str!("../page/tools.js")),
     ("/chart.js", SCRIPT, include_str!("../page/chart.js")),

@@ -6,6 +6,7 @@
 //! - `messages` is what partitions tell each other, and `context` what a procedure can reach.
 //! - `warm` brings the rows of the next few steps into the processor's cache.
 //! - `health` sets broken workers aside.
+//! - `history` counts what each team does, by the minute.
 //! - `tasks` moves a task from state to state.
 //! - `attempts` ends leases: by a commit, a failure or an expiry.
 //! - `dispatch` grants leases, and moves workers to where the backlog is.
@@ -19,6 +20,7 @@ mod attempts;
 mod context;
 mod dispatch;
 mod health;
+mod history;
 mod invariants;
 mod messages;
 mod procedures;

@@ -76,7 +76,7 @@ impl Service for Scheduler {
                 }
             }
             Occasion::FinishInRepair => {}
-            Occasion::Raised { .. } => {}
+            Occasion::Raised { .. } => self.begin_history(cx.txn),
             Occasion::Upgraded { .. } => self.list_all_jobs(),
             Occasion::Tick => {
                 self.expire_sessions(cx);
@@ -94,6 +94,7 @@ impl Service for Scheduler {
                 let shortage = self.dispatch(cx);
                 changed.extend(self.list_changed_jobs(cx));
                 self.balance_workers(cx.txn, &shortage);
+                self.keep_history(cx.txn, &changed);
                 self.report_progress(cx.txn, changed);
             }
         }

@@ -3,17 +3,19 @@
 //! To add one, [declare](tablestack_sql::view!) it in its service's module, and list it here with its questions.
 //!
 //! The modules, from the bottom up: `services` opens a snapshot, `arriving` finds the tasks that are in transit, and then
-//! `jobs`, `scheduler`, `mail`, `files` and `cluster` have the views of one service each.
+//! `jobs`, `scheduler`, `mail`, `files` and `cluster` have the views of one service each. `past` reads across them.
 
 mod arriving;
 mod cluster;
 mod files;
 mod jobs;
 mod mail;
+mod past;
 mod scheduler;
 mod services;
 
 use files::{contents, locks, namespace, parked};
+use past::{critical_path, history, lineage, stragglers, walks};
 use scheduler::{activity, attempts, dependencies, drain, ids, logs, tasks, workers, workforce};
 use tablestack_kernel::OS;
 use tablestack_sql::Catalog;
@@ -58,6 +60,24 @@ pub fn catalog() -> Catalog {
         .question::<namespace::Borrowed>()
         .question::<namespace::Subdirectories>()
         .question::<Sent<namespace::NodesOf>>()
+        .view(&lineage::LINEAGE)
+        .question::<lineage::RecordedJobs>()
+        .question::<lineage::NamesOf>()
+        .view(&walks::ANCESTORS)
+        .view(&walks::DESCENDANTS)
+        .question::<walks::Touching>()
+        .question::<walks::VersionsAt>()
+        .view(&critical_path::CRITICAL_PATH)
+        .question::<critical_path::LastTask>()
+        .question::<critical_path::EndsUpTo>()
+        .question::<critical_path::Timings>()
+        .view(&stragglers::STRAGGLERS)
+        .question::<stragglers::StepTimes>()
+        .question::<stragglers::Beyond>()
+        .view(&history::HISTORY)
+        .view(&history::NODE_HISTORY)
+        .question::<history::TeamMinutes>()
+        .question::<history::NodeSpans>()
         .view(&parked::PARKED)
         .view(&locks::LOCKS)
         .view(&cluster::NODES)

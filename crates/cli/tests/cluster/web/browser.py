@@ -323,7 +323,7 @@ def see_a_jobs_page_freeze():
     own = next(node for node in stores if node["http"] == ORIGIN)
     os.kill(own["pid"], signal.SIGSTOP)
     try:
-        eventually("five stale panels", lambda: len(find("section.stale")) == 5)
+        eventually("eight stale panels", lambda: len(find("section.stale")) == 8)
         assert not text("#notice"), "the request has timed out before"
     finally:
         os.kill(own["pid"], signal.SIGCONT)
@@ -348,7 +348,7 @@ def wait_after_a_slow_read_of_tasks():
     eventually("a slow read", lambda: browser.execute_script("return window.skipped"))
     open(f"{FOLDER}/may-fail", "w").close()
     expect("#progress", "1 failed")
-    eventually("four stale panels", lambda: len(find("section.stale")) == 4 and not find("#progress.stale"))
+    eventually("seven stale panels", lambda: len(find("section.stale")) == 7 and not find("#progress.stale"))
     assert "No task has failed" in text("#failures")
     browser.execute_script("window.skipped += 24 * 3600_000")
     expect("#failures", "exit code 3")
@@ -357,7 +357,7 @@ def wait_after_a_slow_read_of_tasks():
 
 def come_back_to_a_hidden_page():
     submit("job", [{"id": "long", "sim": {"sleep_ms": 3_600_000}}], state="running")
-    for page, live_panels in (("job#name=job", 5), ("", 8)):
+    for page, live_panels in (("job#name=job", 8), ("", 8)):
         browser.get(f"{ORIGIN}/{page}")
         expect("#failures", "No task has failed")
         browser.execute_script("Object.defineProperty(document, 'hidden', {value: true, configurable: true})")
@@ -394,6 +394,38 @@ def read_the_memory_of_unlike_tasks():
     expect("#failures .details", "noise")
     [row] = json.loads(sql("select error from tasks where id = 'silent'"))
     assert row["error"] in text("#failures .details")
+
+
+def look_into_the_past():
+    def shell(id, script, inputs=(), outputs=(), **more):
+        files = {"inputs": dict(inputs), "outputs": dict(outputs)}
+        return {"id": id, "exec": {"argv": ["sh", "-c", script], **files}, **more}
+
+    tablestack("fs", "put", "-", "/sample", input="bad")
+    tasks = [shell(f"align-{n}", f"sleep {8 if n == 3 else 0.2}; cp i o", {"i": "/sample"}, {"o": f"/a/{n}"}) for n in range(12)]
+    flaky = "sleep 1; test $TABLESTACK_ATTEMPT = 2 && cp i o"
+    tasks.append(shell("sort", flaky, {"i": "/a/3"}, {"o": "/sorted"}, after=["align-3"], retries=1))
+    submit("night", tasks, state="done")
+    browser.refresh()
+    expect("#day", "13 tasks done, 0 failed")
+    click("#files .line", "sorted")
+    expect("#files .lineage", r"It came from.*1\s+/a/3\s+night · sort\s+2\s+/sample\s+night · align-3.*Nothing is recorded")
+    click("#files .lineage .line", "/sample")
+    expect("#files .lineage", r"From it came.*/a/0.*2\s+/sorted")
+    find("#jobs input")[0].send_keys("it's")
+    expect("#jobs", "No job has that")
+    find("#jobs input")[0].send_keys(Keys.BACKSPACE * 4, "igh")
+    expect("#health", "healthy")
+    worker = next(node for node in nodes if node["role"] == "worker")
+    os.kill(worker["pid"], signal.SIGKILL)
+    expect("#health", "workers lost")
+    expect("#notice", worker["name"])
+    photograph("past")
+    click("#jobs a", "night")
+    expect("#timeline", r"Critical path\s+align-3 worker-\S+\s+sort worker-\S+\s+Stragglers.*align-3.*did not succeed\s+sort")
+    expect("#stragglers", r"align-3 worker-\S+ 1 [\d.]+ s")
+    expect("#retries", r"sort 1 worker-\S+ .*1")
+    photograph("timeline")
 
 
 def be_revoked():

@@ -163,6 +163,13 @@ fn a_jobs_page_names_the_cancelled_task_that_failed_it() {
 }
 
 #[test]
+fn a_timeline_a_files_lineage_the_last_day_and_a_lost_worker_are_shown() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=2", "--workers=2", "--slots=8", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "look_into_the_past");
+}
+
+#[test]
 fn a_page_whose_observer_is_revoked_is_emptied() {
     let cluster = Cluster::unstarted();
     let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();

@@ -45,7 +45,8 @@ fn apply(conditions: Vec<Expr>, plan: LogicalPlan) -> Result<LogicalPlan> {
             (apply(all, Arc::unwrap_or_clone(input))?, Vec::new())
         }
         LogicalPlan::TableScan(mut scan) => {
-            scan.filters.extend(conditions.iter().filter(|it| Keys::is_key(it)).cloned());
+            scan.filters
+                .extend(conditions.iter().filter(|it| Keys::is_key(it) || Keys::is_bound(it)).cloned());
             (LogicalPlan::TableScan(scan), conditions)
         }
         LogicalPlan::Join(join) => apply_to_join(conditions, join)?,

@@ -4,13 +4,14 @@ use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use datafusion::scalar::ScalarValue;
 use serde::{Deserialize, Serialize};
 use std::fmt;
+use std::ops::RangeInclusive;
 use tablestack_tables::PARTITION_COLUMN;
 use tablestack_wire::PartitionId;
 
 /// What every wanted row satisfies. A view may use any of it or none: the whole filter is still applied
 /// to the rows that it yields.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Keys(Vec<(String, Key)>);
+pub struct Keys(Vec<(String, Key)>, #[serde(skip)] Vec<(String, RangeInclusive<i64>)>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Key {
@@ -23,7 +24,7 @@ enum Key {
 
 impl Keys {
     pub(crate) fn of(filters: &[Expr]) -> Keys {
-        Keys(filters.iter().filter_map(key).collect())
+        Keys(filters.iter().filter_map(key).collect(), filters.iter().filter_map(range).collect())
     }
 
     /// Adds that a column must have this value.
@@ -36,6 +37,10 @@ impl Keys {
         key(filter).is_some()
     }
 
+    pub(crate) fn is_bound(filter: &Expr) -> bool {
+        range(filter).is_some()
+    }
+
     /// The value that a column must have.
     pub fn text(&self, column: &str) -> Option<&str> {
         self.on(column).find_map(|key| if let Key::Text(text) = key { Some(text.as_str()) } else { None })
@@ -43,6 +48,13 @@ impl Keys {
 
     pub fn integer(&self, column: &str) -> Option<i64> {
         self.on(column).find_map(|key| if let Key::Integer(integer) = key { Some(*integer) } else { None })
+    }
+
+    /// The bounds of an integer, or of a timestamp in microseconds. Only the coordinator knows them.
+    pub fn range(&self, column: &str) -> RangeInclusive<i64> {
+        let ranges = self.1.iter().filter(|(name, _)| name == column);
+        ranges
+            .fold(i64::MIN..=i64::MAX, |all, (_, it)| *all.start().max(it.start())..=*all.end().min(it.end()))
     }
 
     /// Whether a row of this partition may be wanted.
@@ -90,6 +102,22 @@ fn key(filter: &Expr) -> Option<(String, Key)> {
         }
         _ => None,
     }
+}
+
+/// A strict bound is taken for one that includes its value.
+fn range(filter: &Expr) -> Option<(String, RangeInclusive<i64>)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = filter else { return None };
+    let value = match right.as_literal()? {
+        ScalarValue::Int64(value) | ScalarValue::TimestampMicrosecond(value, _) => (*value)?,
+        _ => return None,
+    };
+    let range = match op {
+        Operator::Eq => value..=value,
+        Operator::Gt | Operator::GtEq => value..=i64::MAX,
+        Operator::Lt | Operator::LtEq => i64::MIN..=value,
+        _ => return None,
+    };
+    Some((left.try_as_col()?.name.clone(), range))
 }
 
 fn equality(column: &Expr, value: &Expr) -> Option<(String, Key)> {

@@ -20,6 +20,7 @@ mod inherited;
 mod intents;
 mod late_requests;
 mod lending_ahead;
+mod lineage;
 mod locks;
 mod losses;
 mod mail;

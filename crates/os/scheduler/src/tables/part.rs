@@ -20,7 +20,7 @@ use tablestack_protocol::logs::AttemptLog;
 use tablestack_protocol::programs::Log;
 use tablestack_protocol::seals::Seal;
 use tablestack_protocol::steering::Steering;
-use tablestack_protocol::tasks::TaskState;
+use tablestack_protocol::tasks::{TaskRefs, TaskState};
 use tablestack_protocol::{PartitionId, Path, TaskNumber};
 use tablestack_tables::{Fold, Row, Tables, Tree};
 
@@ -134,6 +134,10 @@ pub struct Part {
     /// The paths at and below which earlier jobs' outputs are inputs of this job.
     #[since(14)]
     pub(crate) given: Vec<Path>,
+    /// The tasks that came after each program or function that is done, for the critical path.
+    #[table(name = "task_followers", key(number), value(followers))]
+    #[since(14)]
+    pub followers: Tree<TaskNumber, TaskRefs>,
     /// The job's team, whether it is paused, and the priority that it was given while it ran.
     #[since(14)]
     pub steering: Steering,

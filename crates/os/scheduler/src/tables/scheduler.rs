@@ -7,6 +7,7 @@ use super::empty_part::EmptyPart;
 use super::file_turns::FileTurns;
 use super::health::Health;
 use super::part::Part;
+use super::past::Past;
 use super::queues::Queues;
 use super::referrals::{Need, Referrals};
 use super::relay::Relay;
@@ -96,6 +97,9 @@ pub struct Scheduler {
     #[table(key(job))]
     #[since(14)]
     pub(crate) relays: Tree<JobId, Relay>,
+    #[tables]
+    #[since(14)]
+    pub past: Past,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

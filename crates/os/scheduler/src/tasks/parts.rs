@@ -95,6 +95,7 @@ impl Part {
         self.commands.drain_from(&end, |_| true, |_, _| {});
         self.attempts.drain_from(&(end, 0), |_| true, |_, _| {});
         self.seals.drain_from(&end, |_| true, |_, _| {});
+        self.followers.drain_from(&end, |_| true, |_, _| {});
         self.tasks.truncate(end);
         self.growth.drop_values(ROWS_A_CHORE, &mut contents);
         contents
@@ -141,6 +142,7 @@ impl Scheduler {
         let contents = part.drop_some_rows(txn);
         if part.bags.is_empty() && part.growth.values.is_empty() && part.tasks.end() == 0 {
             self.activity.retired.add(&part.progress);
+            self.past.forget(job);
             self.parts.remove(&job);
         } else {
             txn.put_off(&SchedulerMessage::ContinueRemoval(job));

@@ -78,7 +78,8 @@ impl PartMut<'_> {
         is_remote: bool,
     ) {
         let kind = self.unfinished(number).and_then(|(_, pending)| Kind::of(&pending.spec.work));
-        if matches!(kind, Some(Kind::Exec | Kind::Python)) {
+        let is_real = matches!(kind, Some(Kind::Exec | Kind::Python));
+        if is_real {
             self.record_attempt(txn, number, AttemptOutcome::Done, None);
         }
         self.uncount_reads(txn, number);
@@ -99,6 +100,9 @@ impl PartMut<'_> {
 
         if let Some(command) = command_line(&pending.spec.work) {
             self.commands.insert(number, command);
+        }
+        if is_real && pending.dependants().next().is_some() && txn.format().has::<14>() {
+            self.followers.insert(number, pending.dependants().copied().collect());
         }
         if pending.spec.section.is_some() {
             self.sections.remove(number);

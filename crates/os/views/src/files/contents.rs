@@ -54,6 +54,8 @@ view! {
         kind: Text = row.1.node.kind(),
         /// Where a link points.
         target: Text = row.1.node.special()?.target()?,
+        /// Its `inode` as text, by which it joins `lineage`.
+        version: Text = row.1.node.inode.0.to_string(),
     }
 }
 

@@ -271,7 +271,7 @@ impl Sieve for NodesOf {
 }
 
 /// Walks a path, asking only the partitions that have its names. Returns the last one asked, too.
-async fn look_up(wanted: &Wanted, path: &str) -> Result<Option<(PartitionId, Node)>> {
+pub async fn look_up(wanted: &Wanted, path: &str) -> Result<Option<(PartitionId, Node)>> {
     let mut found = (Inode::ROOT.maker(), Node::ROOT);
     for name in path.split('/').skip(1) {
         let key = Key { directory: found.1.inode, name: name.into() };

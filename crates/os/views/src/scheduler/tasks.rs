@@ -74,7 +74,7 @@ view! {
         missing_messages: Integer = row.task.pending().map(|task| task.spec.messages.saturating_sub(task.arrived))?,
         /// The memory, resources and labels that it needs. It is null once the task is done.
         needs: Text = Some(row.task.needs()).filter(|needs| !needs.is_empty())?.to_string(),
-        /// Its id with `#` for each run of digits, so that the tasks of one step of a pipeline can be grouped.
+        /// Its id with `#` for each run of digits, UUID or long hash, so that the tasks of one step of a pipeline can be grouped.
         step: Text = step_of(&row.task.id),
     }
 }
@@ -128,16 +128,32 @@ impl Row<'_> {
     }
 }
 
-pub(super) fn step_of(id: &str) -> String {
-    let mut step = String::with_capacity(id.len());
-    for letter in id.chars() {
-        match letter {
-            '0'..='9' if step.ends_with('#') => {}
-            '0'..='9' => step.push('#'),
-            _ => step.push(letter),
+pub(crate) fn step_of(id: &str) -> String {
+    let (mut step, mut rest) = (String::with_capacity(id.len()), id);
+    while let Some(letter) = rest.chars().next() {
+        let is_word_start = !id[..id.len() - rest.len()].ends_with(|it: char| it.is_alphanumeric());
+        let serial =
+            if is_word_start { hash_len(rest.as_bytes()) } else { 0 }.max(letter.is_ascii_digit().into());
+        match serial {
+            0 => step.push(letter),
+            _ if step.ends_with('#') => {}
+            _ => step.push('#'),
         }
+        rest = &rest[serial.max(letter.len_utf8())..];
     }
     step
+}
+
+/// The length of the UUID, or of the 16 or more hexadecimal digits, with which the text begins. Otherwise it is 0.
+fn hash_len(text: &[u8]) -> usize {
+    let fits = |(at, byte): (usize, &u8)| {
+        if [8, 13, 18, 23].contains(&at) { *byte == b'-' } else { byte.is_ascii_hexdigit() }
+    };
+    match text.iter().take_while(|byte| byte.is_ascii_hexdigit()).count() {
+        8 if text.get(..36).is_some_and(|uuid| uuid.iter().enumerate().all(fits)) => 36,
+        digits @ 16.. => digits,
+        _ => 0,
+    }
 }
 
 fn set(time: Time) -> Option<Time> {

@@ -1,0 +1,57 @@
+//! Filling the tables of the [past](crate::Past).
+
+use crate::tables::{Presence, Scheduler};
+use std::collections::BTreeSet;
+use tablestack_engine::System;
+use tablestack_protocol::{JobId, PartitionId};
+
+const SURVEY_EVERY_TICKS: u64 = 10;
+
+impl Scheduler {
+    /// It comes at the end of each entry, before any part is folded.
+    pub(crate) fn keep_history(&mut self, system: &System, changed: &BTreeSet<JobId>) {
+        if !system.format().has::<14>() {
+            return;
+        }
+        self.past.advance(system.now());
+        for job in changed {
+            if let Some(part) = self.parts.get(job).and_then(|part| part.open()) {
+                self.past.note(system.now(), *job, part);
+            }
+        }
+        if system.is_time_for(SURVEY_EVERY_TICKS) {
+            self.survey_nodes(system);
+            self.past.drop_old_rows(system.now());
+        }
+    }
+
+    pub(crate) fn begin_history(&mut self, system: &System) {
+        self.parts
+            .iter()
+            .filter(|_| system.format().has::<14>())
+            .for_each(|(&job, part)| self.past.pass_over(job, part));
+    }
+
+    fn survey_nodes(&mut self, system: &System) {
+        let (now, past) = (system.now(), &mut self.past);
+        let before = std::mem::replace(&mut past.surveyed_at, now);
+        if system.here() == PartitionId::MAP {
+            system
+                .map()
+                .members()
+                .for_each(|(_, store)| past.note_node(now, &store.name, "store", store.condition()));
+            let separate = system.holders.holders.iter().filter(|(id, _)| id.store().is_none());
+            separate.for_each(|(_, holder)| past.note_node(now, &holder.name, "holder", holder.condition()));
+        }
+        let staying = BTreeSet::from_iter(self.sessions.iter().map(|(id, _)| id.worker));
+        for (id, row) in self.worker_rows.iter() {
+            let condition = match row.presence {
+                Presence::Lost if row.seen_at > before => "lost",
+                _ if row.seen_at <= before && !staying.contains(id) => continue,
+                _ if self.health.is_set_aside(*id) => "set aside",
+                _ => "up",
+            };
+            past.note_node(now, &row.worker.node, "worker", condition);
+        }
+    }
+}

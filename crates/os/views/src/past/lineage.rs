@@ -1,0 +1,118 @@
+//! The files that each program and function has read and written.
+
+use crate::services::Services;
+use serde::{Deserialize, Serialize};
+use std::collections::{BTreeMap, BTreeSet};
+use tablestack_engine::Database;
+use tablestack_lineage::{Access, Record, Version};
+use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::{Inode, JobId, Name, PartitionId};
+use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
+use tablestack_sql::{Question, Result, view};
+
+view! {
+    /// One row for each file that a program or function has read or written. It outlives `job rm`. A filter on `version`
+    /// reads only that version's rows.
+    LINEAGE = "lineage", scanned(plan, rows, is_long) |row: Row| {
+        /// The name of the task's job.
+        job: Text = row.job?,
+        /// The task's id.
+        task: Text = &row.record.task,
+        /// `read` or `wrote`.
+        access: Text = verb(&row.access),
+        /// The file's path at that time, or an outside object's URL.
+        path: Text = &row.access.path,
+        /// As in `files`: a move keeps it, and a write replaces it. An outside object's is its URL, `#`, and its store's version.
+        version: Text = row.access.version.to_string(),
+        /// The same for all rows of one task. Unlike a job's name, it is never used again.
+        record: Integer = row.number.0,
+        /// As in `tasks`.
+        command: Text = row.record.command.as_ref()?,
+        /// The worker that ran the task.
+        worker: Text = &row.record.worker,
+        /// When its result was recorded.
+        finished_at: Timestamp = row.record.finished_at,
+    }
+}
+
+struct Row<'a> {
+    job: Option<&'a Name>,
+    number: Inode,
+    record: &'a Record,
+    access: Access,
+}
+
+pub type JobNames = BTreeMap<JobId, Name>;
+
+pub fn verb(access: &Access) -> &'static str {
+    if access.wrote { "wrote" } else { "read" }
+}
+
+async fn plan(wanted: &Wanted) -> Result<Vec<Piece<JobNames>>> {
+    let mut names = JobNames::new();
+    if wanted.any_of(&["job"]) || wanted.keys.text("job").is_some() {
+        let recorded = wanted.snapshot.ask_work_partitions(RecordedJobs).await?;
+        names = wanted
+            .snapshot
+            .ask(PartitionId::MAP, NamesOf(recorded.into_iter().flat_map(|it| it.1).collect()))
+            .await?;
+        names.retain(|_, name| wanted.keys.allow("job", name));
+    }
+    let size = if wanted.keys.text("version").is_some() { Size::Few } else { Size::Many };
+    Ok(pieces(wanted.partitions(&[PartitionKind::Work]).await?, names, size))
+}
+
+fn is_long(source: &Source<JobNames>) -> bool {
+    source.keys.text("version").is_none()
+}
+
+fn rows(Source { snapshot, keys, given, portion, .. }: &Source<JobNames>) -> impl Iterator<Item = Row<'_>> {
+    let lineage = &snapshot.os().lineage;
+    let found = keys.text("version").map(Version::parse).map(|version| {
+        let candidates = [true, false].into_iter().filter(|&wrote| wrote || keys.allow("access", "read"));
+        let numbers = BTreeSet::from_iter(candidates.flat_map(|wrote| lineage.candidates(&version, wrote)));
+        numbers.into_iter().filter_map(|number| Some((number, lineage.records.get(&number)?)))
+    });
+    let all =
+        found.is_none().then(|| lineage.records.window(*portion).iter().map(|(number, it)| (*number, it)));
+    let records = found.into_iter().flatten().chain(all.into_iter().flatten());
+    let is_wanted = move |(_, record): &(Inode, &Record)| {
+        keys.allow("task", &record.task) && (keys.text("job").is_none() || given.contains_key(&record.job))
+    };
+    records.filter(is_wanted).flat_map(move |(number, record)| {
+        lineage.accesses(number).map(move |access| Row {
+            job: given.get(&record.job),
+            number,
+            record,
+            access,
+        })
+    })
+}
+
+/// The jobs that have records on a partition.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RecordedJobs;
+
+impl Question for RecordedJobs {
+    const NAME: &str = "RecordedJobs";
+    type Answer = Vec<JobId>;
+
+    fn answer(self, snapshot: &Database) -> Vec<JobId> {
+        snapshot.os().lineage.jobs().collect()
+    }
+}
+
+/// The names of jobs that have records, even if they have been removed.
+#[derive(Serialize, Deserialize)]
+pub struct NamesOf(pub BTreeSet<JobId>);
+
+impl Question for NamesOf {
+    const NAME: &str = "NamesOf";
+    type Answer = JobNames;
+
+    fn answer(self, snapshot: &Database) -> JobNames {
+        let listed = |job| snapshot.jobs().rows.get(&job).map(|row| &row.job.name);
+        let name = |job| Some((job, snapshot.os().lineage.job_name(job).or_else(|| listed(job))?.clone()));
+        self.0.into_iter().filter_map(name).collect()
+    }
+}

@@ -1,0 +1,31 @@
+# Explaining a job, and the cluster's history
+
+**The problem.** In a job that three stragglers held up, the dashboard showed only means, and blamed the wrong step. A done task keeps no edges, its row may not grow, and `sim` tasks may pay nothing. The options below were weighed by counting; only the chosen ones were built.
+
+## The critical path
+
+| option | verdict |
+| --- | --- |
+| Each task keeps its last prerequisite | Exact, but every row and every `Satisfied` message grows |
+| Keep all edges until `job rm` | A night has 180 million |
+| **Go back by time** | A batch of messages carries its entry's time, so a task's `ready_at` equals the `finished_at` of its last prerequisite, to the microsecond |
+
+Several tasks may end in one entry. Programs and functions keep their followers (`task_followers`), which settles that. Among `sim` tasks the longest is taken, and the row says that it is not `certain`.
+No index has the times. Each partition scans its part, and returns its latest 16,384 instants, so a query's memory does not grow with the job.
+
+The path follows dependencies only. A task that waited for a slot shows that wait, and not the task that held the slot.
+
+## Stragglers
+
+As SQL, this joins all tasks with their steps' medians, and joins run on the coordinator. So the view takes two passes on the stores: histograms by step, and then the tasks beyond the threshold. It judges a task by its longest attempt, since a task that hung and then passed has a short last one.
+
+## History
+
+| option | verdict |
+| --- | --- |
+| Add a task's time when it ends | A task of ten hours would be missing from 3 a.m., and each `sim` task would pay |
+| Sample the busy slots each second, as `activity` does | It misses short tasks, and a folded part does not know its team |
+| **Integrate the slots at each entry** | The parts that an entry has changed are listed anyway. The cost is for each entry, and not for each task |
+
+The rows stay on their partitions, and the view adds them up, so the present minute is there at once and partition 0 does no more.
+A node's health is stored as runs of minutes, since a row for each minute of 1,000 nodes is 89 million in 62 days.

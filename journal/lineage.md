@@ -1,0 +1,53 @@
+# Lineage
+
+**The problem.** `files.writer` named a file's task only until `job rm`, and a task's reads were dropped when it ended. So "which results came from this sample?" had no answer. The record must commit with the result, cost the stores under a tenth, stay while any descendant does, and be quick to follow both ways among ten million tasks.
+
+The options below were weighed by counting messages and rows. Only the chosen ones were built.
+
+## What a version is
+
+| option | verdict |
+| --- | --- |
+| path and time | A move breaks the chain, and a directory's move changes no row of its files |
+| `VersionId` (inode and the bytes' address) | It guards against a restore that gives out an inode again. But a restore takes the records back to the same instant as the counter, so within one cluster no two records disagree. A version that a user has written down before a restore may mean another file after it |
+| **the inode** | Each write makes a new one, a move keeps it, and the lease and the plan already have it |
+
+## The indexes
+
+An inode names the partition that made it, which is the one that committed the task. A commit's inodes are consecutive, and the record takes the next one as its number. So the records are their own index from version to writer, and are only appended to. Old pages go cold, and are evicted as any table's are.
+
+For the other direction:
+
+| option | at the commit | a query |
+| --- | --- | --- |
+| a row at the version's maker | a message for each input from elsewhere, and an entry at its receiver | one partition, and the messages in transit |
+| **a row at the reader** | one insertion for each input, and no message | one lookup on every partition for each level |
+
+Queries are rare and commits are not, so the row stays at the reader. No index has paths, since it would be as large as the records. A deleted path is found by a scan.
+
+DataFusion's recursive queries join whole tables, and push no keys into the recursive term. So the views `ancestors` and `descendants` do the walk by index, and the recursive query remains as the form that users can change.
+
+## Dropping records
+
+| option | verdict |
+| --- | --- |
+| a time limit alone | It loses the ancestry of files that are kept |
+| counting readers by messages | Each edge costs two messages. A file's deletion may also overtake its reader's message, since they come on different streams, so it would need a guessed delay |
+| asking whether the output's bytes are still referred to | An empty file has no bytes, and an append passes its blocks on |
+| mark and sweep over all names | Names move between partitions during the scan |
+| **a poll when an orphan is due** | Nothing at the commit. Each deleted output costs a message to its maker, and each due orphan one lookup on every partition, 1,024 at a time |
+
+The poll is exact: a task commits only while its inputs exist, so every reader's row was written before the poll began. A chain of orphans goes by one link a second. A poll waits for a partition that is down, and orphans gather meanwhile.
+
+A deleted file must say whether it has a record, or `sim` tasks would pay for the message. A program's output is sealed, which says so. A function's output takes the larger mark `Revision`, with `is_traced`.
+
+Partitions do not know jobs' names. Partition 0 keeps a job's name from a partition's first record of it until the last is dropped. If a job is cancelled and removed before that first message arrives, its records have no job name.
+
+## Tests
+
+The simulator runs no programs or functions, so it makes no records. The kernel's scenario `lineage` runs functions on the real services instead, with seeded moves, deletions, clock leaps and orders of delivery, and compares the records with a model.
+
+## Not built
+
+- A function's arguments and values. `define_named` has the ids of the tasks that a function comes after, so a value could be recorded as a version.
+- An outside object keeps no record alive, since nobody tells the cluster of its deletion.
