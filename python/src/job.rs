@@ -15,10 +15,11 @@ use std::sync::{Arc, Mutex, PoisonError};
 use tablestack_client::growing::{self, Ended, Feeder, Value};
 use tablestack_client::jobs::NotFound;
 use tablestack_client::{Client, Error};
+use tablestack_jobfile::Export;
+use tablestack_protocol::Format;
 use tablestack_protocol::Name;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::Path;
-use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Striped;
 use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::growing::{ConstantId, DIGEST_MARK, NamedTask, home};
@@ -85,18 +86,38 @@ impl Needs {
 pub enum What<'py> {
     Call(Bound<'py, PyBytes>),
     Program(PyBackedStr),
+    /// The export of the program with this id and this `exec`.
+    Export(PyBackedStr, PyBackedStr),
 }
 
 impl Needs {
     pub fn task(&self, id: &str, what: What<'_>, after: Vec<PyBackedStr>) -> PyResult<NamedTask> {
-        let (mut work, reads) = match what {
+        let (work, reads) = match what {
             What::Call(call) => {
                 let mut call = call.as_bytes().to_vec();
                 self.signature.inspect(|signature| call.extend(signature.iter().chain([&DIGEST_MARK])));
                 (Work::Python { call: call.into(), temporary: Vec::new() }, self.reads.clone())
             }
             What::Program(exec) => tablestack_jobfile::parse_exec(&exec).map_err(PyValueError::new_err)?,
+            What::Export(program, exec) => {
+                let export =
+                    tablestack_jobfile::parse_exec(&exec).and_then(|(work, _)| Export::of(&program, &work));
+                let export = export.and_then(|it| it.ok_or("it has no URL among its outputs".into()));
+                let Export { work, needs, .. } = export.map_err(PyValueError::new_err)?;
+                let own = Needs { slots: 1, temporary: Vec::new(), of_worker: needs, ..self.clone() };
+                return own.task_of(id, work, Paths::default(), after);
+            }
         };
+        self.task_of(id, work, reads, after)
+    }
+
+    fn task_of(
+        &self,
+        id: &str,
+        mut work: Work,
+        reads: Paths,
+        after: Vec<PyBackedStr>,
+    ) -> PyResult<NamedTask> {
         tablestack_jobfile::declare_temporary(&mut work, self.temporary.clone())
             .map_err(PyValueError::new_err)?;
         let Needs { slots, priority, retries, .. } = *self;
@@ -108,11 +129,12 @@ impl Needs {
             retries,
             after,
             reads,
-            work: tablestack_jobfile::plan::WORK_FORMAT.during(|| Encoded::new(&work)),
-            needs: self.of_worker.clone(),
+            work: tablestack_jobfile::encode_work(&work, tablestack_jobfile::plan::WORK_FORMAT),
+            needs: tablestack_jobfile::with_reach(&self.of_worker, &work).map_err(PyValueError::new_err)?,
             terms: Default::default(),
         };
-        task.check().map_err(|refusal| refusal.raise())?;
+        // An interpreter does not know the cluster's format. Its worker, or the store, checks the task in that.
+        Format::CURRENT.during(|| task.check()).map_err(|refusal| refusal.raise())?;
         Ok(task)
     }
 }

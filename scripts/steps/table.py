@@ -28,7 +28,7 @@ QUICK = ("crates/os/kernel/", "crates/testing/replication/", "crates/db/store/")
 SHARED, FOR_LONG_TRIALS, FOR_CHECKS = (0, 10), (10, 14), (14, 16)
 # These divide the shared cores, once the steps that share those have ended.
 FOR_SIMULATOR, FOR_SHORT_TRIALS = (0, 6), (6, 10)
-SHARING = ("cluster-tests", "manual", "python", "snakemake", "disk-tests")
+SHARING = ("cluster-tests", "manual", "python", "outside", "snakemake", "disk-tests")
 BUILDS = ("clippy", "model", "old-release", "build", "wheel", "quick")
 # What runs on the cores of the checks before them.
 EARLIER = ("rust-tests",)
@@ -70,6 +70,13 @@ TESTS = [
         "in_memory scripts/test-python",
         ("wheel",),
         inputs=(*PACKAGE, "python/tests/", "docs/"),
+        cores=SHARED,
+    ),
+    Step(
+        "outside",
+        "in_memory scripts/test-outside",
+        ("wheel",),
+        inputs=(*PACKAGE, "crates/outside/", "deploy/scale-workers"),
         cores=SHARED,
     ),
     Step(

@@ -5,9 +5,10 @@ use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
-use tablestack_protocol::Name;
 use tablestack_protocol::limits::MAX_GPUS;
+use tablestack_protocol::outside::Url;
 use tablestack_protocol::resources::{Amounts, Equipment, GPU, check_label, check_resource};
+use tablestack_protocol::{Format, Name};
 use tablestack_worker::Outfit;
 
 #[derive(Clone, Debug, Default, PartialEq, clap::Args, Serialize, Deserialize)]
@@ -21,6 +22,10 @@ pub struct EquipmentFlags {
     /// A label that tasks can ask for, such as avx512
     #[arg(long, value_name = "NAME", value_parser = label)]
     label: Vec<Name>,
+    /// An s3:// or file:// folder whose contents tasks may name as inputs and outputs [default: none]
+    #[arg(long, value_name = "PREFIX")]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub outside: Vec<Url>,
 }
 
 pub struct Machine {
@@ -39,6 +44,7 @@ impl EquipmentFlags {
     pub fn arguments(&self) -> impl Iterator<Item = String> {
         let resources = self.resource.iter().map(|(name, count)| format!("--resource={name}={count}"));
         let labels = self.label.iter().map(|label| format!("--label={label}"));
+        let labels = labels.chain(self.outside.iter().map(|prefix| format!("--outside={prefix}/")));
         self.memory.map(|memory| format!("--memory={memory}M")).into_iter().chain(resources).chain(labels)
     }
 
@@ -75,9 +81,10 @@ impl EquipmentFlags {
             resources.retain(|_, count| *count > 0);
             let memory_mb =
                 self.memory.unwrap_or((machine.memory_mb / all as u64).try_into().unwrap_or(u32::MAX));
-            let labels = self.label.iter().cloned().collect();
+            let labels = self.label.iter().cloned().chain(self.outside.iter().map(Url::label)).collect();
             let equipment = Equipment { amounts: Amounts { memory_mb, resources }, labels };
-            equipment.check()?;
+            // The cluster's format is not known yet.
+            Format::CURRENT.during(|| equipment.check())?;
             Ok(Outfit { equipment, gpus })
         };
         workers.map(outfit).collect()

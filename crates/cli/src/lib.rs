@@ -4,6 +4,7 @@
 //! fails by returning an error, and [`exit`] chooses the exit code.
 
 pub mod bootstrap;
+mod bucket_backups;
 mod catalog;
 pub mod commands;
 mod ctrl_c;
@@ -11,6 +12,7 @@ mod equipment;
 mod escape;
 pub mod exit;
 pub mod global;
+mod idleness;
 pub mod input;
 mod inquiry;
 mod issuer;
@@ -25,6 +27,7 @@ pub mod operator;
 pub mod output;
 mod producer;
 mod queries;
+mod remote;
 pub mod report;
 mod results;
 mod revoked;

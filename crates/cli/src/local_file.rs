@@ -11,13 +11,24 @@ use std::path::PathBuf;
 use tablestack_client::files::local_file::refuse_url;
 pub use tablestack_client::files::local_file::sync;
 
-/// Makes every argument of the type `PathBuf` refuse a URL, in the subcommands too.
+/// The commands and arguments that take an `s3://` URL in place of a path.
+const TAKING_S3: [(&str, &str); 4] =
+    [("put", "first_name"), ("get", "local"), ("backup", "dir"), ("restore", "dir")];
+
+/// Makes every argument of the type `PathBuf` refuse any other URL, in the subcommands too.
 pub fn refusing_urls(command: clap::Command) -> clap::Command {
-    let local = || PathBufValueParser::new().try_map(|path| refuse_url(&path).map(|()| path));
+    let name = command.get_name().to_owned();
+    let local = |it: clap::Arg| {
+        let takes_s3 = TAKING_S3.contains(&(name.as_str(), it.get_id().as_str()));
+        it.value_parser(PathBufValueParser::new().try_map(move |path| {
+            match takes_s3 && path.to_str().is_some_and(|text| text.starts_with("s3://")) {
+                true => Ok(path),
+                false => refuse_url(&path).map(|()| path),
+            }
+        }))
+    };
     let is_path = |it: &clap::Arg| it.get_value_parser().type_id() == TypeId::of::<PathBuf>();
-    command
-        .mut_args(|it| if is_path(&it) { it.value_parser(local()) } else { it })
-        .mut_subcommands(refusing_urls)
+    command.mut_args(|it| if is_path(&it) { local(it) } else { it }).mut_subcommands(refusing_urls)
 }
 
 /// Refuses a standard stream that is open only for the other direction, as `nohup` leaves the input. Rust's own

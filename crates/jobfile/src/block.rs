@@ -89,14 +89,18 @@ impl<T> Block<T> {
         };
         let mut locals = HashMap::with_capacity(names);
         for (bytes, number) in text.lines().zip(text.first_line..=u32::MAX) {
-            match Line::parse(bytes) {
+            match Line::parse(bytes).and_then(|line| line.map(Line::with_export).transpose()) {
                 _ if number == u32::MAX => {
                     block.flaw = Some(Flaw { line: number, task: None, problem: Problem::TooManyTasks })
                 }
                 Ok(None) => {}
-                Ok(Some(line)) => {
+                Ok(Some((line, export))) => {
                     block.tie(&line, number, &mut locals);
                     block.payloads.push(payload(line.definition));
+                    if let Some(export) = export {
+                        block.tie(&export, number, &mut locals);
+                        block.payloads.push(payload(export.definition));
+                    }
                 }
                 Err(why) => {
                     let problem = Problem::BadLine(why);

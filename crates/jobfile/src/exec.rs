@@ -8,6 +8,7 @@ use std::fmt;
 use std::marker::PhantomData;
 use std::time::Duration;
 use tablestack_protocol::Path;
+use tablestack_protocol::outside::{Transfers, Url};
 use tablestack_protocol::path::{self, Paths};
 use tablestack_protocol::programs::{Command, Leftovers, Program, is_local_name};
 use tablestack_protocol::tasks::Work;
@@ -49,8 +50,14 @@ impl Exec {
             let name = name.split_inclusive('=').next().unwrap_or_default();
             return Err(format!("`env` has {:?}, which is not a variable's name", shorten(name)));
         }
-        let (inputs, outputs) = (check_files("inputs", inputs)?, check_files("outputs", outputs)?);
+        let mut outside = Transfers::default();
+        let mut inputs = check_files("inputs", inputs, &mut outside.inputs)?;
+        let mut outputs = check_files("outputs", outputs, &mut outside.outputs)?;
         check_outputs_apart(&outputs)?;
+        for (files, urls) in [(&mut inputs, &outside.inputs), (&mut outputs, &outside.outputs)] {
+            files.retain(|(name, _)| urls.binary_search_by(|(other, _)| other.cmp(name)).is_err());
+        }
+        let outside = (outside != Transfers::default()).then(|| Box::new(outside));
         let timeout = timeout_s.map(|seconds| {
             let timeout = Duration::try_from_secs_f64(seconds).ok().filter(|_| seconds > 0.0);
             timeout.ok_or("`timeout_s` must be a positive number of seconds")
@@ -69,7 +76,8 @@ impl Exec {
         let reads = files.iter().map(|(_, path)| path.as_str()).collect();
         let inputs = files.into_iter().map(|(name, _)| name).collect();
         let deletes = deletes.unwrap_or_default();
-        let program = Program { command, inputs, outputs, input_folders, deletes, temporary: Vec::new() };
+        let program =
+            Program { command, inputs, outputs, input_folders, deletes, temporary: Vec::new(), outside };
         program.require_outputs_kept()?;
         Ok((program, reads))
     }
@@ -81,8 +89,12 @@ pub fn parse_exec(json: &str) -> Result<(Work, Paths), String> {
     exec.into_program().map(|(program, reads)| (Work::Exec(program.into()), reads))
 }
 
-/// Returns the names in bytewise order, with their paths.
-fn check_files(field: &str, files: BTreeMap<String, String>) -> Result<Vec<(String, Path)>, String> {
+/// Returns the names in bytewise order, with their paths. A URL goes to `urls`, and the path of its copy stands for it.
+fn check_files(
+    field: &str,
+    files: BTreeMap<String, String>,
+    urls: &mut Vec<(String, Url)>,
+) -> Result<Vec<(String, Path)>, String> {
     let check = |(name, path): (&String, &String)| {
         let flaw = |what: &dyn fmt::Display| format!("`{field}` has {:?}: {what}", shorten(name));
         if !is_local_name(name) {
@@ -97,6 +109,7 @@ fn check_files(field: &str, files: BTreeMap<String, String>) -> Result<Vec<(Stri
                 return Err(flaw(&format_args!("it lies in {:?}, which is an input too", shorten(folder))));
             }
         }
+        let url = Url::is_meant(path).then(|| path.parse::<Url>()).transpose().map_err(|why| flaw(&why))?;
         let path = match path.strip_suffix('/') {
             Some(_) if !name.ends_with('/') => {
                 return Err(flaw(&format_args!(
@@ -107,7 +120,12 @@ fn check_files(field: &str, files: BTreeMap<String, String>) -> Result<Vec<(Stri
             Some(folder) if !folder.is_empty() => folder,
             _ => path,
         };
-        Ok((name.clone(), path.parse().map_err(|error| flaw(&error))?))
+        let Some(url) = url else { return Ok((name.clone(), path.parse().map_err(|error| flaw(&error))?)) };
+        if url.is_top() && (field == "outputs" || !name.ends_with('/')) {
+            return Err(flaw(&format_args!("{url} is a whole bucket or disk; name something in it")));
+        }
+        urls.push((name.clone(), url.clone()));
+        Ok((name.clone(), url.copy()))
     };
     files.iter().map(check).collect()
 }

@@ -82,6 +82,12 @@ fn paths_of(task: &Definition) -> Vec<(Name, Verb)> {
         Work::Exec(program) => {
             program.input_folders.iter().for_each(|(_, path)| add(path, Verb::ReadsAll));
             program.deletes.iter().for_each(|path| add(path, Verb::Removes));
+            for (name, url) in program.outside.iter().flat_map(|it| &it.outputs) {
+                add(&url.copy(), if name.ends_with('/') { Verb::WritesAll } else { Verb::Writes });
+            }
+            for (name, url) in program.outside.iter().flat_map(|it| &it.inputs) {
+                add(&url.copy(), if name.ends_with('/') { Verb::ReadsAll } else { Verb::Reads });
+            }
             for (name, path) in &program.outputs {
                 add(path, if name.ends_with('/') { Verb::WritesAll } else { Verb::Writes });
             }

@@ -23,6 +23,7 @@ mod line;
 mod lookahead;
 mod names;
 mod needs;
+mod outside;
 mod placement;
 pub mod plan;
 mod reach;
@@ -33,6 +34,7 @@ pub use exec::parse_exec;
 pub use flaw::{Error, Flaw, Problem};
 pub use line::declare_temporary;
 pub use needs::{parse_needs, require_known};
+pub use outside::{Export, encode_work, with_reach};
 pub use source::BLOCK_LINES;
 
 use block::Block;

@@ -9,6 +9,7 @@ use crate::flaw::{Error, Flaw, Problem};
 use crate::graph::Graph;
 use crate::lookahead::{Held, Lookahead};
 use crate::needs::require_known;
+use crate::outside::{OUTSIDE_FORMAT, transfers};
 use crate::placement::{Placement, Position, TaskAddress};
 use crate::source::{self, Text};
 use bytes::Bytes;
@@ -98,6 +99,7 @@ impl Cutting {
     fn encode(self, work: &Work, buffer: &mut Vec<u8>) {
         let fits = |format: Format| format.during(|| Encoded::new(work)).decode().as_ref() == Ok(work);
         let format = if self.format < WORK_FORMAT && fits(self.format) { self.format } else { WORK_FORMAT };
+        let format = transfers(work).map_or(format, |_| OUTSIDE_FORMAT);
         format.during(|| codec::encode_versioned_into(work, buffer));
     }
 }

@@ -127,6 +127,12 @@ impl Keepers {
         })))
     }
 
+    /// Keeps the worker's variables whose names begin with `prefix` from its programs. It comes before the first program.
+    pub fn withhold(&mut self, prefix: &str) {
+        let pool = Arc::get_mut(&mut self.0).expect("no program has run yet");
+        pool.environment.retain(|(name, _)| !name.as_encoded_bytes().starts_with(prefix.as_bytes()));
+    }
+
     /// The worker has been told to stop. Whoever told it may be signalling its programs too, as Slurm
     /// does, so from now on a program that a signal ends has not failed.
     pub fn expect_signals(&self) {

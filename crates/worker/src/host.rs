@@ -4,6 +4,7 @@ use crate::Worker;
 use crate::interpreters::{Interpreters, Python};
 use crate::memory::{Budget, Cache};
 use crate::outfit::{Gpus, Outfit};
+use crate::outside::Outside;
 use crate::sandbox::Sandboxes;
 use crate::turns::Turns;
 use std::num::NonZeroU32;
@@ -34,6 +35,8 @@ pub struct Settings {
     pub programs: Option<NonZeroU32>,
     /// Python tasks fail unless both this and `sandboxes` are set.
     pub python: Option<Python>,
+    /// Without it, tasks that name URLs fail.
+    pub outside: Option<Arc<dyn Outside>>,
 }
 
 impl Settings {
@@ -50,6 +53,7 @@ impl Settings {
             sandboxes: None,
             programs: None,
             python: None,
+            outside: None,
         }
     }
 }

@@ -8,6 +8,7 @@
 //! - `attempt` is all that a running task may do: read its inputs and write its effects.
 //! - `kinds` has one file for each kind of task.
 //! - [`sandbox`] is what real programs need of the machine, and `interpreters` keeps Python warm there.
+//! - [`outside`] is how it reaches S3 and shared disks.
 //! - `watchdogs` ends programs whose leases may have ended, also while the worker is paused.
 //! - `turns` queues tasks in a process that runs fewer at a time than it has slots.
 //!
@@ -21,6 +22,7 @@ mod kinds;
 mod ledger;
 mod memory;
 mod outfit;
+pub mod outside;
 mod piece;
 mod relay;
 mod running;

@@ -88,7 +88,7 @@ class Call(NamedTuple):
 
 
 # A task that is ready to be added: its pickled `Call` or the `exec` of a job file's line, and the tasks that it comes after.
-Described = tuple[bytes | str, list[str]]
+Described = tuple[bytes | str | tuple[str, str], list[str]]
 
 
 class Options:

@@ -22,6 +22,7 @@ from typing import Any, Literal, NamedTuple, TypeVar, cast
 from . import _native, exits
 from .calls import DEFAULTS, Caller, Described, Leftovers, Options, TaskId, made_up_id, taken_id
 from .errors import Error, NotFound, OutcomeUnknown, TaskFailed, Unavailable
+from .exports import export_id, export_of, has_export, with_export
 from .futures import Batch, Future, Resolver
 
 T = TypeVar("T")
@@ -120,9 +121,16 @@ class Submitter:
         deletes: Iterable[str] = (),
     ) -> Future[None]:
         """Has a worker run a program in a fresh folder, like an `exec` task of a job file."""
-        return self._add(
-            None, self._job._open_caller().program, argv, inputs, outputs, env, timeout, leftovers, deletes
+        described = self._job._open_caller().program(
+            argv, inputs, outputs, env, timeout, leftovers, deletes, self._options
         )
+        future = self._add(None, lambda _: described)
+        if not has_export(outputs):
+            return future
+        export = self._add_as(export_id(future.id), lambda: export_of(future.id, described))
+        export._was_submitted = True
+        self._job._save_if_unattended()
+        return with_export(future, export)
 
     def _add(self, fn: object, describe: Callable[..., Described], *what: Any) -> Future[Any]:
         job, id = self._job, self._options.id

@@ -21,6 +21,7 @@ from typing import IO, Any
 from . import _native
 from .calls import DEFAULTS, Caller, Described, Leftovers, Options, TaskId, made_up_id, taken_id
 from .errors import Error
+from .exports import export_id, export_of, has_export
 
 _BLOCK_BYTES = 1 << 20
 _SPOOLED_BYTES = 64 << 20
@@ -150,10 +151,14 @@ class Spawner:
         """Like `Job.run`."""
         with self._task._line():
             what = (argv, inputs, outputs, env, timeout, leftovers, deletes)
-            return self._add(self._task._caller.program(*what, self._options))
+            described = self._task._caller.program(*what, self._options)
+            program = self._add(described)
+            if has_export(outputs):
+                self._add(export_of(program.id, described), export_id(program.id))
+            return program
 
-    def _add(self, described: Described) -> TaskId:
-        task, id = self._task, self._next_id()
+    def _add(self, described: Described, id: str | None = None) -> TaskId:
+        task, id = self._task, id or self._next_id()
         if id not in task._spawned:
             task._running[0].add(id, *described, task._caller.needs(self._options))
             task._spawned.add(id)

@@ -1,18 +1,20 @@
 //! `tablestack backup`
 
+use crate::bucket_backups::staging_folder;
+use crate::remote::{Remote, url_of};
 use crate::{Exit, Global, OrExit, block_on, output};
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use std::path::PathBuf;
 use std::time::Duration;
-use tablestack_backup::{Cluster, Contents, Error, Progress};
+use tablestack_backup::{Cluster, Contents, Error, Progress, Taken};
 use tablestack_net::Connector;
 use tokio::runtime::Handle;
 
 /// Copy one snapshot of the running cluster into a folder. Run again, it copies only what is new
 #[derive(clap::Args)]
 pub struct Args {
-    /// An empty folder, or one with an earlier backup of this cluster, which this one replaces
+    /// An empty folder, or one with an earlier backup of this cluster, which this one replaces. It may be an s3:// URL
     pub dir: PathBuf,
     /// Do not read back the large files that the folder has already. Damage to those is then neither found nor mended
     // It saves reading most of the earlier backup. It is off because a backup must not inherit damage unseen. Turn it on
@@ -22,14 +24,36 @@ pub struct Args {
 }
 
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
-    let taken =
-        on_cluster(global, |cluster, bar| tablestack_backup::back_up(cluster, &args.dir, !args.quick, bar))?;
+    let taken = match url_of(&args.dir)? {
+        Some(url) => back_up_to_bucket(&Remote::new(url, global)?, global)?,
+        None => on_cluster(global, |cluster, bar| {
+            tablestack_backup::back_up(cluster, &args.dir, !args.quick, bar)
+        })?,
+    };
     let what = format!("Wrote {} to {}, which has", HumanBytes(taken.written_bytes), args.dir.display());
     report(global, &what, &taken.contents, Some(taken.written_bytes))?;
     match taken.contents.lost_values {
         0 => Ok(()),
         _ => Err(Exit::Failed.because("the backup is not whole; all else in it can be restored")),
     }
+}
+
+fn back_up_to_bucket(remote: &Remote, global: &Global) -> anyhow::Result<Taken> {
+    let (cluster, earlier) = block_on(async {
+        let cluster = global.client().await?.map().history().map_or(0, |history| history.bootstrap);
+        Ok((cluster, remote.earlier_backup(cluster).await?))
+    })?;
+    let folder = staging_folder()?;
+    let taken =
+        on_cluster(global, |cluster, bar| tablestack_backup::back_up(cluster, folder.path(), false, bar))?;
+    block_on(remote.upload_backup(
+        folder.path(),
+        cluster,
+        earlier,
+        taken.contents.lost_values == 0,
+        &Bar::new(),
+    ))?;
+    Ok(taken)
 }
 
 pub(super) fn on_cluster<T>(

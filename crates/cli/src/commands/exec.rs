@@ -32,10 +32,10 @@ pub struct Args {
     /// an item is dropped. Its id is the line's number
     #[arg(long, value_name = "FILE")]
     each: Option<PathBuf>,
-    /// A cluster file to put in the task's folder under that name. A name that ends in / takes a whole folder
+    /// A cluster file or a URL to put in the task's folder under that name. A name that ends in / takes a whole folder
     #[arg(long, value_name = "NAME=PATH", value_parser = pair)]
     input: Vec<(String, String)>,
-    /// A file that the command leaves in its folder, to become that cluster file. A name that ends in / saves a whole folder
+    /// A file that the command leaves in its folder, to become that cluster file or URL. A name that ends in / saves a whole folder
     #[arg(long, value_name = "NAME=PATH", value_parser = pair)]
     output: Vec<(String, String)>,
     /// A variable to add to its environment

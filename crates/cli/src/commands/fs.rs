@@ -3,7 +3,7 @@
 use crate::input::Input;
 use crate::local_file;
 use crate::output::{self, Stdout};
-use crate::{Exit, Global, OrExit, block_on, escape, trees};
+use crate::{Exit, Global, OrExit, block_on, escape, remote, trees};
 use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use serde::Serialize;
@@ -35,7 +35,7 @@ enum Verb {
     // With `allow_missing_positional`, clap would refuse a flag between the two names.
     #[command(override_usage = "tablestack fs put [OPTIONS] <LOCAL|--from <COMMAND>> <PATH>")]
     Put {
-        /// `-` for standard input
+        /// `-` for standard input, or an s3:// URL
         #[arg(value_name = "LOCAL")]
         first_name: PathBuf,
         #[arg(required_unless_present = "from")]
@@ -54,7 +54,7 @@ enum Verb {
     Get {
         #[arg(value_parser = Path::of_any_length)]
         path: Path,
-        /// `-` for standard output
+        /// `-` for standard output, or an s3:// URL
         local: PathBuf,
         /// Start at this byte
         #[arg(long, default_value = "0")]
@@ -122,6 +122,11 @@ async fn run_verb(args: Args, client: &Client, global: &Global) -> anyhow::Resul
         Verb::Put { path: Some(_), from: Some(_), .. } => {
             Err(Exit::Usage.because("--from takes the place of the local file; give only the path"))
         }
+        Verb::Put { first_name, path: Some(path), force, recursive, .. }
+            if let Some(url) = remote::url_of(&first_name)? =>
+        {
+            trees::Transfer::new(client, global, url)?.put(&path, force, recursive).await
+        }
         Verb::Put { first_name: local, path: Some(path), recursive, .. }
             if local.as_os_str() != "-" && local.is_dir() =>
         {
@@ -141,6 +146,19 @@ async fn run_verb(args: Args, client: &Client, global: &Global) -> anyhow::Resul
         Verb::Get { path, local, offset, length, recursive } => {
             let node = files.stat(&path).await?;
             node.require_not_special(path.as_str())?;
+            if let Some(url) = remote::url_of(&local)? {
+                if offset > 0 || length.is_some() {
+                    return Err(Exit::Usage.because("only a whole file can go to a URL"));
+                }
+                if node.content.is_some()
+                    && (url.is_top() || local.as_os_str().as_encoded_bytes().ends_with(b"/"))
+                {
+                    return Err(
+                        Exit::Usage.because(format!("{url}/ is a folder; give the object's whole name"))
+                    );
+                }
+                return trees::Transfer::new(client, global, url)?.get(&path, node, recursive).await;
+            }
             let Some(content) = node.content else {
                 ensure!(recursive, "{}; --recursive copies it", FileError::IsADirectory(path.to_string()));
                 if local.as_os_str() == "-" {

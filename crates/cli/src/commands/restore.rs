@@ -1,6 +1,7 @@
 //! `tablestack restore`
 
 use super::backup::{Bar, on_cluster, report};
+use crate::remote::{Remote, url_of};
 use crate::survey::{Health, Survey};
 use crate::{Global, block_on, revoked};
 use std::path::PathBuf;
@@ -11,14 +12,19 @@ use tokio::time::{sleep, timeout};
 /// partitions as the backup
 #[derive(clap::Args)]
 pub struct Args {
-    /// The folder that `tablestack backup` wrote
+    /// The folder or s3:// URL that `tablestack backup` wrote
     pub dir: PathBuf,
     /// Only read the backup against its checksums. This needs no cluster
     #[arg(long)]
     pub check: bool,
 }
 
-pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+pub fn run(mut args: Args, global: &Global) -> anyhow::Result<()> {
+    let download = |url| block_on(async { Remote::new(url, global)?.download_backup(&Bar::new()).await });
+    let downloaded = url_of(&args.dir)?.map(download).transpose()?;
+    if let Some(folder) = &downloaded {
+        args.dir = folder.path().into();
+    }
     if args.check {
         let contents = tablestack_backup::check(&args.dir, &Bar::new())?;
         return report(global, "Found no damage in", &contents, None);

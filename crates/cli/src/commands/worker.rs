@@ -6,17 +6,22 @@
 use super::keeper::Programs;
 use crate::equipment::{EquipmentFlags, Machine};
 use crate::global::{connect, seconds};
+use crate::idleness::Idleness;
 use crate::local::tuning::threads_for;
 use crate::{Exit, Global, OrExit};
-use anyhow::anyhow;
+use anyhow::{anyhow, ensure};
 use futures::future::{BoxFuture, Shared, join_all};
 use futures::{FutureExt, TryFutureExt};
+use std::future::pending;
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 use std::{io, thread};
 use tablestack_client::{Client, Error};
 use tablestack_net::Right;
+use tablestack_outside::{Outside, Reach};
+use tablestack_sandbox::Keepers;
 use tablestack_worker::{Host, Outfit, Settings};
 use tokio::runtime::{self, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
@@ -54,6 +59,9 @@ pub struct Args {
     /// When told to stop, let running tasks go on for this long before they are given back
     #[arg(long, default_value = "5", value_name = "SECONDS", value_parser = seconds)]
     pub drain: Duration,
+    /// Exit with 0 when none of its workers has had a task for this long
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    pub idle_exit: Option<Duration>,
     #[command(flatten)]
     pub programs: Programs,
 }
@@ -61,7 +69,9 @@ pub struct Args {
 pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     crate::keep_free_buffers();
     let outfits = args.outfits().or_exit(Exit::Usage)?;
-    let keepers = Arc::new(args.programs.keepers(global)?);
+    let mut keepers = args.programs.keepers(global)?;
+    let outside = args.reach(global, &mut keepers).or_exit(Exit::Usage)?;
+    let keepers = Arc::new(keepers);
     // This thread only waits for signals, and a machine may have hundreds of these processes.
     let outcome = one_thread()?.block_on(async {
         let (mut terminate, mut interrupt) =
@@ -72,7 +82,15 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             client = wait_for_cluster(global) => client?,
             () = told_to_stop() => return Ok(()),
         };
-        let settings = Settings { sandboxes: Some(keepers.clone()), outfits, ..args.settings() };
+        let idleness = Arc::new(Idleness::new());
+        let observer = args.idle_exit.map(|_| idleness.clone() as _);
+        let settings =
+            Settings { sandboxes: Some(keepers.clone()), outfits, outside, observer, ..args.settings() };
+        let idle = async {
+            let Some(limit) = args.idle_exit else { return pending().await };
+            idleness.has_lasted(limit).await;
+            tracing::info!("it has had no task for {} s", limit.as_secs_f64());
+        };
         tracing::info!(node = %settings.node, workers = args.workers, slots = args.slots, "working");
         let host = Host::new(client, settings);
 
@@ -82,32 +100,38 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         };
         let threads = args.threads();
         let of_thread = |thread| (thread..args.workers.get()).step_by(threads).map(life).collect();
-        supervise((0..threads).map(of_thread), told_to_stop, || keepers.expect_signals()).await
+        supervise((0..threads).map(of_thread), told_to_stop, idle, || keepers.expect_signals()).await
     });
     keepers.leave();
     outcome
 }
 
-/// Runs each group of workers on a thread, until all are told to stop or one panics. Then the others leave in good
+/// Runs each group of workers on a thread, until all have been drained, or are told to stop, or are `idle`, or one
+/// panics. Then the others leave in good
 /// order: a process that went on without that one would look well, and nothing would restart it.
 async fn supervise(
     groups: impl Iterator<Item = Vec<Life>>,
     mut told_to_stop: impl AsyncFnMut(),
+    idle: impl Future<Output = ()>,
     before_leaving: impl FnOnce(),
 ) -> anyhow::Result<()> {
     let (stop, stopped) = oneshot::channel();
     let (stopped, panicked) = (stopped.shared(), Arc::new(Notify::new()));
     let start = |workers| start_thread(workers, stopped.clone(), panicked.clone());
     let ended = groups.map(start).collect::<anyhow::Result<Vec<_>>>()?;
+    let mut ended = pin!(join_all(ended));
 
     let outcome = tokio::select! {
+        biased;
+        () = idle => Ok(()),
         () = told_to_stop() => Ok(()),
         () = panicked.notified() => Err(anyhow!("a worker has met a bug, as its log says; start this process again")),
+        _ = &mut ended => return Ok(()),
     };
     tracing::info!("leaving; a second signal stops at once");
     before_leaving();
     drop(stop);
-    tokio::select! { _ = join_all(ended) => {}, () = told_to_stop() => {} }
+    tokio::select! { _ = ended => {}, () = told_to_stop() => {} }
     outcome
 }
 
@@ -116,6 +140,21 @@ impl Args {
         let [before, after] = [0, 1].map(|side| self.neighbours.get(side).map_or(0, |&count| count as usize));
         let end = before + self.workers.get();
         self.equipment.outfits(&Machine::find(), before..end, end + after)
+    }
+
+    fn reach(&self, global: &Global, keepers: &mut Keepers) -> anyhow::Result<Option<Arc<dyn Outside>>> {
+        if self.equipment.outside.is_empty() {
+            return Ok(None);
+        }
+        let reach = Reach::new(self.equipment.outside.clone())?;
+        // Through /proc, a task could read the worker's environment and its descriptors.
+        for secret in global.access_file()?.canonicalize().into_iter().chain(["/proc/self".into()]) {
+            ensure!(!reach.exposes(&secret), "--outside would let tasks read {}", secret.display());
+        }
+        if reach.has_keys() {
+            keepers.withhold("AWS_");
+        }
+        Ok(Some(Arc::new(reach)))
     }
 
     fn settings(&self) -> Settings {
@@ -180,7 +219,6 @@ fn start_thread(
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::future::pending;
 
     #[tokio::test]
     async fn if_a_worker_panics_the_others_leave_and_the_process_fails() {
@@ -191,7 +229,7 @@ mod tests {
         };
         let buggy: Life = Box::new(|_| async { panic!("on purpose") }.boxed());
         let groups = [vec![sound(), buggy], vec![sound()]];
-        let process = supervise(groups.into_iter(), async || pending().await, || {});
+        let process = supervise(groups.into_iter(), async || pending().await, pending(), || {});
         let outcome = tokio::time::timeout(Duration::from_secs(60), process).await;
         assert!(outcome.expect("it goes on without that worker").is_err());
         assert_eq!(left.try_iter().count(), 2);

@@ -6,11 +6,13 @@
 //! between runs, so an interrupted copy is resumed by running it again.
 
 mod batches;
+mod bucket;
 mod comparing;
 mod get;
 mod put;
 mod stored;
 mod tally;
 
+pub use bucket::Transfer;
 pub use get::get;
 pub use put::put;

@@ -196,6 +196,11 @@ fn no_command_takes_a_url_for_a_local_path() {
         "status --cluster URL",
     ] {
         for url in ["s3://bucket/x", "s3:/bucket/x", "file:///x", "simplecache::gs://bucket"] {
+            // These take it, which scripts/test-outside tests.
+            if url.starts_with("s3://") && ["backup", "restore", "fs"].iter().any(|it| words.starts_with(it))
+            {
+                continue;
+            }
             let script = format!("cd empty; $T {}", words.replace("URL", url));
             cluster.script(&script).fails(2, &format!("{url} is a URL"));
         }

@@ -19,6 +19,7 @@ use crate::files::FileOp;
 use crate::growing::{ValueAccess, Yield};
 use crate::limits::MAX_ERROR_BYTES;
 use crate::mail::{Message, Outgoing};
+use crate::outside::OutsideAccess;
 use crate::programs::Log;
 use crate::resources::{Amounts, Needs, Usage};
 use crate::seals::{Seal, SealedResult};
@@ -99,11 +100,14 @@ pub struct Effects<C = NewContent> {
     /// The log comes with the outcome, and is kept even if the attempt fails.
     pub log: Option<Box<Log<C>>>,
     pub yields: Option<Box<Yield<C>>>,
+    /// For the lineage.
+    #[serde(with = "Since::<14>")]
+    pub outside: Vec<OutsideAccess>,
 }
 
 impl<C> Default for Effects<C> {
     fn default() -> Self {
-        Effects { files: Vec::new(), sends: Vec::new(), log: None, yields: None }
+        Effects { files: Vec::new(), sends: Vec::new(), log: None, yields: None, outside: Vec::new() }
     }
 }
 

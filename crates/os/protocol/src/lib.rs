@@ -6,7 +6,7 @@
 //!
 //! The modules, from the bottom up:
 //!
-//! - [`limits`], [`ids`], [`path`], [`planted`], [`resources`], [`seals`], [`unix`] and `workers` are the words that services share.
+//! - [`limits`], [`ids`], [`path`], [`outside`], [`planted`], [`resources`], [`seals`], [`unix`] and `workers` are the words that services share.
 //! - [`admin`], [`files`], [`jobs`], [`locks`], [`programs`], [`mail`] and [`tasks`] each have one subject.
 //! - [`command_line`], [`growing`], [`interpreter`] and [`workforce`] build on tasks.
 //! - [`exchange`] is how a worker and a partition talk, and [`sections`] cuts up what is too long for that.
@@ -28,6 +28,7 @@ pub mod limits;
 pub mod locks;
 pub mod logs;
 pub mod mail;
+pub mod outside;
 pub mod path;
 pub mod planted;
 pub mod procedures;

@@ -3,6 +3,7 @@
 use crate::Path;
 use crate::content::Content;
 use crate::encrypted::Encrypted;
+use crate::outside::Transfers;
 use crate::path::ancestors;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,9 @@ pub struct Program {
     /// The outputs that are deleted once the job's readers are done.
     #[serde(with = "Since::<12>")]
     pub temporary: Vec<Path>,
+    /// Its inputs and outputs that are URLs. They are in none of the lists above.
+    #[serde(with = "Since::<14>")]
+    pub outside: Option<Box<Transfers>>,
 }
 
 impl Program {

@@ -1,6 +1,7 @@
 //! What a worker has and what a task needs, beside slots: memory, counted resources such as GPUs, and labels.
 
 use crate::limits::{MAX_ID_BYTES, MAX_RESOURCE_NAMES};
+use crate::outside::{folder_of, has_label};
 use crate::{Name, Refusal, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,7 +84,7 @@ pub struct Equipment {
 impl Equipment {
     /// Whether the worker could run such a task, if it ran no other.
     pub fn suits(&self, demand: &Demand) -> bool {
-        self.amounts.covers(&demand.amounts) && demand.labels.is_subset(&self.labels)
+        self.amounts.covers(&demand.amounts) && demand.labels.iter().all(|it| has_label(&self.labels, it))
     }
 
     pub fn check(&self) -> Result<(), Refusal> {
@@ -176,7 +177,15 @@ pub fn check_resource(name: &str) -> Result<(), String> {
 fn check_names(Amounts { resources, .. }: &Amounts, labels: &BTreeSet<Name>) -> Result<(), Refusal> {
     ensure(resources.len().max(labels.len()) <= MAX_RESOURCE_NAMES, ResourceMisuse::TooManyNames)?;
     ensure(resources.values().all(|&count| count > 0), ResourceMisuse::NoCount)?;
-    ensure(resources.keys().chain(labels).all(|name| check_label(name).is_ok()), ResourceMisuse::BadName)
+    let reaches = |label: &&Name| folder_of(label).is_some();
+    ensure(
+        crate::Format::in_force().has::<14>() || !labels.iter().any(|it| reaches(&it)),
+        ResourceMisuse::NoUrlsYet,
+    )?;
+    ensure(
+        resources.keys().chain(labels.iter().filter(|it| !reaches(it))).all(|name| check_label(name).is_ok()),
+        ResourceMisuse::BadName,
+    )
 }
 
 refusals! {
@@ -187,5 +196,7 @@ refusals! {
         NoCount,
         #[error("the name of a resource or a label has only letters, digits and _-./:")]
         BadName,
+        #[error("s3:// and file:// need format 14; run `tablestack upgrade`")]
+        NoUrlsYet,
     }
 }

@@ -1,5 +1,6 @@
 //! Whether any worker could take a ready task. Only all the work partitions together know that.
 
+use crate::outside::{folder_of, has_label};
 use crate::resources::{Equipment, GPU, Needs};
 use crate::tasks::Obstacle;
 use crate::workers::SetAside;
@@ -107,7 +108,10 @@ impl Workforce {
                 _ => {}
             }
         }
-        match needs.labels.iter().find(|&label| all().all(|it| !it.labels.contains(label))) {
+        match needs.labels.iter().find(|&label| all().all(|it| !has_label(&it.labels, label))) {
+            Some(label) if let Some(folder) = folder_of(label) => {
+                format!("it needs {folder}, which no worker reaches; start one with --outside {folder}")
+            }
             Some(label) => format!("it needs the label {label}, which no worker has"),
             None => format!("it needs slots={width}, {}, and no one worker has all of that", **needs),
         }

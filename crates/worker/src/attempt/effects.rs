@@ -19,6 +19,7 @@ use tablestack_protocol::exchange::{Effects, Outcome, Report};
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::limits::{CALL_BYTES, INLINE_BODY_BYTES, LOG_END_BYTES, MAX_BLOB_CONTENT_BYTES};
 use tablestack_protocol::mail::{Body, Outgoing, Receiver};
+use tablestack_protocol::outside::OutsideAccess;
 use tablestack_protocol::programs::{Log, Printed};
 use tablestack_protocol::{LeaseId, Path};
 use tokio::sync::oneshot;
@@ -148,6 +149,13 @@ impl Attempt {
     pub async fn add_step(&mut self, step: FileOp) -> Result<(), AttemptError> {
         let bytes = step.paths().map(size_of_path).sum();
         self.draft.effects.files.push(step);
+        self.added(bytes).await
+    }
+
+    /// Tells the lineage of a version outside the cluster.
+    pub async fn note_access(&mut self, access: OutsideAccess) -> Result<(), AttemptError> {
+        let bytes = access.bytes();
+        self.draft.effects.outside.push(access);
         self.added(bytes).await
     }
 

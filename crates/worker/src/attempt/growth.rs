@@ -32,6 +32,7 @@ impl Attempt {
     }
 
     pub async fn spawn(&mut self, task: NamedTask) -> Result<(), AttemptError> {
+        task.needs.check().map_err(|refusal| AttemptError::Failed(refusal.to_string()))?;
         let bytes = task.bytes() + task.after.len() * ROW_BYTES;
         self.yields().additions.tasks.push(task);
         self.added(bytes).await

@@ -6,13 +6,14 @@ use super::input_folders::{InputFolder, ROOT_ADVICE};
 use super::recipe::{Product, Recipe, maker};
 use super::remnants::Remnants;
 use super::reuse::OldOutputs;
-use super::{program_inputs, program_outputs, symptoms};
+use super::{exports, imports, program_inputs, program_outputs, symptoms};
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
 use std::mem;
 use std::time::Duration;
 use tablestack_protocol::Path;
 use tablestack_protocol::exchange::Outcome;
+use tablestack_protocol::outside::{Transfers, Url};
 use tablestack_protocol::programs::{Command, Program, is_local_name};
 use tablestack_protocol::seals::Imprint;
 
@@ -21,6 +22,9 @@ const SIGKILL: u8 = 9;
 const QUOTED_BYTES: usize = 200;
 
 pub async fn run(attempt: &mut Attempt, mut program: Program) -> Result<Outcome, AttemptError> {
+    if let Some(outside) = program.outside.take_if(|it| !it.exports.is_empty()) {
+        return Box::pin(exports::run(attempt, outside.exports)).await;
+    }
     program.require_outputs_kept().map_err(AttemptError::Failed)?;
     let (temporary, deletes) = (mem::take(&mut program.temporary), program.deletes.clone());
     let outcome = run_or_reuse(attempt, program).await?;
@@ -32,8 +36,14 @@ pub async fn run(attempt: &mut Attempt, mut program: Program) -> Result<Outcome,
 }
 
 async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome, AttemptError> {
-    let Program { command, inputs, outputs, input_folders, deletes, .. } = program;
-    let mut names = inputs.iter().chain(outputs.iter().chain(&input_folders).map(|(name, _)| name));
+    let Program { command, inputs, mut outputs, input_folders, deletes, outside, .. } = program;
+    let outside = outside.map_or_else(Transfers::default, |it| *it);
+    if !outside.outputs.is_empty() {
+        outputs.extend(outside.outputs.iter().map(|(name, url)| (name.clone(), url.copy())));
+        outputs.sort_by(|(one, _), (other, _)| one.cmp(other));
+    }
+    let names = inputs.iter().chain(outputs.iter().chain(&input_folders).map(|(name, _)| name));
+    let mut names = names.chain(outside.inputs.iter().map(|(name, _)| name));
     if inputs.len() != attempt.assignment.inputs.len() || !names.all(|name| is_local_name(name)) {
         return Err(AttemptError::Failed("it was submitted without a good name for each file".into()));
     }
@@ -55,6 +65,7 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     let old_outputs = OldOutputs::find(attempt, &outputs).await?;
     let remnants = Remnants::new(&attempt.assignment, &old_outputs, maker);
     let mut inputs = program_inputs::files(attempt, inputs);
+    inputs.extend(imports::pin(attempt, outside.inputs).await?);
     let files = inputs.len();
     folders.iter().try_for_each(|folder| remnants.require_not_overtaken(folder))?;
     if attempt.assignment.reuses {
@@ -81,7 +92,7 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     let recipe = Recipe::new(&attempt.assignment, &command, &inputs).run_by(executable);
     old_outputs.require_stale(job, inputs.iter().flat_map(program_inputs::Input::contents))?;
     old_outputs.expect(attempt).await?;
-    let result = run_in_sandbox(attempt, command, inputs, &folders, outputs).await;
+    let result = run_in_sandbox(attempt, command, inputs, &folders, outputs, &outside.outputs).await;
     // The steps of an attempt that has failed are dropped, so its commit would not know what it has seen.
     if matches!(result, Err(AttemptError::Failed(_) | AttemptError::Blamed(..))) {
         for folder in &folders {
@@ -112,12 +123,14 @@ async fn run_in_sandbox(
     inputs: Vec<program_inputs::Input>,
     folders: &[InputFolder],
     outputs: Vec<(String, Path)>,
+    exported: &[(String, Url)],
 ) -> Result<Vec<Product>, AttemptError> {
     let host = attempt.host();
     let _turn = host.programs.take(attempt.assignment.slots).await;
     let mut sandbox = attempt.open_sandbox().await?;
     program_inputs::give(attempt, &mut *sandbox, inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;
+    exports::clear_copies(attempt, exported).await?;
     let products = program_outputs::save(attempt, &mut *sandbox, outputs).await?;
     // The later a folder is looked at, the less can arrive unseen.
     for folder in folders {

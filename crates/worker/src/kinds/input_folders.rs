@@ -76,6 +76,7 @@ impl InputFolder {
                 suffix: suffix.clone(),
                 file: content.map(|content| exchange::Input { content, bytes: None }),
                 time,
+                object: None,
             }
         };
         let shown = self.tree.iter().filter(|(suffix, _)| !hidden.contains(suffix.as_str()));

@@ -3,6 +3,8 @@
 mod collect;
 mod derived;
 mod exec;
+mod exports;
+mod imports;
 mod input_folders;
 mod program_inputs;
 mod program_outputs;

@@ -1,6 +1,8 @@
 //! Putting a program's inputs into its folder. Large ones are fetched only if their machine lacks them.
 
+use super::imports;
 use crate::attempt::{Attempt, AttemptError};
+use crate::outside::Object;
 use crate::sandbox::{InputPiece, LARGE_INPUTS, LargeInput, Sandbox};
 use futures::TryStreamExt;
 use std::cmp::Reverse;
@@ -30,18 +32,26 @@ pub struct Item {
     pub suffix: String,
     pub file: Option<exchange::Input>,
     pub time: Option<Time>,
+    /// Takes the place of `file`, if the bytes are outside the cluster.
+    pub object: Option<Box<Object>>,
 }
 
 impl Input {
     fn bytes(&self, for_each_item: u64) -> u64 {
         let size = |item: &Item| item.file.as_ref().map_or(0, |file| file.content.size());
-        self.items.iter().map(|item| size(item) + for_each_item).sum()
+        let outside = |item: &Item| item.object.as_ref().map_or(0, |object| object.size);
+        self.items.iter().map(|item| size(item) + outside(item) + for_each_item).sum()
     }
 
     /// Content never changes, and its address is never used again, even after a restore.
     pub fn version(&self) -> [u8; 32] {
         let mut version = blake3::Hasher::new();
-        for Item { suffix, file, time } in &self.items {
+        for Item { suffix, file, time, object } in &self.items {
+            // An object that is uploaded again with the same ETag has not changed, though its time has.
+            if let Some(object) = object {
+                version.update(&codec::encode(&(suffix, &object.url, object.size, &object.version)));
+                continue;
+            }
             version.update(&codec::encode(&(suffix, file.as_ref().map(|file| &file.content), time)));
         }
         version.finalize().into()
@@ -63,7 +73,7 @@ pub fn files(attempt: &mut Attempt, names: Vec<String>) -> Vec<Input> {
         _ => Default::default(),
     };
     let input = |(name, file)| {
-        let item = Item { suffix: String::new(), file: Some(file), time: times.next() };
+        let item = Item { suffix: String::new(), file: Some(file), time: times.next(), object: None };
         Input { name, items: vec![item] }
     };
     names.into_iter().zip(mem::take(&mut attempt.assignment.inputs)).map(input).collect()
@@ -98,7 +108,7 @@ async fn fetch(
     let files = inputs.iter().flat_map(|input| &input.items).filter_map(|item| item.file.clone()).collect();
     let mut reader = attempt.reader_of(files);
     for Input { name, items } in inputs {
-        for Item { suffix, file, time } in items {
+        for Item { suffix, file, time, .. } in items.iter().filter(|item| item.object.is_none()) {
             let name = format!("{name}{suffix}");
             if file.is_none() {
                 sandbox.append(InputPiece { name, offset: 0, bytes: Default::default(), time: None }).await?;
@@ -114,5 +124,6 @@ async fn fetch(
             }
         }
     }
-    Ok(())
+    drop(reader);
+    imports::fetch(attempt, sandbox, inputs).await
 }

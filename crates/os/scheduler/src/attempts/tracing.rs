@@ -10,6 +10,7 @@ use tablestack_protocol::command_line::command_line;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome};
 use tablestack_protocol::files::FileOp;
+use tablestack_protocol::outside::OutsideAccess;
 use tablestack_protocol::path::ancestors;
 use tablestack_protocol::tasks::Kind;
 
@@ -40,7 +41,13 @@ impl PartMut<'_> {
             path: path.into(),
             version: Version::File(*inode),
         };
-        let accesses = Vec::from_iter(declared.map(read).chain(accesses_of(touches, &effects.files)));
+        let outside = effects.outside.iter().map(|OutsideAccess { wrote, url, version }| Access {
+            wrote: *wrote,
+            path: url.to_string(),
+            version: Version::Outside(format!("{url}#{version}").into()),
+        });
+        let accesses =
+            Vec::from_iter(declared.map(read).chain(accesses_of(touches, &effects.files)).chain(outside));
         if accesses.is_empty() {
             return;
         }

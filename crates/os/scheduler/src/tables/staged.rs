@@ -29,6 +29,7 @@ fn append(all: &mut Effects<Content>, part: Effects<Content>) {
     all.files.extend(part.files);
     all.sends.extend(part.sends);
     all.log = part.log;
+    all.outside.extend(part.outside);
     if let Some(more) = part.yields {
         let yields = all.yields.get_or_insert_default();
         yields.additions.constants.extend(more.additions.constants);

@@ -31,7 +31,7 @@ fn directories(ops: &[FileOp<Content>]) -> usize {
     rows_of_paths(paths) - names
 }
 
-fn memory_for(Effects { files, sends, yields, .. }: &Effects<Content>) -> u64 {
+fn memory_for(Effects { files, sends, yields, outside, .. }: &Effects<Content>) -> u64 {
     let additions = yields.iter().map(|yields| &yields.additions);
     let constants = additions.clone().flat_map(|additions| &additions.constants);
     let step = |op: &FileOp<Content>| op.paths().map(|path| path.as_str().len()).sum();
@@ -39,6 +39,7 @@ fn memory_for(Effects { files, sends, yields, .. }: &Effects<Content>) -> u64 {
     let effects = (files.iter().map(step))
         .chain(sends.iter().map(|send| send.to.name_bytes() + send.body.inline_bytes()))
         .chain(constants.map(|(_, body)| body.inline_bytes()))
+        .chain(outside.iter().map(|access| access.bytes()))
         .chain(additions.flat_map(|additions| &additions.tasks).map(task));
     // The part itself is a row, so an empty one is not free.
     let rows = 1 + directories(files);

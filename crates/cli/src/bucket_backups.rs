@@ -1,0 +1,177 @@
+//! A backup in a bucket. It passes through a local folder, in either direction.
+//!
+//! ```text
+//! current           says whose backup this is, and which generation is whole
+//! generation-HEX/   the files of a backup's folder
+//! ```
+//!
+//! A backup uploads a new generation, replaces `current` if that is as it was at the start, and then deletes the
+//! generations that were there at the start. So the bucket has the earlier backup, whole, until it has the later one.
+
+use crate::remote::Remote;
+use anyhow::{Context, anyhow, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use std::fs::{self, File};
+use std::io::{Read, Write};
+use std::path::Path;
+use tablestack_backup::Progress;
+use tablestack_outside::{Listing, Object, Origin, Outside};
+use tablestack_protocol::Time;
+use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::outside::Url;
+use tempfile::TempDir;
+use walkdir::WalkDir;
+
+const CURRENT: &str = "current";
+const GENERATION: &str = "generation-";
+const FILES_AT_ONCE: usize = 4;
+
+#[derive(Serialize, Deserialize)]
+struct Current {
+    /// The bootstrap of the cluster's history.
+    cluster: u64,
+    generation: String,
+}
+
+/// What the bucket had as a backup began.
+pub struct Earlier {
+    version: Option<String>,
+    objects: Vec<Object>,
+}
+
+pub fn staging_folder() -> anyhow::Result<TempDir> {
+    let mut builder = tempfile::Builder::new();
+    builder.prefix("tablestack-backup-").permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700));
+    builder.tempdir().context("cannot make a folder for the backup in $TMPDIR")
+}
+
+impl Remote {
+    fn join(&self, suffix: &str) -> anyhow::Result<Url> {
+        self.url.join(suffix).map_err(|why| anyhow!("{}/{suffix}: {why}", self.url))
+    }
+
+    async fn objects(&self, folder: &Url) -> anyhow::Result<Vec<Object>> {
+        let listing = self.persist(async || Ok(self.reach.list(folder, usize::MAX).await?)).await?;
+        Ok(listing.map(|Listing { objects, .. }| objects).unwrap_or_default())
+    }
+
+    /// It comes with its version.
+    async fn current(&self) -> anyhow::Result<Option<(Current, String)>> {
+        let read = async || {
+            let Some(found) = self.reach.find(&self.join(CURRENT)?).await? else { return Ok(None) };
+            let first = self.reach.read(&found.object).try_next().await?.unwrap_or_default();
+            let current = serde_json::from_slice(&first);
+            Ok(Some((
+                current.with_context(|| format!("{} is no backup's", found.object.url))?,
+                found.object.version,
+            )))
+        };
+        self.persist(read).await
+    }
+
+    pub async fn earlier_backup(&self, cluster: u64) -> anyhow::Result<Earlier> {
+        let (current, mut objects) = (self.current().await?, self.objects(&self.url).await?);
+        if current.as_ref().is_some_and(|(current, _)| current.cluster != cluster) {
+            bail!("{} has a backup of another cluster; choose another prefix", self.url);
+        }
+        objects.retain(|it| self.url.suffix_of(&it.url) != Some(CURRENT));
+        let is_ours = |it: &Object| self.url.suffix_of(&it.url).is_some_and(|it| it.starts_with(GENERATION));
+        ensure!(
+            objects.iter().all(is_ours),
+            "{} holds other objects than a backup's; choose another prefix",
+            self.url
+        );
+        Ok(Earlier { version: current.map(|(_, version)| version), objects })
+    }
+
+    /// Unless the new backup `is_whole`, the earlier generations stay: they may have what the cluster has lost since.
+    pub async fn upload_backup(
+        &self,
+        folder: &Path,
+        cluster: u64,
+        earlier: Earlier,
+        is_whole: bool,
+        progress: &dyn Progress,
+    ) -> anyhow::Result<()> {
+        let generation = format!("{GENERATION}{:016x}", rand::random::<u64>());
+        let mut files = Vec::new();
+        for entry in WalkDir::new(folder) {
+            let entry = entry?;
+            if entry.file_type().is_file() {
+                let url =
+                    self.join(&format!("{generation}/{}", entry.path().strip_prefix(folder)?.display()))?;
+                files.push((entry.metadata()?.len(), entry.into_path(), url));
+            }
+        }
+        progress.begin("uploading", Some(files.iter().map(|(size, ..)| size).sum()));
+        let upload_one = async |(size, path, url): &(u64, std::path::PathBuf, Url)| {
+            self.persist(async || self.upload(url, File::open(path)?, *size, &generation, None).await)
+                .await?;
+            progress.advance(*size);
+            anyhow::Ok(())
+        };
+        stream::iter(&files).map(upload_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        let (url, current) = (self.join(CURRENT)?, Current { cluster, generation: generation.clone() });
+        let bytes = serde_json::to_vec(&current)?;
+        let size = bytes.len() as u64;
+        self.persist(async || {
+            self.upload(&url, &bytes[..], size, &generation, earlier.version.clone()).await
+        })
+        .await?;
+        for object in earlier.objects.iter().filter(|_| is_whole) {
+            self.persist(async || Ok(self.reach.delete(&object.url).await?)).await?;
+        }
+        Ok(())
+    }
+
+    async fn upload(
+        &self,
+        url: &Url,
+        mut source: impl Read,
+        size: u64,
+        tag: &str,
+        over: Option<String>,
+    ) -> anyhow::Result<()> {
+        let origin = Origin { size, tag: tag.into(), time: Time(0) };
+        match self.reach.find(url).await? {
+            // The answer to an earlier try was lost.
+            Some(found) if found.is_copy_of(&origin) => return Ok(()),
+            found if found.as_ref().map(|it| &it.object.version) != over.as_ref() => {
+                bail!("another backup has been written to {} meanwhile", self.url)
+            }
+            _ => {}
+        }
+        let mut upload = self.reach.upload(url, &origin).await?;
+        for offset in (0..size).step_by(BLOCK_BYTES) {
+            let mut block = vec![0; (size - offset).min(BLOCK_BYTES as u64) as usize];
+            source.read_exact(&mut block)?;
+            upload.append(block.into()).await?;
+        }
+        upload.flush().await?;
+        Ok(upload.publish(over).await.map(drop)?)
+    }
+
+    /// The backup's own checksums show whether a file is missing or damaged.
+    pub async fn download_backup(&self, progress: &dyn Progress) -> anyhow::Result<TempDir> {
+        let (current, _) =
+            self.current().await?.with_context(|| format!("{} has no finished backup", self.url))?;
+        let (top, folder) = (self.join(&current.generation)?, staging_folder()?);
+        let objects = self.objects(&top).await?;
+        progress.begin("downloading", Some(objects.iter().map(|it| it.size).sum()));
+        let download_one = async |object: &Object| {
+            let path = folder.path().join(top.suffix_of(&object.url).context("S3 has listed a stranger")?);
+            let download = async || {
+                path.parent().map(fs::create_dir_all).transpose()?;
+                let (mut file, mut pieces) = (File::create(&path)?, self.reach.read(object));
+                while let Some(piece) = pieces.try_next().await? {
+                    file.write_all(&piece).with_context(|| format!("cannot write {}", path.display()))?;
+                }
+                Ok(())
+            };
+            self.persist(download).await.map(|()| progress.advance(object.size))
+        };
+        stream::iter(&objects).map(download_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        Ok(folder)
+    }
+}

@@ -1,0 +1,276 @@
+//! Files on a shared disk.
+//!
+//! Links are followed, but must lead to one of the prefixes. That is checked on a descriptor that gives no access, and
+//! the file is then opened through that descriptor. So a link that is swapped meanwhile changes nothing.
+
+use crate::threads::blocking;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{Stream, StreamExt, TryFutureExt, stream};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat};
+use rustix::io::Errno;
+use std::fs::{self, File, Metadata};
+use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
+use tablestack_protocol::Time;
+use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::outside::{Place, Url};
+use tablestack_worker::outside::{Found, Listing, Object, Origin, OutsideError, Result, Upload};
+
+/// How many blocks of one file are read at a time.
+const WINDOW: usize = 8;
+/// A file that is not published yet has such a name, if it has one.
+const DRAFT: &str = ".tablestack-draft-";
+
+pub struct Disk {
+    prefixes: Vec<PathBuf>,
+}
+
+impl Disk {
+    pub fn new(prefixes: &[Url]) -> Disk {
+        let on_disk = prefixes.iter().filter(|url| matches!(url.place(), Place::File(_)));
+        Disk { prefixes: on_disk.map(|url| path_of(url).into()).collect() }
+    }
+
+    pub fn holds(&self, real: &Path) -> bool {
+        // A prefix may be mounted later than the worker starts, so its own links are followed each time.
+        let holds = |prefix: &PathBuf| prefix.canonicalize().is_ok_and(|it| real.starts_with(it));
+        self.prefixes.iter().any(|prefix| real.starts_with(prefix)) || self.prefixes.iter().any(holds)
+    }
+
+    /// The result can be looked at, and used through its [`handle`].
+    fn reach(&self, path: &Path) -> io::Result<File> {
+        let file = File::from(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
+        match self.holds(&fs::read_link(handle(&file))?) {
+            true => Ok(file),
+            false => Err(io::Error::other("a link leads out of its worker's --outside prefixes")),
+        }
+    }
+
+    /// `None` if nothing has that name. A prefix that is missing is taken for a disk that is not mounted.
+    fn look(&self, url: &Url) -> Result<Option<(File, Metadata)>> {
+        match self.reach(path_of(url)).and_then(|file| Ok((file.metadata()?, file))) {
+            Ok((metadata, file)) => Ok(Some((file, metadata))),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let mut above = self.prefixes.iter().filter(|it| path_of(url).starts_with(it));
+                match above.any(|prefix| prefix.exists()) {
+                    true => Ok(None),
+                    false => {
+                        Err(OutsideError::Unavailable(format!("the --outside folder of {url} is missing")))
+                    }
+                }
+            }
+            Err(error) => Err(explain(url, error)),
+        }
+    }
+
+    pub fn find(&self, url: Url) -> Result<Option<Found>> {
+        let Some((_, metadata)) = self.look(&url)? else { return Ok(None) };
+        Ok(Some(Found { object: describe(url, &metadata)?, tag: None }))
+    }
+
+    /// It stops when it has more than `limit` names.
+    pub fn list(&self, top: Url, limit: usize) -> Result<Option<Listing>> {
+        let (mut listing, mut unlisted) = (Listing::default(), vec![top.clone()]);
+        while let Some(folder) = unlisted.pop() {
+            let Some((opened, _)) = self.look(&folder)? else {
+                return if folder == top { Ok(None) } else { Err(OutsideError::Changed(top)) };
+            };
+            for entry in fs::read_dir(handle(&opened)).map_err(|error| explain(&folder, error))? {
+                let name = entry.map_err(|error| explain(&folder, error))?.file_name();
+                let url = name.to_str().ok_or("it is not UTF-8".into()).and_then(|name| folder.join(name));
+                let url =
+                    url.map_err(|why| OutsideError::Failed(format!("{folder} holds {name:?}: {why}")))?;
+                if name.as_encoded_bytes().starts_with(DRAFT.as_bytes()) {
+                    continue;
+                }
+                match self.look(&url)? {
+                    None if path_of(&url).is_symlink() => {
+                        return Err(OutsideError::Failed(format!("{url} is a broken link")));
+                    }
+                    None => return Err(OutsideError::Changed(top)),
+                    Some((_, metadata)) if metadata.is_dir() => {
+                        listing.folders.push(url.clone());
+                        unlisted.push(url);
+                    }
+                    Some((_, metadata)) => listing.objects.push(describe(url, &metadata)?),
+                }
+                if listing.objects.len() + listing.folders.len() > limit {
+                    return Ok(Some(listing));
+                }
+            }
+        }
+        Ok(Some(listing))
+    }
+
+    pub fn read(self: Arc<Self>, object: Object) -> impl Stream<Item = Result<Bytes>> {
+        let open = move || {
+            let changed = || OutsideError::Changed(object.url.clone());
+            let is_same =
+                |(_, metadata): &(File, Metadata)| metadata.is_file() && version(metadata) == object.version;
+            let (reached, _) = self.look(&object.url)?.filter(is_same).ok_or_else(changed)?;
+            let file = File::open(handle(&reached)).map_err(|error| explain(&object.url, error))?;
+            Ok(Arc::new((file, object)))
+        };
+        let blocks = |opened: Arc<(File, Object)>| {
+            let offsets = stream::iter((0..opened.1.size).step_by(BLOCK_BYTES));
+            let read = move |offset| {
+                let opened = opened.clone();
+                blocking(move || read_block(&opened.0, &opened.1, offset))
+            };
+            offsets.map(read).buffered(WINDOW)
+        };
+        async { blocking(open).await }.map_ok(blocks).try_flatten_stream()
+    }
+
+    fn make_folder(&self, path: &Path) -> io::Result<File> {
+        match (self.reach(path), path.parent(), path.file_name()) {
+            (Err(error), Some(parent), Some(name)) if error.kind() == ErrorKind::NotFound => {
+                let parent = self.make_folder(parent)?;
+                let path = handle(&parent).join(name);
+                match fs::create_dir(&path) {
+                    Err(error) if error.kind() != ErrorKind::AlreadyExists => return Err(error),
+                    _ => File::open(handle(&parent))?.sync_all()?,
+                }
+                self.reach(&path)
+            }
+            (reached, ..) => reached,
+        }
+    }
+
+    pub fn upload(&self, url: Url, origin: Origin) -> Result<Drafted> {
+        let make = || {
+            let folder = self.make_folder(path_of(&url).parent().ok_or(ErrorKind::IsADirectory)?)?;
+            let folder = File::open(handle(&folder))?;
+            let path =
+                handle(&folder).join(format!("{DRAFT}{:032x}", SmallRng::from_os_rng().random::<u128>()));
+            // A file without a name leaves nothing when its worker is killed. NFS has no such files.
+            let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
+            let file = match rustix::fs::openat(&folder, ".", flags, Mode::from(0o666)) {
+                Ok(file) => file.into(),
+                Err(_) => File::create_new(&path)?,
+            };
+            Ok(Draft { folder, file, path, url: url.clone(), time: origin.time })
+        };
+        make().map(|draft| Drafted(Arc::new(draft))).map_err(|error| explain(&url, error))
+    }
+}
+
+/// The version is checked after the read, since a writer changes a file's times before its bytes.
+fn read_block(file: &File, object: &Object, offset: u64) -> Result<Bytes> {
+    let mut block = vec![0; (object.size - offset).min(BLOCK_BYTES as u64) as usize];
+    let read = file.read_exact_at(&mut block, offset);
+    match file.metadata() {
+        Ok(now) if version(&now) != object.version => Err(OutsideError::Changed(object.url.clone())),
+        now => now.and(read).map(|()| block.into()).map_err(|error| explain(&object.url, error)),
+    }
+}
+
+pub struct Drafted(Arc<Draft>);
+
+struct Draft {
+    folder: File,
+    file: File,
+    path: PathBuf,
+    url: Url,
+    time: Time,
+}
+
+impl Drafted {
+    async fn with<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Draft) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let draft = self.0.clone();
+        blocking(move || work(&draft).map_err(|error| explain(&draft.url, error))).await
+    }
+}
+
+#[async_trait]
+impl Upload for Drafted {
+    async fn append(&mut self, bytes: Bytes) -> Result<()> {
+        self.with(move |draft| (&draft.file).write_all(&bytes)).await
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        self.with(|Draft { file, time, .. }| {
+            file.sync_data()?;
+            file.set_modified(UNIX_EPOCH + Duration::from_micros(time.0))?;
+            file.sync_all()
+        })
+        .await
+    }
+
+    async fn publish(self: Box<Self>, over: Option<String>) -> Result<String> {
+        let published = self.with(move |draft| draft.publish(over)).await?;
+        published.ok_or_else(|| OutsideError::Changed(self.0.url.clone()))
+    }
+}
+
+impl Draft {
+    /// `None` if the name has another version than `over`.
+    fn publish(&self, over: Option<String>) -> io::Result<Option<String>> {
+        let target = handle(&self.folder).join(path_of(&self.url).file_name().unwrap_or_default());
+        // The lock keeps other exports from coming between the look and the rename. Not every disk has locks.
+        let _ = self.folder.lock();
+        let now = match target.metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            metadata => Some(version(&metadata?)),
+        };
+        if now != over {
+            return Ok(None);
+        }
+        if !self.path.exists() {
+            linkat(CWD, handle(&self.file), CWD, &self.path, AtFlags::SYMLINK_FOLLOW)?;
+        }
+        fs::rename(&self.path, target)?;
+        let _ = self.folder.unlock();
+        self.folder.sync_all()?;
+        Ok(Some(version(&self.file.metadata()?)))
+    }
+}
+
+impl Drop for Draft {
+    fn drop(&mut self) {
+        // It may never have had this name, or no longer.
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+fn handle(file: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", file.as_raw_fd()).into()
+}
+
+fn path_of(url: &Url) -> &Path {
+    Path::new(if let Place::File(path) = url.place() { path } else { "" })
+}
+
+/// The time of the last change of status is part of it, since `cp -p` and `touch` can keep the other.
+fn version(it: &Metadata) -> String {
+    format!("{} {}.{:09} {}.{:09}", it.size(), it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec())
+}
+
+fn describe(url: Url, metadata: &Metadata) -> Result<Object> {
+    if !metadata.is_file() {
+        let what = if metadata.is_dir() { "a folder, so its name must end in /" } else { "no regular file" };
+        return Err(OutsideError::Failed(format!("{url} is {what}")));
+    }
+    let micros = metadata.mtime().saturating_mul(1_000_000).saturating_add(metadata.mtime_nsec() / 1000);
+    Ok(Object { url, size: metadata.size(), version: version(metadata), time: Time(micros.max(0) as u64) })
+}
+
+fn explain(url: &Url, error: io::Error) -> OutsideError {
+    use Errno as E;
+    let passing =
+        [E::STALE, E::TIMEDOUT, E::NOTCONN, E::HOSTDOWN, E::HOSTUNREACH, E::NETUNREACH, E::CONNREFUSED];
+    match Errno::from_io_error(&error).is_some_and(|errno| passing.contains(&errno)) {
+        true => OutsideError::Unavailable(format!("the disk of {url} does not answer: {error}")),
+        false => OutsideError::Failed(format!("cannot use {url}: {error}")),
+    }
+}

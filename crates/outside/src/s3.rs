@@ -1,0 +1,337 @@
+//! Objects in S3, through `object_store`.
+
+use crate::threads::{RUNTIME, spawn};
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::{self, FuturesOrdered};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
+use http::header::{HeaderMap, IF_MATCH, IF_NONE_MATCH};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
+use object_store::client::{HttpClient, HttpConnector, HttpError, ReqwestConnector};
+use object_store::multipart::{MultipartStore, PartId};
+use object_store::path::Path;
+use object_store::{
+    Attribute, Attributes, ClientConfigKey, ClientOptions, Error, GetOptions, MultipartId, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, RetryConfig,
+    UpdateVersion,
+};
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+use std::{iter, mem};
+use tablestack_protocol::Time;
+use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::outside::{Place, Url};
+use tablestack_worker::outside::{Found, Listing, Object, Origin, OutsideError, Result, Upload};
+
+/// The size of a range that is read, and the least size of a part that is written. S3 demands at least 5 MiB of a part.
+const PART_BYTES: u64 = 8 << 20;
+/// S3's limit on the parts of one upload.
+const MOST_PARTS: u64 = 10_000;
+/// How many ranges or parts of one object are in flight.
+const WINDOW: usize = 8;
+/// A request that fails is repeated for this long. After that S3 counts as unavailable.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// A server that is silent for this long is taken for dead.
+const SILENCE: &str = "60s";
+const TAG: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("tablestack-origin"));
+
+pub struct Buckets {
+    settings: AmazonS3Builder,
+    stores: BTreeMap<String, AmazonS3>,
+}
+
+impl Buckets {
+    pub fn new(prefixes: &[Url]) -> Result<Buckets> {
+        let settings = AmazonS3Builder::from_env();
+        let get = |key| settings.get_config_value(&key);
+        let is_plain =
+            get(Key::S3Endpoint).or(get(Key::Endpoint)).is_some_and(|it| it.starts_with("http://"));
+        // Without any of these, `object_store` would ask the machine's metadata address, unbidden.
+        let sources = [Key::AccessKeyId, Key::ContainerCredentialsRelativeUri, Key::MetadataEndpoint];
+        let pairs = [
+            [Key::WebIdentityTokenFile, Key::RoleArn],
+            [Key::ContainerCredentialsFullUri, Key::ContainerAuthorizationTokenFile],
+        ];
+        let has_keys = sources.into_iter().any(|key| get(key).is_some())
+            || pairs.into_iter().any(|pair| pair.into_iter().all(|key| get(key).is_some()))
+            || get(Key::SkipSignature).is_some_and(|it| it == "true");
+        let retry = RetryConfig { retry_timeout: PATIENCE, ..RetryConfig::default() };
+        let mut settings = settings
+            .with_retry(retry)
+            .with_config(Key::Client(ClientConfigKey::Timeout), "1h")
+            .with_config(Key::Client(ClientConfigKey::ReadTimeout), SILENCE);
+        if is_plain {
+            settings = settings.with_allow_http(true);
+        }
+        let mut buckets = Buckets { settings, stores: BTreeMap::new() };
+        for prefix in prefixes {
+            let Place::S3 { bucket, .. } = prefix.place() else { continue };
+            if !has_keys {
+                return Err(OutsideError::Failed(format!(
+                    "there are no keys for {prefix}; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or \
+                     AWS_SKIP_SIGNATURE=true for a public bucket"
+                )));
+            }
+            // An error means that there is a provider already.
+            #[allow(deprecated, reason = "`ring` is the provider of the cluster's own connections")]
+            let _ = rustls::crypto::ring::default_provider().install_default();
+            let store = buckets.settings.clone().with_bucket_name(bucket).build();
+            let store =
+                store.map_err(|error| OutsideError::Failed(format!("bad AWS_ variables: {error}")))?;
+            buckets.stores.insert(bucket.into(), store);
+        }
+        Ok(buckets)
+    }
+
+    fn locate<'a>(&self, url: &'a Url) -> Result<(&AmazonS3, Path, &'a str)> {
+        let unfit = || OutsideError::Failed(format!("{url} is no object of a known bucket"));
+        let Place::S3 { bucket, key } = url.place() else { return Err(unfit()) };
+        Ok((self.stores.get(bucket).ok_or_else(unfit)?, Path::parse(key).map_err(|_| unfit())?, bucket))
+    }
+
+    pub async fn find(&self, url: Url) -> Result<Option<Found>> {
+        let (store, key, _) = self.locate(&url)?;
+        if url.is_top() {
+            return Ok(None);
+        }
+        match store.get_opts(&key, GetOptions { head: true, ..GetOptions::default() }).await {
+            Ok(head) => {
+                let tag = head.attributes.get(&TAG).map(|tag| tag.to_string());
+                Ok(Some(Found { object: describe(url, head.meta)?, tag }))
+            }
+            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(explain(&url, &error)),
+        }
+    }
+
+    /// It stops when it has more than `limit` names.
+    pub async fn list(&self, folder: Url, limit: usize) -> Result<Option<Listing>> {
+        let (store, key, bucket) = self.locate(&folder)?;
+        let entries =
+            store.list(Some(&key)).take(limit.saturating_add(1)).map_err(|it| explain(&folder, &it));
+        let top = &folder;
+        let classify = |meta: ObjectMeta| async move {
+            let url = format!("s3://{bucket}/{}", meta.location).parse::<Url>();
+            let url =
+                url.map_err(|why| OutsideError::Failed(format!("{top} holds {:?}: {why}", meta.location)))?;
+            // An empty object whose key ends in `/` stands for a folder. The listing has dropped that `/`.
+            let is_folder = url == *top || meta.size == 0 && self.find(url.clone()).await?.is_none();
+            Ok((describe(url, meta)?, is_folder))
+        };
+        let (mut entries, mut listing) = (entries.map_ok(classify).try_buffered(WINDOW).boxed(), None);
+        while let Some((object, is_folder)) = entries.try_next().await? {
+            let Listing { objects, folders } = listing.get_or_insert_default();
+            if is_folder { folders.push(object.url) } else { objects.push(object) }
+        }
+        Ok(listing)
+    }
+
+    pub async fn delete(&self, url: &Url) -> Result<()> {
+        let (store, key, _) = self.locate(url)?;
+        store.delete(&key).await.map_err(|error| explain(url, &error))
+    }
+
+    pub fn read(self: Arc<Self>, object: Object) -> impl Stream<Item = Result<Bytes>> {
+        let (size, object) = (object.size, Arc::new(object));
+        let ranges =
+            (0..size).step_by(PART_BYTES as usize).map(move |start| start..size.min(start + PART_BYTES));
+        let ranges =
+            stream::iter(ranges).map(move |range| spawn(self.clone().read_range(object.clone(), range)));
+        ranges.buffered(WINDOW).map_ok(|blocks| stream::iter(blocks).map(Ok)).try_flatten()
+    }
+
+    async fn read_range(self: Arc<Self>, object: Arc<Object>, range: Range<u64>) -> Result<Vec<Bytes>> {
+        let (store, key, _) = self.locate(&object.url)?;
+        let (if_match, mut left) = (Some(object.version.clone()), (range.end - range.start) as usize);
+        let blame = |error| match error {
+            Error::NotFound { .. } => OutsideError::Changed(object.url.clone()),
+            error => explain(&object.url, &error),
+        };
+        let options = GetOptions { if_match, range: Some(range.into()), ..GetOptions::default() };
+        let mut chunks = store.get_opts(&key, options).await.map_err(blame)?.into_stream();
+        let (mut blocks, mut block) = (Vec::new(), Vec::new());
+        while let Some(chunk) = chunks.try_next().await.map_err(blame)? {
+            let mut chunk = &chunk[..];
+            while !chunk.is_empty() && left > 0 {
+                let len = BLOCK_BYTES.min(left);
+                block.reserve_exact(len - block.len());
+                let (head, rest) = chunk.split_at(chunk.len().min(len - block.len()));
+                block.extend_from_slice(head);
+                chunk = rest;
+                if block.len() == len {
+                    left -= len;
+                    blocks.push(mem::take(&mut block).into());
+                }
+            }
+        }
+        if left > 0 { Err(OutsideError::Changed(object.url.clone())) } else { Ok(blocks) }
+    }
+
+    pub async fn upload(self: Arc<Self>, url: Url, origin: Origin) -> Result<Parts> {
+        let (store, key, _) = self.locate(&url)?;
+        let (store, attributes) = (store.clone(), Attributes::from_iter([(TAG, origin.tag)]));
+        let mut id = None;
+        if origin.size > PART_BYTES {
+            let options = PutMultipartOptions { attributes: attributes.clone(), ..Default::default() };
+            id = Some(store.create_multipart_opts(&key, options).await.map_err(|it| explain(&url, &it))?);
+        }
+        let part_bytes = PART_BYTES.max(origin.size.div_ceil(MOST_PARTS)) as usize;
+        let (filling, sending, sent) = Default::default();
+        Ok(Parts {
+            buckets: self,
+            store,
+            url,
+            key,
+            attributes,
+            id,
+            part_bytes,
+            filling,
+            filled: 0,
+            sending,
+            sent,
+        })
+    }
+}
+
+pub struct Parts {
+    buckets: Arc<Buckets>,
+    store: AmazonS3,
+    url: Url,
+    key: Path,
+    attributes: Attributes,
+    /// An object of one part has none, and is sent when it is published.
+    id: Option<MultipartId>,
+    part_bytes: usize,
+    filling: Vec<Bytes>,
+    filled: usize,
+    sending: FuturesOrdered<BoxFuture<'static, Result<PartId>>>,
+    sent: Vec<PartId>,
+}
+
+impl Parts {
+    /// Sends what has been filled, and waits until at most `in_flight` parts are on their way.
+    async fn send(&mut self, in_flight: usize) -> Result<()> {
+        let Some(id) = self.id.clone() else { return Ok(()) };
+        if mem::take(&mut self.filled) > 0 {
+            let (store, key, url) = (self.store.clone(), self.key.clone(), self.url.clone());
+            let (index, part) = (self.sent.len() + self.sending.len(), self.filling.drain(..).collect());
+            let put =
+                async move { store.put_part(&key, &id, index, part).await.map_err(|it| explain(&url, &it)) };
+            self.sending.push_back(spawn(put).boxed());
+        }
+        while self.sending.len() > in_flight {
+            self.sent.extend(self.sending.try_next().await?);
+        }
+        Ok(())
+    }
+
+    async fn finish(mut self: Box<Self>, over: Option<String>) -> Result<String> {
+        let published = match self.id.clone() {
+            None => {
+                let update = |e_tag| PutMode::Update(UpdateVersion { e_tag: Some(e_tag), version: None });
+                let (mode, attributes) = (over.map_or(PutMode::Create, update), self.attributes.clone());
+                let options = PutOptions { mode, attributes, ..PutOptions::default() };
+                self.store.put_opts(&self.key, PutPayload::from_iter(self.filling.drain(..)), options).await
+            }
+            Some(id) => {
+                // `object_store` completes no upload on a condition, so a client of its own adds the header.
+                let (name, value) = over.map_or((IF_NONE_MATCH, "*".into()), |e_tag| (IF_MATCH, e_tag));
+                let value = value.try_into().map_err(|_| OutsideError::Changed(self.url.clone()))?;
+                let settings =
+                    self.buckets.settings.clone().with_bucket_name(self.buckets.locate(&self.url)?.2);
+                let settings = settings.with_credentials(self.store.credentials().clone());
+                let store =
+                    settings.with_http_connector(WithHeaders(HeaderMap::from_iter([(name, value)]))).build();
+                let store = store.map_err(|error| explain(&self.url, &error))?;
+                store.complete_multipart(&self.key, &id, mem::take(&mut self.sent)).await
+            }
+        };
+        match published {
+            Ok(result) => {
+                self.id = None;
+                Ok(result.e_tag.unwrap_or_default())
+            }
+            // The object was deleted, or a repeated request has found the upload completed.
+            Err(Error::NotFound { .. }) if self.id.is_some() => Err(OutsideError::Changed(self.url.clone())),
+            Err(error) => Err(explain(&self.url, &error)),
+        }
+    }
+}
+
+#[async_trait]
+impl Upload for Parts {
+    async fn append(&mut self, mut bytes: Bytes) -> Result<()> {
+        // Some servers demand that all parts but the last have one size.
+        while !bytes.is_empty() {
+            let room = if self.id.is_some() { self.part_bytes - self.filled } else { bytes.len() };
+            let head = bytes.split_to(room.min(bytes.len()));
+            self.filled += head.len();
+            self.filling.push(head);
+            if self.filled == self.part_bytes {
+                self.send(WINDOW * PART_BYTES as usize / self.part_bytes).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        self.send(0).await
+    }
+
+    async fn publish(self: Box<Self>, over: Option<String>) -> Result<String> {
+        spawn(self.finish(over)).await
+    }
+}
+
+impl Drop for Parts {
+    fn drop(&mut self) {
+        if let Some(id) = self.id.take() {
+            let (store, key) = (self.store.clone(), self.key.clone());
+            RUNTIME.spawn(async move { store.abort_multipart(&key, &id).await });
+        }
+    }
+}
+
+#[derive(Debug)]
+struct WithHeaders(HeaderMap);
+
+impl HttpConnector for WithHeaders {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        ReqwestConnector::default().connect(&options.clone().with_default_headers(self.0.clone()))
+    }
+}
+
+fn describe(url: Url, meta: ObjectMeta) -> Result<Object> {
+    let version = meta.e_tag.ok_or_else(|| OutsideError::Failed(format!("{url} has no ETag")))?;
+    // A listing has finer times than a look at one object.
+    let time = Time(meta.last_modified.timestamp().max(0) as u64 * 1_000_000);
+    Ok(Object { url, size: meta.size, version, time })
+}
+
+/// S3's refusals quote the key's id and the session's token, so only their status and code are passed on.
+fn explain(url: &Url, error: &Error) -> OutsideError {
+    let causes = || iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    if causes().any(|cause| cause.is::<HttpError>()) {
+        let cause = causes().last().map(ToString::to_string).unwrap_or_default();
+        return OutsideError::Unavailable(format!("S3 does not answer for {url}: {cause}"));
+    }
+    // The type that has the status is private.
+    let text = error.to_string();
+    let between = |start: &str, end: &str| Some(text.split_once(start)?.1.split_once(end)?.0);
+    let (status, code) = (between("status code: ", ":"), between("<Code>", "</Code>"));
+    let answer = Vec::from_iter(status.into_iter().chain(code)).join(", ");
+    let is_passing = status.is_some_and(|it| ["5", "408", "429"].iter().any(|start| it.starts_with(start)))
+        && code != Some("NotImplemented")
+        || matches!(code, Some("InternalError" | "SlowDown" | "RequestTimeout"));
+    match error {
+        Error::Precondition { .. } | Error::AlreadyExists { .. } => OutsideError::Changed(url.clone()),
+        _ if is_passing => OutsideError::Unavailable(format!("S3 answers {answer} for {url}")),
+        _ if !answer.is_empty() => OutsideError::Failed(format!("S3 refuses {url}: {answer}")),
+        _ => {
+            OutsideError::Failed(format!("cannot use {url}: {}", text.split('<').next().unwrap_or_default()))
+        }
+    }
+}

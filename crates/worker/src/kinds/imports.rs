@@ -1,0 +1,204 @@
+//! A program's inputs from outside the cluster.
+//!
+//! Each is pinned to the version that the attempt finds first, which the recipe and the cache of inputs then know it by.
+//! What the task's own job has committed for a URL is read from the cluster, since its export may be still to come.
+
+use super::input_folders::{list_within, path_within};
+use super::program_inputs::{Input, Item};
+use crate::attempt::{Attempt, AttemptError};
+use crate::outside::{Object, Outside, OutsideError};
+use crate::sandbox::{FOLDER_ITEMS, InputPiece, Printout, Sandbox};
+use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+use tablestack_protocol::capture::Capture;
+use tablestack_protocol::exchange::{self, Blame};
+use tablestack_protocol::files::{FileError, FileOp, Node};
+use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::outside::{OutsideAccess, Url};
+
+/// How many inputs are looked up at a time, and how many small objects are fetched.
+const WINDOW: usize = 16;
+/// How long an attempt that has met an outage shows why, before it gives its slots back.
+const OUTAGE_PAUSE: Duration = Duration::from_secs(3);
+
+/// Why a step that reaches outside has no result.
+pub enum Setback {
+    Inside(AttemptError),
+    Outside(OutsideError),
+}
+
+impl From<OutsideError> for Setback {
+    fn from(error: OutsideError) -> Setback {
+        Setback::Outside(error)
+    }
+}
+
+impl From<AttemptError> for Setback {
+    fn from(error: AttemptError) -> Setback {
+        Setback::Inside(error)
+    }
+}
+
+impl Setback {
+    /// An outage uses no retry. The attempt's log tells of it.
+    pub async fn settle(self, attempt: &Attempt) -> AttemptError {
+        match self {
+            Setback::Inside(error) => error,
+            Setback::Outside(OutsideError::Failed(why)) => AttemptError::Failed(why),
+            Setback::Outside(error @ OutsideError::Changed(_)) => {
+                attempt.follow(Note::of(&format!("tablestack: {error}, so the task begins again\n")));
+                AttemptError::Hindered(error.to_string())
+            }
+            Setback::Outside(OutsideError::Unavailable(why)) => {
+                attempt.follow(Note::of(&format!("tablestack: waiting, since {why}\n")));
+                tokio::time::sleep(OUTAGE_PAUSE).await;
+                AttemptError::Hindered(why)
+            }
+        }
+    }
+}
+
+/// Stands in the log for a program that has not begun.
+struct Note([Mutex<Capture>; 2]);
+
+impl Note {
+    fn of(text: &str) -> Arc<Note> {
+        let note = Note(Default::default());
+        note.streams()[1].add(text.as_bytes());
+        Arc::new(note)
+    }
+}
+
+impl Printout for Note {
+    fn streams(&self) -> [MutexGuard<'_, Capture>; 2] {
+        self.0.each_ref().map(|stream| stream.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+}
+
+pub fn outside_of(attempt: &Attempt) -> Result<Arc<dyn Outside>, AttemptError> {
+    let outside = attempt.host().settings.outside.clone();
+    outside.ok_or_else(|| AttemptError::Blamed(Blame::Unclear, "its worker has no --outside".into()))
+}
+
+/// The cluster's copy of what a task has made for `url`.
+pub async fn find_copy(attempt: &Attempt, url: &Url) -> Result<Option<Node>, AttemptError> {
+    match attempt.look_up(url.copy()).await {
+        // A file is in the way of the path.
+        Err(error) if error.named::<FileError>().is_some() => Ok(None),
+        node => Ok(node?),
+    }
+}
+
+pub async fn pin(attempt: &mut Attempt, inputs: Vec<(String, Url)>) -> Result<Vec<Input>, AttemptError> {
+    let pinned = stream::iter(inputs).map(|(name, url)| pin_one(attempt, name, url));
+    let pinned: Vec<_> = match pinned.buffered(WINDOW).try_collect().await {
+        Ok(pinned) => pinned,
+        Err(setback) => return Err(setback.settle(attempt).await),
+    };
+    let mut inputs = Vec::new();
+    for (input, checks) in pinned {
+        for check in checks {
+            attempt.add_step(check).await?;
+        }
+        for Object { url, version, .. } in input.items.iter().filter_map(|item| item.object.as_deref()) {
+            attempt
+                .note_access(OutsideAccess { wrote: false, url: url.clone(), version: version.clone() })
+                .await?;
+        }
+        inputs.push(input);
+    }
+    Ok(inputs)
+}
+
+/// The input, and the steps by which the commit checks the copies in it.
+async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<(Input, Vec<FileOp>), Setback> {
+    let mut checks = Vec::new();
+    let outside = outside_of(attempt)?;
+    let folder = |suffix| Item { suffix, file: None, time: None, object: None };
+    let of_object =
+        |suffix, it: Object| Item { time: Some(it.time), object: Some(Box::new(it)), ..folder(suffix) };
+    let mut of_copy = |suffix: String, node: Node| {
+        let content = node.content.clone().filter(|_| node.last_job() >= Some(attempt.assignment.job))?;
+        checks.push(FileOp::Expect { path: path_within(&url.copy(), &suffix).ok()?, inode: node.inode });
+        let file = Some(exchange::Input { content, bytes: None });
+        Some(Item { file, time: Some(node.created_at), ..folder(suffix) })
+    };
+    let missing = |what| OutsideError::Failed(format!("`inputs` has {name:?}: there is no {what} {url}"));
+    let copy = find_copy(attempt, &url).await?;
+    if !name.ends_with('/') {
+        let item = match copy.and_then(|node| of_copy(String::new(), node)) {
+            Some(item) => item,
+            None => {
+                of_object(String::new(), outside.find(&url).await?.ok_or_else(|| missing("file"))?.object)
+            }
+        };
+        return Ok((Input { name, items: vec![item] }, checks));
+    }
+    let listing = outside.list(&url, FOLDER_ITEMS).await?;
+    let mut exists = listing.is_some();
+    let (listing, suffix) =
+        (listing.unwrap_or_default(), |it: &Url| url.suffix_of(it).unwrap_or("").to_owned());
+    let folders = listing.folders.iter().filter(|it| **it != url).map(|it| folder(suffix(it) + "/"));
+    let objects = listing.objects.into_iter().map(|it| of_object(suffix(&it.url), it));
+    let mut items = Vec::from_iter([folder(String::new())].into_iter().chain(folders).chain(objects));
+    if let Some(top) = copy.filter(Node::is_directory) {
+        let (listed, tree) = (items.len(), list_within(attempt.client(), &url.copy(), top.inode).await?);
+        items.extend(tree.into_iter().filter_map(|(suffix, node)| of_copy(suffix, node)));
+        exists |= items.len() > listed || top.last_job() >= Some(attempt.assignment.job);
+    }
+    if !exists {
+        return Err(missing("folder").into());
+    }
+    // Of two items with one suffix, the later stays.
+    let mut items = BTreeMap::from_iter(items.into_iter().map(|item| (item.suffix.clone(), item)));
+    // A folder that holds something needs no item. Whether it had one depends on how far the exports have got.
+    let suffixes = Vec::from_iter(items.keys().cloned());
+    for pair in suffixes.windows(2).filter(|pair| pair[0].ends_with('/') && pair[1].starts_with(&pair[0])) {
+        items.remove(&pair[0]);
+    }
+    Ok((Input { name, items: items.into_values().collect() }, checks))
+}
+
+/// Writes the objects among the `inputs` into the sandbox.
+pub async fn fetch(
+    attempt: &Attempt,
+    sandbox: &mut dyn Sandbox,
+    inputs: &[Input],
+) -> Result<(), AttemptError> {
+    let mut objects = Vec::new();
+    for Input { name, items } in inputs {
+        objects
+            .extend(items.iter().filter_map(|it| Some((format!("{name}{}", it.suffix), it.object.clone()?))));
+    }
+    if objects.is_empty() {
+        return Ok(());
+    }
+    let outside = outside_of(attempt)?;
+    let copy = async {
+        // Small objects are fetched ahead of their turn. A large one has parallel ranges of its own.
+        let open = |(name, object): (String, Box<Object>)| {
+            let mut pieces = outside.read(&object);
+            async move {
+                let first = if object.size <= BLOCK_BYTES as u64 { pieces.next().await } else { None };
+                (name, Some(object.time), stream::iter(first).chain(pieces))
+            }
+        };
+        let mut opened = stream::iter(objects).map(open).buffered(WINDOW).boxed();
+        while let Some((name, time, mut pieces)) = opened.next().await {
+            let mut written = 0;
+            while let Some(bytes) = pieces.try_next().await? {
+                let offset = written;
+                written += bytes.len() as u64;
+                let piece = InputPiece { name: name.clone(), offset, bytes, time };
+                sandbox.append(piece).await.map_err(AttemptError::from)?;
+            }
+        }
+        Ok::<_, Setback>(())
+    };
+    match copy.await {
+        Ok(()) => Ok(()),
+        Err(setback) => Err(setback.settle(attempt).await),
+    }
+}

@@ -1,0 +1,97 @@
+//! What a worker needs to reach data outside the cluster. As with [sandboxes](crate::sandbox), whoever makes the
+//! [`Host`](crate::Host) brings it.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use std::fmt;
+use tablestack_protocol::Time;
+use tablestack_protocol::outside::Url;
+
+pub type Result<T> = std::result::Result<T, OutsideError>;
+
+/// None holds a key.
+#[derive(Debug)]
+pub enum OutsideError {
+    /// The same request may succeed later.
+    Unavailable(String),
+    /// The object is no longer the version that was asked for.
+    Changed(Url),
+    Failed(String),
+}
+
+/// One version of an object or a file.
+#[derive(Clone, Debug)]
+pub struct Object {
+    pub url: Url,
+    pub size: u64,
+    /// An ETag, or a file's size and times. It changes whenever the bytes do.
+    pub version: String,
+    pub time: Time,
+}
+
+/// An object that was looked up by its name.
+#[derive(Clone, Debug)]
+pub struct Found {
+    pub object: Object,
+    /// The [`Origin::tag`] of the upload that made it. A file has none.
+    pub tag: Option<String>,
+}
+
+/// What an upload is a copy of.
+#[derive(Clone, Debug)]
+pub struct Origin {
+    pub size: u64,
+    /// Origins with the same tag have the same bytes. An object keeps it.
+    pub tag: String,
+    /// A file keeps this instead.
+    pub time: Time,
+}
+
+/// All that a folder holds, at any depth.
+#[derive(Default)]
+pub struct Listing {
+    pub objects: Vec<Object>,
+    /// Those that exist by themselves, and so may be empty.
+    pub folders: Vec<Url>,
+}
+
+#[async_trait]
+pub trait Outside: Send + Sync {
+    async fn find(&self, url: &Url) -> Result<Option<Found>>;
+    /// It fails if there are more than `limit` names. `None` means that there is no such folder.
+    async fn list(&self, folder: &Url, limit: usize) -> Result<Option<Listing>>;
+    /// The bytes of just this version, in at least one piece. Each is at most a block.
+    fn read(&self, object: &Object) -> BoxStream<'static, Result<Bytes>>;
+    async fn upload(&self, url: &Url, origin: &Origin) -> Result<Box<dyn Upload>>;
+}
+
+/// Nobody sees it until it is published. Dropping it discards it.
+#[async_trait]
+pub trait Upload: Send {
+    async fn append(&mut self, bytes: Bytes) -> Result<()>;
+    /// Comes after the last bytes, and leaves little for [`publish`](Upload::publish) to do.
+    async fn flush(&mut self) -> Result<()>;
+    /// Atomically replaces the version `over`, or fills a free name. Returns the new version.
+    async fn publish(self: Box<Self>, over: Option<String>) -> Result<String>;
+}
+
+impl Found {
+    pub fn is_copy_of(&self, origin: &Origin) -> bool {
+        let is_file = matches!(self.object.url.place(), tablestack_protocol::outside::Place::File(_));
+        let is_marked =
+            if is_file { self.object.time == origin.time } else { self.tag.as_ref() == Some(&origin.tag) };
+        is_marked && self.object.size == origin.size
+    }
+}
+
+impl fmt::Display for OutsideError {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            OutsideError::Unavailable(why) | OutsideError::Failed(why) => f.write_str(why),
+            OutsideError::Changed(url) => write!(f, "{url} has changed meanwhile"),
+        }
+    }
+}
+
+impl std::error::Error for OutsideError {}
