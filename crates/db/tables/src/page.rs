@@ -4,8 +4,8 @@
 //! [sweep](crate::Sweep), and stays so until somebody looks at it. A page that a checkpoint has saved can also be
 //! *evicted*: it then has only its [`Place`], and whoever looks at it waits for one read of the disk.
 //!
-//! A page whose rows do not fit in one piece is *large*. It is never packed or evicted, it is in no delta, and a
-//! checkpoint has it row by row. So nothing holds a second copy of it, however long its rows are.
+//! A page whose rows do not fit in one piece is *large*. It is never packed, it is in no delta, and a checkpoint has
+//! it row by row. So nothing holds a second copy of it, however long its rows are. It is evicted like any other.
 //!
 //! A page of an older format stays as it is in memory. Whatever writes or digests it packs it anew, so a checkpoint
 //! has pages of one format only.
@@ -47,7 +47,22 @@ struct Packed<T> {
     bytes: Option<Bytes>,
     len: usize,
     /// The function is kept here, so that code which reads a table needs no `Deserialize` bound on its rows.
-    unpack: fn(&[u8]) -> Result<Vec<T>, LoadError>,
+    unpack: fn(&Stored) -> Result<Vec<T>, LoadError>,
+}
+
+/// What the rows of a packed or evicted page are made from.
+enum Stored {
+    Piece(Bytes),
+    Large(Box<[Place]>),
+}
+
+impl Stored {
+    fn encoded_len(&self) -> usize {
+        match self {
+            Stored::Piece(bytes) => encoded_len(bytes),
+            Stored::Large(places) => places.iter().map(|place| place.encoded_len()).sum(),
+        }
+    }
 }
 
 /// Where else these rows are, unchanged.
@@ -62,6 +77,16 @@ enum Elsewhere {
     SavedLarge(Box<[Place]>),
 }
 
+impl Elsewhere {
+    fn places(&self) -> &[Place] {
+        match self {
+            Elsewhere::Saved(place) => slice::from_ref(place),
+            Elsewhere::SavedLarge(places) => places,
+            _ => &[],
+        }
+    }
+}
+
 impl<T> Page<T> {
     pub fn new(rows: Vec<T>) -> Self {
         Page(Arc::new(Shared::new(rows.into(), Elsewhere::Nowhere)))
@@ -69,7 +94,7 @@ impl<T> Page<T> {
 
     /// Whether these are one page, which neither table has changed since one was cloned from the other.
     pub fn is(&self, other: &Self) -> bool {
-        let id = |page: &Self| page.0.place().map(|place| place.id());
+        let id = |page: &Self| page.0.elsewhere().places().last().map(|place| place.id());
         Arc::ptr_eq(&self.0, &other.0) || id(self).is_some_and(|ours| id(other) == Some(ours))
     }
 
@@ -85,7 +110,13 @@ impl<T> Page<T> {
     /// The least memory that evicting it would free. Only a saved page can be evicted.
     pub fn evictable_bytes(&self) -> usize {
         let bytes = size_of_val(self.if_unpacked()) + self.0.packed_in_memory().map_or(0, Bytes::len);
-        if bytes > 0 && matches!(*self.0.elsewhere(), Elsewhere::Saved(_)) { bytes } else { 0 }
+        match &*self.0.elsewhere() {
+            Elsewhere::Saved(_) => bytes,
+            Elsewhere::SavedLarge(places) if bytes > 0 => {
+                places.iter().map(|place| place.encoded_len()).sum()
+            }
+            _ => 0,
+        }
     }
 
     /// Its rows, or none if that would take unpacking it.
@@ -97,7 +128,7 @@ impl<T> Page<T> {
     pub fn look<R>(&self, look: impl FnOnce(&[T]) -> R) -> R {
         match self.0.rows.get() {
             Some(rows) => look(rows),
-            None => look(&self.0.decode(&self.0.packed_bytes())),
+            None => look(&self.0.decode(&self.0.stored())),
         }
     }
 
@@ -113,9 +144,9 @@ impl<T: Serialize> Page<T> {
         if let Some(rows) = self.0.rows.get() {
             return first_piece(rows);
         }
-        match self.0.packed_bytes() {
-            bytes if is_in_force(&bytes) => decompress(&bytes).unwrap_or_default(),
-            bytes => first_piece(&self.0.decode(&bytes)),
+        match self.0.stored() {
+            Stored::Piece(bytes) if is_in_force(&bytes) => decompress(&bytes).unwrap_or_default(),
+            stored => first_piece(&self.0.decode(&stored)),
         }
     }
 }
@@ -159,7 +190,12 @@ impl<T: Serialize + DeserializeOwned> Page<T> {
     /// An evicted copy of the page, if it is saved and in memory.
     pub fn only_place(&self) -> Option<Self> {
         let is_in_memory = self.0.rows.get().is_some() || self.0.packed_in_memory().is_some();
-        Some(Page::evicted(is_in_memory.then(|| self.0.place())??, self.count()))
+        is_in_memory.then(|| self.evicted_copy())?
+    }
+
+    fn evicted_copy(&self) -> Option<Self> {
+        let saved = Some(self.0.elsewhere().clone()).filter(|it| !it.places().is_empty())?;
+        Some(Page::without_rows(None, self.count(), saved))
     }
 
     /// A copy of an unsaved page without its unpacked rows, or `None` if it has none or is large. Also returns the weight
@@ -185,9 +221,8 @@ impl<T: Serialize + DeserializeOwned> Page<T> {
         if let Some(bytes) = bytes {
             return Some((Page::from_packed(bytes.clone(), *len), weight::<T>(*len, encoded_len(bytes))));
         }
-        let place = self.0.place()?;
-        let weight = weight::<T>(*len, place.encoded_len());
-        Some((Page::evicted(place, *len), weight))
+        let encoded_len = self.0.elsewhere().places().iter().map(|place| place.encoded_len()).sum();
+        Some((self.evicted_copy()?, weight::<T>(*len, encoded_len)))
     }
 
     /// Its bytes for a delta, unless it is large.
@@ -214,9 +249,10 @@ impl<T: Serialize + DeserializeOwned> Page<T> {
         match (self.0.packed_in_memory(), self.0.rows.get()) {
             (Some(bytes), _) if is_in_force(bytes) => Some(bytes.clone()),
             (_, Some(rows)) => pack(rows),
-            (_, None) => match self.0.packed_bytes() {
-                bytes if is_in_force(&bytes) => Some(bytes),
-                bytes => pack(&self.0.decode(&bytes)),
+            (_, None) => match self.0.stored() {
+                Stored::Piece(bytes) if is_in_force(&bytes) => Some(bytes),
+                Stored::Large(_) => None,
+                stored => pack(&self.0.decode(&stored)),
             },
         }
     }
@@ -236,16 +272,25 @@ impl<T: Serialize + DeserializeOwned> Page<T> {
     }
 
     fn write(&self, sink: &mut dyn Sink) -> Option<Elsewhere> {
-        if let Some(place) = self.0.if_evicted().and_then(|place| sink.copy(&place)) {
-            return Some(Elsewhere::Saved(place));
+        let evicted = self.0.is_evicted().then(|| self.0.elsewhere().clone());
+        let copied = match evicted {
+            Some(Elsewhere::Saved(place)) => sink.copy(&place).map(Elsewhere::Saved),
+            // The pieces are of one disk, so a sink that copies the first copies all, or has failed.
+            Some(Elsewhere::SavedLarge(places)) => {
+                places.iter().map(|place| sink.copy(place)).collect::<Option<_>>().map(Elsewhere::SavedLarge)
+            }
+            _ => None,
+        };
+        if copied.is_some() {
+            return copied;
         }
         match self.packed() {
             Some(bytes) => sink.put(&bytes).map(Elsewhere::Saved),
-            None => save_large(self, sink).map(Elsewhere::SavedLarge),
+            None => self.look(|rows| save_large(rows, sink)).map(Elsewhere::SavedLarge),
         }
     }
 
-    /// Loads a page, and shows its rows to `look`. They are then dropped, unless the page is large.
+    /// Loads a page, and shows its rows to `look`. They are then dropped, unless the page is large and has no place.
     pub fn load(source: &mut dyn Source, look: impl FnOnce(&[T])) -> Result<Self, LoadError> {
         let (place, bytes) = source.next_page()?;
         let rows: Vec<T> = unpack(bytes)?;
@@ -256,11 +301,12 @@ impl<T: Serialize + DeserializeOwned> Page<T> {
             return Ok(Page::without_rows(Some(Bytes::copy_from_slice(bytes)), rows.len(), saved));
         }
         let mut source = Noting { inner: source, places: vec![place] };
-        let count: usize = load_value(&mut source)?;
-        let rows = (0..count).map(|_| load_value(&mut source)).collect::<Result<Vec<T>, _>>()?;
+        let rows = load_large(&mut source)?;
         look(&rows);
-        let saved = source.all_places().map_or(Elsewhere::Nowhere, Elsewhere::SavedLarge);
-        Ok(Page(Arc::new(Shared::new(rows.into(), saved))))
+        Ok(match source.all_places() {
+            Some(places) => Page::without_rows(None, rows.len(), Elsewhere::SavedLarge(places)),
+            None => Page::new(rows),
+        })
     }
 }
 
@@ -272,8 +318,32 @@ fn save_large<T: Serialize>(rows: &[T], sink: &mut dyn Sink) -> Option<Box<[Plac
     sink.all_places()
 }
 
-fn unpack_rows<T: DeserializeOwned>(bytes: &[u8]) -> Result<Vec<T>, LoadError> {
-    let mut rows: Vec<T> = unpack(bytes)?;
+/// Reads what follows the announcement of a large page.
+fn load_large<T: DeserializeOwned>(source: &mut dyn Source) -> Result<Vec<T>, LoadError> {
+    let count: usize = load_value(source)?;
+    (0..count).map(|_| load_value(source)).collect()
+}
+
+/// The pieces of an evicted large page, read one at a time.
+struct Rereading<'a> {
+    places: slice::Iter<'a, Place>,
+    piece: Bytes,
+}
+
+impl Source for Rereading<'_> {
+    fn next_page(&mut self) -> Result<(Option<Place>, &[u8]), LoadError> {
+        self.piece = self.places.next().ok_or(LoadError::Misfit)?.read();
+        Ok((None, &self.piece))
+    }
+}
+
+fn unpack_rows<T: DeserializeOwned>(stored: &Stored) -> Result<Vec<T>, LoadError> {
+    let mut rows: Vec<T> = match stored {
+        Stored::Piece(bytes) => unpack(bytes)?,
+        Stored::Large(places) => {
+            load_large(&mut Rereading { places: places[1..].iter(), piece: Bytes::new() })?
+        }
+    };
     rows.shrink_to_fit();
     Ok(rows)
 }
@@ -341,24 +411,35 @@ impl<T> Shared<T> {
 
     #[cold]
     fn if_evicted(&self) -> Option<Place> {
-        (self.rows.get().is_none() && self.packed_in_memory().is_none()).then(|| self.place())?
+        self.is_evicted().then(|| self.place())?
     }
 
-    /// The bytes of a page that came packed or evicted.
-    fn packed_bytes(&self) -> Bytes {
-        let read = || self.place().expect("a page is in memory or saved").read();
-        self.packed_in_memory().cloned().unwrap_or_else(read)
+    fn is_evicted(&self) -> bool {
+        self.rows.get().is_none() && self.packed_in_memory().is_none()
     }
 
-    fn decode(&self, bytes: &[u8]) -> Vec<T> {
+    /// For a page that came packed or evicted.
+    fn stored(&self) -> Stored {
+        if let Some(bytes) = self.packed_in_memory() {
+            return Stored::Piece(bytes.clone());
+        }
+        let elsewhere = self.elsewhere().clone();
+        match elsewhere {
+            Elsewhere::Saved(place) => Stored::Piece(place.read()),
+            Elsewhere::SavedLarge(places) => Stored::Large(places),
+            _ => unreachable!("a page is in memory or saved"),
+        }
+    }
+
+    fn decode(&self, stored: &Stored) -> Vec<T> {
         let packed = self.packed.as_ref().expect("a page without rows came packed or evicted");
-        (packed.unpack)(bytes).expect("a replica packed it, and it has had a checksum wherever it went")
+        (packed.unpack)(stored).expect("a replica packed it, and it has had a checksum wherever it went")
     }
 
     fn unpack(&self) -> Vec<T> {
-        let bytes = self.packed_bytes();
-        let rows = self.decode(&bytes);
-        note_unpacked(weight::<T>(rows.len(), encoded_len(&bytes)));
+        let stored = self.stored();
+        let rows = self.decode(&stored);
+        note_unpacked(weight::<T>(rows.len(), stored.encoded_len()));
         rows
     }
 }

@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::panic::{self, AssertUnwindSafe};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 use tablestack_replica::Mark;
 use tablestack_tables::{Spool, Sweep, Tree, load_new};
 use tablestack_wire::PartitionId;
@@ -257,4 +258,33 @@ fn received_pages_that_are_here_already_are_not_written_again() {
     checkpoints.write(&mark(1), &received).unwrap();
     assert!(pack_bytes(folder.path()) < whole + whole / 20);
     assert_holds(folder.path(), 1, &table);
+}
+
+#[test]
+fn a_page_of_long_rows_is_evicted_and_can_be_read_changed_sent_and_saved_again() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (mut checkpoints, mut table) = (open(folders[0].path()).unwrap().0, Table::default());
+    let mut rows = Vec::from_iter((ROWS - 40..ROWS).map(|key| (key, format!("{key:08}").repeat(32 << 10))));
+    rows.iter().cloned().for_each(|(key, row)| drop(table.insert(key, row)));
+    checkpoints.write(&mark(0), &table).unwrap();
+    let evictable = |table: &mut Table| {
+        let mut sweep = Sweep::evicting(Duration::MAX, Duration::ZERO);
+        sweep.step(table, usize::MAX);
+        sweep.evictable_bytes()
+    };
+    assert!(evictable(&mut table) > 4 << 20);
+    Sweep::default().step(&mut table, usize::MAX);
+    assert_eq!(evictable(&mut table), 0);
+    assert!(table.copies_from_floor(0).eq(rows.clone()));
+    drop(send(&checkpoints, folders[1].path()));
+    let (_peer, Some((_, mut restarted))) = open(folders[1].path()).unwrap() else { panic!() };
+    assert_eq!(evictable(&mut restarted), 0);
+    assert!(restarted.iter().eq(&rows));
+
+    checkpoints.write(&mark(1), &table).unwrap();
+    rows[3].1 = "short".into();
+    table.insert(rows[3].0, "short".into());
+    checkpoints.write(&mark(2), &table).unwrap();
+    assert!(table.iter().eq(&rows));
+    assert_holds(folders[0].path(), 2, &table);
 }
