@@ -13,6 +13,10 @@ impl ClusterMap {
     /// store an equal share, deals the partitions to those, and leaves the rest to the planner.
     pub fn group_replicas(&mut self) {
         let (stores, copies) = (self.stores.len(), usize::from(self.copies));
+        // So few partitions make few pairs anyway, and need all the stores that they can get.
+        if usize::from(self.hashed_partitions) < stores {
+            return;
+        }
         let mut uses = BTreeMap::<NodeId, usize>::new();
         let mut groups = Vec::new();
         while groups.is_empty() || groups.len() * copies % stores != 0 {
