@@ -24,6 +24,8 @@ use std::collections::BTreeMap;
 
 /// The most replicas that one store receives at once, and that it sends. This bounds the rate of healing.
 pub const MOVES_AT_A_STORE: usize = 2;
+/// From format 14 on, a store receives this many at once of the replicas that a store which is not up has had.
+pub const REBUILDS_AT_A_STORE: usize = 8;
 
 /// Each sort of partition is balanced by itself.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -411,9 +413,14 @@ impl<'a> Planner<'a> {
 
     /// Counts the change that `after` has begun, if there is room for it.
     fn begin(&mut self, sort: Sort, partition: &Partition, after: &Partition) -> bool {
-        let is_busy =
-            |moves: &BTreeMap<_, usize>, node| moves.get(&node).is_some_and(|&n| n >= MOVES_AT_A_STORE);
-        let must_wait = |to| is_busy(&self.receiving, to) || is_busy(&self.sending, self.sender(partition));
+        let is_rebuild =
+            self.map.format().has::<14>() && after.change().1.iter().any(|&it| !self.map.is_up(it));
+        let most_received = if is_rebuild { REBUILDS_AT_A_STORE } else { MOVES_AT_A_STORE };
+        let has = |moves: &BTreeMap<_, usize>, node, most| moves.get(&node).is_some_and(|&n| n >= most);
+        let must_wait = |to| {
+            has(&self.receiving, to, most_received)
+                || has(&self.sending, self.sender(partition), MOVES_AT_A_STORE)
+        };
         // A partition without a majority has no leader, and its move would only keep other moves waiting.
         if !partition.can_commit_with(|node| self.map.is_up(node)) || after.learners().any(must_wait) {
             return false;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use tablestack_wire::cluster::{ClusterMap, Health, PartitionKind, Store, StoreState};
 use tablestack_wire::membership::MoveReport;
-use tablestack_wire::placement::MOVES_AT_A_STORE;
+use tablestack_wire::placement::{MOVES_AT_A_STORE, REBUILDS_AT_A_STORE};
 use tablestack_wire::{Format, NodeId};
 
 /// Each store is written as its zone and its host, a letter each.
@@ -340,4 +340,17 @@ fn three_voters_wait_for_two_more_and_five_drop_the_dead() {
     edit(&mut map, 1).health = Health::Silent;
     map.plan();
     assert!(map.partitions.values().all(|it| !it.is_changing() || it.change().1.contains(&NodeId(1))));
+}
+
+#[test]
+fn a_dead_store_is_rebuilt_from_many_at_once_and_a_drain_is_not() {
+    for (health, at_once) in [(Health::Dead, REBUILDS_AT_A_STORE), (Health::Up, MOVES_AT_A_STORE)] {
+        let mut map =
+            ClusterMap::bootstrap("aa ba ca da ea".split(' ').zip(1..).map(store).collect(), 5, 23, 0);
+        map.raise(Format::CURRENT);
+        join(&mut map, "ab");
+        (edit(&mut map, 1).health, edit(&mut map, 1).state) = (health, StoreState::Draining);
+        map.plan();
+        assert_eq!(map.held_by(NodeId(6)).count(), at_once);
+    }
 }
