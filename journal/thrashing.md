@@ -49,4 +49,4 @@ Sixteen nights offered 96,000 tasks a second to three stores that shared three c
 
 `run` holds back, and a reported fall from 32,000 to 18,000 in 151 s did not show in 90 s. `submit` does not hold back. The stores then save nearly all 96,000 tasks a second, and run a third of what they could, with no rerun or election.
 
-**This is open.** A smaller share for new work cut the saving to 25,000 tasks a second, but no more tasks ran. We did not find out why. The submitters repeat a chunk that has waited for 5 s, so repeats may have used up the share. That change was not kept, and is in [the switches](spikes/thrashing-switches.patch).
+**Since then, [every submitter yields to the stores' delay](pacing-by-delay.md).** A smaller share for new work cut the saving to 25,000 tasks a second, but no more tasks ran. We did not find out why. The submitters repeat a chunk that has waited for 5 s, so repeats may have used up the share. That change was not kept, and is in [the switches](spikes/thrashing-switches.patch).

@@ -8,6 +8,8 @@
 //!   queue is of leased tasks, whose reports wait. So once the unfinished tasks exceed some seconds' worth of ends, which
 //!   is the *allowance*, a few ready tasks are enough. So are many short tasks that run, if the partition answers late.
 //!
+//! Every submitter, also one that does not wait for workers, yields to stores that [answer late](super::congestion).
+//!
 //! The allowance alone holds nothing back, since long tasks, deep graphs and shuffled lines all need more. And the
 //! submitter holds back only while tasks are seen to be ending, so it cannot wait for tasks that it has not sent.
 //! Ready tasks that end only in a trickle may be waiting for memory or a GPU, beside slots that later lines could use.
@@ -15,6 +17,7 @@
 //!
 //! That also leaves it time to see which partitions are slow, and to give those less.
 
+use super::congestion::{Congestion, Reading};
 use super::lane::Sighting;
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -85,6 +88,7 @@ pub(super) struct Pacer {
     /// The tasks that have had their turn, with the repeats.
     sent: u64,
     ends: Ends,
+    congestion: Congestion,
     quickest_answer: Duration,
     began_at: Instant,
     /// When the submitter last held back, when most partitions last answered late, and when one last had another job.
@@ -134,6 +138,7 @@ impl Pacer {
             next_turn: None,
             sent: 0,
             ends,
+            congestion: Congestion::new(),
             quickest_answer: Duration::MAX,
             began_at: now,
             held_at: None,
@@ -179,17 +184,28 @@ impl Pacer {
         if all.iter().any(|it| it.backlog.jobs > 1 && it.backlog.ready > 0) {
             self.rivalled_at = Some(now);
         }
-        let is_fed = |it: &&Sighting| {
+        let is_swamped =
+            |it: &Sighting| is_late(&it) && are_short && it.backlog.running >= MANY_RUNNING / shares(it);
+        let is_fed = |it: &Sighting| {
             let (backlog, shares) = (it.backlog, shares(it));
-            let is_swamped = is_late(it) && are_short && backlog.running >= MANY_RUNNING / shares;
             backlog.ready >= (AMPLE_TASKS / shares).max(backlog.running / 4)
-                || (is_far_ahead && (backlog.ready >= FEW_READY / shares || is_swamped))
+                || (is_far_ahead && (backlog.ready >= FEW_READY / shares || is_swamped(it)))
         };
+        let are_most =
+            |holds: &dyn Fn(&Sighting) -> bool| 2 * all.iter().filter(|it| holds(it)).count() > all.len();
+        let mut delays = Vec::from_iter(all.iter().filter_map(|it| Some(it.took? - self.quickest_answer)));
+        delays.sort_unstable();
+        let is_over_limit = self.congestion.is_over_limit(Reading {
+            delay: delays.get(delays.len() / 2).copied().unwrap_or_default(),
+            is_swamped: are_most(&is_swamped),
+            unfinished,
+            allowance,
+            ends_a_second: self.ends.per_second,
+        });
         let advanced_at =
             if unfinished > TRICKLE_ALLOWANCE { self.ends.changed_at } else { self.ends.stepped.1 };
         let is_worked_off = now < advanced_at + STALLED_AFTER;
-        let holds =
-            self.pace.follow_workers && is_worked_off && 2 * all.iter().filter(is_fed).count() > all.len();
+        let holds = is_worked_off && (is_over_limit || self.pace.follow_workers && are_most(&is_fed));
         holds.then(|| *self.held_at.insert(now) + LOOK_EVERY.mul_f64(mean_shares))
     }
 
