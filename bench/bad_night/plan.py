@@ -1,0 +1,93 @@
+"""Where each node runs, and what happens to it when. Every machine computes this from the flags, so none tells another."""
+
+import argparse
+import random
+from dataclasses import dataclass
+from typing import Literal
+
+FIRST_PORT = 7400
+# The night is ten of these minutes long, whatever its length.
+MINUTES = 10
+DYING_SHARE = 0.01
+Harm = Literal["kill", "replace", "empty", "cut", "drain"]
+
+
+@dataclass(frozen=True)
+class Node:
+    role: Literal["store", "holder", "worker"]
+    number: int
+    zone: int
+    machine: int
+    address: str
+
+    @property
+    def name(self) -> str:
+        return f"{self.role}-{self.number}"
+
+
+@dataclass(frozen=True)
+class Event:
+    at: float
+    harm: Harm
+    nodes: tuple[Node, ...]
+
+
+class Plan:
+    def __init__(self, args: argparse.Namespace, has_faults: bool) -> None:
+        self.args, self.cut_zone = args, 0
+        self.stores = [self.place("store", number) for number in range(1, args.stores + 1)]
+        self.holders = [self.place("holder", number) for number in range(1, args.nodes + 1)]
+        self.workers = [self.place("worker", number) for number in range(1, args.nodes + 1)]
+        self.nodes = self.stores + self.holders + self.workers
+        self.slow: Node | None = None
+        self.events = self.draw_faults(random.Random(args.seed)) if has_faults else []
+
+    def place(self, role: Literal["store", "holder", "worker"], number: int) -> Node:
+        """Machine 0 is the clients'. The others are dealt to the zones, and a zone's nodes to its machines."""
+        args = self.args
+        turn, zone = divmod(number - 1, args.zones)
+        port = FIRST_PORT + number + (role != "store") * 100
+        if not args.machines:
+            return Node(
+                role,
+                number,
+                zone,
+                0,
+                f"127.{1 + (role != 'store')}.{number // 250}.{number % 250 + 1}:{port}",
+            )
+        machines = range(1 + zone, len(args.machines), args.zones)
+        machine = machines[(turn if role == "store" else -1 - turn) % len(machines)]
+        return Node(role, number, zone, machine, f"{args.machines[machine]}:{port}")
+
+    def draw_faults(self, draw: random.Random) -> list[Event]:
+        """A partition has a replica in each of five zones. At most two of those are away at once, and one is slow."""
+        minute, half = self.args.seconds / MINUTES, self.args.seconds / 2
+        spared = [store for store in self.stores if store.zone != self.cut_zone]
+        drained = draw.choice([it for it in spared if sum(other.zone == it.zone for other in spared) > 1])
+        self.slow = draw.choice([store for store in spared if store.zone != drained.zone])
+        mortal = [store for store in spared if store not in (drained, self.slow)]
+        events = [Event(minute / 2, "drain", (drained,))]
+        events += [Event(half, "cut", tuple(node for node in self.nodes if node.zone == self.cut_zone))]
+        events += [Event(at * minute, "empty", (draw.choice(mortal),)) for at in range(1, MINUTES, 3)]
+        living, share = list(self.workers), DYING_SHARE * len(self.workers)
+        for at in ((number + 0.25) * minute for number in range(MINUTES)):
+            living = [worker for worker in living if at < half or worker.zone != self.cut_zone]
+            dying = draw.sample(living, max(1, round(share)))
+            # In a small cluster one worker is far more than its share, so another takes its place.
+            events.append(Event(at, "kill" if share >= 1 else "replace", tuple(dying)))
+            living = [worker for worker in living if share < 1 or worker not in dying]
+        return sorted(events, key=lambda event: event.at)
+
+    def deaths(self) -> dict[str, float]:
+        """When each worker process is killed or cut off, by its name."""
+        lives = dict.fromkeys(self.workers, 0)
+        deaths = {}
+        for event in self.events:
+            for worker in (node for node in event.nodes if node.role == "worker"):
+                deaths[process_name(worker, lives[worker])] = event.at
+                lives[worker] += 1
+        return deaths
+
+
+def process_name(worker: Node, life: int) -> str:
+    return f"w{worker.number}x{life}x"
