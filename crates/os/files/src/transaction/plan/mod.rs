@@ -176,12 +176,18 @@ impl<'a, 'p> Plan<'a, 'p> {
             self.changes.prepared_for = timestamp.filter(|_| !parked.intents.is_empty());
         }
         if self.left_out > 0 {
+            let lists = self.trails.lists;
+            // A task that looks ahead for its inputs has seen none of them yet. Indexing all its trails each time would take
+            // quadratic time, so it goes by the newest, which come first.
+            if self.writer.is_none() && self.system.format().has::<14>() {
+                self.trails.lists[0] = &lists[0][..lists[0].len().min(MISSES_AT_ONCE)];
+            }
             give(&mut self);
             if self.missing.count() > 0 {
                 return Err(Stop::Missing(Missing { is_ahead: true, ..self.missing }));
             }
             let anew = Plan::new(self.files, self.path_cache, self.system, self.writer);
-            self = Plan { trails: self.trails, may_walk: self.may_walk, ..anew };
+            self = Plan { trails: Trails { lists, steps: None }, may_walk: self.may_walk, ..anew };
         }
         give(&mut self);
         self.mark_temporary_folders();
