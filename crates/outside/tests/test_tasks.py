@@ -1,6 +1,13 @@
+import contextlib
 import os
+import re
+import select
+import socket
+import socketserver
 import subprocess
+import threading
 import uuid
+from pathlib import Path
 
 import pytest
 import tablestack
@@ -69,6 +76,7 @@ def test_the_lineage_has_the_versions(cluster, bucket):
     name = cluster.run([task("t", "cp in out", {"in": bucket / "in"}, {"out": bucket / "out"})])["job"]
     rows = cluster.sql(f"select access, path, version from lineage where job = '{name}' and path like 's3:%'")
     assert sorted(row[:2] for row in rows) == [["read", bucket / "in"], ["wrote", bucket / "out"]]
+    assert all(version for *_, version in rows)
 
 
 def test_a_failed_attempt_publishes_nothing(cluster, place):
@@ -203,3 +211,73 @@ def test_a_future_succeeds_when_its_outputs_are_exported(cluster, place):
         spawned = {"out": place / "spawned"}
         executor.submit(lambda: tablestack.current_task().run(["sh", "-c", "echo >out"], outputs=spawned))
     assert (place.get("again"), place.get("spawned")) == (b"1", b"\n")
+
+
+def test_a_folder_shows_nothing_that_an_earlier_run_left_in_an_output(cluster, place):
+    place.put("top/own", b"")
+    for names in "a b", "a":
+        make = task("make", f"mkdir out; cd out; touch {names}", outputs={"out/": place / "top/made"})
+        inputs = {"in/": place / "top", "made/": place / "top/made"}
+        look = task("look", "find in made -type f | sort >out", inputs, {"out": place / "seen"}, ["make"])
+        cluster.run([make, look])
+    assert place.get("seen").split() == [b"in/made/a", b"in/own", b"made/a"]
+
+
+def test_the_alignment_example_runs_outside(cluster, place, tmp_path):
+    example = Path(__file__).parents[3] / "examples/align"
+    for script in "make-data", "serial":
+        subprocess.run([example / script, tmp_path], check=True)
+    for name in "reference.fa", "reads.fq":
+        place.put(name, (tmp_path / name).read_bytes())
+    job = (example / "job.jsonl").read_text().replace('"/align/', f'"{place.url}/')
+    cluster("run", "-", data=job.encode())
+    (tmp_path / "aligned.bam").write_bytes(place.get("aligned.bam"))
+    subprocess.run([example / "compare", tmp_path / "serial.bam", tmp_path / "aligned.bam"], check=True)
+
+
+class Delayer(socketserver.ThreadingTCPServer):
+    """Stands before S3, and holds back each request that would publish an object."""
+
+    daemon_threads = True
+
+    def __init__(self, s3):
+        super().__init__(("127.0.0.1", 0), None)
+        self.s3, self.holds, self.released, self.answers = s3, threading.Event(), threading.Event(), []
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def finish_request(self, client, _):
+        host, port = self.s3.address.split(":")
+        with socket.create_connection((host, int(port))) as server, contextlib.suppress(OSError):
+            while True:
+                [ready, *_], _, _ = select.select([client, server], [], [])
+                if not (data := ready.recv(1 << 20)):
+                    return
+                if ready is server:
+                    self.answers.append(data[:12])
+                elif re.match(rb"(PUT /[^? ]* |POST \S*uploadId)", data):
+                    self.holds.set()
+                    self.released.wait()
+                (client if ready is server else server).sendall(data)
+
+
+@pytest.mark.parametrize("size", [1, LARGE])
+@pytest.mark.parametrize("is_there", [False, True])
+def test_a_delayed_export_does_not_replace_a_later_jobs_object(bare, s3, bucket, size, is_there):
+    if is_there:
+        bucket.put("out", b"first")
+    delayer, outputs, flags = Delayer(s3), {"out": bucket / "out"}, ("--slots=1", "--outside=s3://lab")
+    delayed = os.environ | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{delayer.server_address[1]}"}
+    workers = [subprocess.Popen(bare.command("worker", "--name=delayed", *flags), env=delayed)]
+    try:
+        old = submit(bare, [task("t", f"head -c {size} /dev/zero >out", outputs=outputs)])
+        assert delayer.holds.wait(120)
+        workers.append(subprocess.Popen(bare.command("worker", "--name=prompt", *flags)))
+        bare.run([task("t", "echo new >out", outputs=outputs)])
+        delayer.released.set()
+        bare("job", "wait", old)
+    finally:
+        for worker in workers:
+            worker.kill()
+        delayer.shutdown()
+    assert b"HTTP/1.1 412" in delayer.answers
+    assert bucket.get("out") == b"new\n"

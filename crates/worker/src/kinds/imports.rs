@@ -3,13 +3,13 @@
 //! Each is pinned to the version that the attempt finds first, which the recipe and the cache of inputs then know it by.
 //! What the task's own job has committed for a URL is read from the cluster, since its export may be still to come.
 
-use super::input_folders::{list_within, path_within};
+use super::input_folders::{Tree, list_within, path_within};
 use super::program_inputs::{Input, Item};
 use crate::attempt::{Attempt, AttemptError};
 use crate::outside::{Object, Outside, OutsideError};
 use crate::sandbox::{FOLDER_ITEMS, InputPiece, Printout, Sandbox};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tablestack_protocol::capture::Capture;
@@ -119,8 +119,9 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<(Input, Ve
     let folder = |suffix| Item { suffix, file: None, time: None, object: None };
     let of_object =
         |suffix, it: Object| Item { time: Some(it.time), object: Some(Box::new(it)), ..folder(suffix) };
+    let is_current = |node: &Node| node.last_job() >= Some(attempt.assignment.job);
     let mut of_copy = |suffix: String, node: Node| {
-        let content = node.content.clone().filter(|_| node.last_job() >= Some(attempt.assignment.job))?;
+        let content = node.content.clone().filter(|_| is_current(&node))?;
         checks.push(FileOp::Expect { path: path_within(&url.copy(), &suffix).ok()?, inode: node.inode });
         let file = Some(exchange::Input { content, bytes: None });
         Some(Item { file, time: Some(node.created_at), ..folder(suffix) })
@@ -136,21 +137,31 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<(Input, Ve
         };
         return Ok((Input { name, items: vec![item] }, checks));
     }
-    let listing = outside.list(&url, FOLDER_ITEMS).await?;
-    let mut exists = listing.is_some();
+    let mut copies = Tree::new();
+    if let Some(top) = copy.filter(Node::is_directory) {
+        copies = list_within(attempt.client(), &url.copy(), top.inode).await?;
+        copies.insert(String::new(), top);
+    }
+    // An export deletes nothing, so an output folder's URL may also hold what an earlier job left there.
+    let is_output = |node: &Node| node.is_directory() && node.sealed().is_some() && is_current(node);
+    let outputs =
+        BTreeSet::from_iter(copies.iter().filter(|(_, it)| is_output(it)).map(|(it, _)| it.clone()));
+    let is_shown = |Item { suffix, .. }: &Item| {
+        !suffix.match_indices('/').any(|(end, _)| outputs.contains(&suffix[..=end]))
+    };
+    let listing = if outputs.contains("") { None } else { outside.list(&url, FOLDER_ITEMS).await? };
+    let is_listed = listing.is_some();
     let (listing, suffix) =
         (listing.unwrap_or_default(), |it: &Url| url.suffix_of(it).unwrap_or("").to_owned());
     let folders = listing.folders.iter().filter(|it| **it != url).map(|it| folder(suffix(it) + "/"));
     let objects = listing.objects.into_iter().map(|it| of_object(suffix(&it.url), it));
-    let mut items = Vec::from_iter([folder(String::new())].into_iter().chain(folders).chain(objects));
-    if let Some(top) = copy.filter(Node::is_directory) {
-        let (listed, tree) = (items.len(), list_within(attempt.client(), &url.copy(), top.inode).await?);
-        items.extend(tree.into_iter().filter_map(|(suffix, node)| of_copy(suffix, node)));
-        exists |= items.len() > listed || top.last_job() >= Some(attempt.assignment.job);
-    }
-    if !exists {
+    let mut items = Vec::from_iter(folders.chain(objects).filter(is_shown));
+    items.extend(outputs.iter().cloned().map(folder));
+    items.extend(copies.into_iter().filter_map(|(suffix, node)| of_copy(suffix, node)));
+    if items.is_empty() && !is_listed {
         return Err(missing("folder").into());
     }
+    items.push(folder(String::new()));
     // Of two items with one suffix, the later stays.
     let mut items = BTreeMap::from_iter(items.into_iter().map(|item| (item.suffix.clone(), item)));
     // A folder that holds something needs no item. Whether it had one depends on how far the exports have got.
