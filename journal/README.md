@@ -73,6 +73,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Snapshots](snapshots.md) | Epochs give a consistent cut with no pause. A query waits for the slowest partition | reasoning |
 | [Clients and the clock](clients-and-the-clock.md) | Stores believe no client's stamp. A client asks for the epoch before it saves | reasoning; its cost is measured |
 | [Thrashing](thrashing.md) | Tasks look for names no faster than their homes answer, and cold fetches share reader threads | rivals |
+| [Pacing by delay](pacing-by-delay.md) | Every submitter yields to the stores' delay | measured |
 
 ## Scheduling
 
@@ -144,6 +145,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Joint moves](joint-moves.md) | The middle of a move needs a majority of the old voters and of the new, so it survives the loss of a zone | a model and the simulator |
 | [Laggards](laggards.md) | A replica that cannot keep up gets a delta from its own base, or a checkpoint | measured |
 | [Without partition 0](without-partition-0.md) | A work partition relays a submitter's pins, and clients rest during an outage | measured |
+| [The number of replicas](number-of-replicas.md) | It changes by joint consensus, and a new cluster's stores form groups | a model and the simulator |
+| [The bad night](bad-night.md) | One script for one machine or many, and what its first runs showed | measured |
 
 ## SQL and watching
 
@@ -162,6 +165,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [A worker's tasks](worker-lookups.md) | Chained through their own rows, which have not grown | measured |
 | [Metrics and the dashboard](watching.md) | Read from the rows, with no counters of their own | reasoning |
 | [A job's size](job-estimates.md) | Estimated from the size of its file | reasoning |
+| [Lineage](lineage.md) | A service of its own, written in the commit of a result | measured |
+| [Explaining a job](explaining-jobs.md) | Views for the critical path, stragglers and history, which the commands and the page share | measured |
 
 ## Real work, and who may do it
 
@@ -203,6 +208,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Remnants](remnants.md) | Under `--reuse`, another job's output is refused unless it is given, or a fact shows that it is an input | reasoning |
 | [The mount's truncations and appends](mount-truncations-and-appends.md) | The store orders them, and no clock decides whose save wins | measured |
 | [Slurm's steps](slurm-steps.md) | They take turns for their job's CPUs, memory and GPUs | reasoning |
+| [Readers of a busy log](mount-readers-of-busy-logs.md) | A file that Linux may take for too long gives no more pages | rivals |
+| [S3 and shared disks](outside.md) | An output is committed in the cluster, and then exported | reasoning |
 
 ## Checking
 

@@ -30,6 +30,8 @@ A lead could also be closed because it lies outside [what the promises assume](.
 | `reuse-keeps-stale-results` | `--reuse` misses a changed library | Nothing was declared. The same test shows it beside `make` |
 | `background-writer-fails-unseen` | A background writer that its shell has reaped fails unseen | A shell does the same: `programs::like_a_shell` |
 | `unanswered-send-arrives-late` | A send without an answer arrives after later ones | Fixed for one client. Between clients, nothing had been confirmed |
+| `partial-rerun-vouches-for-inputs` | After several tasks ran again without `--reuse`, their inputs count as another job's | Reproduced. Now [an error that names `--given`](bugs/reuse-trusts-a-task-that-ran-alone.md) for every program that runs. If only `sim` tasks or undeclared waits are put before the piece, its unchanged programs are reused and keep their results, as in `make`: `chains::an_unchanged_program_stays_up_to_date_without_its_inputs_writer_as_in_make` |
+| `deletion-hides-a-replacement` | A running job reads a file that a later job has deleted and written anew | Reproduced, and not changed. The deletion was asked for, and `make` reads the new file too: `chains::a_file_that_is_deleted_and_written_anew_is_read_by_a_running_job_as_by_make` |
 
 ## Python
 
@@ -38,6 +40,9 @@ A lead could also be closed because it lies outside [what the promises assume](.
 | `killed-python-drops-unflushed-tasks` | A killed program drops the tasks that it had not flushed | Nothing had been confirmed |
 | `module-state-passes-between-tasks` | A module keeps its globals between tasks | A process pool does the same: `test_a_module_has_the_state_that_it_has_in_a_process_pool` |
 | `spawned-task-is-said-not-to-exist` | A task that was just spawned is "not found" | Fixed, except for an observer, or on a cluster of format 12. There it is an error, and a later lookup finds the task |
+| `unseen-wait-makes-a-first-task` | A task that Python submits after a wait for a file, for mail or in another program reads a dropped writer's file | It did. Now a loud error: [no task of a Python job is a first task](bugs/reuse-takes-a-waited-for-task-for-a-first.md), so the reader fails and names the file and `given` |
+| `function-finds-its-own-old-output` | Under `reuse=True`, `exists()` shows a function its own old output | A function that skipped its work for that reason was done with the stale output. [It now fails](bugs/function-lists-its-own-old-output.md). One that asks and writes anyway is told that the output exists, as in a process pool |
+| `finalizer-writes-after-a-programs-last-save` | At a program's end, a finalizer finds its `GzipFile` closed, and the exit code is 0 | It happened. Now [an error](open-output.md): the program exits with 120, though the file is saved without those bytes. An object that a library or a daemon thread keeps still writes nothing, as on a local disk: `test_an_object_that_outlives_pythons_exit_writes_nothing_as_on_a_local_disk` |
 
 ## Files, the mount and SQL
 
@@ -47,5 +52,9 @@ A lead could also be closed because it lies outside [what the promises assume](.
 | `mount-old-version-after-writers-exit` | Another machine opens the old version after the writer has exited in an outage | Nothing had been confirmed: `close` had failed, or nobody had waited for it |
 | `listing-is-no-snapshot` | A listing misses a file that is renamed meanwhile | A local disk does the same: `a_listing_during_renames_has_the_names_that_stay_as_on_a_local_disk` |
 | `put-saves-a-half-changed-file` | `fs put` saves a change whose writer has paused | `cp` does the same: `like_local_tools` |
+| `outrun-file-keeps-its-old-time` | `make` on another machine misses a change whose writer has saved another file first | [Fixed](bugs/outrun-file-keeps-its-old-time.md) |
+| `busy-logs-reader-is-told-it-was-replaced` | A reader of a log that only grows gets `ESTALE`, or a short read | It did, when unsaved appends or a neighbour's lock kept the file on a freed version. [Fixed](mount-readers-of-busy-logs.md#a-freed-version): those bytes are read from the version that extends it |
+| `sendfile-misses-the-newest-append` | `sendfile` on a fresh descriptor ends before a confirmed append | It did, when Linux ignored the size in a lookup's answer. [Fixed](mount-readers-of-busy-logs.md#the-size-at-an-open): the `open` announces the size |
+| `pages-after-anothers-truncation` | `O_RDWR` and `sendfile` readers get NUL bytes from a log that two machines empty and append to | It did, in 294 of 26,969 reads. Now [a loud error](mount-readers-of-busy-logs.md#zeros), `ESTALE`, and none of 134,836 reads had NUL bytes. [Three narrower cases](mount-readers-of-busy-logs.md#what-is-left) are known from reading; no run showed them, and none was forced |
 | `sql-shapes-that-no-test-makes` | Rare shapes of query differ from PostgreSQL | Tried. 114 more shapes on five pairs of tables gave 345 equal answers, 7 errors in both, 218 refusals and no difference |
 | `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error | An error. A bare name in a query that also reads a catalog with rows is still not checked, and gets the answer that the right name would |

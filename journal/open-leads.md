@@ -8,14 +8,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
-| `deletion-hides-a-replacement` | If a later job deletes a running job's output and then writes that path, [the running job reads the new file](bugs/plain-job-reads-a-later-functions-file.md). |
-| `partial-rerun-vouches-for-inputs` | After several tasks were run again without `--reuse`, [their inputs count as another job's](bugs/reuse-trusts-a-task-that-ran-alone.md). |
-| `unseen-wait-makes-a-first-task` | A task that Python submits after a wait for a file, for mail, or in another program [can read a dropped writer's file](bugs/reuse-takes-a-waited-for-task-for-a-first.md). |
-| `function-finds-its-own-old-output` | Under `reuse=True`, `exists()` [shows a function its own old output](bugs/function-lists-its-own-old-output.md). |
-| `finalizer-writes-after-a-programs-last-save` | At a program's end, a finalizer that reaches a `GzipFile` on a cluster file only through another object finds it closed. Python prints the error, and exits with 0. In a task it [fails the task](open-output.md). From reading. |
-| `busy-logs-reader-is-told-it-was-replaced` | Beside appenders with and without `flock` on two machines, the mount logs "deleted or replaced" for a log that only grows. Two reads of about 1,500 ended early, at 1 MiB. Format 13 logs the same. |
-| `sendfile-misses-the-newest-append` | One `sendfile` of about 1,100, on a fresh descriptor, ended inside an append that another machine had confirmed 9 ms before the `open`. |
-| `pages-after-anothers-truncation` | Some `O_RDWR` and `sendfile` readers got NUL bytes from the middle of a page on, in a log that two machines emptied and appended to. A fix covers only reads that begin beyond the new end. One run after it had none. |
+| `locked-reader-may-see-padding` | A `sendfile` or `O_RDWR` reader of a log that other machines empty without a lock could still get NUL bytes, in [three narrow cases](mount-readers-of-busy-logs.md#what-is-left). No run has shown them. |
 
 ## Somebody may get in
 
