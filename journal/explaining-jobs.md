@@ -19,6 +19,12 @@ The path follows dependencies only. A task that waited for a slot shows that wai
 
 As SQL, this joins all tasks with their steps' medians, and joins run on the coordinator. So the view takes two passes on the stores: histograms by step, and then the tasks beyond the threshold. It judges a task by its longest attempt, since a task that hung and then passed has a short last one.
 
+## Figures
+
+A night of two million `sim` tasks, in a debug build on an overloaded machine: `critical_path` takes 0.3 s, `stragglers` 1.0 s, all of `job explain` 9 s and `job timeline` 38 s. The last two spend their time in `date_part` and in sending rows as text. Summing the intervals first took a third less in a trial, and selecting timestamps in place of epochs 40% less; neither is done yet.
+
+In that night, only 3 of the path's 14 tasks were `certain`, since a busy partition records many tasks in each entry. The times still add up, but such a task may not be a true prerequisite of the next. Making it exact needs the sender's number in `Satisfied`, and five bytes in each task's row, which has that much padding.
+
 ## History
 
 | option | verdict |

@@ -43,6 +43,19 @@ A deleted file must say whether it has a record, or `sim` tasks would pay for th
 
 Partitions do not know jobs' names. Partition 0 keeps a job's name from a partition's first record of it until the last is dropped. If a job is cancelled and removed before that first message arrives, its records have no job name.
 
+## Figures
+
+All were taken on a machine with three times as many runnable threads as cores, so the times are upper bounds.
+
+| what | method | figure |
+| --- | --- | --- |
+| the stores' CPU | `perf` of three stores in a debug build, over 20,000 programs of one or two inputs and one output | `Recorder::record` is 0.8% of the samples. All of `conclude`, which contains the hook, is 2.4% |
+| a record of two reads and a write | `cargo bench -p tablestack-lineage --bench records -- 10000000` | 199 bytes encoded, with its indexes |
+| one step among ten million records, from packed pages | the same | 73 µs to a version's writer, and 258 µs to its readers on all 64 partitions together |
+| `fs lineage` of one file, with the process's start | the 20,000 programs, debug build | 0.3 to 0.4 s |
+
+Not measured: a whole query among ten million real programs, lookups of evicted pages, and the share of checkpoints and deltas.
+
 ## Tests
 
 The simulator runs no programs or functions, so it makes no records. The kernel's scenario `lineage` runs functions on the real services instead, with seeded moves, deletions, clock leaps and orders of delivery, and compares the records with a model.

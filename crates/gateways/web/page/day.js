@@ -1,13 +1,13 @@
 // The last day's load. It changes slowly, so it is read seldom, and its note gives the time of the answer.
 
 import { Chart } from "./chart.js";
-import { Panel, ask, clock, count, moment, records, total, whole } from "./kit.js";
+import { Panel, clock, count, moment, total, whole } from "./kit.js";
 
 const MINUTES = 24 * 60;
 const REST_MS = 30_000;
-const RETRY_MS = 3000;
 
 const panel = new Panel("day");
+panel.confirm(Infinity);
 const chart = new Chart(panel, 60);
 panel.query = `select at, sum(slot_seconds) / 60 as busy, sum(tasks_done) as done, sum(tasks_failed) as failed
 from history where at > now() - interval '1 day' group by at order by at`;
@@ -16,10 +16,12 @@ const LOST = "select count(*) as minutes from node_history where at > now() - in
 /** The view `workers` forgets a lost worker after ten minutes. */
 export let hasLostWorkers = false;
 
-async function refresh() {
-  const { tables, error } = await ask(["begin", "select now() as now", panel.query, LOST, "commit"].join(";\n"));
-  if (error) return panel.doubt();
-  const [[{ now }], minutes, [lost]] = tables.map(records);
+let dueAt = 0;
+
+export const queriesIfDue = () => (Date.now() < dueAt ? [] : [panel.query, LOST]);
+
+export function draw(now, minutes, [lost]) {
+  dueAt = Date.now() + REST_MS;
   hasLostWorkers = lost.minutes > 0;
   const first = 60 * (Math.floor(moment(now) / 60) - MINUTES);
   const byMinute = new Map(minutes.map((row) => [moment(row.at), row.busy]));
@@ -27,14 +29,4 @@ async function refresh() {
   const tasks = `${count(total(minutes, (row) => row.done), "task")} done, ${whole(total(minutes, (row) => row.failed))} failed`;
   chart.draw(first, values, () => `busy slots at the peak · ${tasks}`, Math.max(...values));
   panel.note.textContent = `as of ${clock(moment(now))}`;
-  panel.confirm(Infinity);
-  return true;
-}
-
-export async function follow() {
-  panel.confirm(Infinity);
-  for (;;) {
-    const isRead = !document.hidden && (await refresh());
-    await new Promise((wake) => setTimeout(wake, isRead ? REST_MS : RETRY_MS));
-  }
 }

@@ -78,8 +78,10 @@ const map = new Loop([partitionsPanel], () => live.PARTITIONS, ([partitions]) =>
 const rest = new Loop(
   Object.values(otherPanels),
   () => ["begin", live.NOW, live.activityQuery(span), live.jobsQuery(), live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS, live.ABSENT_HOLDERS, LOST_NODES,
-    ...(Date.now() < volumes.dueAt ? [] : [live.VOLUMES]), "commit"].join(";\n"),
-  ([[{ now }], activity, jobs, workers, events, failing, misfits, holders, lost, counted], askedAt) => {
+    ...(Date.now() < volumes.dueAt ? [] : [live.VOLUMES]), ...day.queriesIfDue(), "commit"].join(";\n"),
+  ([[{ now }], activity, jobs, workers, events, failing, misfits, holders, lost, ...seldom], askedAt) => {
+    if (seldom.length >= 2) day.draw(now, ...seldom.splice(-2));
+    const [counted] = seldom;
     if (counted?.length) volumes = { ...counted[0], dueAt: Date.now() + counted[0].volumes / 20 };
     [misfit] = misfits;
     absentHolders = holders.map(({ holder }) => holder);
@@ -148,5 +150,4 @@ function offerSpans() {
 Panel.onOpenInConsole = (query) => queryConsole.open(query);
 offerSpans();
 files.list("/");
-day.follow();
 setInterval(report, 1000);
