@@ -14,7 +14,6 @@ pub mod exit;
 pub mod global;
 mod idleness;
 pub mod input;
-mod inquiry;
 mod issuer;
 pub mod job_file;
 mod joining;

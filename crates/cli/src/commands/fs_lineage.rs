@@ -1,6 +1,6 @@
 //! `tablestack fs lineage`
 
-use crate::inquiry::{self, quote};
+use super::inquiry::{self, quote};
 use crate::{Global, output};
 use anyhow::ensure;
 

@@ -1,8 +1,8 @@
 //! `tablestack job …`
 
-use super::{job_explain, job_timeline};
+use super::{inquiry, job_explain, job_timeline};
 use crate::report::{self, JobReport};
-use crate::{Global, block_on, escape, inquiry, output};
+use crate::{Global, block_on, escape, output};
 use anyhow::{Context, bail};
 use tablestack_client::Client;
 use tablestack_protocol::jobs::{Job, JobState};

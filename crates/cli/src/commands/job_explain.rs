@@ -1,6 +1,6 @@
 //! `tablestack job explain`
 
-use crate::inquiry::{self, Object, quote, shown};
+use super::inquiry::{self, Object, quote, shown};
 use crate::{Global, output};
 use serde_json::{Value, json};
 use tablestack_protocol::jobs::Job;

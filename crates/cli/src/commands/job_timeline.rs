@@ -3,8 +3,8 @@
 //! Each worker is a process, and its attempts are dealt out to as few threads as keep them from overlapping. The critical
 //! path is a process too.
 
+use super::inquiry::{self, quote};
 use crate::Global;
-use crate::inquiry::{self, quote};
 use crate::output::Stdout;
 use serde_json::json;
 use std::cmp::Reverse;

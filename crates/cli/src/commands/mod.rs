@@ -33,6 +33,7 @@ mod fs_lineage;
 pub mod generate;
 pub mod holder;
 pub mod init;
+mod inquiry;
 pub mod job;
 mod job_explain;
 mod job_timeline;

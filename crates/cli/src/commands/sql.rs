@@ -241,7 +241,7 @@ fn input_lines() -> mpsc::Receiver<io::Result<String>> {
     lines
 }
 
-pub(crate) fn with_exit(error: Error) -> anyhow::Error {
+pub(super) fn with_exit(error: Error) -> anyhow::Error {
     let exit = match &error {
         error if error.is_unavailable() => Exit::Unavailable,
         error if error.is_invalid() => Exit::Usage,

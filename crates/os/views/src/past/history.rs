@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use tablestack_engine::Database;
-use tablestack_protocol::{Name, Time};
+use tablestack_protocol::{Name, PartitionId, Time};
 use tablestack_scheduler::{MINUTE, Use};
 use tablestack_sql::view::Wanted;
 use tablestack_sql::{Question, Result, view};
@@ -58,9 +58,15 @@ fn wanted_times(wanted: &Wanted) -> RangeInclusive<Time> {
     Time(from.max(0) as u64)..=Time(to.max(0) as u64)
 }
 
+/// Until the format is 14 there is no history, and a store of an older release would not know the questions.
+async fn keepers(wanted: &Wanted) -> Result<Vec<PartitionId>> {
+    let is_kept = wanted.snapshot.map().await?.format().has::<14>();
+    if is_kept { wanted.all_partitions().await } else { Ok(Vec::new()) }
+}
+
 async fn teams(wanted: &Wanted) -> Result<Vec<((Time, Name), Use)>> {
     let mut sums = BTreeMap::<_, Use>::new();
-    for partitions in wanted.snapshot.work_partitions().await?.chunks(PARTITIONS_AT_ONCE) {
+    for partitions in keepers(wanted).await?.chunks(PARTITIONS_AT_ONCE) {
         let questions = Vec::from_iter(partitions.iter().map(|&it| (it, TeamMinutes(wanted_times(wanted)))));
         let before = sums.len();
         for (key, used) in wanted.snapshot.ask_each(questions).await?.into_iter().flat_map(|it| it.1) {
@@ -75,7 +81,7 @@ async fn teams(wanted: &Wanted) -> Result<Vec<((Time, Name), Use)>> {
 async fn nodes(wanted: &Wanted) -> Result<Vec<((Time, Name), (Name, Name))>> {
     let (mut worst, times) = (BTreeMap::new(), wanted_times(wanted));
     let rank = |condition: &str| CONDITIONS.iter().position(|it| *it == condition);
-    for partitions in wanted.all_partitions().await?.chunks(PARTITIONS_AT_ONCE) {
+    for partitions in keepers(wanted).await?.chunks(PARTITIONS_AT_ONCE) {
         let question = || NodeSpans(times.clone(), wanted.keys.text("node").map(Name::new));
         let questions = Vec::from_iter(partitions.iter().map(|&it| (it, question())));
         for span in wanted.snapshot.ask_each(questions).await?.into_iter().flat_map(|it| it.1) {

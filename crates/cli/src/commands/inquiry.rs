@@ -1,6 +1,6 @@
 //! Running the queries behind a command, all at one instant.
 
-use crate::commands::sql::with_exit;
+use super::sql::with_exit;
 use crate::{Exit, Global, output};
 use serde_json::{Map, Value};
 use std::time::Instant;
