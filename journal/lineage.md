@@ -64,3 +64,4 @@ The simulator runs no programs or functions, so it makes no records. The kernel'
 
 - A function's arguments and values. `define_named` has the ids of the tasks that a function comes after, so a value could be recorded as a version.
 - An outside object keeps no record alive, since nobody tells the cluster of its deletion.
+- A test that runs a real Python function. Its reads, and an output that it renames, were checked once with the commands.
