@@ -26,6 +26,7 @@ use tablestack_protocol::growing::{ConstantId, DIGEST_MARK, NamedTask, home};
 use tablestack_protocol::jobs::{self, JobRefusal};
 use tablestack_protocol::path::Paths;
 use tablestack_protocol::resources;
+use tablestack_protocol::steering::Change;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::tasks::Work;
 use tablestack_protocol::workforce::Workforce;
@@ -363,6 +364,15 @@ impl Job {
     fn withdraw(&self, python: Python<'_>, ids: Vec<PyBackedStr>) -> PyResult<()> {
         let ids: Vec<_> = ids.iter().map(|id| Name::new(&**id)).collect();
         self.home.wait(python, self.client.jobs().withdraw(&self.job, ids))
+    }
+
+    fn set_paused(&self, python: Python<'_>, paused: bool) -> PyResult<()> {
+        let change = if paused { Change::Pause } else { Change::Resume };
+        self.home.wait(python, self.client.jobs().steer(&self.job, change))
+    }
+
+    fn set_priority(&self, python: Python<'_>, priority: i8) -> PyResult<()> {
+        self.home.wait(python, self.client.jobs().steer(&self.job, Change::Priority(priority)))
     }
 
     fn retry(&self, python: Python<'_>) -> PyResult<()> {

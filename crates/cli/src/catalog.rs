@@ -5,10 +5,16 @@ use tablestack_client::Client;
 use tablestack_protocol::jobs::{Job, RetryJob, StopJob};
 use tablestack_protocol::procedure::Procedure as _;
 use tablestack_protocol::roles::Credential;
+use tablestack_protocol::steering::{Change, SteerJob};
 use tablestack_sql::{Catalog, Cluster, Error, Procedure, Result};
 
-pub static CATALOG: LazyLock<Catalog> =
-    LazyLock::new(|| tablestack_views::catalog().procedure(CANCEL_JOB).procedure(RETRY_JOB));
+pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
+    tablestack_views::catalog()
+        .procedure(CANCEL_JOB)
+        .procedure(RETRY_JOB)
+        .procedure(PAUSE_JOB)
+        .procedure(RESUME_JOB)
+});
 
 const CANCEL_JOB: Procedure = Procedure {
     name: "cancel_job",
@@ -23,6 +29,25 @@ const RETRY_JOB: Procedure = Procedure {
     stands_for: RetryJob::SIGNATURE,
     run: |cluster, caller, name| Box::pin(retry_job(cluster, caller, name)),
 };
+
+const PAUSE_JOB: Procedure = Procedure {
+    name: "pause_job",
+    argument: "job",
+    stands_for: SteerJob::SIGNATURE,
+    run: |cluster, caller, name| Box::pin(steer_job(cluster, caller, name, Change::Pause)),
+};
+
+const RESUME_JOB: Procedure = Procedure {
+    name: "resume_job",
+    argument: "job",
+    stands_for: SteerJob::SIGNATURE,
+    run: |cluster, caller, name| Box::pin(steer_job(cluster, caller, name, Change::Resume)),
+};
+
+async fn steer_job(cluster: &Arc<Cluster>, caller: Credential, name: &str, change: Change) -> Result<()> {
+    let (client, job) = job_to_steer(cluster, caller, name).await?;
+    Ok(client.jobs().steer(&job, change).await?)
+}
 
 async fn cancel_job(cluster: &Arc<Cluster>, caller: Credential, name: &str) -> Result<()> {
     let (client, job) = job_to_steer(cluster, caller, name).await?;

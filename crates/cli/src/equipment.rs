@@ -5,6 +5,7 @@ use anyhow::ensure;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::Path;
 use tablestack_protocol::limits::MAX_GPUS;
 use tablestack_protocol::outside::Url;
 use tablestack_protocol::resources::{Amounts, Equipment, GPU, check_label, check_resource};
@@ -16,6 +17,9 @@ pub struct EquipmentFlags {
     /// The memory that each worker has for tasks, such as 64G [default: an even share of the machine's]
     #[arg(long, value_name = "SIZE", value_parser = megabytes)]
     memory: Option<u32>,
+    /// The scratch room that each worker has for tasks, such as 500G [default: an even share of what is free at its start]
+    #[arg(long, value_name = "SIZE", value_parser = megabytes)]
+    disk: Option<u32>,
     /// Something that each worker has a count of, such as gpu=2 or licence=4 [default: a share of the machine's GPUs]
     #[arg(long, value_name = "NAME=COUNT", value_parser = resource)]
     resource: Vec<(Name, u32)>,
@@ -30,13 +34,18 @@ pub struct EquipmentFlags {
 
 pub struct Machine {
     memory_mb: u64,
+    disk_mb: u64,
     gpus: Vec<String>,
 }
 
 impl Machine {
-    pub fn find() -> Machine {
+    pub fn find(scratch: &Path) -> Machine {
+        // The folder may have yet to be made.
+        let disk =
+            scratch.ancestors().chain([Path::new(".")]).find_map(|folder| rustix::fs::statvfs(folder).ok());
+        let disk_mb = disk.map_or(0, |disk| disk.f_bavail.saturating_mul(disk.f_frsize) >> 20);
         let memory = tablestack_sandbox::allowed_memory().min(tablestack_store::machine_memory());
-        Machine { memory_mb: memory >> 20, gpus: tablestack_sandbox::find_gpus() }
+        Machine { memory_mb: memory >> 20, disk_mb, gpus: tablestack_sandbox::find_gpus() }
     }
 }
 
@@ -45,7 +54,8 @@ impl EquipmentFlags {
         let resources = self.resource.iter().map(|(name, count)| format!("--resource={name}={count}"));
         let labels = self.label.iter().map(|label| format!("--label={label}"));
         let labels = labels.chain(self.outside.iter().map(|prefix| format!("--outside={prefix}/")));
-        self.memory.map(|memory| format!("--memory={memory}M")).into_iter().chain(resources).chain(labels)
+        let sizes = [("memory", self.memory), ("disk", self.disk)].into_iter();
+        sizes.filter_map(|(flag, size)| Some(format!("--{flag}={}M", size?))).chain(resources).chain(labels)
     }
 
     /// The outfits of some of `all` the workers that share a machine.
@@ -79,10 +89,11 @@ impl EquipmentFlags {
             let (gpus, mut resources) = (gpus_of(worker), resources.clone());
             resources.insert(GPU.into(), gpus.as_ref().map_or(0, Vec::len) as u32);
             resources.retain(|_, count| *count > 0);
-            let memory_mb =
-                self.memory.unwrap_or((machine.memory_mb / all as u64).try_into().unwrap_or(u32::MAX));
+            let share = |whole: u64| (whole / all as u64).try_into().unwrap_or(u32::MAX);
+            let memory_mb = self.memory.unwrap_or(share(machine.memory_mb));
+            let disk_mb = self.disk.unwrap_or(share(machine.disk_mb));
             let labels = self.label.iter().cloned().chain(self.outside.iter().map(Url::label)).collect();
-            let equipment = Equipment { amounts: Amounts { memory_mb, resources }, labels };
+            let equipment = Equipment { amounts: Amounts { memory_mb, resources, disk_mb }, labels };
             // The cluster's format is not known yet.
             Format::CURRENT.during(|| equipment.check())?;
             Ok(Outfit { equipment, gpus })
@@ -123,7 +134,11 @@ mod tests {
     use super::*;
 
     fn shares(found: &str, stated: Option<u32>, workers: usize) -> anyhow::Result<Vec<Option<String>>> {
-        let machine = Machine { memory_mb: 1200, gpus: found.split_whitespace().map(String::from).collect() };
+        let machine = Machine {
+            memory_mb: 1200,
+            disk_mb: 0,
+            gpus: found.split_whitespace().map(String::from).collect(),
+        };
         let flags = EquipmentFlags {
             resource: Vec::from_iter(stated.map(|count| (GPU.into(), count))),
             ..Default::default()

@@ -68,6 +68,10 @@ pub struct JobReport {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub already_ended: Option<bool>,
     pub finished_at: Option<String>,
+    pub team: Option<Name>,
+    pub paused: bool,
+    /// By `job priority`.
+    pub priority: Option<i8>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -82,7 +86,8 @@ impl JobReport {
         let progress = &job.progress;
         let seconds = job.finished_at.unwrap_or(now).since(job.submitted_at).as_secs_f64();
         let share = |part: u64, whole: u64| part as f64 / whole.max(1) as f64;
-        let is_under_way = job.state == JobState::Running && progress.ended() > 0 && !job.submitter_lost;
+        let is_under_way =
+            job.state == JobState::Running && progress.ended() > 0 && !job.submitter_lost && !job.is_paused();
         let tasks_left =
             job.expected_tasks().filter(|_| is_under_way).map(|all| all.saturating_sub(progress.ended()));
         JobReport {
@@ -115,6 +120,9 @@ impl JobReport {
             error: job.flaw.clone(),
             failures: Vec::new(),
             already_ended: None,
+            team: Some(job.steering.team.clone()).filter(|team| !team.is_empty()),
+            paused: job.is_paused(),
+            priority: job.steering.priority,
             finished_at: job.finished_at.map(output::timestamp),
         }
     }
@@ -189,6 +197,15 @@ impl fmt::Display for JobReport {
             (Some(user), Some(owner)) => writeln!(f, "owner     {} ({owner})", escape::one_line(user))?,
             (None, Some(owner)) => writeln!(f, "owner     {owner}")?,
             (_, None) => {}
+        }
+        if let Some(team) = &self.team {
+            writeln!(f, "team      {team}")?;
+        }
+        if let Some(priority) = self.priority {
+            writeln!(f, "priority  {priority}")?;
+        }
+        if self.paused {
+            writeln!(f, "paused    until `tablestack job resume {}`", escape::arguments(&[&self.job]))?;
         }
         if self.submitter_lost {
             writeln!(f, "stalled   {}", advice_on_lost_submitter(&self.job))?;

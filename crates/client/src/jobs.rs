@@ -208,7 +208,7 @@ impl<'a> Jobs<'a> {
         }
     }
 
-    /// Runs again what failed or was skipped. It returns when all the job's partitions have heard, so that
+    /// Runs again what is not done in a failed or cancelled job. It returns when all the job's partitions have heard, so that
     /// no later read is given an ending from before. If one cannot be reached, the error is
     /// [`Halfway`](Error::Halfway): the job runs again all the same.
     pub async fn retry(self, job: &Job) -> Result<()> {

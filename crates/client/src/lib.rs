@@ -18,6 +18,7 @@ pub mod jobs;
 pub mod logs;
 pub mod mail;
 pub mod settling;
+mod steering;
 pub mod submit;
 pub mod verify;
 

@@ -56,6 +56,7 @@ struct Fields<'a> {
     retries: Option<Whole<u32>>,
     memory_mb: Option<Whole<u32>>,
     max_memory_mb: Option<Whole<u32>>,
+    disk_mb: Option<Whole<u32>>,
     resources: Option<Named<Whole<u32>>>,
     labels: Option<Vec<Name>>,
     #[serde(default, deserialize_with = "or_default")]
@@ -168,13 +169,13 @@ impl<'a> Fields<'a> {
             None => (Work::Sim { sleep_ms: sim.sleep_ms.unwrap_or_default().0, outputs }, reads()),
         };
         declare_temporary(&mut work, self.temporary)?;
-        let Fields { memory_mb, max_memory_mb, resources, labels, .. } = self;
+        let Fields { memory_mb, max_memory_mb, disk_mb, resources, labels, .. } = self;
         let definition = Definition {
             id: Name::new(&self.id.0),
             slots,
             priority: priority as i8,
             retries: self.retries.unwrap_or_default().0,
-            needs: NeedsFields { memory_mb, max_memory_mb, resources, labels }.into_needs()?,
+            needs: NeedsFields { memory_mb, max_memory_mb, disk_mb, resources, labels }.into_needs()?,
             reads,
             work,
         };

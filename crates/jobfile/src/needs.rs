@@ -13,13 +13,21 @@ use tablestack_protocol::resources::{Amounts, Demand, Needs, check_label, check_
 pub(crate) struct NeedsFields {
     pub memory_mb: Option<Whole<u32>>,
     pub max_memory_mb: Option<Whole<u32>>,
+    pub disk_mb: Option<Whole<u32>>,
     pub resources: Option<Named<Whole<u32>>>,
     pub labels: Option<Vec<Name>>,
 }
 
 impl NeedsFields {
     pub fn into_needs(self) -> Result<Needs, String> {
-        if let NeedsFields { memory_mb: None, max_memory_mb: None, resources: None, labels: None } = self {
+        if let NeedsFields {
+            memory_mb: None,
+            max_memory_mb: None,
+            disk_mb: None,
+            resources: None,
+            labels: None,
+        } = self
+        {
             return Ok(Needs::default());
         }
         let (memory_mb, max_memory_mb) = match (self.memory_mb, self.max_memory_mb) {
@@ -46,7 +54,7 @@ impl NeedsFields {
             check_label(label).map_err(|rule| format!("`labels` has {:?}: {rule}", shorten(label)))?;
         }
         let resources = resources.into_iter().map(|(name, Whole(count))| (name.into(), count)).collect();
-        let amounts = Amounts { memory_mb, resources };
+        let amounts = Amounts { memory_mb, resources, disk_mb: self.disk_mb.unwrap_or_default().0 };
         Ok(Demand { amounts, labels: labels.into_iter().collect(), max_memory_mb }.into())
     }
 }

@@ -108,6 +108,7 @@ class Options:
         resources: Mapping[str, int] | None = None,
         labels: Iterable[str] = (),
         temporary: Iterable[str] = (),
+        disk_mb: int | None = None,
     ) -> None:
         if leftovers not in ("wait", "kill"):
             raise ValueError(f'`leftovers` is "wait" or "kill", and not {leftovers!r}')
@@ -122,9 +123,9 @@ class Options:
         self.id, self.after, self.reads = id, list(after), list(reads)
         self.leftovers = leftovers
         of_worker = "{}"
-        if memory_mb is not None or max_memory_mb is not None or resources or labels:
-            memory = {"memory_mb": memory_mb, "max_memory_mb": max_memory_mb}
-            fields = {**memory, "resources": dict(resources or {}), "labels": list(labels)}
+        if memory_mb is not None or max_memory_mb is not None or disk_mb is not None or resources or labels:
+            sizes = {"memory_mb": memory_mb, "max_memory_mb": max_memory_mb, "disk_mb": disk_mb}
+            fields = {**sizes, "resources": dict(resources or {}), "labels": list(labels)}
             of_worker = json.dumps(fields, default=operator.index)
         self.needs = _native.Needs(slots, priority, retries, self.reads, list(temporary), of_worker)
 

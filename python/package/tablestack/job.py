@@ -223,6 +223,7 @@ class Job(Submitter, concurrent.futures.Executor):
         resources: Mapping[str, int] | None = None,
         labels: Iterable[str] = (),
         temporary: Iterable[str] = (),
+        disk_mb: int | None = None,
     ) -> Submitter:
         """Use it as `job.options(retries=2).submit(...)`.
 
@@ -230,7 +231,7 @@ class Job(Submitter, concurrent.futures.Executor):
         `after` adds tasks to wait for. `reads` lists the files that the task may open.
         The rest are as in a job file.
         """
-        needs = (memory_mb, max_memory_mb, resources, labels, temporary)
+        needs = (memory_mb, max_memory_mb, resources, labels, temporary, disk_mb)
         return Submitter(self, Options(id, after, slots, priority, retries, reads, leftovers, *needs))
 
     def future(self, id: str | TaskId) -> Future[Any]:
@@ -316,17 +317,31 @@ class Job(Submitter, concurrent.futures.Executor):
         self._native.cancel()
         self._is_closed = True
 
+    def pause(self) -> None:
+        """Starts no further task until `resume`. Those that run finish, and more can be submitted."""
+        self._native.set_paused(True)
+
+    def resume(self) -> None:
+        """Lets the tasks of a paused job start again."""
+        self._native.set_paused(False)
+
+    def set_priority(self, priority: int) -> None:
+        """Gives this priority to the tasks that have not started, and to all that are submitted later."""
+        if not -100 <= priority <= 100:
+            raise ValueError(f"`priority` must be from -100 to 100, not {priority}")
+        self._native.set_priority(priority)
+
     def retry(self) -> None:
-        """Runs again what failed or was skipped in a failed job.
+        """Runs again what is not done in a failed or cancelled job.
 
         From then on, `future` and `completed` give the new results.
         """
-        if self.report().state == "failed":
+        if self.report().state in ("failed", "cancelled"):
             # The thread may still hold old endings, which it would give to new futures.
             self._resolver.finish()
         self._native.retry()
         self._resolver.shown.clear()
-        self._knows_of_failure = self._has_told = False
+        self._knows_of_failure = self._has_told = self._has_cancelled = False
 
     def remove(self) -> None:
         """Frees a job that has ended, with its results. Its files stay."""

@@ -203,9 +203,10 @@ class Task(Spawner):
         resources: Mapping[str, int] | None = None,
         labels: Iterable[str] = (),
         temporary: Iterable[str] = (),
+        disk_mb: int | None = None,
     ) -> Spawner:
         """Like `Job.options`."""
-        needs = (memory_mb, max_memory_mb, resources, labels, temporary)
+        needs = (memory_mb, max_memory_mb, resources, labels, temporary, disk_mb)
         return Spawner(self, Options(id, after, slots, priority, retries, reads, leftovers, *needs))
 
     def open(self, path: str) -> IO[bytes]:

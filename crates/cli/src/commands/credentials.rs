@@ -15,6 +15,7 @@ use tablestack_net::{Access, Connector, Credential, Role};
 use tablestack_protocol::admin::Revoke;
 use tablestack_protocol::cluster::{ClusterMap, GetMap, Health, StoreState};
 use tablestack_protocol::limits::{SILENT_TICKS, TICK};
+use tablestack_protocol::steering::{JoinTeam, SteeringMisuse};
 use tablestack_protocol::{Name, PartitionId};
 
 /// How long a store is given to hear of a revocation, before the operator is told that it has not.
@@ -45,6 +46,9 @@ enum Verb {
         /// Who or what it is for
         #[arg(value_parser = name)]
         name: String,
+        /// The team that this submitter belongs to for good. This needs the cluster, and an admin's access file
+        #[arg(long, value_parser = super::team::name)]
+        team: Option<Name>,
     },
     /// Show what has been issued, and what has been revoked
     List,
@@ -60,7 +64,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let global = &global.or_cluster_in(&folder);
     require_one_cluster(&folder, global)?;
     match args.verb {
-        Verb::Issue { role, name } => issue(&folder, role, &name, global),
+        Verb::Issue { role, name, team } => issue(&folder, role, &name, team, global),
         Verb::List => block_on(list(&folder, global)),
         Verb::Revoke { credential } => block_on(revoke(&folder, find(&folder, &credential)?, global)),
     }
@@ -80,7 +84,10 @@ fn require_one_cluster(folder: &Path, global: &Global) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn issue(folder: &Path, role: Role, name: &str, global: &Global) -> anyhow::Result<()> {
+fn issue(folder: &Path, role: Role, name: &str, team: Option<Name>, global: &Global) -> anyhow::Result<()> {
+    if team.is_some() && role != Role::Submitter {
+        return Err(Exit::Usage.because(SteeringMisuse::NotASubmitter.to_string()));
+    }
     let _alone = File::open(folder).and_then(|file| file.lock().map(|()| file));
     let (mut issuer, file) = (Issuer::load(folder)?, format!("{name}.toml"));
     let path = folder.join(&file);
@@ -100,6 +107,10 @@ fn issue(folder: &Path, role: Role, name: &str, global: &Global) -> anyhow::Resu
     } else {
         let mut access = issuer.authority.issue(role, global.access()?.stores)?;
         access.revoked = revoked_stores;
+        // It joins before its file exists, so that it is never used outside its team.
+        if let Some(team) = team {
+            block_on(join(JoinTeam { credential: access.credential()?, team }, global))?;
+        }
         issuer.record(&file, &access)?;
         issuer::save(folder, &file, |path| Ok(access.save(path)?))?;
         access
@@ -108,6 +119,12 @@ fn issue(folder: &Path, role: Role, name: &str, global: &Global) -> anyhow::Resu
         true => output::json(&json!({ "name": name, "id": access.credential()?.to_string(), "file": path })),
         false => output::line(path.display().to_string()),
     }
+}
+
+async fn join(join: JoinTeam, global: &Global) -> anyhow::Result<()> {
+    let client = global.client().await?;
+    client.require_format_14()?;
+    Ok(client.call(PartitionId::MAP, join).await?)
 }
 
 async fn list(folder: &Path, global: &Global) -> anyhow::Result<()> {
@@ -120,12 +137,16 @@ async fn list(folder: &Path, global: &Global) -> anyhow::Result<()> {
             (false, true) => "revoke again",
             (false, false) => "valid",
         };
-        [name.into(), credential.role.to_string(), credential.to_string(), state.into()]
+        let team = map.teams.members.get(&credential).map(Name::to_string).unwrap_or_default();
+        [name.into(), credential.role.to_string(), credential.to_string(), state.into(), team]
     });
-    let object = |[name, role, id, state]: [String; 4]| json!({ "name": name, "role": role, "id": id, "state": state });
+    let object = |[name, role, id, state, team]: [String; 5]| {
+        let team = Some(team).filter(|team| !team.is_empty());
+        json!({ "name": name, "role": role, "id": id, "state": state, "team": team })
+    };
     match global.json {
         true => output::json(&rows.map(object).collect::<Vec<_>>()),
-        false => output::table(["name", "role", "id", "state"], rows),
+        false => output::table(["name", "role", "id", "state", "team"], rows),
     }
 }
 

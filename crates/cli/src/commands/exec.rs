@@ -50,6 +50,9 @@ pub struct Args {
     /// Repeat a task that passes its memory with twice as much, up to this size. That uses no retry
     #[arg(long, value_name = "SIZE", value_parser = equipment::megabytes, requires = "memory")]
     max_memory: Option<u32>,
+    /// The scratch room that each task needs, such as 2G. It starts only where that much is not promised to others
+    #[arg(long, value_name = "SIZE", value_parser = equipment::megabytes)]
+    disk: Option<u32>,
     /// Something that each task needs a count of, such as gpu=1
     #[arg(long, value_name = "NAME=COUNT", value_parser = equipment::resource)]
     resource: Vec<(Name, u32)>,
@@ -169,7 +172,9 @@ impl Args {
             exec["leftovers"] = leftovers.as_str().into();
         }
         let mut task = json!({"id": id, "slots": self.slots, "retries": self.retries, "exec": exec});
-        for (field, size) in [("memory_mb", self.memory), ("max_memory_mb", self.max_memory)] {
+        for (field, size) in
+            [("memory_mb", self.memory), ("max_memory_mb", self.max_memory), ("disk_mb", self.disk)]
+        {
             size.into_iter().for_each(|size| task[field] = size.into());
         }
         for (name, count) in &self.resource {

@@ -6,6 +6,7 @@ use crate::{Global, block_on, escape, output};
 use anyhow::{Context, bail};
 use tablestack_client::Client;
 use tablestack_protocol::jobs::{Job, JobState};
+use tablestack_protocol::steering::Change;
 
 /// Watch and steer jobs
 #[derive(clap::Args)]
@@ -28,7 +29,19 @@ enum Verb {
     Timeline(Inquiry),
     /// Stop a running job
     Cancel(Named),
-    /// Run again the tasks that failed or were skipped
+    /// Start no further task of a job; those that run finish
+    Pause(Named),
+    /// Let a paused job's tasks start again
+    Resume(Named),
+    /// Give a priority to all the tasks of a job that have not started
+    Priority {
+        #[command(flatten)]
+        named: Named,
+        /// From -100 to 100; the highest goes first
+        #[arg(allow_negative_numbers = true, value_parser = clap::value_parser!(i8).range(-100..=100))]
+        priority: i8,
+    },
+    /// Run again the tasks of a failed or cancelled job that are not done
     Retry(Named),
     /// Free the rows of a job that has ended; its files stay
     Rm(Named),
@@ -66,6 +79,11 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             Verb::Timeline(it) if it.sql => inquiry::print(&job_timeline::queries(&get(it.named).await?)),
             Verb::Timeline(it) => job_timeline::run(&get(it.named).await?, global).await,
             Verb::Cancel(named) => cancel(client, &get(named).await?).await?.print(global),
+            Verb::Pause(named) => steer(client, &get(named).await?, Change::Pause, global).await,
+            Verb::Resume(named) => steer(client, &get(named).await?, Change::Resume, global).await,
+            Verb::Priority { named, priority } => {
+                steer(client, &get(named).await?, Change::Priority(priority), global).await
+            }
             Verb::Retry(named) => retry(client, &get(named).await?).await,
             Verb::Rm(named) => remove(client, &get(named).await?).await,
         }
@@ -83,8 +101,9 @@ async fn list(client: &Client, global: &Global) -> anyhow::Result<()> {
         let [done, failed] = [report.done, report.failed].map(|count| count.to_string());
         let left = report.time_left().map(|left| format!("{left:#}")).unwrap_or_default();
         let seconds = format!("{:.1}", report.seconds);
+        let notes = [(report.paused, ", paused"), (report.submitter_lost, ", submitter lost")];
         let state =
-            format!("{}{}", report.state, if report.submitter_lost { ", submitter lost" } else { "" });
+            format!("{}{}", report.state, String::from_iter(notes.iter().filter(|it| it.0).map(|it| it.1)));
         let by = report.submitted_by.map(String::from).or(report.owner).unwrap_or_default();
         [report.job.into(), state, tasks, done, failed, report.submitted_at, seconds, by, left]
     };
@@ -102,9 +121,14 @@ async fn cancel(client: &Client, job: &Job) -> anyhow::Result<JobReport> {
     report.with_context(|| format!("{} is cancelled, but cannot be shown", job.name))
 }
 
+async fn steer(client: &Client, job: &Job, change: Change, global: &Global) -> anyhow::Result<()> {
+    client.jobs().steer(job, change).await.with_context(|| format!("cannot steer {}", job.name))?;
+    JobReport::new(&client.jobs().get(&job.name).await?, client.stamp().time).print(global)
+}
+
 async fn retry(client: &Client, job: &Job) -> anyhow::Result<()> {
-    if job.state != JobState::Failed {
-        bail!("job {} is {}, and only a failed job can be retried", job.name, job.state);
+    if !matches!(job.state, JobState::Failed | JobState::Cancelled) {
+        bail!("job {} is {}, and only a failed or cancelled job can be retried", job.name, job.state);
     }
     client.jobs().retry(job).await.with_context(|| format!("cannot retry {}", job.name))?;
     let (name, argument) = (&job.name, escape::arguments(&[&job.name]));

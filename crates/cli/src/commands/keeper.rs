@@ -56,6 +56,10 @@ pub struct Programs {
 }
 
 impl Programs {
+    pub fn scratch(&self) -> PathBuf {
+        self.scratch.clone().unwrap_or_else(env::temp_dir)
+    }
+
     pub fn python(&self) -> Python {
         let cores = thread::available_parallelism().ok().and_then(|cores| cores.try_into().ok());
         // An interpreter runs in a folder of its own.
@@ -89,7 +93,7 @@ impl Programs {
         if matches!(confinement, Confinement::Hiding) {
             hidden.extend(access_paths.iter().filter_map(|path| issuer::folder_to_hide(path)));
         }
-        let scratch = self.scratch.clone().unwrap_or_else(env::temp_dir);
+        let scratch = self.scratch();
         let cgroup = self.cgroup.clone();
         let cache_bytes = self.disk_cache.map(|mib| u64::from(mib) << 20);
         Keepers::new(

@@ -53,6 +53,7 @@ pub mod store;
 pub mod submit;
 pub mod task;
 mod task_log;
+pub mod team;
 pub mod up;
 pub mod upgrade;
 pub mod verify;
@@ -86,6 +87,7 @@ commands! {
     Bench => bench,
     Init => init,
     Credentials => credentials,
+    Team => team,
     Store => store,
     Holder => holder,
     Worker => worker,

@@ -175,6 +175,9 @@ fn describe(obstacle: &Obstacle, slots: u32) -> String {
         Obstacle::Probation => {
             "its probation: workers keep dying under it, so it begins apart from other such tasks".into()
         }
+        Obstacle::Paused => "its job to be resumed".into(),
+        Obstacle::Held => "`scontrol release`".into(),
+        Obstacle::Ceiling(slots) => format!("room under its team's ceiling of {slots} slots"),
         Obstacle::FileTurn => "its turn on a file that it reads and changes, as other tasks do".into(),
         Obstacle::Outage(partition) => {
             format!("partition {partition}, which is down and has some of what it reads")

@@ -139,7 +139,7 @@ impl Args {
     fn outfits(&self) -> anyhow::Result<Vec<Outfit>> {
         let [before, after] = [0, 1].map(|side| self.neighbours.get(side).map_or(0, |&count| count as usize));
         let end = before + self.workers.get();
-        self.equipment.outfits(&Machine::find(), before..end, end + after)
+        self.equipment.outfits(&Machine::find(&self.programs.scratch()), before..end, end + after)
     }
 
     fn reach(&self, global: &Global, keepers: &mut Keepers) -> anyhow::Result<Option<Arc<dyn Outside>>> {

@@ -59,6 +59,7 @@ mod small_holders;
 mod sql;
 mod steering;
 mod submitting;
+mod teams;
 mod trees;
 mod tunnels;
 mod web;

@@ -19,7 +19,7 @@ fn a_job_is_explained_cancelled_and_removed() {
     assert_eq!(later["blocked_by"], json!([{"id": "slow", "state": "running"}]));
     cluster.run(&["task", "explain", "stuck", "nobody"]).fails(1, "has no task nobody");
     cluster.run(&["job", "rm", "stuck"]).fails(1, "job cancel stuck");
-    cluster.run(&["job", "retry", "stuck"]).fails(1, "only a failed job");
+    cluster.run(&["job", "retry", "stuck"]).fails(1, "only a failed or cancelled job");
 
     assert_eq!(cluster.run(&["job", "cancel", "stuck", "--json"]).ok().json()["state"], "cancelled");
     assert_eq!(cluster.explain("stuck", "slow")["state"], "cancelled");

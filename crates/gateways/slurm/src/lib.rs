@@ -16,6 +16,7 @@
 mod cluster;
 mod environment;
 mod files;
+mod hold;
 mod launch;
 mod listing;
 mod queue;

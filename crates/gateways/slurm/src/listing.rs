@@ -179,7 +179,7 @@ async fn read_queues(session: &mut Client, queues: &[Queue], filter: &Filter) ->
         // Only an equality on `job` keeps a query away from the tasks of all other jobs.
         let of_queue = format!("job = '{}'", queue.name.replace('\'', "''"));
         let columns = format!(
-            "command, state, error, worker, attempts, {}, {}",
+            "command, state, error, worker, attempts, {}, {}, waits_for",
             seconds("started_at"),
             seconds("finished_at")
         );
@@ -224,6 +224,9 @@ fn read(queue: &Queue, row: &Row) -> Option<Job> {
     let (record, state, error) = (Record::of_command(&text(row, 0))?, text(row, 1), text(row, 2));
     let status = Status::of_task(&state, &error);
     let reason = match (&*state, status.state) {
+        ("waiting", _) if text(row, 7) == "a release" => "JobHeldUser",
+        (_, _) if text(row, 7) == "a resume" => "JobHeldAdmin",
+        (_, _) if text(row, 7) == "its team's ceiling" => "AssocGrpCpuLimit",
         ("waiting", _) if !record.dependency.is_empty() => "Dependency",
         ("waiting", _) if record.at_a_time > 0 => "JobArrayTaskLimit",
         // An array's elements wait for the end of their `sbatch`.

@@ -3,6 +3,7 @@
 //! A retry begins a new *round*, and only reports of the current round count.
 
 use crate::messages::{PartOrder, PartReport, Progressed, Tally};
+use crate::steering::log_command;
 use crate::tables::{JobRow, Jobs};
 use tablestack_engine::{Handle, OrBroken, Run, Sender, Txn};
 use tablestack_protocol::cluster::PartitionKind;
@@ -22,7 +23,13 @@ impl Run<Jobs> for StopJob {
 
         row.job.flaw = self.flaw.map(|flaw| abridge(&flaw).into());
         row.end(txn, state);
-        row.tell_parts(txn, PartOrder::Stop(self.job, state));
+        row.may_reopen = state == JobState::Cancelled && txn.format().has::<14>();
+        if row.may_reopen {
+            log_command(txn, "job_steered", &row.job.name, "cancelled");
+            row.tell_parts(txn, PartOrder::Cancel(self.job));
+        } else {
+            row.tell_parts(txn, PartOrder::Stop(self.job, state));
+        }
         Ok(())
     }
 }
@@ -32,16 +39,31 @@ impl Run<Jobs> for RetryJob {
         let is_whole = self.job > jobs.newest_at_loss;
         let row = jobs.row(self.job)?;
         row.job.owner.admit(txn.caller())?;
-        ensure(row.job.state == JobState::Failed, JobRefusal::Is(row.job.state))?;
+        let reopens = row.may_reopen;
+        ensure(row.job.state == JobState::Failed || reopens, JobRefusal::Is(row.job.state))?;
         ensure(is_whole, JobRefusal::MayLackTasks)?;
+        // A part is opened again only once its last lease has ended.
+        ensure(!reopens || row.job.settled, Refusal::Busy)?;
 
         row.job.state = JobState::Running;
         row.job.settled = false;
         row.job.finished_at = None;
         row.job.sealed.take_if(|_| row.job.grows);
         row.round += 1;
-        row.tell_parts(txn, PartOrder::Retry { job: self.job, round: row.round });
-        Ok(row.round)
+        row.may_reopen = false;
+        row.steer(txn, |steering| steering.paused = false);
+        row.follow_team(txn);
+        log_command(txn, "job_steered", &row.job.name, "retried");
+        let round = row.round;
+        row.tell_parts(txn, PartOrder::Retry { job: self.job, round });
+        // Its program may be gone, and then nobody would close it.
+        if reopens && row.job.grows {
+            row.tell_parts(txn, PartOrder::Close(self.job));
+        }
+        if row.job.awaits_file() {
+            jobs.hear_submitter(txn, self.job);
+        }
+        Ok(round)
     }
 }
 
@@ -52,6 +74,7 @@ impl Run<Jobs> for RemoveJob {
         ensure(job.state != JobState::Running, JobRefusal::Is(job.state))?;
 
         let name = job.name.clone();
+        log_command(txn, "job_steered", &name, "removed");
         // A task may have referred to a partition that is not the job's, which then has a part too.
         for partition in txn.map().of_kind(PartitionKind::Work).collect::<Vec<_>>() {
             txn.send(partition, &PartOrder::Remove(self.job));
@@ -87,7 +110,8 @@ impl Handle<Jobs> for Progressed {
             row.tell_parts(txn, PartOrder::Retry { job, round: row.round });
         }
         // A partition halts a running job's part on its own only after an unsafe recovery.
-        if report.halted && row.job.state == JobState::Running {
+        let predates_retry = report.round < row.round && txn.format().has::<14>();
+        if report.halted && !predates_retry && row.job.state == JobState::Running {
             row.cancel_after_loss(txn);
         }
         row.allow_sweep(txn, from.partition, &report);
@@ -169,6 +193,7 @@ impl JobRow {
     }
 
     fn cancel_after_loss(&mut self, txn: &mut Txn) {
+        self.may_reopen = false;
         if self.job.state == JobState::Running {
             self.end(txn, JobState::Cancelled);
         }

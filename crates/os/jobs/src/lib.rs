@@ -4,15 +4,23 @@
 //! there takes [`PartOrder`]s, and sends back how its part of the job stands, in [`PartReport`]s. The job ends when it
 //! is sealed and the reports add up.
 //!
-//! From the bottom up: `messages`, `tables`, the watch on `submitters`, and the procedures for a job's `ending` and its `opening`.
+//! From the bottom up: `messages`, the `leads` and `allowances` that make up `shares`, `tables`, the watch on `submitters`,
+//! and the procedures for `steering`, for a job's `ending` and its `opening`, and for `usage`.
 
+mod allowances;
 mod ending;
+mod leads;
 mod messages;
 mod opening;
+mod shares;
+mod steering;
 mod submitters;
 mod tables;
+mod usage;
 
-pub use messages::{PartOrder, PartReport, Progressed, RelayedPins, Tally};
+pub use messages::{
+    JobUse, PartOrder, PartReport, Party, Progressed, RelayedPins, Standing, Standings, Tally, Used,
+};
 pub use tables::{JobRow, Jobs};
 
 use tablestack_engine::{Occasion, Query, Service, Stored, System, Txn, check};
@@ -25,6 +33,7 @@ use tablestack_protocol::jobs::{
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::JOBS;
 use tablestack_protocol::repair::Phase;
+use tablestack_protocol::steering::{JoinTeam, SetTeam, SteerJob};
 use tablestack_protocol::{Refusal, ensure};
 
 const JOBS_IN_ALERTS: usize = 16;
@@ -45,10 +54,14 @@ impl Service for Jobs {
         Stored::call::<StopJob>(),
         Stored::call::<RetryJob>(),
         Stored::call::<RemoveJob>(),
+        Stored::call::<SteerJob>(),
+        Stored::call::<SetTeam>(),
+        Stored::call::<JoinTeam>(),
         Stored::read::<GetJob>(),
         Stored::read::<ListJobs>(),
         Stored::message::<Progressed>(),
         Stored::message::<RelayedPins>(),
+        Stored::message::<Used>(),
     ];
     type Context<'a> = &'a mut Txn;
 
@@ -64,6 +77,7 @@ impl Service for Jobs {
                 let skips = all.saturating_sub(std::mem::replace(&mut self.skips, all));
                 self.newest.0 = self.newest.0.saturating_add(skips.saturating_mul(JOBS_SKIPPED));
                 self.cancel_all_after_loss(txn);
+                self.shares = Default::default();
             }
             Occasion::Tick => self.mark_lost_submitters(txn),
             Occasion::Upgraded { .. } => self.watch_all_submitters(txn),

@@ -7,7 +7,8 @@ use tablestack_protocol::growing::ValueAccess;
 use tablestack_protocol::jobs::{JobState, Owner, PinBlocks, Progress};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::{JOBS, SCHEDULER};
-use tablestack_protocol::{JobId, PartitionId, Since};
+use tablestack_protocol::steering::Steering;
+use tablestack_protocol::{JobId, Name, PartitionId, Since};
 use tablestack_tables::Row;
 
 /// What a partition is to do with its part of a job.
@@ -26,6 +27,10 @@ pub enum PartOrder {
     Remove(JobId),
     /// The job's file is wholly submitted, to these partitions. Only a part with temporary outputs is told.
     Submitted(JobId, Vec<PartitionId>),
+    /// It comes before the job's announcement, unless it says nothing yet. It is since format 14.
+    Steer(JobId, Steering),
+    /// Like `Stop`, but a `Retry` opens the part again. It is since format 14.
+    Cancel(JobId),
 }
 
 impl Message for PartOrder {
@@ -100,4 +105,59 @@ impl Tally {
         }
         parts.iter().all(|(_, tally)| tally.closed) && on_their_way.values().all(|&count| count == 0)
     }
+}
+
+/// Tells the map partition what the sender's jobs hold, and what they wait for. It replaces the sender's last such
+/// report, and is answered with [`Standings`]. It is since format 14.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Used(pub Vec<JobUse>);
+
+impl Message for Used {
+    const TO: ServiceId = JOBS;
+    const NUMBER: u8 = 2;
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct JobUse {
+    pub job: JobId,
+    /// Its slot time since the last report.
+    pub slot_ticks: u64,
+    /// The slots of its running tasks.
+    pub busy: u64,
+    /// The slots of its reserved tasks.
+    pub reserved: u64,
+    /// How many of its tasks could start.
+    pub queued: u64,
+    /// The slots that the widest of those needs, of all that its team's ceiling lets run.
+    pub width: u32,
+}
+
+/// One of those that share slots: the teams share the cluster's, a team's owners share the team's, and so on.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Party {
+    Team(Name),
+    Owner(Owner),
+    Job(JobId),
+}
+
+/// How the parties of one partition's jobs stand in the whole cluster. It is since format 14.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Standings {
+    /// A party that has no rival is left out.
+    pub parties: BTreeMap<Party, Standing>,
+    /// The slots that each team with a ceiling may hold on that partition.
+    pub allowances: BTreeMap<Name, u64>,
+}
+
+impl Message for Standings {
+    const TO: ServiceId = SCHEDULER;
+    const NUMBER: u8 = 8;
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// The slots that count as the party's on each partition, beyond those that it holds there.
+    pub handicap: u64,
+    /// For how many milliseconds its fair share of the slots would yield what it is ahead by, or soon will be.
+    pub ahead_ms: u64,
 }

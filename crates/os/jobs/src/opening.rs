@@ -145,7 +145,7 @@ impl Jobs {
     /// Adds a job, and returns a copy of its row. Without `block_lines`, it is a growing job.
     fn add(
         &mut self,
-        txn: &Txn,
+        txn: &mut Txn,
         name: Name,
         submitted_by: Option<Name>,
         reuses: bool,
@@ -174,7 +174,8 @@ impl Jobs {
             steering: Default::default(),
             progress: Progress::default(),
         };
-        let row = JobRow { job, blocks_pinned: 0, file_ended: false, round: 0 };
+        let mut row = JobRow { job, blocks_pinned: 0, file_ended: false, round: 0, may_reopen: false };
+        row.follow_team(txn);
         self.newest = id;
         self.by_name.insert(name, id);
         self.rows.insert(id, row.clone());

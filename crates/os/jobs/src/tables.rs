@@ -1,10 +1,11 @@
 //! The job service's tables.
 
 use crate::messages::{PartOrder, PartReport};
+use crate::shares::Shares;
 use serde::{Deserialize, Serialize};
 use tablestack_engine::Txn;
 use tablestack_protocol::jobs::{Advice, BlockHash, Job, JobRefusal};
-use tablestack_protocol::{JobId, Name, PartitionId};
+use tablestack_protocol::{JobId, Name, PartitionId, Since};
 use tablestack_tables::{Row, Tables, Tree};
 
 /// The job service's counter.
@@ -37,6 +38,9 @@ pub struct Jobs {
     #[since(12)]
     #[table(name = "stalled_jobs", key(job))]
     pub(crate) stalled: Tree<JobId, ()>,
+    #[tables]
+    #[since(14)]
+    pub(crate) shares: Shares,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
@@ -50,6 +54,9 @@ pub struct JobRow {
     pub(crate) file_ended: bool,
     /// How often it has been retried.
     pub(crate) round: u32,
+    /// Whether it has been cancelled in a way that a retry can undo.
+    #[serde(with = "Since::<14>")]
+    pub(crate) may_reopen: bool,
 }
 
 impl JobRow {

@@ -99,7 +99,7 @@ pub struct StopJob {
     pub flaw: Option<String>,
 }
 
-/// Runs again what failed or was skipped in a failed job. The answer is the number of the round that this begins.
+/// Runs again what is not done in a failed or cancelled job. The answer is the number of the round that this begins.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RetryJob {
     pub job: JobId,
@@ -216,6 +216,10 @@ impl Job {
     /// The partition that forwards its pins. The first ones begin on the same stores as the map partition.
     pub fn relay(&self) -> Option<PartitionId> {
         self.partitions.get(self.partitions.len() / 2).copied()
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.state == JobState::Running && self.steering.paused
     }
 
     /// Whether it runs, and a part of its file has yet to be saved.

@@ -1,8 +1,8 @@
-//! What a worker has and what a task needs, beside slots: memory, counted resources such as GPUs, and labels.
+//! What a worker has and what a task needs, beside slots: memory, scratch room, counted resources such as GPUs, and labels.
 
 use crate::limits::{MAX_ID_BYTES, MAX_RESOURCE_NAMES};
 use crate::outside::{folder_of, has_label};
-use crate::{Name, Refusal, ensure};
+use crate::{Name, Refusal, Since, ensure};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -27,13 +27,16 @@ pub struct Amounts {
     pub memory_mb: u32,
     /// No count is 0.
     pub resources: BTreeMap<Name, u32>,
+    /// Scratch room, in the same units as memory.
+    #[serde(with = "Since::<14>")]
+    pub disk_mb: u32,
 }
 
 impl Amounts {
-    pub const NONE: Amounts = Amounts { memory_mb: 0, resources: BTreeMap::new() };
+    pub const NONE: Amounts = Amounts { memory_mb: 0, resources: BTreeMap::new(), disk_mb: 0 };
 
     pub fn is_empty(&self) -> bool {
-        self.memory_mb == 0 && self.resources.is_empty()
+        self.memory_mb == 0 && self.disk_mb == 0 && self.resources.is_empty()
     }
 
     pub fn count(&self, resource: &str) -> u32 {
@@ -42,6 +45,7 @@ impl Amounts {
 
     pub fn covers(&self, other: &Amounts) -> bool {
         self.memory_mb >= other.memory_mb
+            && self.disk_mb >= other.disk_mb
             && other.resources.iter().all(|(name, &count)| self.count(name) >= count)
     }
 
@@ -64,6 +68,7 @@ impl Amounts {
 
     fn combine(mut self, other: &Amounts, operation: impl Fn(u32, u32) -> u32) -> Amounts {
         self.memory_mb = operation(self.memory_mb, other.memory_mb);
+        self.disk_mb = operation(self.disk_mb, other.disk_mb);
         for (name, &count) in &other.resources {
             match operation(self.count(name), count) {
                 0 => self.resources.remove(name),
@@ -121,7 +126,9 @@ impl Needs {
     /// About the size of the encoding.
     pub fn bytes(&self) -> usize {
         let Some(demand) = &self.0 else { return 0 };
-        12 + demand.amounts.resources.keys().chain(&demand.labels).map(|name| name.len() + 7).sum::<usize>()
+        let numbers = if demand.amounts.disk_mb > 0 { 17 } else { 12 };
+        numbers
+            + demand.amounts.resources.keys().chain(&demand.labels).map(|name| name.len() + 7).sum::<usize>()
     }
 }
 
@@ -143,11 +150,12 @@ impl From<Demand> for Needs {
 /// Such as `500 MB of memory, gpu=1, label avx512`.
 impl fmt::Display for Demand {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Amounts { memory_mb, resources } = &self.amounts;
+        let Amounts { memory_mb, resources, disk_mb } = &self.amounts;
+        let disk = (*disk_mb > 0).then(|| format!("{disk_mb} MB of disk"));
         let memory = (*memory_mb > 0).then(|| format!("{memory_mb} MB of memory"));
         let resources = resources.iter().map(|(name, count)| format!("{name}={count}"));
         let labels = self.labels.iter().map(|label| format!("label {label}"));
-        f.write_str(&Vec::from_iter(memory.into_iter().chain(resources).chain(labels)).join(", "))
+        f.write_str(&Vec::from_iter(memory.into_iter().chain(disk).chain(resources).chain(labels)).join(", "))
     }
 }
 

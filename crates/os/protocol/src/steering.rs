@@ -1,9 +1,18 @@
-//! Steering a running job, and the teams that share a cluster. All these calls go to the map partition, and are since
-//! format 14.
+//! Steering a running job, and the teams that share a cluster. The calls about a whole job or a team go to the map partition.
+//! All of this is since format 14.
 
-use crate::Name;
+use crate::roles::Credential;
 use crate::teams::Team;
+use crate::{JobId, Name};
 use serde::{Deserialize, Serialize};
+use tablestack_wire::refusals;
+
+pub const MAX_TEAMS: usize = 256;
+/// All the credentials that have ever joined a team. Every map carries them.
+pub const MAX_MEMBERS: usize = 4096;
+pub const MAX_WEIGHT: u32 = 1000;
+pub const MAX_TEAM_NAME_BYTES: usize = 64;
+pub const PRIORITIES: std::ops::RangeInclusive<i8> = -100..=100;
 
 /// What decides when a job's tasks start, besides the tasks themselves. Each of the job's partitions has a copy.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,4 +24,94 @@ pub struct Steering {
     pub paused: bool,
     /// The priority that replaces those of the job's tasks.
     pub priority: Option<i8>,
+    /// How often all this has changed.
+    pub version: u32,
+}
+
+impl Steering {
+    /// The priority at which a task runs that has asked for this one.
+    pub fn priority_for(&self, asked: i8) -> i8 {
+        self.priority.unwrap_or(asked).min(self.terms.max_priority.unwrap_or(i8::MAX))
+    }
+}
+
+/// Changes a running job. The answer is the new version of its [`Steering`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SteerJob {
+    pub job: JobId,
+    pub change: Change,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Change {
+    /// No further task starts. Those that run finish.
+    Pause,
+    Resume,
+    /// The tasks that have not started take this priority, and so do those that are added later.
+    Priority(i8),
+}
+
+/// Asks one of a job's partitions whether it follows this version of the job's [`Steering`]. It refuses with
+/// [`NotYet`](crate::Refusal::NotYet) until it has that, and while a paused job has tasks in workers' reserves.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AwaitSteering {
+    pub job: JobId,
+    pub version: u32,
+}
+
+/// Keeps a task of a growing job from starting, or lets it start again. An attempt that has begun goes on. It goes to the
+/// task's [home](crate::growing::home).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldTask {
+    pub job: JobId,
+    pub id: Name,
+    pub held: bool,
+}
+
+/// Makes a team, or changes those of its terms that are given. The answer is all its terms.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SetTeam {
+    pub name: Name,
+    pub weight: Option<u32>,
+    pub max_slots: Option<Option<u32>>,
+    pub max_priority: Option<Option<i8>>,
+}
+
+/// Puts a submitter's credential into a team for good, and makes the team if it is new.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JoinTeam {
+    pub credential: Credential,
+    pub team: Name,
+}
+
+pub fn check_team_name(name: &str) -> Result<(), SteeringMisuse> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_".contains(&byte));
+    let is_good = is_plain && (1..=MAX_TEAM_NAME_BYTES).contains(&name.len());
+    is_good.then_some(()).ok_or(SteeringMisuse::TeamName)
+}
+
+refusals! {
+    pub enum SteeringRefusal as Declined {
+        #[error("this needs a newer format; run `tablestack upgrade`")]
+        NeedsUpgrade,
+        #[error("team {team} may use priorities up to {ceiling}")]
+        AboveCeiling { team: Name, ceiling: i8 },
+        #[error("the credential belongs to team {0}; issue another")]
+        HasTeam(Name),
+    }
+}
+
+refusals! {
+    pub enum SteeringMisuse as Malformed {
+        #[error("a team's name has 1 to {MAX_TEAM_NAME_BYTES} letters, digits, - and _")]
+        TeamName,
+        #[error("a weight is from 1 to {MAX_WEIGHT}")]
+        Weight,
+        #[error("a priority is from -100 to 100")]
+        Priority,
+        #[error("a cluster has at most {MAX_TEAMS} teams, with {MAX_MEMBERS} credentials in all")]
+        TooMany,
+        #[error("only a submitter's credential can belong to a team")]
+        NotASubmitter,
+    }
 }

@@ -316,6 +316,11 @@ pub enum Obstacle {
     Holders,
     /// No worker has the memory, resources or labels that it needs. This says what is lacking.
     Unequipped(String),
+    /// Its job is paused. This and the next two are since format 14.
+    Paused,
+    Held,
+    /// Its team may hold no more than so many slots, and has no room for it at present.
+    Ceiling(u32),
 }
 
 refusals! {

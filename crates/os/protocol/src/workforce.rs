@@ -99,6 +99,10 @@ impl Workforce {
         if memory > most {
             return format!("it needs {memory} MB of memory, and no worker has more than {most} MB");
         }
+        let (disk, most) = (needs.amounts.disk_mb, all().map(|it| it.amounts.disk_mb).max().unwrap_or(0));
+        if disk > most {
+            return format!("it needs {disk} MB of disk, and no worker has more than {most} MB");
+        }
         for (name, &count) in &needs.amounts.resources {
             match all().map(|it| it.amounts.count(name)).max().unwrap_or(0) {
                 0 => return format!("it needs {name}={count}, and no worker has any"),

@@ -11,7 +11,7 @@ use tablestack_engine::{
     System,
 };
 use tablestack_files::Woken;
-use tablestack_jobs::PartOrder;
+use tablestack_jobs::{PartOrder, Standings};
 use tablestack_protocol::cluster::Alert;
 use tablestack_protocol::exchange::{DrainWorker, Exchange, SetAside};
 use tablestack_protocol::growing::{FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
@@ -22,6 +22,7 @@ use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::SCHEDULER;
 use tablestack_protocol::remnants::GivePaths;
 use tablestack_protocol::sections::ReadSection;
+use tablestack_protocol::steering::{AwaitSteering, HoldTask};
 use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
 use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
 use tablestack_protocol::{JobId, LeaseId, SessionId};
@@ -44,10 +45,12 @@ impl Service for Scheduler {
         Stored::read::<ReadEndings>(),
         Stored::read::<FindEnding>(),
         Stored::read::<AwaitRound>(),
+        Stored::read::<AwaitSteering>(),
         Stored::read::<ListWorkers>(),
         Stored::read::<ListDemanding>(),
         Stored::call::<SaveLog>(),
         Stored::call::<CancelTask>(),
+        Stored::call::<HoldTask>(),
         Stored::call::<GivePaths>(),
         Stored::call::<RelayPins>(),
         Stored::call::<CloseRelay>(),
@@ -55,6 +58,8 @@ impl Service for Scheduler {
         Stored::message::<crate::attempts::WaitMessage>(),
         Stored::message::<SchedulerMessage>(),
         Stored::message::<PartOrder>(),
+        Stored::message::<Standings>(),
+        Stored::message::<crate::tasks::SteeringStep>(),
         Stored::message::<TurnMessage>(),
         Stored::message::<crate::repair::Count>(),
         Stored::message::<SweepMessage>(),
@@ -96,6 +101,7 @@ impl Service for Scheduler {
                 self.balance_workers(cx.txn, &shortage);
                 self.keep_history(cx.txn, &changed);
                 self.report_progress(cx.txn, changed);
+                self.report_use(cx.txn);
             }
         }
     }
@@ -153,12 +159,14 @@ fn on_task_mail(scheduler: &mut Scheduler, Context { txn, .. }: Context, from: S
 impl Handle<Scheduler> for SchedulerMessage {
     fn handle(self, scheduler: &mut Scheduler, mut cx: Context, Sender { partition: from, at }: Sender) {
         match self {
-            Self::Satisfied { job, task } => scheduler.if_open(job, |part| part.satisfy(cx.txn, task, at)),
-            Self::SatisfiedWithSeal { job, task, seal } => scheduler.if_open(job, |part| {
+            Self::Satisfied { job, task } => {
+                scheduler.if_it_may_go_on(job, |part| part.satisfy(cx.txn, task, at))
+            }
+            Self::SatisfiedWithSeal { job, task, seal } => scheduler.if_it_may_go_on(job, |part| {
                 part.inherit(task, seal);
                 part.satisfy(cx.txn, task, at);
             }),
-            Self::Doomed { job, task, round, cause } => scheduler.if_open(job, |part| {
+            Self::Doomed { job, task, round, cause } => scheduler.if_it_may_go_on(job, |part| {
                 // The sender may have heard of a retry before this partition has, or after.
                 part.begin_round(cx.txn, round);
                 if part.round == round {
@@ -208,6 +216,12 @@ impl Handle<Scheduler> for TurnMessage {
     }
 }
 
+impl Handle<Scheduler> for Standings {
+    fn handle(self, scheduler: &mut Scheduler, _: Context, _: Sender) {
+        scheduler.on_standings(self);
+    }
+}
+
 impl Handle<Scheduler> for PartOrder {
     fn handle(self, scheduler: &mut Scheduler, mut cx: Context, _: Sender) {
         match self {
@@ -223,8 +237,16 @@ impl Handle<Scheduler> for PartOrder {
                 part.growth.tally.closed = true;
                 part.wake_sweep(cx.txn);
             }),
-            PartOrder::Submitted(job, ring) => scheduler.if_open(job, |part| part.allow_sweep(cx.txn, ring)),
+            PartOrder::Submitted(job, ring) => {
+                scheduler.if_it_may_go_on(job, |part| part.allow_sweep(cx.txn, ring))
+            }
             PartOrder::Stop(job, state) => scheduler.stop_part(&mut cx, job, state),
+            PartOrder::Cancel(job) => {
+                let may_reopen = scheduler.part_if_open(job).is_some();
+                scheduler.stop_part(&mut cx, job, JobState::Cancelled);
+                scheduler.unless_freed(job, |part| part.may_reopen = may_reopen);
+            }
+            PartOrder::Steer(job, steering) => scheduler.steer(cx.txn, job, steering),
             PartOrder::Retry { job, round } => {
                 scheduler.unless_freed(job, |part| part.begin_round(cx.txn, round))
             }
@@ -253,9 +275,9 @@ impl Scheduler {
         }
     }
 
-    /// Acts on news for a job. News that comes after the job was stopped or removed is dropped.
-    fn if_open(&mut self, job: JobId, act: impl FnOnce(&mut PartMut)) {
-        if let Some(mut part) = self.part_if_open(job) {
+    /// Acts on news for a job. News that comes after the job was stopped for good, or removed, is dropped.
+    fn if_it_may_go_on(&mut self, job: JobId, act: impl FnOnce(&mut PartMut)) {
+        if let Some(mut part) = self.part_if_it_may_go_on(job) {
             act(&mut part);
         }
     }

@@ -54,6 +54,12 @@ view! {
         submitter_lost: Boolean = row.job.submitter_lost,
         /// Tasks that `task cancel` has ended.
         cancelled: Integer = row.job.progress.cancelled,
+        /// Its owner's team.
+        team: Text = Some(&row.job.steering.team).filter(|team| !team.is_empty())?,
+        /// Whether `job pause` keeps its tasks from starting.
+        paused: Boolean = row.job.is_paused(),
+        /// The priority that `job priority` has given it.
+        priority: Integer = row.job.steering.priority?,
     }
 }
 

@@ -3,7 +3,7 @@
 //! To add one, [declare](tablestack_sql::view!) it in its service's module, and list it here with its questions.
 //!
 //! The modules, from the bottom up: `services` opens a snapshot, `arriving` finds the tasks that are in transit, and then
-//! `jobs`, `scheduler`, `mail`, `files` and `cluster` have the views of one service each. `past` reads across them.
+//! `jobs`, `teams`, `scheduler`, `mail`, `files` and `cluster` have the views of one service each. `past` reads across them.
 
 mod arriving;
 mod cluster;
@@ -13,6 +13,7 @@ mod mail;
 mod past;
 mod scheduler;
 mod services;
+mod teams;
 
 use files::{contents, locks, namespace, parked};
 use past::{critical_path, history, lineage, stragglers, walks};
@@ -27,6 +28,9 @@ pub fn catalog() -> Catalog {
         .view(&jobs::JOBS)
         .question::<jobs::JobsNamed>()
         .question::<jobs::ProgressOf>()
+        .view(&teams::TEAMS)
+        .question::<teams::AllTeams>()
+        .question::<teams::SlotsOfTeams>()
         .view(&tasks::TASKS)
         .question::<tasks::HasRun>()
         .question::<workforce::DependsOnWorkers>()

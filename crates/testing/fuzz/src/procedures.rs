@@ -31,6 +31,7 @@ use tablestack_protocol::membership::TendMap;
 use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
 use tablestack_protocol::remnants::GivePaths;
 use tablestack_protocol::sections::ReadSection;
+use tablestack_protocol::steering::{AwaitSteering, HoldTask, JoinTeam, SetTeam, SteerJob};
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
 use tablestack_protocol::volumes::{GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes};
@@ -74,13 +75,15 @@ any_of!(Call:
     Heartbeat, ReportHoldings, SetHolderState,
     PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore, ReserveRoom,
     RaiseFormat, GivePaths,
-    ConsumeMail, OpenOrResumeJob, RelayPins, CloseRelay, SetReplicas
+    ConsumeMail, OpenOrResumeJob, RelayPins, CloseRelay, SetReplicas,
+    SteerJob, SetTeam, JoinTeam, HoldTask
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,
     LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
     ListDemanding, IsLive, FindConflict, HasHadWriter, GetDirectoryTimes, GetSites, Review, ListHolders, GetProtection,
-    LocatePlace, MarkSent, AwaitMark
+    LocatePlace, MarkSent, AwaitMark,
+    AwaitSteering
 );
 
 impl Call {

@@ -64,6 +64,9 @@ struct Arguments {
     /// Makes half of the jobs backlogs of very uneven tasks, which fill the workers' reserves
     #[arg(long)]
     uneven: bool,
+    /// Pauses half of the jobs, changes their priorities, and cancels and retries them
+    #[arg(long)]
+    steered: bool,
     /// Gives workers memory, GPUs and labels, which the tasks of half of the jobs need
     #[arg(long)]
     needs: bool,
@@ -130,6 +133,7 @@ fn main() -> ExitCode {
         melees,
         gathering,
         uneven,
+        steered,
         needs,
         giants,
         old_disks,
@@ -159,6 +163,7 @@ fn main() -> ExitCode {
     let draw = |seed| if duels { draw(seed).with_duels() } else { draw(seed) };
     let draw = |seed| if melees { draw(seed).with_melees() } else { draw(seed) };
     let draw = |seed| if races { draw(seed).with_races() } else { draw(seed) };
+    let draw = |seed| if steered { draw(seed).with_steering() } else { draw(seed) };
     let draw = |seed| if uneven { draw(seed).with_uneven() } else { draw(seed) };
     let draw = |seed| if needs { draw(seed).with_needs() } else { draw(seed) };
     let draw = |seed| if absences { draw(seed).with_absences() } else { draw(seed) };

@@ -63,6 +63,8 @@ pub struct Scenario {
     pub melees: bool,
     /// Whether half of the jobs are backlogs of tasks of very uneven length, width and priority.
     pub uneven: bool,
+    /// Whether half of the jobs are paused, given priorities, cancelled and retried while they run.
+    pub steered: bool,
     /// Whether workers have memory, GPUs and labels, which the tasks of half of the jobs need.
     pub needs: bool,
     /// Whether some tasks are too large for a call, a partition message, or the little room that the stores then have.
@@ -105,6 +107,7 @@ impl Scenario {
             races: false,
             melees: false,
             uneven: false,
+            steered: false,
             needs: false,
             giants: false,
             old_disks: false,
@@ -199,11 +202,18 @@ impl Scenario {
         }
         let resources = (process == 0).then(|| (GPU.into(), 2)).into_iter().collect();
         let labels = (process + 1 == self.workers.len()).then(|| "last".into()).into_iter().collect();
-        Equipment { amounts: Amounts { memory_mb: 1000 * (1 + process as u32), resources }, labels }
+        Equipment {
+            amounts: Amounts { memory_mb: 1000 * (1 + process as u32), resources, disk_mb: 0 },
+            labels,
+        }
     }
 
     pub fn with_uneven(self) -> Scenario {
         Scenario { uneven: true, submitters: self.submitters.max(1), ..self }
+    }
+
+    pub fn with_steering(self) -> Scenario {
+        Scenario { steered: true, submitters: self.submitters.max(1), ..self }
     }
 
     pub fn with_races(self) -> Scenario {
@@ -289,6 +299,7 @@ impl Scenario {
             (self.melees, " --melees"),
             (self.config.gather_from_calls == 0, " --gathering"),
             (self.uneven, " --uneven"),
+            (self.steered, " --steered"),
             (self.needs, " --needs"),
             (self.giants, " --giants"),
             (self.absences, " --absences"),

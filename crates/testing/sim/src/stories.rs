@@ -5,6 +5,7 @@ mod holders;
 mod mail;
 mod needs;
 mod reassignment;
+mod shares;
 mod slots;
 mod uploads;
 

@@ -130,6 +130,11 @@ fn reserves_keep_every_promise_for_very_uneven_tasks() {
 }
 
 #[test]
+fn jobs_that_are_steered() {
+    sweep(16, Scenario::with_steering);
+}
+
+#[test]
 fn memory_and_gpus_add_up_like_slots() {
     sweep(16, Scenario::with_needs);
 }

@@ -279,3 +279,17 @@ fn a_job_is_found_by_its_users_number_and_shows_its_script() {
     assert_eq!(slurm.says("squeue -h -u 0 -o %o"), slurm.0.path("work/job"));
     assert!(slurm.says("scontrol show job 1").contains(&format!("Command={};", slurm.0.path("work/job"))));
 }
+
+#[test]
+fn a_held_job_waits_for_its_release() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=1"]);
+    slurm.says("sbatch --wrap 'until [ -e go ]; do sleep 0.05; done'");
+    slurm.await_states("1|RUNNING");
+    slurm.says("sbatch --wrap true; sbatch --wrap true; scontrol hold 2; touch go");
+    slurm.await_states("1|COMPLETED; 2|PENDING; 3|COMPLETED");
+    assert_eq!(slurm.says("squeue -h -o %r"), "JobHeldUser");
+    slurm.shell("scontrol hold 1").fails(1, "already finished");
+    slurm.shell("scontrol release 9").fails(1, "Invalid job id");
+    slurm.says("scontrol release 2");
+    slurm.await_states("1|COMPLETED; 2|COMPLETED; 3|COMPLETED");
+}

@@ -1,9 +1,10 @@
-//! `scontrol show`
+//! `scontrol`
 
 use super::fields;
 use super::sinfo::Nodes;
 use super::table::{named, printable};
 use crate::cluster::{CLUSTER_NAME, Cluster, PARTITION, parse};
+use crate::hold::hold;
 use crate::listing::{Filter, Job, MIN_JOB_AGE, list};
 use crate::record::MAX_ARRAY_SIZE;
 use crate::runner::KILL_WAIT;
@@ -31,13 +32,13 @@ const JOB_LINES: [&str; 11] = [
     "StdOut",
 ];
 
-/// Show a job, the partition or the configuration
+/// Show a job, the partition or the configuration; or hold or release jobs
 #[derive(clap::Args)]
 struct Args {
     /// A line for each job
     #[arg(short, long)]
     oneliner: bool,
-    /// show job [ID], show partition, show config or show hostnames [LIST]
+    /// show job [ID], show partition, show config, show hostnames [LIST], hold IDS or release IDS
     #[arg(required = true)]
     words: Vec<String>,
 }
@@ -81,7 +82,11 @@ pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<()>
         ["show", "hostname" | "hostnames", list] if !list.contains('[') => {
             writeln!(out, "{}", list.replace(',', "\n"))?;
         }
-        _ => bail!("only `show job`, `show partition`, `show config` and `show hostnames` are supported"),
+        ["hold" | "uhold", ref ids @ ..] => hold(ids, true, cluster).await?,
+        ["release", ref ids @ ..] => hold(ids, false, cluster).await?,
+        _ => bail!(
+            "only `show job`, `show partition`, `show config`, `show hostnames`, `hold` and `release` are supported"
+        ),
     }
     Ok(out.flush()?)
 }

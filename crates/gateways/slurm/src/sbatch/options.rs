@@ -230,7 +230,7 @@ impl Options {
                     ));
                 }
                 let resources = [(name, count.saturating_mul(times))].into();
-                listed = listed.plus(&Amounts { memory_mb: 0, resources });
+                listed = listed.plus(&Amounts { resources, ..Amounts::NONE });
             }
             demand.amounts = demand.amounts.at_least(&listed);
         }

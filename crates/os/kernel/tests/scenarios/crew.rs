@@ -1,12 +1,12 @@
 //! Two partitions, and workers that go where they are sent. Their tasks end only when the test says so.
 
-use crate::scenario::{JOB, Kernel, MAP, Scenario, write};
+use crate::scenario::{Call, JOB, Kernel, MAP, Scenario, write};
 use tablestack_engine::Header;
 use tablestack_protocol::exchange::{Effects, Exchange, Opening, Outcome, Report, Worked, Worker};
 use tablestack_protocol::files::Transact;
 use tablestack_protocol::jobs::OpenJob;
 use tablestack_protocol::limits::TICK;
-use tablestack_protocol::procedure::{CallId, Invocation};
+use tablestack_protocol::procedure::{Answer, CallId, Invocation};
 use tablestack_protocol::resources::{Amounts, Demand, Equipment};
 use tablestack_protocol::roles::{Credential, Role};
 use tablestack_protocol::streams::Trim;
@@ -30,6 +30,8 @@ pub struct Crew {
     pub memory_mb: u32,
     /// Whether the two partitions hear nothing of each other.
     pub is_split: bool,
+    /// Whether they talk to the map partition too.
+    pub hears_map: bool,
 }
 
 struct Hand {
@@ -51,6 +53,7 @@ impl Crew {
             reads: None,
             memory_mb: 0,
             is_split: false,
+            hears_map: false,
         };
         // The start of 1970 stands for never.
         crew.wait(1);
@@ -145,7 +148,7 @@ impl Crew {
     pub fn wait(&mut self, ticks: u64) {
         for _ in 0..ticks {
             (0..self.hands.len()).for_each(|hand| self.move_if_sent_on(hand));
-            for at in [HERE, THERE] {
+            for at in [HERE, THERE].into_iter().chain(self.hears_map.then_some(MAP)) {
                 let mut header = Header { ticks: 1, ..*self.scenario.databases[at].header() };
                 header.stamp.time = header.stamp.time.after(TICK);
                 self.scenario.entry_with(at, header, Vec::<Exchange>::new());
@@ -154,8 +157,26 @@ impl Crew {
                 self.carry(HERE, THERE);
                 self.carry(THERE, HERE);
             }
+            if self.hears_map {
+                [HERE, THERE].into_iter().for_each(|at| self.carry(at, MAP));
+                [HERE, THERE].into_iter().for_each(|at| self.carry(MAP, at));
+            }
             (0..self.hands.len()).for_each(|hand| self.follow_orders(hand));
         }
+    }
+
+    /// Makes a call on the map partition, and lets the others hear of it.
+    pub fn command(&mut self, call: impl Into<Call>) -> Answer {
+        let answer = self.scenario.call(MAP, call);
+        [HERE, THERE].into_iter().for_each(|at| self.carry(MAP, at));
+        answer
+    }
+
+    /// The job, the number and the slots of each task that runs.
+    pub fn running(&self) -> Vec<(JobId, TaskNumber, u32)> {
+        let sessions = self.scenario.databases.iter().flat_map(|it| it.os().scheduler.sessions.iter());
+        let leases = sessions.flat_map(|(_, session)| &session.leases).filter(|lease| !lease.is_reserved);
+        leases.map(|lease| (lease.job, lease.task, lease.slots)).collect()
     }
 
     pub fn task(&self, number: TaskNumber) -> &Task {

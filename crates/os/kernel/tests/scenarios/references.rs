@@ -44,6 +44,7 @@ const WITHOUT_REFERENCES: &str = "\
     chore_numbers chores \
     counted_jobs node_spans task_followers team_minutes team_slots \
     lineage_counts lineage_jobs lineage_orphans lineage_outside lineage_polls lineage_reads lineage_records lineage_sheets \
+    allowances leads share_totals sharing slot_reports team_shares \
     heartbeats holder_rings holder_scans holder_totals holders holding_counts holdings lost_volumes \
     balancing_volumes bulletins drains forgotten_changes holder_credentials lost_blobs lost_uploads reservations \
     unsettled_volumes volume_announcements volume_blocks volume_changes volume_expiries volume_totals volumes \

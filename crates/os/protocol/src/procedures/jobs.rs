@@ -6,6 +6,8 @@ use crate::jobs::{
     StopJob, TouchJob,
 };
 use crate::procedure::{Call, Read};
+use crate::steering::{JoinTeam, SetTeam, SteerJob, check_team_name};
+use crate::teams::Team;
 use crate::{Refusal, limits};
 
 tablestack_wire::procedures! {
@@ -22,6 +24,9 @@ tablestack_wire::procedures! {
     9: ListJobs -> Vec<Job>, needs Watch to "look at jobs";
     10: TouchJob -> (), needs Submit to "submit or steer jobs";
     11: OpenOrResumeJob -> (Job, bool), needs Submit to "submit or steer jobs";
+    12: SteerJob -> u32, needs Submit to "submit or steer jobs";
+    13: SetTeam -> Team, needs Administer to "change the cluster";
+    14: JoinTeam -> (), needs Administer to "change the cluster";
 }
 
 impl Call for OpenJob {
@@ -109,6 +114,41 @@ impl Call for RemoveJob {
 
     fn class(&self) -> Class {
         Class::Vital
+    }
+}
+
+impl Call for SteerJob {
+    const SIGNED: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
+
+impl Call for SetTeam {
+    const SIGNED: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        check_team_name(&self.name)?;
+        Ok(Tally::default())
+    }
+}
+
+impl Call for JoinTeam {
+    const SIGNED: bool = true;
+    const IDEMPOTENT: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        check_team_name(&self.team)?;
+        Ok(Tally::default())
     }
 }
 

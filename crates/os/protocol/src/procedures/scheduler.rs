@@ -10,6 +10,7 @@ use crate::mail::{Body, Message, ReadMail};
 use crate::procedure::{Call, Read};
 use crate::remnants::GivePaths;
 use crate::sections::{Continuation, ReadSection};
+use crate::steering::{AwaitSteering, HoldTask};
 use crate::tasks::{Backlog, CancelTask, ExplainTask, Explanation, ListTasks, Submit, TaskPage, TaskState};
 use crate::workforce::{Demanding, ListDemanding, ListWorkers, Sighting};
 use crate::{Limit, Refusal, SessionId, codec, ensure, limits};
@@ -37,6 +38,8 @@ tablestack_wire::procedures! {
     18: GivePaths -> (), needs Submit to "submit or steer jobs";
     19: RelayPins -> bool, needs Submit to "submit or steer jobs";
     20: CloseRelay -> u32, needs Submit to "submit or steer jobs";
+    30: AwaitSteering -> (), needs Watch to "look at jobs";
+    31: HoldTask -> (), needs Submit to "submit or steer jobs";
 }
 
 impl Call for Exchange {
@@ -88,6 +91,19 @@ impl Call for CancelTask {
 
     fn class(&self) -> Class {
         Class::Vital
+    }
+}
+
+impl Call for HoldTask {
+    const SIGNED: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        limits::NAME.check(self.id.len())?;
+        Ok(Tally::default())
     }
 }
 
@@ -208,5 +224,6 @@ impl Read for ListTasks {}
 impl Read for ReadLog {}
 impl Read for ReadEndings {}
 impl Read for AwaitRound {}
+impl Read for AwaitSteering {}
 impl Read for ListWorkers {}
 impl Read for ListDemanding {}

@@ -92,6 +92,7 @@ impl Scheduler {
     pub(crate) fn stop_part(&mut self, cx: &mut Context, job: JobId, state: JobState) {
         if let Some(mut part) = self.edit_part(job) {
             part.stopped = Some(state);
+            (part.may_reopen, part.reopening) = (false, None);
             part.clear_queues();
             part.parked_starts = 0;
         }

@@ -13,7 +13,7 @@ use super::pool::Shortage;
 use super::turns::Queue;
 use crate::messages::SchedulerMessage;
 use crate::tables::{Balancer, Class, Request, Scheduler, Session, WANT_TICKS, Want};
-use std::cmp::Reverse;
+use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
@@ -175,6 +175,7 @@ impl Scheduler {
             movable.iter().filter(|worker| worker.spare).map(|worker| u64::from(worker.idle)).sum();
         let spare_share = want.slots.div_ceil(4).min(idle.div_ceil(2));
         let evens_out = self.has_turn_to_even_out(txn, from);
+        let (standing, allowed) = (self.compare_wants(want, own), self.slots_for_allowances());
         let fair_share = |worker: &Movable| match own {
             _ if worker.is_for_gaps => {
                 u64::from(want.width == 1 && want.needs.is_empty() && want.search.is_none())
@@ -183,6 +184,13 @@ impl Scheduler {
             Some(own) if request.outranks(own.priority, false) => 0,
             Some(own) if want.priority > own.priority => want.slots.div_ceil(4).min(own.has.div_ceil(4)),
             Some(own) if want.priority < own.priority || want.is_patient && worker.is_descending => 0,
+            Some(_) if standing == Ordering::Greater => 0,
+            Some(own)
+                if allowed > 0 && own.has < allowed + u64::from(worker.capacity) && standing.is_eq() =>
+            {
+                0
+            }
+            Some(own) if standing == Ordering::Less => want.slots.min(own.has).div_ceil(8),
             Some(own)
                 if want.has == 0 || evens_out && own.has >= 2 * (want.has + u64::from(worker.capacity)) =>
             {

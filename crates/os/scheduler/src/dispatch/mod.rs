@@ -1,6 +1,7 @@
 //! Granting leases, at the end of every entry, and finding the workers for that.
 //!
-//! From the bottom up: `listing` keeps the queues up to date, `turns` says whose turn it is, and `start` starts one task.
+//! From the bottom up: `listing` keeps the queues up to date, `sharing` learns how the jobs stand in the whole cluster,
+//! `team_turns` and `turns` say whose turn it is, and `start` starts one task.
 //! `inquiries` and `searches` look after the tasks that must avoid some nodes. `pool` has the slots on offer, and `urgent`
 //! gives some of them up to other partitions. `needs` matches tasks to memory, resources and labels, and `spreading`
 //! places those that move many bytes. `claims` keeps slots for tasks that cannot start at once, and `gaps` fills what
@@ -16,9 +17,11 @@ mod needs;
 mod pool;
 mod reserves;
 mod searches;
+mod sharing;
 mod slots;
 mod spreading;
 mod start;
+mod team_turns;
 mod turns;
 mod urgent;
 mod wants;

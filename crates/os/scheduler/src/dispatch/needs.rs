@@ -1,6 +1,6 @@
 //! Placing tasks that need memory, resources or labels.
 //!
-//! Such a task gathers what it needs on one worker, scarcest first: resources, then memory, then slots. While it lacks
+//! Such a task gathers what it needs on one worker, scarcest first: resources, then memory and scratch room, then slots. While it lacks
 //! resources or memory, the amounts that come free on the most promising worker are *earmarked* for it. That worker's slots
 //! still go to other tasks, so a backlog for a GPU idles no core. Once the amounts are free, the task gathers slots like any
 //! [wide task](super::claims).
@@ -75,11 +75,15 @@ impl Scheduler {
             let equipped = usable.map(|offer| offer.session).filter(|&id| self.is_equipped(id, needs));
             let shortfalls = equipped.map(|id| {
                 let lacking = needs.amounts.clone().minus(&self.unclaimed(shortage, id));
-                (lacking.resources.values().copied().map(u64::from).sum::<u64>(), lacking.memory_mb, id)
+                let megabytes = lacking.memory_mb.saturating_add(lacking.disk_mb);
+                (lacking.resources.values().copied().map(u64::from).sum::<u64>(), megabytes, id)
             });
             let Some((lacking_resources, _, id)) = shortfalls.min() else { break };
-            let memory_mb = if lacking_resources > 0 { 0 } else { needs.amounts.memory_mb };
-            shortage.earmark(id, &Amounts { memory_mb, ..needs.amounts.clone() }).is_gathering = true;
+            let mut amounts = needs.amounts.clone();
+            if lacking_resources > 0 {
+                (amounts.memory_mb, amounts.disk_mb) = (0, 0);
+            }
+            shortage.earmark(id, &amounts).is_gathering = true;
         }
     }
 
@@ -114,6 +118,9 @@ impl Scheduler {
         let bar = (queue.priority(), queue.waited(txn.ticks()) + RIVAL_LEAD_TICKS);
         let goes_first = |rival: &mut Request| (rival.want.priority, rival.want.waited) >= bar;
         while let Some(Request { from, want, .. }) = dispatch.rivals.pop_if(goes_first) {
+            if want.priority == queue.priority() && self.is_ahead_of(&want, queue.job) {
+                continue;
+            }
             let may_use = |offer: &Offer| offer.may_be_claimed(want.width);
             let serves =
                 |offer: &Offer| may_use(offer) && self.serves(&dispatch.shortage, offer.session, &want);

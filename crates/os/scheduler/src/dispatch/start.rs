@@ -171,12 +171,17 @@ impl Scheduler {
 }
 
 impl PartMut<'_> {
-    /// Skips a withdrawn task, and defers one that sends to a congested partition. Returns whether it did either.
+    /// Skips a withdrawn task, and keeps back one that is held, is paused or sends to a congested partition.
+    /// Returns whether it did either.
     fn put_aside(&mut self, txn: &mut Txn, number: TaskNumber, congested: &[PartitionId]) -> Option<bool> {
         let (task, pending) = self.unfinished(number)?;
         let blocked = pending.spec.receivers.iter().map(|to| to.partition).find(|to| congested.contains(to));
         if task.is_withdrawn() {
             self.skip_withdrawn(txn, number);
+        } else if task.is_held() {
+            self.tasks.edit(number).state = TaskState::Waiting;
+        } else if self.is_paused() {
+            self.defer_while_paused(txn, number);
         } else if let Some(to) = blocked {
             self.deferred.insert((Until::Room(to), self.job, number), ());
         } else {

@@ -1,7 +1,9 @@
 //! Whose turn it is, during one dispatch.
 //!
-//! The highest priority goes first; within it the oldest [claim](super::claims); or else the owner that holds the fewest
-//! slots, and of its jobs the one that holds the fewest. Within a job the task that comes first in its file goes first,
+//! The highest priority goes first; within it the oldest [claim](super::claims); or else the team that holds the fewest
+//! slots for its weight, of its owners the one that holds the fewest, and likewise of that one's jobs. A
+//! [handicap](super::sharing) counts as slots held. A team at its ceiling gets no turn.
+//! Within a job the task that comes first in its file goes first,
 //! which finishes what has been started before starting more.
 //! But in a *descent* the widest takes the turns of the narrower.
 //!
@@ -9,11 +11,13 @@
 //! dispatch merges those lists in a heap for each owner. It *draws* a job only when its row comes to the top, and from
 //! then on follows the job's queues itself.
 
-use crate::tables::{Footprint, QueueKey, QueueRow, Scheduler, Share};
+use super::team_turns::{Admission, TeamTurns};
+use crate::tables::{Footprint, Part, QueueKey, QueueRow, Scheduler, Share};
 use std::cmp::Reverse;
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::iter::successors;
+use tablestack_jobs::Party;
 use tablestack_protocol::jobs::Owner;
 use tablestack_protocol::{JobId, TaskNumber};
 
@@ -88,6 +92,8 @@ enum Source {
 }
 
 struct Line {
+    /// The position of the owner's team in [`Turns::teams`].
+    team: usize,
     share: Share,
     ranks: BinaryHeap<Reverse<Rank>>,
 }
@@ -97,6 +103,7 @@ pub(crate) struct Turns {
     ticks: u64,
     widest: u32,
     lines: BTreeMap<Owner, Line>,
+    teams: TeamTurns,
     drawn: BTreeSet<JobId>,
     heads: Vec<BinaryHeap<Head>>,
     /// The footprints that fit nowhere, each with the queue that showed it.
@@ -136,6 +143,7 @@ impl Turns {
         };
         let job = rank.job;
         if let Some(line) = self.lines.get_mut(&owner).filter(|_| holds_slots) {
+            self.teams[line.team].take(place.slots.into());
             for share in [&mut rank.share, &mut line.share] {
                 *share = Share {
                     slots: share.slots + u64::from(place.slots),
@@ -183,7 +191,8 @@ impl Turns {
     /// For each footprint that has not been left out, some queues: the first of each owner, and the one with the smallest task.
     pub fn into_queues(self, scheduler: &mut Scheduler) -> Vec<Queue> {
         let (mut queues, mut smallest) = (Vec::new(), Vec::new());
-        for Reverse(Rank { job, source, .. }) in self.lines.into_values().flat_map(|line| line.ranks) {
+        let lines = self.lines.into_values().filter(|line| self.teams[line.team].has_room());
+        for Reverse(Rank { job, source, .. }) in lines.flat_map(|line| line.ranks) {
             match source {
                 Source::Drawn(position) => queues.extend(self.heads[position].iter().map(|&it| it.of(job))),
                 Source::Smallest(head) => smallest.push(head.of(job)),
@@ -205,14 +214,22 @@ impl Turns {
         queues
     }
 
-    fn line(&mut self, scheduler: &Scheduler, owner: Owner) -> &mut Line {
-        let new = || Line { share: scheduler.queues.share_of(owner), ranks: BinaryHeap::new() };
-        self.lines.entry(owner).or_insert_with(new)
+    fn line(&mut self, scheduler: &Scheduler, part: &Part) -> &mut Line {
+        let handicap = scheduler.sharing.of(&Party::Owner(part.owner)).handicap;
+        let line = self.lines.entry(part.owner).or_insert_with(|| {
+            let mut share = scheduler.queues.share_of(part.owner);
+            share.slots += handicap;
+            Line { team: self.teams.find(scheduler, part), share, ranks: BinaryHeap::new() }
+        });
+        self.teams[line.team].note_job(handicap + part.handicap);
+        line
     }
 
     fn add_row(&mut self, scheduler: &Scheduler, row @ QueueRow { priority, share, job, .. }: QueueRow) {
         let rank = Rank { precedence: Reverse((priority.0, None)), share, job, source: Source::Listed(row) };
-        self.line(scheduler, row.owner).ranks.push(Reverse(rank));
+        if let Some(part) = scheduler.parts.get(&job) {
+            self.line(scheduler, part).ranks.push(Reverse(rank));
+        }
     }
 
     fn add_smallest(&mut self, scheduler: &Scheduler, Queue { job, head: place, claimed_at }: Queue) {
@@ -224,7 +241,7 @@ impl Turns {
             job,
             source: Source::Smallest(head),
         };
-        self.line(scheduler, part.owner).ranks.push(Reverse(rank));
+        self.line(scheduler, part).ranks.push(Reverse(rank));
     }
 
     fn draw(&mut self, scheduler: &Scheduler, job: JobId) {
@@ -232,7 +249,7 @@ impl Turns {
         let Some(part) = part.filter(|part| !part.is_blocked()) else { return };
         let (mut share, held) = (Share::of(part), scheduler.claims.slots_held_for(job, self.ticks));
         share.slots += held;
-        self.line(scheduler, part.owner).share.slots += held;
+        self.line(scheduler, part).share.slots += held;
         let position = self.heads.len();
         // The narrowest comes first.
         let mut earliest = TaskNumber::MAX;
@@ -282,10 +299,11 @@ impl Turns {
         while self.first.is_none() {
             let tops =
                 self.lines.iter_mut().filter_map(|(&owner, line)| Some((owner, line.ranks.peek()?.0, line)));
-            let Some((owner, rank, line)) = tops.min_by_key(|(_, top, line)| (top.precedence, line.share))
-            else {
-                return;
-            };
+            let tops = tops.filter(|(.., line)| self.teams[line.team].has_room());
+            let top =
+                tops.min_by_key(|(_, top, line)| (top.precedence, self.teams[line.team].load(), line.share));
+            let Some((owner, rank, line)) = top else { return };
+            let team = line.team;
             match rank.source {
                 Source::Smallest(head) => self.first = Some((owner, rank, head)),
                 Source::Drawn(position) => {
@@ -301,6 +319,11 @@ impl Turns {
                         self.draw(scheduler, row.job);
                     }
                 }
+            }
+            match self.first().map(|queue| self.teams[team].admit(queue.width())) {
+                Some(Admission::TeamWaits) => self.first = None,
+                Some(Admission::PassOver) => _ = self.drop_first(),
+                Some(Admission::Start) | None => {}
             }
         }
     }

@@ -52,7 +52,7 @@ impl Scheduler {
             let own = kept.filter(|kept| self.has_room(shortage, kept.session, &needs));
             let gathered = own.map(|kept| kept.free).min().unwrap_or(0);
             let want = self.want_with(system, width, tasks * u64::from(width), queue.priority(), needs);
-            Want { gathered, waited: queue.waited(ticks), ..want }
+            Want { gathered, waited: queue.waited(ticks), standing: self.standing_of(queue.job), ..want }
         };
         queues.into_iter().take(NEEDS_ASKED_FOR).map(want).collect()
     }
@@ -80,6 +80,7 @@ impl Scheduler {
             needs: need.needs.clone(),
             waited: 0,
             is_patient: false,
+            standing: None,
         })
     }
 
@@ -133,10 +134,16 @@ impl Scheduler {
             let kept = || shortage.kept.iter().filter(|kept| kept.priority == priority && kept.free < width);
             let is_each_kept_for = || kept().count() as u64 >= count.min(URGENT_TASKS_ASKED_FOR);
             let gathered = kept().map(|kept| kept.free).min().filter(|_| is_each_kept_for()).unwrap_or(0);
+            let standings = queues
+                .iter()
+                .filter(|it| it.priority() == priority)
+                .filter_map(|it| self.standing_of(it.job));
+            let room = self.room_of_jobs(queues.iter().map(|queue| queue.job));
             wants.push(Want {
+                standing: standings.min_by_key(|standing| standing.ahead_ms),
                 gathered,
                 is_patient,
-                ..self.want(system, width, tasks * u64::from(width), priority)
+                ..self.want(system, width, room.min(tasks * u64::from(width)), priority)
             });
             // Narrower tasks below the last priority must not pass for tasks of that priority, or they would outrank
             // their equals on every other partition.
@@ -170,6 +177,7 @@ impl Scheduler {
             needs,
             waited: 0,
             is_patient: false,
+            standing: None,
         }
     }
 }

@@ -32,6 +32,11 @@ impl Run<Scheduler> for Exchange {
         )?;
 
         if session.lent_amounts != self.lent_amounts {
+            // An opening in a format before 14 does not say how much scratch room the worker has.
+            if let Some(row) = scheduler.worker_rows.get_mut(&id.worker) {
+                let known = &mut row.worker.equipment.amounts.disk_mb;
+                *known = self.lent_amounts.disk_mb.max(*known);
+            }
             let has = |row: &WorkerRow| row.worker.equipment.amounts.covers(&self.lent_amounts);
             ensure(scheduler.worker_rows.get(&id.worker).is_some_and(has), WorkerMisuse::TooMuchLent)?;
             session.lent_amounts = session.lent_amounts.clone().at_least(&self.lent_amounts);

@@ -70,7 +70,7 @@ impl Query<Scheduler> for ExplainTask {
 impl Query<Scheduler> for AwaitRound {
     fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<(), Refusal> {
         let is_behind = match scheduler.readable_part(self.job) {
-            Some(part) => part.is_open() && part.round < self.round,
+            Some(part) => part.may_go_on() && part.round < self.round,
             None => self.job > scheduler.newest_job,
         };
         ensure(!is_behind, Refusal::NotYet)
@@ -119,7 +119,11 @@ impl Scheduler {
                 self.deferred.iter().take_while(|((until, ..), ())| matches!(until, Until::Tick(_)));
             delayed.any(|&((_, of, other), ())| (of, other) == (job, number))
         };
+        let ceiling = part.steering.terms.max_slots.filter(|_| self.room_of_team(part) < task.slots.into());
         match part.state_of(task) {
+            TaskState::Waiting if task.is_held() => Some(Obstacle::Held),
+            TaskState::Ready if part.steering.paused && is_queued() => Some(Obstacle::Paused),
+            TaskState::Ready if ceiling.is_some() && is_queued() => ceiling.map(Obstacle::Ceiling),
             TaskState::Waiting if part.will_revive(task) && pending.can_start() => Some(Obstacle::Slots),
             TaskState::Waiting => Some(Obstacle::Prerequisites {
                 tasks: pending.spec.after.saturating_sub(pending.satisfied),

@@ -11,6 +11,7 @@ mod exchange;
 mod give;
 mod grow;
 mod guards;
+mod hold;
 mod inputs;
 mod inspect;
 mod logs;

@@ -6,7 +6,7 @@
 use super::guards::busy_if_early;
 use crate::context::Context;
 use crate::messages::notify;
-use crate::tables::{Need, PartMut, QueueKey, Scheduler};
+use crate::tables::{PartMut, Scheduler};
 use tablestack_engine::{OrBroken, Run, Txn};
 use tablestack_protocol::growing::Withdraw;
 use tablestack_protocol::ids::require_name;
@@ -46,24 +46,6 @@ impl PartMut<'_> {
             None => self.reconsider(txn, number),
         }
         None
-    }
-
-    /// Takes a ready task from wherever it waits. A task that is parked for its inputs stays there.
-    fn dequeue(&mut self, number: TaskNumber) -> Option<()> {
-        let (job, (task, _)) = (self.job, self.unfinished(number)?);
-        let place = QueueKey::of(number, task);
-        if let Some(need) = Need::of(task).filter(|need| self.referrals.has_task(need, job, number)) {
-            self.referrals.remove_task(need.id(), job, number);
-            return Some(());
-        }
-        if self.leave_place(place) || self.file_turns.awaited.remove(&(job, number)).is_some() {
-            return Some(());
-        }
-        let mut until = self.deferred.first()?.0.0;
-        while self.deferred.remove(&(until, job, number)).is_none() {
-            until = self.deferred.iter_from(&(until, JobId(u32::MAX), TaskNumber::MAX)).next()?.0.0;
-        }
-        Some(())
     }
 }
 

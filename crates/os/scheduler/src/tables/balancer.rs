@@ -1,6 +1,7 @@
 //! The workers that partitions want of each other.
 
 use super::referrals::{Need, Question, SearchId};
+use super::sharing::JobStanding;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use tablestack_protocol::resources::Needs;
@@ -35,6 +36,9 @@ pub struct Want {
     /// Whether the asker has only long backlogs, with wide tasks in them. Those can wait for a longer turn.
     #[serde(with = "Since::<12>")]
     pub(crate) is_patient: bool,
+    /// The least served of the jobs that it is for, if that has rivals.
+    #[serde(with = "Since::<14>")]
+    pub(crate) standing: Option<Box<JobStanding>>,
 }
 
 impl Want {

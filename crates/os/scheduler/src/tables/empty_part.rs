@@ -30,11 +30,14 @@ pub struct EmptyPart {
     /// The job's team, whether it is paused, and the priority that it was given while it ran.
     #[serde(with = "Since::<14>")]
     steering: Steering,
+    /// Whether it has been cancelled in a way that a retry can undo.
+    #[serde(with = "Since::<14>")]
+    may_reopen: bool,
 }
 
 impl From<EmptyPart> for Part {
-    fn from(EmptyPart { stopped, round, growth, owner, reuses, steering }: EmptyPart) -> Part {
-        let mut part = Part { stopped, round, owner, reuses, steering, ..Part::default() };
+    fn from(EmptyPart { stopped, round, growth, owner, reuses, steering, may_reopen }: EmptyPart) -> Part {
+        let mut part = Part { stopped, round, owner, reuses, steering, may_reopen, ..Part::default() };
         if let Some((homes, key, tally)) = growth.map(|growth| *growth) {
             part.growth = Growth { homes, key, tally, ..Growth::default() };
         }
@@ -44,7 +47,7 @@ impl From<EmptyPart> for Part {
 
 impl EmptyPart {
     pub(crate) fn of(
-        &Part { stopped, round, owner, reuses, ref growth, ref steering, .. }: &Part,
+        &Part { stopped, round, owner, reuses, may_reopen, ref growth, ref steering, .. }: &Part,
     ) -> EmptyPart {
         // The other fields matter only where the job has tasks.
         let Growth {
@@ -59,6 +62,6 @@ impl EmptyPart {
             identities: _,
         } = growth;
         let growth = growth.is_in_use().then(|| Box::new((homes.clone(), *key, tally.clone())));
-        EmptyPart { stopped, round, growth, owner, reuses, steering: steering.clone() }
+        EmptyPart { stopped, round, growth, owner, reuses, steering: steering.clone(), may_reopen }
     }
 }

@@ -6,7 +6,7 @@
 //! - With `attempts`, `queue`, `levels`, `descent`, `sections`, `roster` and `growth`, they make a job's `part`. `ready`, `mailbags` and `lookups` read across a
 //!   part's tables, and an `empty_part` stands in for a part without rows.
 //! - `weight`, `session`, `staged`, `waits`, `worker_rows` and `health` are about workers and their attempts.
-//! - `queues` orders all jobs' ready tasks, `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
+//! - `sharing` has the jobs' standings, `queues` orders their ready tasks, `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
 //! - `scheduler` gathers them all.
 
 mod activity;
@@ -35,6 +35,7 @@ mod roster;
 mod scheduler;
 mod sections;
 mod session;
+mod sharing;
 mod staged;
 mod task;
 mod task_rows;
@@ -75,6 +76,7 @@ pub use scheduler::{Scheduler, Until};
 pub use sections::Sections;
 pub(crate) use session::Stopped;
 pub use session::{Finished, Lease, Session};
+pub(crate) use sharing::JobStanding;
 pub use staged::Staged;
 pub use task::{Fate, History, Pending, Task};
 pub use task_rows::TaskRows;

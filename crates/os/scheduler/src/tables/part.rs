@@ -144,6 +144,12 @@ pub struct Part {
     /// The slots that count as the job's beyond those that it holds, because it has had more than its share.
     #[since(14)]
     pub(crate) handicap: u64,
+    /// Whether it has been cancelled in a way that a retry can undo.
+    #[since(14)]
+    pub(crate) may_reopen: bool,
+    /// While a retry puts the cancelled tasks back in line, the number of the next. None starts meanwhile.
+    #[since(14)]
+    pub(crate) reopening: Option<TaskNumber>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
@@ -210,7 +216,17 @@ impl Part {
 
     /// Whether none of its tasks may start for now.
     pub(crate) fn is_blocked(&self) -> bool {
-        self.growth.held_back || self.has_too_many_stuck()
+        self.growth.held_back || self.has_too_many_stuck() || self.is_paused()
+    }
+
+    /// Whether its owner has paused it, or a retry is putting its tasks back in line.
+    pub(crate) fn is_paused(&self) -> bool {
+        self.steering.paused || self.reopening.is_some()
+    }
+
+    /// Whether it is open or may be again, and so must take note of what other tasks have done.
+    pub(crate) fn may_go_on(&self) -> bool {
+        self.is_open() || self.may_reopen && !self.removed
     }
 
     pub(crate) fn is_open(&self) -> bool {

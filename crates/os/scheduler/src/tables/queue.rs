@@ -29,7 +29,7 @@ pub(crate) struct QueueKey {
 /// A task's [`Needs`], as a key. Equal needs have the same class in every job and on every partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, Row)]
 pub(crate) struct Class {
-    /// A hash of the resources and labels that the task needs, or 0 if it needs none.
+    /// A hash of the resources, scratch room and labels that the task needs, or 0 if it needs none.
     #[serde(with = "Since::<12>")]
     kind: u32,
     /// The memory that it needs.
@@ -71,7 +71,11 @@ impl Class {
     pub fn of(needs: &Needs) -> Class {
         let named = (&needs.amounts.resources, &needs.labels);
         let has_names = !named.0.is_empty() || !named.1.is_empty();
-        let kind = if has_names { codec::checksum(&codec::encode(&named)).max(1) } else { 0 };
+        let kind = match needs.amounts.disk_mb {
+            0 if has_names => codec::checksum(&codec::encode(&named)).max(1),
+            0 => 0,
+            disk_mb => codec::checksum(&codec::encode(&(named, disk_mb))).max(1),
+        };
         Class { kind, memory_mb: needs.amounts.memory_mb }
     }
 

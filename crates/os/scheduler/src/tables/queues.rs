@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::iter::successors;
 use std::mem;
 use tablestack_protocol::jobs::Owner;
-use tablestack_protocol::{JobId, PartitionId};
+use tablestack_protocol::{JobId, Name, PartitionId, Since};
 use tablestack_tables::{Row, Tables, Tree};
 
 /// The totals of the ready queues.
@@ -28,7 +28,7 @@ pub struct Queues {
     sizes: Tree<(u32, Class, Reverse<i8>, JobId), ()>,
     /// The jobs that have ready tasks or leases, and what `queues` lists of them.
     #[table(name = "queued_jobs", key(job))]
-    jobs: Tree<JobId, Listing>,
+    jobs: Tree<JobId, Listing, 36>,
     /// What each owner of such jobs holds in all.
     #[table(name = "owner_shares", key(owner))]
     owners: Tree<Owner, Holdings>,
@@ -41,6 +41,10 @@ pub struct Queues {
     changed: BTreeSet<JobId>,
     /// The partitions that were congested at the latest dispatch.
     pub(crate) congested: Vec<PartitionId>,
+    /// What each team of the jobs in `queued_jobs` holds in all.
+    #[table(name = "team_shares", key(team))]
+    #[since(14)]
+    teams: Tree<Name, Holdings>,
 }
 
 /// A queue's place in line.
@@ -77,6 +81,12 @@ struct Listing {
     sizes: Vec<(u32, Class, Reverse<i8>)>,
     /// How many tasks of each priority are queued, and may start.
     levels: Levels,
+    /// The job's team.
+    #[serde(with = "Since::<14>")]
+    team: Name,
+    /// How many of the slots in its share are only a handicap.
+    #[serde(with = "Since::<14>")]
+    handicap: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, Row)]
@@ -89,13 +99,14 @@ struct Holdings {
 
 impl Share {
     pub fn of(part: &Part) -> Share {
-        Share { slots: part.busy_slots + part.reserved_slots, last_lease: part.last_lease }
+        Share { slots: part.busy_slots + part.reserved_slots + part.handicap, last_lease: part.last_lease }
     }
 }
 
 impl Listing {
     fn of(part: &Part) -> Option<Listing> {
         let mut listing = Listing { owner: part.owner, share: Share::of(part), ..Listing::default() };
+        (listing.team, listing.handicap) = (part.steering.team.clone(), part.handicap);
         if !part.is_blocked() {
             listing.heads.extend(part.heads().map(|head| (head.footprint(), head.priority)));
             let footprints =
@@ -105,6 +116,10 @@ impl Listing {
             listing.levels = part.levels.clone();
         }
         (part.queued() > 0 || part.leases > 0).then_some(listing)
+    }
+
+    fn held(&self) -> u64 {
+        self.share.slots - self.handicap
     }
 
     fn rows(&self, job: JobId) -> Vec<QueueRow> {
@@ -128,6 +143,30 @@ fn replace<K: Ord + Clone + Serialize + serde::de::DeserializeOwned>(
 ) {
     new.iter().filter(|key| old.binary_search(key).is_err()).for_each(|key| _ = tree.insert(key.clone(), ()));
     old.iter().filter(|key| new.binary_search(key).is_err()).for_each(|key| _ = tree.remove(key));
+}
+
+/// Moves a job's slots from the holdings that its `old` listing was part of to those of its `new` one.
+fn recount<K: Ord + Clone + Serialize + serde::de::DeserializeOwned>(
+    tree: &mut Tree<K, Holdings>,
+    old: Option<&Listing>,
+    new: Option<&Listing>,
+    key: impl Fn(&Listing) -> Option<&K>,
+) {
+    if let Some((listing, key)) = new.zip(new.and_then(&key)) {
+        let holdings = tree.get_or_insert_with(key, Holdings::default);
+        holdings.jobs += 1;
+        holdings.share.slots += listing.held();
+        holdings.share.last_lease = holdings.share.last_lease.max(listing.share.last_lease);
+    }
+    if let Some((listing, key)) = old.zip(old.and_then(&key))
+        && let Some(holdings) = tree.get_mut(key)
+    {
+        holdings.jobs -= 1;
+        holdings.share.slots -= listing.held();
+        if holdings.jobs == 0 {
+            tree.remove(key);
+        }
+    }
 }
 
 impl Queues {
@@ -159,21 +198,10 @@ impl Queues {
         replace(&mut self.rows, &before.rows(job), &after.rows(job));
         replace(&mut self.sizes, &before.sizes(job), &after.sizes(job));
         self.levels.replace(&before.levels, &after.levels);
-        if let Some(&Listing { owner, share, .. }) = new.as_ref() {
-            let holdings = self.owners.get_or_insert_with(&owner, Holdings::default);
-            holdings.jobs += 1;
-            holdings.share.slots += share.slots;
-            holdings.share.last_lease = holdings.share.last_lease.max(share.last_lease);
-        }
-        if let Some(&Listing { owner, share, .. }) = old
-            && let Some(holdings) = self.owners.get_mut(&owner)
-        {
-            holdings.jobs -= 1;
-            holdings.share.slots -= share.slots;
-            if holdings.jobs == 0 {
-                self.owners.remove(&owner);
-            }
-        }
+        recount(&mut self.owners, old, new.as_ref(), |listing| Some(&listing.owner));
+        recount(&mut self.teams, old, new.as_ref(), |listing| {
+            Some(&listing.team).filter(|it| !it.is_empty())
+        });
         match new {
             Some(listing) => self.jobs.insert(job, listing),
             None => self.jobs.remove(&job),
@@ -191,6 +219,36 @@ impl Queues {
 
     pub(crate) fn share_of(&self, owner: Owner) -> Share {
         self.owners.get(&owner).map_or(Share::default(), |holdings| holdings.share)
+    }
+
+    pub(crate) fn has_teams(&self) -> bool {
+        !self.teams.is_empty()
+    }
+
+    /// The slots that a team's jobs hold. `held` says what a job holds that has changed since it was listed.
+    pub(crate) fn held_by_team(&self, team: &Name, held: impl Fn(JobId) -> u64) -> u64 {
+        let listed = match self.teams.get(team) {
+            Some(holdings) => holdings.share.slots,
+            None if team.is_empty() => {
+                let all: u64 = self.owners.iter().map(|(_, it)| it.share.slots).sum();
+                all.saturating_sub(self.teams.iter().map(|(_, it)| it.share.slots).sum())
+            }
+            None => 0,
+        };
+        let changed = self.changed.iter().filter_map(|job| Some((*job, self.jobs.get(job)?)));
+        changed
+            .filter(|(_, it)| it.team == *team)
+            .fold(listed, |sum, (job, it)| (sum + held(job)).saturating_sub(it.held()))
+    }
+
+    pub(crate) fn jobs_with_slots(&self) -> impl Iterator<Item = JobId> {
+        self.jobs.iter().filter(|(_, listing)| listing.held() > 0).map(|&(job, _)| job)
+    }
+
+    /// Up to so many jobs of each footprint and owner, in the order of their turns.
+    pub(crate) fn first_jobs(&self, count: usize) -> impl Iterator<Item = JobId> {
+        let line = move |first| successors(Some(first), |&row| self.behind(row)).take(count);
+        self.firsts().flat_map(line).map(|row| row.job)
     }
 
     /// The first row of each footprint and owner.
@@ -216,7 +274,12 @@ impl Queues {
     }
 
     pub(crate) fn rows(&self) -> usize {
-        self.rows.len() + self.sizes.len() + self.jobs.len() + self.owners.len() + self.watched.len()
+        self.rows.len()
+            + self.sizes.len()
+            + self.jobs.len()
+            + self.owners.len()
+            + self.teams.len()
+            + self.watched.len()
     }
 
     /// Whether it says just what the parts do. It need not while some job has yet to be listed anew.
@@ -224,12 +287,14 @@ impl Queues {
         let mut fresh = Queues::default();
         parts.for_each(|(job, part)| fresh.list(job, Some(part)));
         let slots = |(owner, holdings): &(Owner, Holdings)| (*owner, holdings.jobs, holdings.share.slots);
+        let of_team = |(team, it): &(Name, Holdings)| (team.clone(), it.jobs, it.share.slots);
         !self.changed.is_empty()
             || self.rows.iter().eq(fresh.rows.iter())
                 && self.sizes.iter().eq(fresh.sizes.iter())
                 && self.jobs.iter().eq(fresh.jobs.iter())
                 && self.watched().eq(fresh.watched())
                 && self.owners.iter().map(slots).eq(fresh.owners.iter().map(slots))
+                && self.teams.iter().map(of_team).eq(fresh.teams.iter().map(of_team))
                 && self.levels == fresh.levels
     }
 }

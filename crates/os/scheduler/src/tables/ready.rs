@@ -27,6 +27,7 @@ impl Part {
     pub(crate) fn enqueue(&mut self, number: TaskNumber) {
         let task = self.tasks.edit(number);
         if task.pending().or_broken("a task that becomes ready is not done").is_some() {
+            task.follow(&self.steering);
             task.state = TaskState::Ready;
             let place = QueueKey::of(number, task);
             self.take_place(place);

@@ -97,7 +97,11 @@ impl Need {
 
     pub fn id(&self) -> SearchId {
         // A search without needs has the same id in every format.
-        let format = if self.needs.is_empty() { Format(11) } else { Format(12) };
+        let format = match self.needs.amounts.disk_mb {
+            0 if self.needs.is_empty() => Format(11),
+            0 => Format(12),
+            _ => Format(14),
+        };
         let [a, b, c, d, e, f, g, h, ..] = *blake3::hash(&format.during(|| codec::encode(self))).as_bytes();
         u64::from_le_bytes([a, b, c, d, e, f, g, h])
     }

@@ -13,6 +13,7 @@ use super::referrals::{Need, Referrals};
 use super::relay::Relay;
 use super::roster::{WorkerNames, named};
 use super::session::{Lease, Session};
+use super::sharing::Sharing;
 use super::staged::Staged;
 use super::task::{Pending, Task};
 use super::waits::{Lack, Waits};
@@ -100,6 +101,9 @@ pub struct Scheduler {
     #[tables]
     #[since(14)]
     pub past: Past,
+    #[tables]
+    #[since(14)]
+    pub(crate) sharing: Sharing,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -166,6 +170,11 @@ impl Scheduler {
     /// `None` means that the job has been stopped or removed, so whatever has come for it is late.
     pub(crate) fn part_if_open(&mut self, job: JobId) -> Option<PartMut<'_>> {
         self.edit_part(job).filter(|part| part.is_open())
+    }
+
+    /// Like [`part_if_open`](Self::part_if_open), for news that a retry of a cancelled job will need.
+    pub(crate) fn part_if_it_may_go_on(&mut self, job: JobId) -> Option<PartMut<'_>> {
+        self.edit_part(job).filter(|part| part.may_go_on())
     }
 
     /// `None` means that the job has been removed, so whatever has come for it is late.
@@ -292,6 +301,7 @@ impl Scheduler {
             && self.waits.rechecks.is_empty()
             && self.referrals.is_empty()
             && self.paused_sweeps.is_empty()
+            && !self.sharing.owes_report()
             && self.file_turns.is_idle()
             && self.sessions.iter().all(|(_, session)| session.leases.is_empty() && !session.draining)
     }

@@ -14,6 +14,7 @@ use tablestack_protocol::exchange::{Probation, Worked};
 use tablestack_protocol::growing::NamedTask;
 use tablestack_protocol::limits::{MAX_LOSSES, POISON_LOSSES};
 use tablestack_protocol::resources::Needs;
+use tablestack_protocol::steering::Steering;
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState, Terms};
 use tablestack_protocol::{Name, Since, TaskNumber, TaskRef, Time, WorkerId};
 use tablestack_tables::{Cell, Column, Kind, Row};
@@ -126,6 +127,9 @@ pub struct History {
     /// What it last had to wait for, of all that it reads.
     #[serde(with = "Since::<12>")]
     pub lacked: Option<Lack>,
+    /// Whether it is kept from starting, as by `scontrol hold`.
+    #[serde(with = "Since::<14>")]
+    pub held: bool,
 }
 
 impl Default for Task {
@@ -255,6 +259,10 @@ impl Task {
         self.history().is_some_and(|history| history.withdrawn)
     }
 
+    pub(crate) fn is_held(&self) -> bool {
+        self.history().is_some_and(|history| history.held)
+    }
+
     pub(crate) fn is_cancelled(&self) -> bool {
         self.history().is_some_and(|history| history.cancelled)
     }
@@ -284,6 +292,16 @@ impl Task {
     }
 
     /// A task that is done has none.
+    /// Gives it the priority that its job's steering says. It must be in no queue or search.
+    pub(crate) fn follow(&mut self, steering: &Steering) {
+        let priority = steering.priority_for(self.priority());
+        if priority != self.priority()
+            && let Some(pending) = self.pending_mut()
+        {
+            pending.spec.priority = priority;
+        }
+    }
+
     pub fn needs(&self) -> &Needs {
         self.pending().map_or(Needs::NONE, |pending| &pending.spec.needs)
     }

@@ -4,7 +4,7 @@
 //! partition message, whether they are on this partition or another.
 
 use crate::messages::SchedulerMessage;
-use crate::tables::{PartMut, Pending, Task};
+use crate::tables::{Part, PartMut, Pending, Task};
 use smol_str::format_smolstr;
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_protocol::mail::Body;
@@ -20,12 +20,14 @@ impl PartMut<'_> {
         let Some(spec) = self.sections.keep(new.number, new.spec) else { return };
         self.index(&new.id, new.number);
         self.progress.tasks += 1;
-        let task = self.tasks.edit(new.number);
+        let part: &mut Part = self;
+        let task = part.tasks.edit(new.number);
         task.id = new.id;
         task.slots = new.slots;
         task.ready_at = txn.now();
         if let Some(pending) = task.pending_mut().or_broken("a task is defined before it is done") {
             pending.spec = spec;
+            task.follow(&part.steering);
         }
         self.count_reads(new.number);
         self.reconsider(txn, new.number);
@@ -82,7 +84,7 @@ impl PartMut<'_> {
             self.give_up(txn, number, TaskState::Skipped, error);
         } else if task.is_withdrawn() {
             self.skip_withdrawn(txn, number);
-        } else if task.pending().is_some_and(Pending::can_start) {
+        } else if task.pending().is_some_and(Pending::can_start) && !task.is_held() {
             self.enqueue(number);
         }
     }

@@ -97,7 +97,7 @@ impl PartMut<'_> {
         self.define_named(txn, task)?;
         let first = self.growth.identities.get(&number).copied();
         match first.zip(identity) {
-            Some((first, identity)) if first != identity && self.is_open() => {
+            Some((first, identity)) if first != identity && self.may_go_on() => {
                 self.refuse_second(txn, &id, identity)
             }
             _ => Ok(()),

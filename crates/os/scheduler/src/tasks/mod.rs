@@ -15,7 +15,9 @@ mod parts;
 mod records;
 mod reruns;
 mod results;
+mod steering;
 mod temporaries;
 
 pub(crate) use growth::OutOfNumbers;
 pub(crate) use reruns::Loss;
+pub(crate) use steering::SteeringStep;

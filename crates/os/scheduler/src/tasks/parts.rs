@@ -22,6 +22,7 @@ impl PartMut<'_> {
     pub(crate) fn begin_round(&mut self, txn: &mut Txn, round: u32) {
         if self.round < round {
             self.round = round;
+            self.reopen(txn);
             self.progress.failed = 0;
             self.progress.skipped = 0;
             self.progress.cancelled = 0;

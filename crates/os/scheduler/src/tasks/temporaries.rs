@@ -41,7 +41,7 @@ impl Handle<Scheduler> for SweepMessage {
         match self {
             SweepMessage::Step(job) => scheduler.sweep(&mut cx, job),
             SweepMessage::Tickets { job, ring, tickets } => {
-                let Some(mut part) = scheduler.part_if_open(job) else { return };
+                let Some(mut part) = scheduler.part_if_it_may_go_on(job) else { return };
                 cx.txn.spend(tickets.len());
                 tickets.into_iter().for_each(|ticket| part.temporaries.queue(ticket));
                 part.allow_sweep(cx.txn, ring);
@@ -97,7 +97,7 @@ impl Scheduler {
         parked: TxnTimestamp,
     ) {
         let removal = cx.files.remove_temporary(cx.txn, job, output, Some(parked));
-        if let Some(mut part) = self.part_if_open(job) {
+        if let Some(mut part) = self.part_if_it_may_go_on(job) {
             part.note_removal(cx.txn, removal);
         }
     }
@@ -105,7 +105,7 @@ impl Scheduler {
     /// A repair leaves no transaction parked. These deletions begin anew afterwards.
     pub(crate) fn put_off_removals(&mut self, cx: &mut Context) {
         for (job, output) in cx.files.unpark_removals(cx.txn) {
-            if let Some(mut part) = self.part_if_open(job) {
+            if let Some(mut part) = self.part_if_it_may_go_on(job) {
                 part.temporaries.queue(Ticket::new(output, cx.txn.here()));
                 part.wake_sweep(cx.txn);
             }

@@ -67,6 +67,7 @@ view! {
         /// another partition holds, `congestion` on the way to a partition that it sends to, `room` on stores
         /// that are full, `its turn on a file` that it has lost a race for, `its probation` after five deaths of its worker,
         /// `an input` whose bytes are on a partition or a store that is down, or `its partition` while a new task of a growing job is on its way there.
+        /// A paused job's task waits for `a resume`, a held one for `a release`, and one may wait under `its team's ceiling`.
         waits_for: Text = row.waits_for()?,
         /// How many of the tasks that it comes after are not yet known to be done.
         missing_tasks: Integer = row.task.pending().map(|task| task.spec.after.saturating_sub(task.satisfied))?,
@@ -176,6 +177,9 @@ fn describe(obstacle: &Obstacle) -> &'static str {
         Obstacle::Names => "names",
         Obstacle::Congestion => "congestion",
         Obstacle::Room => "room",
+        Obstacle::Paused => "a resume",
+        Obstacle::Held => "a release",
+        Obstacle::Ceiling(_) => "its team's ceiling",
         Obstacle::FileTurn => "its turn on a file",
         Obstacle::Outage(_) | Obstacle::Stranded(_) | Obstacle::Holders => "an input",
         Obstacle::Probation => "its probation",

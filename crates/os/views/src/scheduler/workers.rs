@@ -53,6 +53,10 @@ view! {
         busy_resources: Text = listed(&row.busy_amounts),
         /// Its labels, with commas between them.
         labels: Text = Vec::from_iter(row.equipment().labels.iter().map(Name::as_str)).join(","),
+        /// The scratch room that it has for tasks.
+        disk_mb: Integer = row.equipment().amounts.disk_mb,
+        /// The scratch room that its leases and its reservations hold, by the capacity rows.
+        busy_disk_mb: Integer = row.busy_amounts.disk_mb,
     }
 }
 

@@ -136,7 +136,7 @@ fn ready_tasks(database: &Database) -> Vec<(Ready, Needs)> {
         {
             if !matches!(
                 os(database).scheduler.obstacle(job, number),
-                Some(Obstacle::Names | Obstacle::FileTurn)
+                Some(Obstacle::Names | Obstacle::FileTurn | Obstacle::Paused)
             ) {
                 ready
                     .push(((task.slots, job, database.here(), number, task.leased_at), task.needs().clone()));

@@ -146,7 +146,7 @@ fn a_backlog_that_fills_the_memory_starves_no_later_job() {
 fn a_job_stays_valid_if_its_only_licensed_worker_is_away_when_the_line_comes() {
     tell_with(with_tcp, async |sim, client| {
         let _workers = Workers::start(sim);
-        let amounts = Amounts { memory_mb: 0, resources: [("licence".into(), 1)].into_iter().collect() };
+        let amounts = Amounts { resources: [("licence".into(), 1)].into_iter().collect(), ..Amounts::NONE };
         let outfits = vec![Outfit { equipment: Equipment { amounts, ..Equipment::default() }, gpus: None }];
         let settings = Settings { outfits, ..Settings::new("licensed", 1) };
         let host = Host::new(sim.connect(sim.new_process(), Duration::from_secs(30)).await, settings);

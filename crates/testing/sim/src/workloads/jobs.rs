@@ -21,6 +21,7 @@ use tablestack_jobfile::expected::{Expected, ExpectedFile};
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::jobs::{GetJob, Job, JobRefusal, JobState};
 use tablestack_protocol::limits::MAX_LOSSES;
+use tablestack_protocol::steering::Change;
 use tablestack_protocol::tasks::{TaskFilter, TaskState};
 use tablestack_sim_core::chance::{a_while, pick};
 use tablestack_sim_core::record::{self, count, ensure};
@@ -45,6 +46,7 @@ pub async fn run(sim: &Arc<Sim>, number: usize) {
         let name = format!("job{number}-{serial}");
         let (root, random) = (format!("/{name}"), &mut user.random);
         match random.random_range(0..40) {
+            kind if sim.scenario.steered && kind % 2 == 1 => user.steer(&name).await,
             kind if sim.scenario.duels && kind % 2 == 0 => user.duel(&name).await,
             kind if sim.scenario.races && kind % 2 == 0 => user.replace_one_file(&name).await,
             kind if sim.scenario.melees && kind % 2 == 0 => user.melee(&name).await,
@@ -161,6 +163,36 @@ impl<'a> User<'a> {
         let job = self.run_to_end(name, &script).await;
         let found = (job.progress.done, job.progress.failed);
         ensure!(RIGHT_RESULTS, found == (1 + pairs, pairs), "{pairs} duels of {name} ended {found:?}");
+        self.tidy(&job, &script).await;
+    }
+
+    /// Whatever is done to a job on its way, each task takes effect once.
+    async fn steer(&mut self, name: &str) {
+        let script = scripts::generated(&self.sim.scenario, &mut self.random);
+        let job = self.submit(name, &script).await;
+        let steer = async |change| {
+            insist(RIGHT_RESULTS, || async { or_already(self.client.jobs().steer(&job, change).await) }).await
+        };
+        // A cluster of an older format cannot be steered.
+        for _ in (0..4).take_while(|_| self.client.require_format_14().is_ok()) {
+            sleep(a_while(&mut self.random, Duration::from_millis(300))).await;
+            match self.random.random_range(0..4) {
+                0 => steer(Change::Pause).await,
+                1 => steer(Change::Priority(self.random.random_range(-1..=1))).await,
+                _ => {
+                    cancel(&self.client, &job).await;
+                    if self.settled(&job).await.state == JobState::Cancelled {
+                        count("job: was cancelled and retried");
+                        self.retry(&job).await;
+                    }
+                }
+            }
+        }
+        if self.client.require_format_14().is_ok() {
+            steer(Change::Resume).await;
+        }
+        let job = self.finish(&job).await;
+        self.audit(&job, &script.expected(), true).await;
         self.tidy(&job, &script).await;
     }
 

@@ -9,6 +9,7 @@ use tablestack_protocol::growing::{Additions, BeginJob, CloseJob, Grow, NamedTas
 use tablestack_protocol::jobs::{
     Advice, GetJob, Job, JobState, OpenJob, PinBlocks, RemoveJob, RetryJob, SealJob, StopJob,
 };
+use tablestack_protocol::steering::{Change, SteerJob};
 use tablestack_protocol::tasks::{CancelTask, NewTask, Spec, Submit, TaskState};
 use tablestack_protocol::{JobId, Name, PartitionId, TaskRef, codec};
 
@@ -153,6 +154,28 @@ impl Shuffle {
         tasks.filter(|(_, task)| task.state == TaskState::Done).map(|(_, task)| task.id.clone()).collect()
     }
 
+    /// Returns whether it has done something to the job.
+    fn meddle(&mut self, which: usize, job: &Job) -> bool {
+        let steer = |change| Call::from(SteerJob { job: job.id, change });
+        let Submission { calls, done_at_cancellation, .. } = &mut self.submissions[which];
+        let call = match (job.state, self.random.random_range(0..10)) {
+            (JobState::Running, _) if !self.is_stormy && job.is_paused() => steer(Change::Resume),
+            (JobState::Running, _) if !self.is_stormy => return false,
+            (JobState::Running, 0) => steer(Change::Pause),
+            (JobState::Running, 1..3) => steer(Change::Resume),
+            (JobState::Running, 3..5) => steer(Change::Priority(self.random.random_range(-2..3))),
+            (JobState::Running, 5..8) => StopJob { job: job.id, flaw: None }.into(),
+            // A retry closes a growing job, so its remaining additions would be refused.
+            (JobState::Cancelled, 0..9) if job.settled && (!job.grows || calls.is_empty()) => {
+                *done_at_cancellation = None;
+                *self.ends.entry("reopened".into()).or_default() += 1;
+                RetryJob { job: job.id }.into()
+            }
+            _ => return false,
+        };
+        self.call(MAP, call).is_ok()
+    }
+
     /// Checks a job that has settled, and then retries or removes it. One that runs may be cancelled.
     pub fn steer(&mut self, which: usize) {
         let get = GetJob { name: self.submissions[which].job.name.clone(), settled: false };
@@ -162,6 +185,9 @@ impl Shuffle {
         let planned: BTreeSet<_> = self.plans.keys().filter(|id| id.starts_with(&stem)).cloned().collect();
         if job.settled {
             assert_eq!(job.progress.done, done.len() as u64, "{job:?}");
+        }
+        if self.is_steered && self.meddle(which, &job) {
+            return;
         }
         let is_rash = self.is_stormy && self.random.random_bool(0.1);
         match job.state {

@@ -57,6 +57,8 @@ struct Shuffle {
     is_stormy: bool,
     /// Whether workers also give tasks back because an input is out of reach.
     lacks_inputs: bool,
+    /// Whether jobs are also paused, given priorities, and retried after they were cancelled.
+    is_steered: bool,
     plans: BTreeMap<Name, Plan>,
     submissions: Vec<Submission>,
     hands: Vec<Hand>,
@@ -194,15 +196,20 @@ impl Shuffle {
 
 #[test]
 fn every_job_ends_with_the_right_counts_and_leaves_nothing_behind() {
-    shuffle_jobs(false);
+    shuffle_jobs(false, false);
 }
 
 #[test]
 fn so_does_every_job_whose_tasks_rest_for_their_inputs() {
-    shuffle_jobs(true);
+    shuffle_jobs(true, false);
 }
 
-fn shuffle_jobs(lacks_inputs: bool) {
+#[test]
+fn so_does_every_job_that_is_steered() {
+    [false, true].into_iter().for_each(|lacks_inputs| shuffle_jobs(lacks_inputs, true));
+}
+
+fn shuffle_jobs(lacks_inputs: bool, is_steered: bool) {
     let mut ends = BTreeMap::new();
     for seed in 0..SEEDS {
         println!("seed {seed}");
@@ -213,6 +220,7 @@ fn shuffle_jobs(lacks_inputs: bool) {
             up: ALL.to_vec(),
             is_stormy: false,
             lacks_inputs,
+            is_steered,
             plans: BTreeMap::new(),
             submissions: Vec::new(),
             hands: Vec::new(),
@@ -245,5 +253,6 @@ fn shuffle_jobs(lacks_inputs: bool) {
         }
         ends = shuffle.ends;
     }
+    assert_eq!(ends.remove("reopened").is_some_and(|jobs| jobs > 100), is_steered);
     assert_eq!(Vec::from_iter(ends.keys()), ["cancelled", "done", "failed"]);
 }

@@ -1,0 +1,124 @@
+//! Pausing a job, changing its priority, and the teams to which jobs belong.
+
+use crate::messages::PartOrder;
+use crate::tables::{JobRow, Jobs};
+use tablestack_engine::{Run, Txn};
+use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
+use tablestack_protocol::jobs::{JobRefusal, JobState};
+use tablestack_protocol::roles::Role;
+use tablestack_protocol::steering::{
+    Change, JoinTeam, MAX_MEMBERS, MAX_TEAMS, MAX_WEIGHT, PRIORITIES, SetTeam, SteerJob, Steering,
+    SteeringMisuse, SteeringRefusal,
+};
+use tablestack_protocol::teams::Team;
+use tablestack_protocol::{Name, Refusal, ensure};
+
+impl Run<Jobs> for SteerJob {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<u32, Refusal> {
+        ensure(txn.format().has::<14>(), SteeringRefusal::NeedsUpgrade)?;
+        let row = jobs.row(self.job)?;
+        row.job.owner.admit(txn.caller())?;
+        ensure(row.job.state == JobState::Running, JobRefusal::Is(row.job.state))?;
+        let Steering { team, terms, .. } = &row.job.steering;
+        if let Change::Priority(priority) = self.change {
+            ensure(PRIORITIES.contains(&priority), SteeringMisuse::Priority)?;
+            let ceiling = terms.max_priority.unwrap_or(i8::MAX);
+            ensure(priority <= ceiling, SteeringRefusal::AboveCeiling { team: team.clone(), ceiling })?;
+        }
+
+        row.steer(txn, |steering| match self.change {
+            Change::Pause => steering.paused = true,
+            Change::Resume => steering.paused = false,
+            Change::Priority(priority) => steering.priority = Some(priority),
+        });
+        let what = match self.change {
+            Change::Pause => "paused".into(),
+            Change::Resume => "resumed".into(),
+            Change::Priority(priority) => format!("given priority {priority}"),
+        };
+        log_command(txn, "job_steered", &row.job.name, &what);
+        Ok(row.job.steering.version)
+    }
+}
+
+impl Run<Jobs> for SetTeam {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<Team, Refusal> {
+        let mut map = map_for_teams(txn)?;
+        let team = map.teams.rows.entry(self.name.clone()).or_default();
+        *team = Team {
+            weight: self.weight.unwrap_or(team.weight),
+            max_slots: self.max_slots.unwrap_or(team.max_slots),
+            max_priority: self.max_priority.unwrap_or(team.max_priority),
+        };
+        let team = *team;
+        ensure((1..=MAX_WEIGHT).contains(&team.weight), SteeringMisuse::Weight)?;
+        ensure(team.max_priority.is_none_or(|it| PRIORITIES.contains(&it)), SteeringMisuse::Priority)?;
+        jobs.commit_teams(txn, map)?;
+
+        let [slots, priority] = [team.max_slots.map(i64::from), team.max_priority.map(i64::from)]
+            .map(|ceiling| ceiling.map_or("none".into(), |it| it.to_string()));
+        let what = format!("set to weight {}, slots {slots}, priority {priority}", team.weight);
+        log_command(txn, "team_changed", &self.name, &what);
+        Ok(team)
+    }
+}
+
+impl Run<Jobs> for JoinTeam {
+    fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<(), Refusal> {
+        let mut map = map_for_teams(txn)?;
+        ensure(self.credential.role == Role::Submitter, SteeringMisuse::NotASubmitter)?;
+        if let Some(team) = map.teams.members.insert(self.credential, self.team.clone()) {
+            return ensure(team == self.team, SteeringRefusal::HasTeam(team));
+        }
+        map.teams.rows.entry(self.team.clone()).or_default();
+        jobs.commit_teams(txn, map)?;
+        log_command(txn, "team_changed", &self.team, &format!("given the member {}", self.credential));
+        Ok(())
+    }
+}
+
+fn map_for_teams(txn: &Txn) -> Result<ClusterMap, Refusal> {
+    txn.require_kind(PartitionKind::Map)?;
+    ensure(txn.format().has::<14>(), SteeringRefusal::NeedsUpgrade)?;
+    Ok(txn.map().clone())
+}
+
+/// Records what the caller has done, and who that is.
+pub(crate) fn log_command(txn: &mut Txn, kind: &'static str, subject: &Name, what: &str) {
+    if let Some(caller) = txn.caller().filter(|_| txn.format().has::<14>()) {
+        txn.log_event(kind, subject.clone(), format!("{what} by {caller}"));
+    }
+}
+
+impl Jobs {
+    fn commit_teams(&mut self, txn: &mut Txn, map: ClusterMap) -> Result<(), Refusal> {
+        let fits = map.teams.rows.len() <= MAX_TEAMS && map.teams.members.len() <= MAX_MEMBERS;
+        ensure(fits, SteeringMisuse::TooMany)?;
+        txn.commit_map(map);
+        let running = self.rows.iter().filter(|(_, row)| row.job.state == JobState::Running);
+        for job in Vec::from_iter(running.map(|&(job, _)| job)) {
+            self.row(job)?.follow_team(txn);
+        }
+        Ok(())
+    }
+}
+
+impl JobRow {
+    /// Gives the job the present terms of its owner's team.
+    pub(crate) fn follow_team(&mut self, txn: &mut Txn) {
+        if let Some((team, &terms)) = self.job.owner.0.and_then(|owner| txn.map().teams.of(owner)) {
+            let team = team.clone();
+            self.steer(txn, |steering| (steering.team, steering.terms) = (team, terms));
+        }
+    }
+
+    /// Tells the job's partitions, if anything has changed.
+    pub(crate) fn steer(&mut self, txn: &mut Txn, change: impl FnOnce(&mut Steering)) {
+        let before = self.job.steering.clone();
+        change(&mut self.job.steering);
+        if self.job.steering != before {
+            self.job.steering.version = before.version.saturating_add(1);
+            self.tell_parts(txn, PartOrder::Steer(self.job.id, self.job.steering.clone()));
+        }
+    }
+}

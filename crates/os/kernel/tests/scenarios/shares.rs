@@ -1,0 +1,167 @@
+//! Teams, owners and jobs share slot time, and teams keep to their ceilings.
+
+use crate::crew::{Crew, HERE, THERE};
+use std::collections::BTreeMap;
+use tablestack_protocol::roles::{Credential, Role};
+use tablestack_protocol::steering::{Change, JoinTeam, SetTeam, SteerJob, SteeringRefusal};
+use tablestack_protocol::tasks::TaskState::{Ready, Running};
+use tablestack_protocol::{JobId, TaskNumber};
+
+const SLOTS: u32 = 16;
+const TICKS: u64 = 300;
+const BOTH: &[usize] = &[HERE, THERE];
+
+struct Cluster {
+    crew: Crew,
+    now: u64,
+    /// For how many ticks each job's tasks run.
+    lengths: BTreeMap<JobId, u64>,
+    ends: BTreeMap<TaskNumber, u64>,
+}
+
+impl Cluster {
+    /// Eight workers, with reserves of this size.
+    fn new(reserve: u32) -> Cluster {
+        let mut crew = Crew::new();
+        crew.hears_map = true;
+        (0..8).for_each(|hand| _ = crew.hire(BOTH[hand % 2], SLOTS / 8, reserve));
+        Cluster { crew, now: 0, lengths: BTreeMap::new(), ends: BTreeMap::new() }
+    }
+
+    fn team(&mut self, set: SetTeam, owners: &[u64]) {
+        for &number in owners {
+            let credential = Credential { role: Role::Submitter, number };
+            self.crew.command(JoinTeam { credential, team: set.name.clone() }).unwrap();
+        }
+        self.crew.command(set).unwrap();
+    }
+
+    /// A job that has enough tasks to fill the cluster alone.
+    fn job(&mut self, owner: u64, partitions: &[usize], width: u32, length: u64) {
+        self.crew.open_job(owner);
+        self.lengths.insert(self.crew.job, length);
+        let tasks = (TICKS * u64::from(SLOTS / width) / length) as usize;
+        partitions.iter().for_each(|&at| _ = self.crew.submit_of_widths(at, vec![width; tasks], 0));
+    }
+
+    /// The slots that each job has held in each tick.
+    fn run(&mut self, ticks: u64) -> Vec<Vec<u32>> {
+        let mut held = vec![Vec::new(); self.lengths.len()];
+        for _ in 0..ticks {
+            self.now += 1;
+            let due = Vec::from_iter(self.ends.extract_if(.., |_, end| *end <= self.now));
+            due.into_iter().for_each(|(task, _)| self.crew.finish(task));
+            held.iter_mut().for_each(|slots| slots.push(0));
+            for (job, task, slots) in self.crew.running() {
+                self.ends.entry(task).or_insert(self.now + self.lengths[&job]);
+                *held[job.0 as usize - 1].last_mut().unwrap() += slots;
+            }
+            self.crew.wait(1);
+        }
+        held
+    }
+
+    /// Each job gets its part of the slot time to within a tenth, and few slots idle.
+    #[track_caller]
+    fn shares_are(&mut self, expected: &[f64]) {
+        self.run(20);
+        let used = Vec::from_iter(self.run(TICKS).iter().map(|slots| f64::from(slots.iter().sum::<u32>())));
+        let all: f64 = used.iter().sum();
+        let is_fair = used.iter().zip(expected).all(|(used, share)| (used / all / share - 1.0).abs() <= 0.1);
+        println!("{used:?}");
+        assert!(is_fair && all >= 0.85 * f64::from(SLOTS) * TICKS as f64, "{used:?}");
+    }
+}
+
+fn weighing(name: &str, weight: u32) -> SetTeam {
+    SetTeam { name: name.into(), weight: Some(weight), ..SetTeam::default() }
+}
+
+fn capped(slots: u32) -> SetTeam {
+    SetTeam { max_slots: Some(Some(slots)), ..weighing("capped", 1) }
+}
+
+#[test]
+fn owners_share_slot_time_whatever_their_tasks_lengths_widths_and_partitions() {
+    for (first, second) in
+        [(BOTH, BOTH), (&[HERE][..], &[THERE][..]), (BOTH, &[THERE][..]), (&[HERE][..], BOTH)]
+    {
+        for (width, reserve) in [(1, 0), (1, 4), (2, 2)] {
+            println!("on {first:?} and {second:?}, {width} wide, with reserves of {reserve}");
+            let mut cluster = Cluster::new(reserve);
+            cluster.job(1, first, width, 10);
+            cluster.job(2, second, 1, 2);
+            cluster.shares_are(&[0.5, 0.5]);
+        }
+    }
+}
+
+#[test]
+fn teams_share_by_weight_and_then_their_owners_and_jobs_evenly() {
+    for (first, second) in [(BOTH, BOTH), (&[HERE][..], &[THERE][..])] {
+        let mut cluster = Cluster::new(2);
+        cluster.team(weighing("heavy", 3), &[1, 2]);
+        cluster.team(weighing("light", 1), &[3]);
+        cluster.job(1, first, 1, 10);
+        cluster.job(1, second, 1, 3);
+        cluster.job(2, first, 1, 5);
+        cluster.job(3, second, 1, 7);
+        cluster.shares_are(&[0.1875, 0.1875, 0.375, 0.25]);
+    }
+}
+
+#[test]
+fn a_team_never_passes_its_ceiling_and_the_others_get_the_rest() {
+    for (ceiling, width) in [(1, 1), (5, 1), (3, 2)] {
+        let mut cluster = Cluster::new(0);
+        cluster.team(capped(ceiling), &[1]);
+        cluster.job(1, &[HERE], width, 4);
+        cluster.job(1, &[THERE], width, 4);
+        cluster.job(2, BOTH, 1, 4);
+        let held = cluster.run(TICKS);
+        let most = held[0].iter().zip(&held[1]).map(|(here, there)| here + there).max().unwrap();
+        let [here, there, other] =
+            [0, 1, 2].map(|job| f64::from(held[job].iter().sum::<u32>()) / TICKS as f64);
+        let usable = f64::from(ceiling / width * width);
+        assert!(most <= ceiling, "{most} slots of {ceiling}");
+        assert!(
+            here.min(there) >= 0.3 * usable && here + there >= 0.7 * usable,
+            "{here} and {there} of {ceiling}"
+        );
+        assert!(other >= 0.9 * f64::from(SLOTS - ceiling), "{other} beside {ceiling}");
+    }
+}
+
+#[test]
+fn a_ceiling_holds_while_the_map_partition_is_down_and_follows_the_operator() {
+    let mut cluster = Cluster::new(0);
+    cluster.team(capped(6), &[1]);
+    cluster.job(1, BOTH, 1, 4);
+    cluster.run(20);
+    cluster.crew.hears_map = false;
+    assert_eq!(cluster.run(100)[0].iter().max(), Some(&6));
+    cluster.crew.hears_map = true;
+    for (ceiling, expected) in [(Some(2), 2), (Some(0), 0), (None, SLOTS)] {
+        cluster.crew.command(SetTeam { max_slots: Some(ceiling), ..capped(0) }).unwrap();
+        cluster.run(20);
+        assert_eq!(cluster.run(20)[0].iter().max(), Some(&expected));
+    }
+}
+
+#[test]
+fn a_teams_tasks_run_at_no_higher_priority_than_its_ceiling() {
+    let mut cluster = Cluster::new(0);
+    cluster.team(SetTeam { max_priority: Some(Some(5)), ..weighing("modest", 1) }, &[1]);
+    let crew = &mut cluster.crew;
+    crew.open_job(3);
+    let running: [_; SLOTS as usize] = crew.submit(HERE, 1, 0);
+    crew.wait(20);
+    crew.open_job(1);
+    let [greedy] = crew.submit(HERE, 1, 100);
+    let refusal = crew.command(SteerJob { job: crew.job, change: Change::Priority(6) }).unwrap_err();
+    assert!(matches!(refusal.named(), Some(SteeringRefusal::AboveCeiling { ceiling: 5, .. })));
+    crew.open_job(2);
+    let [urgent] = crew.submit(HERE, 1, 6);
+    crew.finish(running[0]);
+    assert_eq!(crew.states([greedy, urgent]), [Ready, Running]);
+}

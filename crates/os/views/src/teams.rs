@@ -1,0 +1,83 @@
+//! Teams, with what they use.
+
+use crate::services::Services;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use tablestack_engine::Database;
+use tablestack_protocol::teams::{Team, Teams};
+use tablestack_protocol::{Name, PartitionId};
+use tablestack_sql::view::Wanted;
+use tablestack_sql::{Question, Result, view};
+
+view! {
+    /// One row for each team.
+    TEAMS = "teams", gathered(gather) |row: Row| {
+        /// Its name.
+        team: Text = &row.name,
+        /// Teams share slot time in proportion to this.
+        weight: Integer = row.team.weight,
+        /// The slots that its running tasks hold.
+        slots: Integer = row.slots,
+        /// Its ceiling on slots.
+        max_slots: Integer = row.team.max_slots?,
+        /// Its ceiling on priority.
+        max_priority: Integer = row.team.max_priority?,
+        /// The credentials that belong to it, and are not revoked.
+        members: Integer = row.members,
+    }
+}
+
+struct Row {
+    name: Name,
+    team: Team,
+    slots: u64,
+    members: usize,
+}
+
+async fn gather(wanted: &Wanted) -> Result<Vec<Row>> {
+    let Teams { rows, members } = wanted.snapshot.ask(PartitionId::MAP, AllTeams).await?;
+    let busy = match wanted.any_of(&["slots"]) {
+        true => wanted.snapshot.ask_work_partitions(SlotsOfTeams).await?,
+        false => Vec::new(),
+    };
+    let row = |(name, team): (Name, Team)| Row {
+        slots: busy.iter().filter_map(|(_, slots)| slots.get(&name)).sum(),
+        members: members.values().filter(|&of| *of == name).count(),
+        name,
+        team,
+    };
+    Ok(rows.into_iter().map(row).collect())
+}
+
+/// The teams, without their revoked members.
+#[derive(Serialize, Deserialize)]
+pub struct AllTeams;
+
+impl Question for AllTeams {
+    const NAME: &str = "AllTeams";
+    type Answer = Teams;
+
+    fn answer(self, snapshot: &Database) -> Teams {
+        let map = snapshot.map();
+        let mut teams = map.teams.clone();
+        teams.members.retain(|member, _| !map.revoked.contains(member));
+        teams
+    }
+}
+
+/// The busy slots of each team.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SlotsOfTeams;
+
+impl Question for SlotsOfTeams {
+    const NAME: &str = "SlotsOfTeams";
+    type Answer = BTreeMap<Name, u64>;
+
+    fn answer(self, snapshot: &Database) -> Self::Answer {
+        let mut slots = BTreeMap::new();
+        for part in snapshot.scheduler().parts.values().filter_map(|part| part.open()) {
+            *slots.entry(part.steering.team.clone()).or_default() += part.busy_slots;
+        }
+        slots
+    }
+}
