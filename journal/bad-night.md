@@ -13,7 +13,7 @@
 | Which reruns are of live workers? | Each lost attempt names its worker, and the plan says when that died | Counting `attempts > 1` against the dead workers' slots, which hides a few |
 | Which clients are recorded? | Four loops of the command line, with the histories' `Recorder` | The histories' own load, which needs a namespace for each store, mounts and the Python package |
 
-So the record is small, some 500 calls in 40 s, and its checks have not been shown to fail by lies. The digests, and `verify`, cover the night itself. The form for many machines has never run.
+So the record is small, some 500 calls in 40 s, and its checks have not been shown to fail by lies. The digests, and `verify`, cover the night itself. The form for many machines has run once, as six processes on one machine's loopback addresses. Its 20 s ended before the first query of leases was due, which the judge rightly reported. That query now goes first.
 
 **Wrong stalls.** The first runs reported stalls of 2.1 to 5.6 s. The one that we looked into had only 64 tasks of a killed worker, which waited for their leases to end. Such tasks no longer count as a partition's work, and the time until they are given up is checked against its own 10 s.
 With 15 workers for 18 partitions, a partition may also lose its only worker, so small runs give each node several.
@@ -27,9 +27,9 @@ One machine of 32 quiet cores, on tmpfs: nine stores with five replicas in five 
 | the end of 40 s at 40,000 tasks a second, with all faults | 43.4 s, verified. That is a quarter of the capacity, and no calm run was beside it | 25% later |
 | the longest stall | 1.1 s, at the zone's cut | 2 s |
 | reruns on live workers; until a dead worker's tasks were given up | none; 6.1 s | none; 10 s |
-| ready to started, p99, in that run | 43 ms | 100 ms |
+| ready to started, p99, in that run; in 15 calm seconds at 64,000 a second | 43 ms; 23 ms | 100 ms |
 | an urgent task under overload | 0.25 s | 1 s |
-| work done at twice the capacity | [0.65, before the last change](pacing-by-delay.md) | 0.9 |
+| work done at twice the capacity | [0.82 and 0.77](pacing-by-delay.md), on 16 cores | 0.9 |
 | a replaced store; a holder of small files | 813 MB in 6.5 s; 70 MB in 1.7 s | 30% of the disk |
 
 Five runs beside builds, at 2,000 to 8,000 tasks a second, also broke no promise and reran nothing on a live worker.

@@ -25,5 +25,8 @@ The limit changes by up to a quarter each second, toward a delay of 25 ms. It gr
 | a target of 25 ms | 193, 254, 278 | 202, 233, 194 | 279, 459, 393 |
 | 12 ms, and a gain of 0.4 | 227, 303, 283 | 233, 241, 195 | 475, 590, 442 |
 
-**So the query misses its 100 ms**, and gains little. A night of 14 s ends before the limit has come down, and even at a delay of 30 ms the query takes 200.
+**Twice the capacity**, after that change, by the bad night's scene on nine stores and 16 quiet cores: 0.82 of 90,000 tasks a second, and 0.77 of 120,000. No task ran again. **That misses 0.9.**
+The capacity is that of four jobs, and the sixteen submitters share the stores' cores. The scene lasts only 15 s, and the first seconds' flood is still being worked off. Next: sixteen jobs by `run` as a control, for 60 s, and the rate at which tasks are saved.
+
+**The query misses its 100 ms**, and gains little. A night of 14 s ends before the limit has come down, and even at a delay of 30 ms the query takes 200.
 On 16 busy cores it took 180 ms at three fifths of the top rate, so its own processes seem to wait for cores. Next: time the query's steps again in a night of 60 s.

@@ -79,7 +79,7 @@ class Clients:
             )
 
     def ask(self, turn: int) -> None:
-        name, query = ("leases", LEASES) if turn % 10 == 0 else ("capacity", CAPACITY)
+        name, query = ("leases", LEASES) if turn % 10 == len(SIZES) else ("capacity", CAPACITY)
         self.call(name, "sql", "--format=json", query, see=lambda rows: json.loads(rows)[0]["wrong"])
 
     @contextlib.contextmanager
