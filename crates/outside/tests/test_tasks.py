@@ -239,6 +239,7 @@ class Delayer(socketserver.ThreadingTCPServer):
     """Stands before S3, and holds back each request that would publish an object."""
 
     daemon_threads = True
+    cuts_bodies = False
 
     def __init__(self, s3):
         super().__init__(("127.0.0.1", 0), None)
@@ -252,6 +253,8 @@ class Delayer(socketserver.ThreadingTCPServer):
                 [ready, *_], _, _ = select.select([client, server], [], [])
                 if not (data := ready.recv(1 << 20)):
                     return
+                if self.cuts_bodies and ready is server and len(data) > 1000:
+                    return client.sendall(data[:1000])
                 if ready is server:
                     self.answers.append(data[:12])
                 elif re.match(rb"(PUT /[^? ]* |POST \S*uploadId)", data):
@@ -281,3 +284,21 @@ def test_a_delayed_export_does_not_replace_a_later_jobs_object(bare, s3, bucket,
         delayer.shutdown()
     assert b"HTTP/1.1 412" in delayer.answers
     assert bucket.get("out") == b"new\n"
+
+
+def test_a_download_that_is_cut_off_uses_no_retry(bare, s3, bucket):
+    bucket.put("in", os.urandom(LARGE))
+    delayer = Delayer(s3)
+    delayer.cuts_bodies = True
+    cut_off = os.environ | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{delayer.server_address[1]}"}
+    worker = subprocess.Popen(bare.command("worker", "--outside=s3://lab"), env=cut_off)
+    try:
+        name = submit(bare, [task("t", "cp in out", {"in": bucket / "in"}, {"out": "/out"})])
+        eventually(lambda: "waiting, since" in bare("task", "log", name, "t", code=None))
+        delayer.cuts_bodies = False
+        bare("job", "wait", name)
+    finally:
+        worker.kill()
+        delayer.shutdown()
+    bare("fs", "get", "/out", bare.folder / "out")
+    assert (bare.folder / "out").read_bytes() == bucket.get("in")
