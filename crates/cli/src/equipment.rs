@@ -93,7 +93,11 @@ impl EquipmentFlags {
             let memory_mb = self.memory.unwrap_or(share(machine.memory_mb));
             let disk_mb = self.disk.unwrap_or(share(machine.disk_mb));
             let labels = self.label.iter().cloned().chain(self.outside.iter().map(Url::label)).collect();
-            let equipment = Equipment { amounts: Amounts { memory_mb, resources, disk_mb }, labels };
+            let equipment = Equipment {
+                amounts: Amounts { memory_mb, resources, disk_mb },
+                labels,
+                ..Equipment::default()
+            };
             // The cluster's format is not known yet.
             Format::CURRENT.during(|| equipment.check())?;
             Ok(Outfit { equipment, gpus })

@@ -21,6 +21,7 @@ use std::time::Duration;
 use tablestack_client::{Client, Envelope, Error, Push};
 use tablestack_protocol::exchange::{Assignment, Assignments, Exchange, SessionProof, SessionRefusal};
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
+use tablestack_protocol::resources::Equipment;
 use tablestack_protocol::{PartitionId, Refusal, SessionId, codec};
 use tokio::sync::mpsc;
 use tokio::task::yield_now;
@@ -76,7 +77,7 @@ impl Worker {
             node: host.settings.node.clone(),
             index,
             slots: host.settings.slots,
-            equipment: outfit.equipment,
+            equipment: Equipment { machine: client.machine(), ..outfit.equipment },
         };
         let workshop = Workshop {
             host,

@@ -279,6 +279,12 @@ pub struct Progress {
     /// Tasks that were cancelled one by one since the last retry.
     #[serde(with = "Since::<12>")]
     pub cancelled: u64,
+    /// Bytes of large files that its attempts were given to read.
+    #[serde(with = "Since::<14>")]
+    pub large_read_bytes: u64,
+    /// Those of them that lay on the attempt's machine, or that another task there was reading.
+    #[serde(with = "Since::<14>")]
+    pub local_read_bytes: u64,
 }
 
 impl Progress {
@@ -294,6 +300,8 @@ impl Progress {
         self.cancelled += other.cancelled;
         self.reruns += other.reruns;
         self.reused += other.reused;
+        self.large_read_bytes = self.large_read_bytes.saturating_add(other.large_read_bytes);
+        self.local_read_bytes = self.local_read_bytes.saturating_add(other.local_read_bytes);
         self.messages += other.messages;
         self.file_bytes = self.file_bytes.saturating_add(other.file_bytes);
         self.remote_messages += other.remote_messages;

@@ -84,6 +84,9 @@ impl Amounts {
 pub struct Equipment {
     pub amounts: Amounts,
     pub labels: BTreeSet<Name>,
+    /// Its machine's own name, by which it is known to be near a holder.
+    #[serde(with = "crate::Since::<14>")]
+    pub machine: Name,
 }
 
 impl Equipment {

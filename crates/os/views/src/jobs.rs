@@ -38,6 +38,10 @@ view! {
         messages: Integer = row.job.progress.messages,
         /// Bytes that its tasks have written.
         file_bytes: Integer = row.job.progress.file_bytes,
+        /// Bytes of large files that its attempts were given to read.
+        large_read_bytes: Integer = row.job.progress.large_read_bytes,
+        /// Those of them that lay on the attempt's machine, or that another task there was reading.
+        local_read_bytes: Integer = row.job.progress.local_read_bytes,
         /// When its submission began.
         submitted_at: Timestamp = row.job.submitted_at,
         /// When it ended.
@@ -74,6 +78,8 @@ const FROM_PARTS: &[&str] = &[
     "cancelled",
     "messages",
     "file_bytes",
+    "large_read_bytes",
+    "local_read_bytes",
     "digest",
 ];
 

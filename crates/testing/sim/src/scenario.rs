@@ -205,6 +205,7 @@ impl Scenario {
         Equipment {
             amounts: Amounts { memory_mb: 1000 * (1 + process as u32), resources, disk_mb: 0 },
             labels,
+            ..Equipment::default()
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod backups;
 mod holders;
+mod locality;
 mod mail;
 mod needs;
 mod reassignment;

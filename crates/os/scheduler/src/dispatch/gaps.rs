@@ -46,7 +46,7 @@ impl Scheduler {
             }
             let session = dispatch.pool[largest].session;
             let is_leased = (!is_reserved || self.task(job, head.number).is_some_and(Task::may_be_reserved))
-                && self.start(cx, job, head, session, is_reserved, &dispatch.congested)
+                && self.start(cx, job, head, session, is_reserved, &dispatch.congested, |_, _, _| None)
                     == Some(Start::Leased);
             if is_leased {
                 dispatch.take_slots(largest, 1);

@@ -4,7 +4,7 @@
 //! `team_turns` and `turns` say whose turn it is, and `start` starts one task.
 //! `inquiries` and `searches` look after the tasks that must avoid some nodes. `pool` has the slots on offer, and `urgent`
 //! gives some of them up to other partitions. `needs` matches tasks to memory, resources and labels, and `spreading`
-//! places those that move many bytes. `claims` keeps slots for tasks that cannot start at once, and `gaps` fills what
+//! and `locality` place those that move many bytes. `claims` keeps slots for tasks that cannot start at once, and `gaps` fills what
 //! those leave over. `reserves` leases tasks ahead of their slots, and `slots` gives out all free slots. `wants` says
 //! what is still lacking, and the `balancer` asks for it.
 
@@ -13,6 +13,7 @@ mod claims;
 mod gaps;
 mod inquiries;
 mod listing;
+mod locality;
 mod needs;
 mod pool;
 mod reserves;
@@ -25,3 +26,5 @@ mod team_turns;
 mod turns;
 mod urgent;
 mod wants;
+
+pub(crate) use locality::machine_key;

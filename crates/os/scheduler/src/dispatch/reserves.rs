@@ -14,7 +14,8 @@ use super::turns::{Queue, Turns};
 use crate::context::Context;
 use crate::messages::notify;
 use crate::tables::{Balancer, Lease, Scheduler, Session, Task};
-use tablestack_engine::{OrBroken, Txn};
+use tablestack_engine::{OrBroken, System, Txn};
+use tablestack_files::Inputs;
 use tablestack_protocol::SessionId;
 
 /// A partition asks for workers at each tick, and so hears within this many whether another has idle slots.
@@ -102,10 +103,16 @@ impl Scheduler {
                 break;
             }
             let session = dispatch.pool[roomiest].session;
+            let mut taker = Some(roomiest);
+            let nearer = |scheduler: &Scheduler, system: &System, inputs: &Inputs| {
+                let nearer = scheduler.nearer_reserve(system, dispatch, inputs, session, (queue, &needs))?;
+                taker = dispatch.pool.iter().position(|offer| offer.session == nearer);
+                Some(nearer)
+            };
             let is_reserved =
-                self.start(cx, job, head, session, true, &dispatch.congested) == Some(Start::Leased);
-            if is_reserved {
-                dispatch.take_slots(roomiest, head.slots);
+                self.start(cx, job, head, session, true, &dispatch.congested, nearer) == Some(Start::Leased);
+            if let Some(taker) = taker.filter(|_| is_reserved) {
+                dispatch.take_slots(taker, head.slots);
             }
             turns.advance(self, is_reserved);
         }

@@ -14,6 +14,7 @@ use crate::context::Context;
 use crate::tables::{Class, Need, QueueKey, Scheduler, SearchId, Session, Until};
 use std::mem;
 use tablestack_engine::{System, Txn};
+use tablestack_files::Inputs;
 use tablestack_protocol::{JobId, PartitionId, TaskNumber};
 
 /// How many tasks one entry takes from each search that it looks at.
@@ -76,10 +77,10 @@ impl Scheduler {
                 dispatch.shortage.staging = true;
                 turns.leave_out_queue(self);
             } else if let Some(fullest) = dispatch.pool.iter().rposition(fits) {
-                let chosen = self.scatter(cx.txn, job, head.number, fullest);
-                let chosen = chosen.filter(|&it| fits(&dispatch.pool[it]));
+                let scattered = self.scatter(cx.txn, job, head.number, fullest);
+                let chosen = scattered.filter(|&it| fits(&dispatch.pool[it]));
                 let chosen = chosen.or_else(|| self.spread(job, &dispatch.pool, fits)).unwrap_or(fullest);
-                let has_slots = self.start_on(cx, dispatch, chosen, job, head);
+                let has_slots = self.start_on(cx, dispatch, chosen, job, head, scattered.is_none());
                 turns.advance(self, has_slots);
                 turns_left -= 1;
             } else if dispatch.pool.iter().any(|offer| offer.capacity >= head.slots && has_room(offer)) {
@@ -125,22 +126,32 @@ impl Scheduler {
             };
             self.referrals.remove_task(*id, job, number);
             let place = QueueKey::new(need.priority, need.slots, Class::of(&need.needs), number);
-            self.start_on(cx, dispatch, fullest, job, place);
+            self.start_on(cx, dispatch, fullest, job, place, false);
             self.referrals.note_start(*id, cx.txn.ticks());
         }
     }
 
-    /// Starts a task with the slots of the `chosen` offer. Returns whether it has taken them, or they are held for it.
+    /// Starts a task with the slots of the `chosen` offer, or if it `may_move`, of one that is [nearer](super::locality).
+    /// Returns whether it has taken them, or they are held for it.
     fn start_on(
         &mut self,
         cx: &mut Context,
         dispatch: &mut Dispatch,
-        chosen: usize,
+        mut chosen: usize,
         job: JobId,
         place: QueueKey,
+        may_move: bool,
     ) -> bool {
-        let Offer { session, is_trial, .. } = dispatch.pool[chosen];
-        let start = self.start(cx, job, place, session, false, &dispatch.congested);
+        let first @ Offer { session, is_trial, .. } = dispatch.pool[chosen];
+        let nearer = |scheduler: &Scheduler, system: &System, inputs: &Inputs| {
+            if !may_move || is_trial {
+                return None;
+            }
+            let needs = scheduler.task(job, place.number)?.needs();
+            chosen = scheduler.nearer_offer(system, dispatch, inputs, first, (place.slots, needs))?;
+            Some(dispatch.pool[chosen].session)
+        };
+        let start = self.start(cx, job, place, session, false, &dispatch.congested, nearer);
         if start == Some(Start::Fetching) {
             return !is_trial && self.hold_slots(cx.txn, dispatch, chosen, job, place);
         }

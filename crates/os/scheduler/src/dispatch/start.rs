@@ -1,10 +1,11 @@
 //! Starting one task: finding the files that it reads, and granting its lease.
 
+use super::locality::large;
 use super::pool::Dispatch;
 use crate::context::Context;
 use crate::messages::notify;
 use crate::tables::{Lease, Part, PartMut, QueueKey, Scheduler, Until};
-use tablestack_engine::{OrBroken, Txn};
+use tablestack_engine::{OrBroken, System, Txn};
 use tablestack_files::{Inputs, Starter, Trail, TxnTimestamp, Unapplied};
 use tablestack_protocol::codec;
 use tablestack_protocol::files::FileError;
@@ -38,15 +39,18 @@ pub(super) enum Start {
 }
 
 impl Scheduler {
-    /// Takes a task from its queue. `None` means that it has been put aside.
+    /// Takes a task from its queue. `None` means that it has been put aside. If it has large inputs, a session that is
+    /// `nearer` to those gets it instead.
+    #[allow(clippy::too_many_arguments)]
     pub(super) fn start(
         &mut self,
         cx: &mut Context,
         job: JobId,
         place: QueueKey,
-        id: SessionId,
+        mut id: SessionId,
         is_reserved: bool,
         congested: &[PartitionId],
+        nearer: impl FnOnce(&Scheduler, &System, &Inputs) -> Option<SessionId>,
     ) -> Option<Start> {
         self.pack_if_swollen(cx);
         let number = place.number;
@@ -69,6 +73,15 @@ impl Scheduler {
             part.wait_for(number, lack);
             self.waits.begin(cx.txn, lack);
             return None;
+        }
+        if large(&inputs).next().is_some() && cx.txn.format().has::<14>() {
+            id = nearer(self, cx.txn, &inputs).unwrap_or(id);
+            let near_bytes = self.sessions.get(&id).map_or(0, |it| it.near_bytes(cx.txn, large(&inputs)));
+            part = self.edit_part(job)?;
+            let progress = &mut part.progress;
+            progress.local_read_bytes = progress.local_read_bytes.saturating_add(near_bytes);
+            progress.large_read_bytes =
+                large(&inputs).fold(progress.large_read_bytes, |sum, it| sum.saturating_add(it.size));
         }
         let messages = part.begin_attempt(cx, number, id.worker, is_reserved)?;
         part.count_lease(place.slots, is_reserved);

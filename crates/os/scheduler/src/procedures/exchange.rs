@@ -3,6 +3,7 @@
 use super::adoption::adopt_effects;
 use super::guards::require_task_ref;
 use crate::context::Context;
+use crate::dispatch::machine_key;
 use crate::messages::notify;
 use crate::tables::{Lease, Presence, Scheduler, Session, Stopped, WorkerRow};
 use tablestack_engine::{Run, System};
@@ -88,12 +89,16 @@ impl Scheduler {
         require_name(&worker.name)?;
         require_name(&worker.node)?;
         worker.equipment.check()?;
+        if !worker.equipment.machine.is_empty() {
+            require_name(&worker.equipment.machine)?;
+        }
         ensure(self.has_room_for(system, id.worker), Refusal::Busy)?;
         ensure(!self.has_seen(id, at), SessionRefusal::Closed)?;
         ensure(lent <= worker.slots.into(), WorkerMisuse::TooManySlots)?;
 
         let now = system.now();
         let mut session = Session::new(worker.slots, now);
+        session.machine = machine_key(&worker.equipment.machine);
         session.renew(system.ticks(), system.header().term);
         self.sessions.insert(id, session);
         let row =

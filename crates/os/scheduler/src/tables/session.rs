@@ -77,6 +77,9 @@ pub struct Session {
     /// For how many ticks the partition has had no leader since the last renewal.
     #[serde(with = "Since::<14>")]
     pub leaderless: u8,
+    /// A hash of the name of the worker's machine, or 0.
+    #[serde(with = "Since::<14>")]
+    pub(crate) machine: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,10 +177,15 @@ impl Session {
 
     /// The room in its reserve for tasks of this priority. They go ahead of lower ones, so those leave them room.
     pub(crate) fn room_in_reserve(&self, priority: i8) -> u32 {
+        self.room_in_reserve_of(self.reserve, priority)
+    }
+
+    /// The same if its reserve had this size.
+    pub(crate) fn room_in_reserve_of(&self, size: u32, priority: i8) -> u32 {
         let behind = self.reservations.iter().rev().take_while(|other| other.priority < priority);
         let (fillers, most_fillers) = self.fillers();
         let ahead = self.reserved - behind.map(|other| other.slots).sum::<u32>();
-        self.reserve.saturating_sub(ahead.saturating_sub(fillers.min(most_fillers))).min(self.most_room())
+        size.saturating_sub(ahead.saturating_sub(fillers.min(most_fillers))).min(self.most_room())
     }
 
     /// The room in its reserve for tasks of one slot, to run in the gaps beside the wide ones.

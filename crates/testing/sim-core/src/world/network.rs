@@ -323,6 +323,8 @@ impl Network {
     }
 }
 
+const SHARED_MACHINES: u32 = 8;
+
 /// One process's way into the network.
 pub(super) struct Plug {
     pub sim: Arc<Sim>,
@@ -337,6 +339,14 @@ impl client::Network for Plug {
 
     fn secret(&self) -> u128 {
         self.sim.random().random()
+    }
+
+    /// Processes take turns on the machines of the first holders, as far as there are any.
+    fn machine(&self) -> Name {
+        match self.place {
+            Endpoint::Process(number) => Endpoint::Holder(1 + number % SHARED_MACHINES).address(),
+            server => server.address(),
+        }
     }
 }
 

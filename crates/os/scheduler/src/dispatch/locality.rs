@@ -1,0 +1,135 @@
+//! Running a task where its large inputs are.
+//!
+//! An input is *near* a worker if a holder on its machine has a whole copy, or if one of its tasks reads that input already
+//! and so has it cached. The second kind keeps a file that all tasks read from drawing them all to its holders.
+//!
+//! No task waits for a nearer worker while another has a free slot, and turns are not affected: only the worker is chosen
+//! here. While no slot is free, a task may wait a little longer in the reserve of a nearer one. This is delay scheduling
+//! (Zaharia et al., 2010).
+
+use super::pool::{Dispatch, Offer};
+use super::turns::Queue;
+use crate::tables::{Scheduler, Session};
+use smallvec::SmallVec;
+use std::cmp::Reverse;
+use tablestack_engine::System;
+use tablestack_files::Inputs;
+use tablestack_protocol::SessionId;
+use tablestack_protocol::content::{Content, Striped};
+use tablestack_protocol::ids::stable_hash;
+use tablestack_protocol::resources::Needs;
+
+/// So many of a task's large inputs stand for all, and so many of each lease's inputs are looked at.
+const INPUTS_WEIGHED: usize = 32;
+/// A nearer worker may be busier than another by this share of its slots. So a wide scatter still spreads.
+const LEEWAY: u32 = 4;
+
+/// Stands for a machine's name. Zero is a machine without one, which is near to nothing.
+pub(crate) fn machine_key(name: &str) -> u64 {
+    if name.is_empty() { 0 } else { stable_hash(name) | 1 }
+}
+
+pub(super) fn large(inputs: &Inputs) -> impl Iterator<Item = &Striped> {
+    inputs.files.iter().filter_map(|(_, content)| match content {
+        Content::Large(striped) => Some(&**striped),
+        _ => None,
+    })
+}
+
+/// The machines that had the input's first block when it was written. The other blocks mostly lie there too.
+fn whole_copies<'a>(system: &'a System, input: &'a Striped) -> impl Iterator<Item = u64> + 'a {
+    let holders = input.hint.iter().flat_map(|hint| &hint.holders);
+    holders.filter_map(|holder| system.holders.holders.get(holder)).map(|row| machine_key(&row.machine))
+}
+
+impl Session {
+    fn is_near(&self, system: &System, input: &Striped) -> bool {
+        let mut read = self.leases.iter().flat_map(|lease| large(&lease.inputs).take(INPUTS_WEIGHED));
+        self.machine != 0 && whole_copies(system, input).any(|machine| machine == self.machine)
+            || read.any(|other| other.upload == input.upload)
+    }
+
+    /// How many bytes of these inputs are near it.
+    pub(super) fn near_bytes<'a>(&self, system: &System, inputs: impl Iterator<Item = &'a Striped>) -> u64 {
+        inputs.filter(|input| self.is_near(system, input)).fold(0, |sum, it| sum.saturating_add(it.size))
+    }
+
+    /// The room in its reserve for a task whose inputs are near.
+    fn room_for_near_tasks(&self, priority: i8) -> u32 {
+        if self.reserve == 0 {
+            0
+        } else {
+            self.room_in_reserve_of(self.reserve.saturating_add(self.capacity / LEEWAY), priority)
+        }
+    }
+}
+
+impl Scheduler {
+    /// The position of an offer that is nearer to the inputs than the `chosen` one, and hardly busier.
+    pub(super) fn nearer_offer(
+        &self,
+        system: &System,
+        dispatch: &Dispatch,
+        inputs: &Inputs,
+        chosen: Offer,
+        (slots, needs): (u32, &Needs),
+    ) -> Option<usize> {
+        let position = |id| dispatch.pool.iter().position(|offer| offer.session == id);
+        let suits = |id, _: &Session| {
+            position(id).map(|position| dispatch.pool[position]).is_some_and(|offer| {
+                let leeway = offer.capacity.div_ceil(LEEWAY).max(LEEWAY);
+                offer.free >= slots
+                    && offer.capacity - offer.free < (chosen.capacity - chosen.free).saturating_add(leeway)
+                    && self.has_room(&dispatch.shortage, id, needs)
+            })
+        };
+        position(self.nearer(system, inputs, chosen.session, suits)?)
+    }
+
+    /// A session with a reserve that is nearer to the inputs of this queue's first task than the `chosen` one.
+    pub(super) fn nearer_reserve(
+        &self,
+        system: &System,
+        dispatch: &Dispatch,
+        inputs: &Inputs,
+        chosen: SessionId,
+        (queue, needs): (Queue, &Needs),
+    ) -> Option<SessionId> {
+        let suits = |id, session: &Session| {
+            session.capacity >= queue.width()
+                && session.room_for_near_tasks(queue.priority()) > 0
+                && !dispatch.shortage.keeps(id)
+                && dispatch.promises.iter().all(|&(promised, _)| promised != id)
+                && self.has_room(&dispatch.shortage, id, needs)
+        };
+        self.nearer(system, inputs, chosen, suits)
+    }
+
+    /// Of the sessions that suit, the one whose machine has most of what is far from the `chosen` one, if that is a gain.
+    fn nearer(
+        &self,
+        system: &System,
+        inputs: &Inputs,
+        chosen: SessionId,
+        suits: impl Fn(SessionId, &Session) -> bool,
+    ) -> Option<SessionId> {
+        let chosen = self.sessions.get(&chosen)?;
+        let weighed = || large(inputs).take(INPUTS_WEIGHED);
+        let mut copies = SmallVec::<[(u64, u64); 16]>::new();
+        let mut near_chosen = 0;
+        for input in weighed() {
+            match chosen.is_near(system, input) {
+                true => near_chosen = input.size.saturating_add(near_chosen),
+                false => copies.extend(whole_copies(system, input).map(|machine| (machine, input.size))),
+            }
+        }
+        let held_on = |machine| {
+            let there = copies.iter().filter(|copy| copy.0 == machine && machine != 0);
+            there.fold(0, |sum: u64, copy| sum.saturating_add(copy.1))
+        };
+        let holding = self.available_sessions(system.ticks()).filter(|(_, it)| held_on(it.machine) > 0);
+        let suitable = holding.filter(|(id, it)| !self.health.is_set_aside(id.worker) && suits(*id, it));
+        let (id, best) = suitable.max_by_key(|(_, it)| (held_on(it.machine), Reverse(it.leases.len())))?;
+        (best.near_bytes(system, weighed()) > near_chosen).then_some(*id)
+    }
+}

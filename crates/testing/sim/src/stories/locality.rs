@@ -1,0 +1,61 @@
+//! Eight machines, each with a worker and a holder.
+
+use super::{tell_with, with_tcp};
+use crate::Scenario;
+use crate::sim::Sim;
+use crate::workers::Workers;
+use serde_json::{Value, json};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_client::Client;
+use tablestack_client::submit::{Pace, submit};
+use tablestack_protocol::jobs::Job;
+use tokio::time::sleep;
+
+const BYTES: u64 = 100_000;
+
+fn machines(scenario: Scenario) -> Scenario {
+    Scenario { holders: 8, workers: vec![(1, 16); 8], ..with_tcp(scenario) }
+}
+
+fn task(id: &str, input: Option<&str>, output_bytes: u64) -> Value {
+    let (after, reads) = (Vec::from_iter(input), Vec::from_iter(input.map(|id| format!("/d/{id}"))));
+    let writes = [json!({"path": format!("/d/{id}"), "bytes": output_bytes})];
+    json!({"id": id, "after": after, "sim": {"sleep_ms": 500, "reads": reads, "writes": writes}})
+}
+
+async fn run(sim: &Arc<Sim>, client: &Client, tasks: impl Iterator<Item = Value>) -> Job {
+    let _workers = Workers::start(sim);
+    sleep(Duration::from_secs(2)).await;
+    let file = String::from_iter(tasks.map(|task| format!("{task}\n")));
+    let job = submit(client, "job", file.as_bytes(), Pace::default()).await.unwrap();
+    client.jobs().wait(&job, |_| {}).await.unwrap();
+    client.jobs().get("job").await.unwrap()
+}
+
+#[test]
+fn each_step_of_a_chain_runs_on_a_machine_that_has_its_input() {
+    tell_with(machines, async |sim, client| {
+        let step = |number: u32| {
+            let input = number.checked_sub(4).map(|earlier| earlier.to_string());
+            task(&number.to_string(), input.as_deref(), BYTES)
+        };
+        let progress = run(sim, &client, (0..44).map(step)).await.progress;
+        assert_eq!((progress.large_read_bytes, progress.local_read_bytes), (40 * BYTES, 40 * BYTES));
+    });
+}
+
+#[test]
+fn the_readers_of_one_file_still_spread_over_all_machines() {
+    tell_with(machines, async |sim, client| {
+        let readers = (0..64).map(|number| task(&number.to_string(), Some("all"), 0));
+        let job = run(sim, &client, [task("all", None, 10 * BYTES)].into_iter().chain(readers)).await;
+        let mut counts = BTreeMap::new();
+        for number in 0..64 {
+            let task = client.jobs().explain(&job, &number.to_string()).await.unwrap().explanation;
+            *counts.entry(task.worker.unwrap().node).or_insert(0) += 1;
+        }
+        assert!(counts.len() == 8 && counts.values().all(|&count| count <= 10), "{counts:?}");
+    });
+}
