@@ -79,6 +79,10 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 
 | decision | outcome | rests on |
 | --- | --- | --- |
+| [Locality](locality.md) | A task goes to a machine that has its inputs. Under a backlog that gains little so far | measured |
+| [Steering a job](steering-jobs.md) | Pausing, resuming, a new priority, and retrying after a cancellation | the simulator |
+| [Shares of slot time](shares-of-slot-time.md) | Teams, owners and jobs share the whole cluster by the time that they hold slots | measured |
+| [Teams' directories](team-directories.md) | A design that is not built yet | reasoning |
 | [Leases](leases.md) | Timed by ticks in the log, so a failover reruns nothing | reasoning |
 | [Waits for inputs](waits-for-inputs.md) | One table, keyed by what is missing, and one probe for each partition that keeps something of it | reasoning |
 | [Stuttering leaders](stuttering-leaders.md) | Short pauses count towards a lease, and a stall does not | measured |
