@@ -15,6 +15,7 @@ use std::time::Duration;
 use tablestack_engine::Room;
 use tablestack_tables::{Delta, Sample};
 use tablestack_wire::cluster::{ClusterMap, FolderId, History};
+use tablestack_wire::content::Extent;
 use tablestack_wire::frames::Wait;
 use tablestack_wire::membership::MoveReport;
 use tablestack_wire::{Name, NodeId, PartitionId};
@@ -113,6 +114,24 @@ pub(crate) enum Says {
     Relayed(NodeId, Hearsay),
     /// The sender has a [revived](ColdStart::is_revival) replica, so the partitions may be of different times.
     Revived,
+    /// Since format 14.
+    BlobRequest(BlobRequest),
+    BlobResponse(BlobResponse),
+}
+
+/// The leader of `asker` wants these extents, for its pushes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BlobRequest {
+    pub asker: PartitionId,
+    pub number: u64,
+    pub extents: Vec<Extent>,
+}
+
+/// Those of the extents that were in memory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BlobResponse {
+    pub number: u64,
+    pub blobs: Vec<Option<Bytes>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -16,8 +16,8 @@ use tablestack_tables::Sample;
 use tablestack_wire::NodeId;
 
 /// Calls that are scattered over large tables change many pages. A delta is given up when it is this
-/// many times their size, which is about where it would cost as much as running them twice.
-const MAX_GROWTH: u64 = 4;
+/// many times their size. Such calls are also the dearest to run, so the bound is generous.
+const MAX_GROWTH: u64 = 16;
 const MAX_DELTA_BYTES: u64 = 64 << 20;
 const PART_BYTES: usize = 32 << 10;
 /// The size that a delta may always have, however few the calls were.

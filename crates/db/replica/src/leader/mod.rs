@@ -5,6 +5,7 @@ mod blob_log;
 mod calls;
 mod configuration;
 mod deltas;
+mod enclosures;
 mod followers;
 mod leadership_transfer;
 mod pipeline;
@@ -20,7 +21,7 @@ pub(crate) use followers::APPENDS_IN_FLIGHT;
 use crate::context::{Asker, Context};
 use crate::entry::Body;
 use crate::log::Raft;
-use crate::peer::{Batches, Readiness, Route};
+use crate::peer::{Batches, BlobResponse, Readiness, Route};
 use crate::{ConnectionId, Entry, Reservation, ticker};
 use bytes::Bytes;
 use calls::{Caller, Queued, Queues};
@@ -30,6 +31,7 @@ use std::time::Duration;
 use tablestack_engine::{Database, Header};
 use tablestack_tables::Sample;
 use tablestack_wire::cluster::ClusterMap;
+use tablestack_wire::content::Content;
 use tablestack_wire::cost::{Class, Cost};
 use tablestack_wire::frames::Wait;
 use tablestack_wire::membership::TendMap;
@@ -192,6 +194,14 @@ impl Leader {
         }
     }
 
+    pub fn recall(&self, content: &Content) -> Option<Bytes> {
+        self.blob_log.recall(content)
+    }
+
+    pub fn take_blobs(&mut self, response: BlobResponse) {
+        self.routes.enclosures.receive(response);
+    }
+
     pub fn connection_closed(&mut self, connection: ConnectionId) {
         self.confirmed.remove(&connection);
         self.routes.connection_closed(connection);
@@ -222,6 +232,7 @@ impl Leader {
         self.reads.poll(cx, raft, database);
         self.snapshots.poll(cx, database);
         self.routes.poll(cx);
+        self.routes.release(cx, database, &self.blob_log);
         self.blob_log.forget_old(cx);
         if self.leadership_transfer.is_under_way() {
             return;

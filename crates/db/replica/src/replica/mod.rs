@@ -175,6 +175,7 @@ impl Replica {
             // These are for a leader, or for the replica thread as a whole.
             (Says::Relayed(..) | Says::Moved(_), None)
             | (Says::Hello | Says::New { .. } | Says::Revived, _)
+            | (Says::BlobRequest(_) | Says::BlobResponse(_), _)
             | (Says::Uncalled, Some(_))
             | (Says::ClockRequest { .. } | Says::ClockResponse, _)
             | (Says::Map(_) | Says::RollCall(_) | Says::Ping(_) | Says::Echo(_) | Says::PassOn { .. }, _) => {

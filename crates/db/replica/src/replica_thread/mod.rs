@@ -9,7 +9,7 @@ use crate::context::{Asker, Context};
 use crate::gossip::Gossip;
 use crate::greeting::Greeting;
 use crate::leader::{ClientCall, Leader};
-use crate::peer::Says;
+use crate::peer::{BlobResponse, Says};
 use crate::repeats::Repeats;
 use crate::replica::Replica;
 use crate::ticker::Ticker;
@@ -23,6 +23,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tablestack_engine::{Application, Database, Room};
 use tablestack_wire::cluster::{Alert, ClusterMap, ReplicaStatus};
+use tablestack_wire::content::Content;
 use tablestack_wire::frames::Ask;
 use tablestack_wire::histogram::Histogram;
 use tablestack_wire::{Epoch, Misuse, NodeId, PartitionId, Refusal, Stamp, Time};
@@ -193,6 +194,21 @@ impl ReplicaThread {
             &Says::ClockRequest { asker } => cx.send(from, asker, Says::ClockResponse),
             Says::ClockResponse => {}
             Says::Revived => self.hear_alarm(),
+            Says::BlobRequest(request) => {
+                let leader = self.replicas.get(&partition).and_then(|it| it.leader.as_ref());
+                let recall = |&extent| leader?.recall(&Content::Small { partition, extent });
+                let blobs = request.extents.iter().map(recall).collect();
+                cx.send(
+                    from,
+                    request.asker,
+                    Says::BlobResponse(BlobResponse { number: request.number, blobs }),
+                );
+            }
+            Says::BlobResponse(response) => {
+                if let Some(leader) = self.replicas.get_mut(&partition).and_then(|it| it.leader.as_mut()) {
+                    leader.take_blobs(response.clone());
+                }
+            }
             Says::PassOn { to, news } if cx.map.stores.contains_key(to) => {
                 cx.send(*to, partition, Says::Stream { origin: Some(from), news: news.clone() });
             }

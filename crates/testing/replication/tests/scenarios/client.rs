@@ -91,10 +91,14 @@ impl Cluster {
     }
 
     pub fn write_file(&mut self, node: NodeId, path: &str, bytes: &[u8]) -> u64 {
+        self.write_file_on(node, HOME, path, bytes)
+    }
+
+    pub fn write_file_on(&mut self, node: NodeId, partition: PartitionId, path: &str, bytes: &[u8]) -> u64 {
         let content =
             NewContent::InBlob { offset: 0, len: bytes.len() as u32, checksum: codec::checksum(bytes) };
         let write = FileOp::Write { path: path.parse().unwrap(), content, replace: true };
-        self.call(node, HOME, Transact { ops: vec![write] }, bytes)
+        self.call(node, partition, Transact { ops: vec![write] }, bytes)
     }
 
     /// Waits until all partitions serve again after an unsafe recovery.
