@@ -12,6 +12,7 @@ use pyo3::types::PyBytes;
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 use tablestack_client::growing::{self, Ended, Feeder, Value};
 use tablestack_client::jobs::NotFound;
 use tablestack_client::{Client, Error};
@@ -22,7 +23,8 @@ use tablestack_protocol::PartitionId;
 use tablestack_protocol::Path;
 use tablestack_protocol::content::Striped;
 use tablestack_protocol::encrypted::Encrypted;
-use tablestack_protocol::growing::{ConstantId, DIGEST_MARK, NamedTask, home};
+use tablestack_protocol::growing::{ConstantId, DIGEST_MARK, NamedTask, ValueName, home};
+use tablestack_protocol::interpreter::Preface;
 use tablestack_protocol::jobs::{self, JobRefusal};
 use tablestack_protocol::path::Paths;
 use tablestack_protocol::resources;
@@ -30,6 +32,9 @@ use tablestack_protocol::steering::Change;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::tasks::Work;
 use tablestack_protocol::workforce::Workforce;
+
+/// Far more than it takes to find an id with a given home.
+const ID_TRIES: u32 = 1000;
 
 /// What a task asks of the scheduler.
 #[derive(Clone)]
@@ -43,6 +48,7 @@ pub struct Needs {
     reads: Paths,
     temporary: Vec<Path>,
     of_worker: resources::Needs,
+    timeout: Option<Duration>,
 }
 
 #[pymethods]
@@ -56,12 +62,17 @@ impl Needs {
         reads: Vec<PyBackedStr>,
         temporary: Vec<PyBackedStr>,
         of_worker: &str,
+        timeout_s: Option<f64>,
     ) -> PyResult<Needs> {
+        let duration = |seconds| Duration::try_from_secs_f64(seconds).ok().filter(|it| !it.is_zero());
+        let refusal = || PyValueError::new_err("`timeout_s` is a number of seconds above 0");
+        let timeout = timeout_s.map(|seconds| duration(seconds).ok_or_else(refusal)).transpose()?;
         reads.iter().try_for_each(|read| path(read).map(drop))?;
         let of_worker = tablestack_jobfile::parse_needs(of_worker).map_err(PyValueError::new_err)?;
         let temporary = temporary.iter().map(|output| path(output)).collect::<PyResult<_>>()?;
         Ok(Needs {
             signature: None,
+            timeout,
             slots,
             priority,
             retries,
@@ -85,7 +96,8 @@ impl Needs {
 /// A pickled call, or the `exec` of a job file's line.
 #[derive(FromPyObject)]
 pub enum What<'py> {
-    Call(Bound<'py, PyBytes>),
+    /// It takes the values of so many of the tasks that it comes after, from the first on.
+    Call(Bound<'py, PyBytes>, usize),
     Program(PyBackedStr),
     /// The export of the program with this id and this `exec`.
     Export(PyBackedStr, PyBackedStr),
@@ -94,8 +106,10 @@ pub enum What<'py> {
 impl Needs {
     pub fn task(&self, id: &str, what: What<'_>, after: Vec<PyBackedStr>) -> PyResult<NamedTask> {
         let (work, reads) = match what {
-            What::Call(call) => {
-                let mut call = call.as_bytes().to_vec();
+            What::Call(call, taken) => {
+                let listed = after.iter().take(if taken <= Preface::MOST_VALUES { taken } else { 0 });
+                let takes = listed.map(|id| ValueName::Task(Name::new(&**id))).collect();
+                let mut call = Preface { takes, timeout: self.timeout }.join(call.as_bytes());
                 self.signature.inspect(|signature| call.extend(signature.iter().chain([&DIGEST_MARK])));
                 (Work::Python { call: call.into(), temporary: Vec::new() }, self.reads.clone())
             }
@@ -294,6 +308,14 @@ impl Job {
     fn follow(this: Py<Job>) -> Follower {
         let Job { home, client, job, .. } = this.get();
         Follower { follower: home.enter(|| growing::Follower::new(client, job)), job: this }
+    }
+
+    /// Varies the stem of a made-up id until it has the home of `other`.
+    fn id_beside(&self, id: &str, other: &str) -> String {
+        let (homes, (stem, number)) = (&self.job.partitions, id.rsplit_once("//").unwrap_or_default());
+        let (wanted, mut ids) =
+            (home(homes, other), (0..ID_TRIES).map(|salt| format!("{stem}.{salt}//{number}")));
+        ids.find(|id| home(homes, id) == wanted).unwrap_or_else(|| id.into())
     }
 
     /// It sees every task that was saved before the first call, and the later ones once they have reached their homes.

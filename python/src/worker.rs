@@ -31,8 +31,8 @@ pub struct Worker {
     owed: u64,
 }
 
-/// A task's id, attempt and slots; its call; and the size of each of its reads.
-type Task<'py> = (String, u32, u32, Bound<'py, PyBytes>, Vec<u64>);
+/// A task's id, attempt and slots; its call; the size of each of its reads; and its values, if they have come with it.
+type Task<'py> = (String, u32, u32, Bound<'py, PyBytes>, Vec<u64>, Option<Vec<Bound<'py, PyBytes>>>);
 
 impl Worker {
     fn tell(&mut self, message: &ToWorker) -> io::Result<()> {
@@ -69,8 +69,33 @@ impl Worker {
         Ok((number, all.into_iter().map(stat).collect()))
     }
 
+    fn get<'py>(
+        &mut self,
+        names: Vec<ValueName>,
+        receive: Bound<'py, PyAny>,
+    ) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        let (python, count) = (receive.py(), names.len());
+        self.tell(&ToWorker::Get(names))?;
+        let hear_value = |_| match python.detach(|| self.hear())? {
+            ToInterpreter::File(size) => receive.call1((size,)),
+            message => self.bytes_after(python, message).map(Bound::into_any),
+        };
+        // All must be heard, also after an error.
+        let values: Vec<_> = (0..count).map(hear_value).collect();
+        values.into_iter().collect()
+    }
+
     fn hear_bytes<'py>(&mut self, python: Python<'py>) -> PyResult<Bound<'py, PyBytes>> {
-        let ToInterpreter::Bytes(size) = python.detach(|| self.hear())? else {
+        let message = python.detach(|| self.hear())?;
+        self.bytes_after(python, message)
+    }
+
+    fn bytes_after<'py>(
+        &mut self,
+        python: Python<'py>,
+        message: ToInterpreter,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        let ToInterpreter::Bytes(size) = message else {
             return Err(io::Error::other("the worker did not send the bytes that were asked for").into());
         };
         let mut source = (&mut self.reader).take(size);
@@ -115,27 +140,29 @@ impl Worker {
             if self.reader.fill_buf()?.is_empty() { Ok(None) } else { self.hear().map(Some) }
         });
         match next? {
-            Some(ToInterpreter::Run { id, attempt, slots, call, sizes }) => {
-                Ok(Some((id.into(), attempt, slots, PyBytes::new(python, &call), sizes)))
+            Some(ToInterpreter::Run { id, attempt, slots, call, sizes, values }) => {
+                let values = values.map(|all| all.iter().map(|value| PyBytes::new(python, value)).collect());
+                Ok(Some((id.into(), attempt, slots, PyBytes::new(python, &call), sizes, values)))
             }
             _ => Ok(None),
         }
     }
 
-    fn constant<'py>(&mut self, python: Python<'py>, id: [u8; 16]) -> PyResult<Bound<'py, PyBytes>> {
-        self.tell(&ToWorker::Get(vec![ValueName::Constant(ConstantId(id))]))?;
-        self.hear_bytes(python)
+    /// Each is `bytes`, or what `receive` makes of a file of that size on the hatch.
+    fn constants<'py>(
+        &mut self,
+        ids: Vec<[u8; 16]>,
+        receive: Bound<'py, PyAny>,
+    ) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        self.get(ids.into_iter().map(|id| ValueName::Constant(ConstantId(id))).collect(), receive)
     }
 
     fn values<'py>(
         &mut self,
-        python: Python<'py>,
         ids: Vec<PyBackedStr>,
-    ) -> PyResult<Vec<Bound<'py, PyBytes>>> {
-        self.tell(&ToWorker::Get(ids.iter().map(|id| ValueName::Task((&**id).into())).collect()))?;
-        // All must be heard, also after an error.
-        let values: Vec<_> = ids.iter().map(|_| self.hear_bytes(python)).collect();
-        values.into_iter().collect()
+        receive: Bound<'py, PyAny>,
+    ) -> PyResult<Vec<Bound<'py, PyAny>>> {
+        self.get(ids.iter().map(|id| ValueName::Task((&**id).into())).collect(), receive)
     }
 
     fn read<'py>(

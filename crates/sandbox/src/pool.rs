@@ -3,6 +3,7 @@
 
 use crate::cache::{Cache, random_name};
 use crate::keeper::cannot;
+use crate::memory_files::{Anonymous, Socket};
 use crate::printout::{Pipes, Told};
 use crate::reaper::Process;
 use crate::saves::Callers;
@@ -32,8 +33,8 @@ use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::Command;
 use tablestack_worker::sandbox::{
-    Ended, Exit, InputPiece, LargeInput, Printout, Resident, SIGNAL_SPREAD, Sandbox, SandboxError, Sandboxes,
-    Saves, Unfinished, Watchdog,
+    Ended, Exit, InputPiece, LargeInput, MemoryFile, Printout, Resident, SIGNAL_SPREAD, Sandbox,
+    SandboxError, Sandboxes, Saves, Unfinished, Watchdog,
 };
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
@@ -159,7 +160,9 @@ impl Sandboxes for Keepers {
 
     async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError> {
         let (line, theirs) = socket_pair().map_err(cannot("make a socket for its program"))?;
-        let printout = Pipes::send(&line, self.0.user).map_err(cannot("make pipes for its program"))?;
+        let (hatch, their_hatch) = Socket::new().map_err(cannot("make a socket for its program"))?;
+        let printout =
+            Pipes::send(&line, their_hatch, self.0.user).map_err(cannot("make pipes for its program"))?;
         let settings = self.0.settings();
         let mut secrets = Box::new(Survey::of(&settings));
         let mut hired = self.0.hire_new(Some(&theirs)).await?;
@@ -172,7 +175,12 @@ impl Sandboxes for Keepers {
             drop(hired.keeper.take());
             ended
         });
-        Ok(Resident { line: Box::new(line), printout: Arc::new(printout), ended, watchdog, secrets, saves })
+        let (line, hatch, printout) = (Box::new(line), Box::new(hatch), Arc::new(printout));
+        Ok(Resident { line, hatch, printout, ended, watchdog, secrets, saves })
+    }
+
+    fn memory_file(&self) -> io::Result<Box<dyn MemoryFile>> {
+        Ok(Box::new(Anonymous::new()?))
     }
 
     async fn identify(&self, command: &Command) -> Option<[u8; 32]> {

@@ -1,10 +1,10 @@
 //! What a running program has printed. The worker reads a resident program's pipes itself, so that it can cut the
 //! output between two tasks at once. It hears of any other program's output from the keeper.
 
+use crate::memory_files::send_descriptors;
 use crate::talk::News;
-use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
-use std::io::{self, IoSlice, PipeWriter};
-use std::os::fd::AsRawFd;
+use std::io::{self, PipeWriter};
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::fchown;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tablestack_client::task::Owned;
@@ -40,12 +40,10 @@ struct Pipe {
 }
 
 impl Pipes {
-    /// Sends their other ends down `line`, with one byte. They belong to `user`, who could not open `/dev/stdout` otherwise.
-    pub fn send(line: &impl AsRawFd, user: Option<u32>) -> io::Result<Pipes> {
+    /// Sends their other ends down `line`, with `hatch`. They belong to `user`, who could not open `/dev/stdout` otherwise.
+    pub fn send(line: &impl AsRawFd, hatch: OwnedFd, user: Option<u32>) -> io::Result<Pipes> {
         let ((stdout, theirs), (stderr, their_other)) = (Pipe::new(user)?, Pipe::new(user)?);
-        let ends = [theirs.as_raw_fd(), their_other.as_raw_fd()];
-        let (byte, rights) = ([IoSlice::new(&[0])], [ControlMessage::ScmRights(&ends)]);
-        sendmsg::<()>(line.as_raw_fd(), &byte, &rights, MsgFlags::MSG_NOSIGNAL, None)?;
+        send_descriptors(line, &[theirs.as_raw_fd(), their_other.as_raw_fd(), hatch.as_raw_fd()])?;
         Ok(Pipes([stdout, stderr].map(|pipe| (pipe.clone(), Owned::spawn(pipe.follow())))))
     }
 }

@@ -100,7 +100,10 @@ impl Host {
         let (cache, budget) = (Cache::new(settings.cache_bytes), Budget::new(settings.buffer_bytes));
         let offset = client.random() as u32 as usize;
         Arc::new(Host {
-            interpreters: settings.python.clone().map(Interpreters::new),
+            interpreters: settings
+                .python
+                .clone()
+                .map(|python| Interpreters::new(python, settings.cache_bytes, settings.buffer_bytes)),
             programs: Turns::new(settings.programs.unwrap_or(NonZeroU32::MAX)),
             quarantine: Default::default(),
             client,

@@ -5,11 +5,13 @@
 //! interpreters than slots, and then tasks take turns, in a [`Relay`].
 
 use crate::attempt::{Attempt, AttemptError};
+use crate::lookups::Lookups;
 use crate::relay::Relay;
 use crate::sandbox::{
-    Duplex, EXIT_WITHOUT_LEFTOVERS, Ended, Exit, LEFTOVER_WAIT, Printout, Resident, SLOTS_VARIABLE,
+    Duplex, EXIT_WITHOUT_LEFTOVERS, Ended, Exit, Hatch, LEFTOVER_WAIT, Printout, Resident, SLOTS_VARIABLE,
     SandboxError, Sandboxes, Saves, Secrets, Unfinished, Watchdog,
 };
+use crate::shelf::{Place, Shelf};
 use bytes::Bytes;
 use std::num::NonZeroU32;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -24,6 +26,7 @@ use tablestack_protocol::interpreter::{
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::resources::Usage;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 /// How long an interpreter that has hung up is given to exit.
@@ -48,6 +51,10 @@ pub struct Python {
 pub(crate) struct Interpreters {
     python: Python,
     pub turns: Relay,
+    pub shelf: Shelf,
+    pub lookups: Lookups,
+    /// Room, in bytes, for the large results that have left their interpreters and are being saved.
+    pub unsaved: Semaphore,
     /// The one that was used last is on top.
     idle: Mutex<Vec<Interpreter>>,
 }
@@ -64,6 +71,9 @@ pub(crate) struct Interpreter {
     secrets: Box<dyn Secrets>,
     pub saves: Arc<dyn Saves>,
     line: BufReader<Box<dyn Duplex>>,
+    pub hatch: Box<dyn Hatch>,
+    /// The values that its last task has mapped. The next one often wants them too, however large they are.
+    pub last_values: Vec<Arc<Place>>,
     /// Is cleared as it is given a task.
     pub printout: Arc<dyn Printout>,
     has_greeted: bool,
@@ -76,8 +86,15 @@ pub(crate) struct Interpreter {
 }
 
 impl Interpreters {
-    pub fn new(python: Python) -> Interpreters {
-        Interpreters { turns: Relay::new(python.interpreters), idle: Mutex::default(), python }
+    pub fn new(python: Python, cache_bytes: usize, buffer_bytes: usize) -> Interpreters {
+        Interpreters {
+            turns: Relay::new(python.interpreters),
+            shelf: Shelf::new(cache_bytes as u64),
+            lookups: Lookups::default(),
+            unsaved: Semaphore::new(buffer_bytes),
+            idle: Mutex::default(),
+            python,
+        }
     }
 
     /// Gives a task to an interpreter. One that has died while it was idle is no fault of the task's.
@@ -116,9 +133,13 @@ impl Interpreters {
     }
 
     /// Moves the watchdogs of idle interpreters to `deadline`. An idle interpreter has no lease, but a task may
-    /// have left children in it. So it too must end if the worker is paused.
+    /// have left children in it. So it too must end if the worker is paused. It also lets go of its values.
     pub fn keep_idle_until(&self, deadline: Duration) {
-        self.idle().iter().for_each(|interpreter| _ = interpreter.watchdog.set(deadline));
+        self.shelf.trim();
+        for interpreter in self.idle().iter_mut() {
+            let _ = interpreter.watchdog.set(deadline);
+            interpreter.last_values.clear();
+        }
     }
 
     fn take_idle(&self, owner: &Owner) -> Option<Interpreter> {
@@ -135,7 +156,7 @@ impl Interpreters {
         let argv = [program, "-m", "tablestack.interpreter"].map(String::from).into();
         let mut env = vec![(SLOTS_VARIABLE.into(), owner.1.to_string())];
         env.extend_from_slice(&owner.2);
-        let Resident { line, printout, ended, watchdog, secrets, saves } =
+        let Resident { line, hatch, printout, ended, watchdog, secrets, saves } =
             sandboxes.start_resident(Command { argv, env, ..Command::default() }).await?;
         let line = BufReader::new(line);
         let mut interpreter = Interpreter {
@@ -143,6 +164,8 @@ impl Interpreters {
             secrets,
             saves,
             line,
+            hatch,
+            last_values: Vec::new(),
             printout,
             has_greeted: false,
             is_reused: false,

@@ -4,9 +4,10 @@
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use std::fmt;
+use std::os::fd::BorrowedFd;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
+use std::{fmt, io};
 use tablestack_client::task::Owned;
 use tablestack_protocol::Time;
 use tablestack_protocol::capture::{Capture, Captured};
@@ -48,6 +49,9 @@ pub trait Sandboxes: Send + Sync {
     async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError>;
     /// Starts a program that serves one task after another, in a sandbox of its own.
     async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError>;
+    fn memory_file(&self) -> io::Result<Box<dyn MemoryFile>> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
     /// The hash of the file that the command would run, unless that is in the task's folder or cannot be found.
     async fn identify(&self, _: &Command) -> Option<[u8; 32]> {
         None
@@ -68,9 +72,25 @@ pub trait Watchdog: Send + Sync {
 pub trait Duplex: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 
+/// A file in memory, which resident programs can map.
+#[async_trait]
+pub trait MemoryFile: Send + Sync {
+    async fn append(&self, bytes: Bytes) -> io::Result<()>;
+    /// Nobody can change it after this.
+    fn seal(&self) -> io::Result<()>;
+    fn descriptor(&self) -> BorrowedFd<'_>;
+}
+
+/// A socket through which a resident program is given files, each with one byte.
+pub trait Hatch: Send + Sync {
+    fn pass(&self, file: &dyn MemoryFile) -> io::Result<()>;
+}
+
 pub struct Resident {
     /// The other end of its standard input, which is a socket.
     pub line: Box<dyn Duplex>,
+    /// It gets its end after the two pipes.
+    pub hatch: Box<dyn Hatch>,
     /// What it prints into two pipes. It gets those with the first byte on its line, and is to make them its standard
     /// output and standard error. What it prints before that is in [`Ended`].
     pub printout: Arc<dyn Printout>,

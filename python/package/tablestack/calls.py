@@ -61,6 +61,7 @@ class Function:
     # A map drops it once a call's arguments have held some of the function's data, as the next will too.
     pickler: pickling.CallPickler | None
     stored: Stored
+    arrays: tuple[bytes, ...]
     generators: list[object]
     modules: bytes
     # Whether it holds a `TaskId`, which stays one there but becomes a value among the arguments.
@@ -85,10 +86,13 @@ class Call(NamedTuple):
     modules: bytes
     # Whether its executor resumes a job. The tasks that it spawns may then use an id again.
     resumes: bool
+    # The ids of the constants with the function's large arrays, and then the arguments'.
+    arrays: tuple[bytes, ...] = ()
 
 
-# A task that is ready to be added: its pickled `Call` or the `exec` of a job file's line, and the tasks that it comes after.
-Described = tuple[bytes | str | tuple[str, str], list[str]]
+# A task that is ready to be added, and the tasks that it comes after. It is a pickled `Call`, with the number of
+# those tasks whose values it takes, or else the `exec` of a job file's line.
+Described = tuple[tuple[bytes, int] | str | tuple[str, str], list[str]]
 
 
 class Options:
@@ -109,6 +113,7 @@ class Options:
         labels: Iterable[str] = (),
         temporary: Iterable[str] = (),
         disk_mb: int | None = None,
+        timeout_s: float | None = None,
     ) -> None:
         if leftovers not in ("wait", "kill"):
             raise ValueError(f'`leftovers` is "wait" or "kill", and not {leftovers!r}')
@@ -121,13 +126,15 @@ class Options:
         if id is not None and _MADE_UP_END.search(id):
             raise ValueError(f"{id!r} ends in // and a number, as only the ids that are made up may")
         self.id, self.after, self.reads = id, list(after), list(reads)
-        self.leftovers = leftovers
+        self.leftovers, self.timeout_s = leftovers, timeout_s
         of_worker = "{}"
         if memory_mb is not None or max_memory_mb is not None or disk_mb is not None or resources or labels:
             sizes = {"memory_mb": memory_mb, "max_memory_mb": max_memory_mb, "disk_mb": disk_mb}
             fields = {**sizes, "resources": dict(resources or {}), "labels": list(labels)}
             of_worker = json.dumps(fields, default=operator.index)
-        self.needs = _native.Needs(slots, priority, retries, self.reads, list(temporary), of_worker)
+        self.needs = _native.Needs(
+            slots, priority, retries, self.reads, list(temporary), of_worker, timeout_s
+        )
 
 
 DEFAULTS = Options()
@@ -174,13 +181,15 @@ class Caller:
         if not callable(fn):
             raise TypeError(f"{fn!r} is not callable")
         tasks: list[object] = []
-        pieces, generators = (pickler := pickling.CallPickler()).function(
+        pieces, arrays, generators = (pickler := pickling.CallPickler()).function(
             fn, lambda item: tasks.append(item) if type(item) is TaskId else None
         )
         sent, modules = self._modules
         if (bundle := self._packer.bundle(fn)) is not sent:
             self._modules = bundle, (modules := bundle and own_modules.store(bundle, self._constant))
-        return Function(pickler, self._store(pieces, 0), generators, modules, bool(tasks))
+        return Function(
+            pickler, self._store(pieces, 0), (*map(self._constant, arrays),), generators, modules, bool(tasks)
+        )
 
     def call(
         self,
@@ -192,7 +201,7 @@ class Caller:
     ) -> Described:
         """`function` is `fn` as a map has pickled it. It serves for the arguments that hold none of its data."""
         used: dict[str, int] = {}
-        function, (pieces, generators), is_apart = self._pickle(fn, args, kwargs, used, function)
+        function, (pieces, arrays, generators), is_apart = self._pickle(fn, args, kwargs, used, function)
         call = (
             function.stored,
             self._store(pieces, _ROW_BYTES),
@@ -204,8 +213,9 @@ class Caller:
             generators and randomness.next_labels(generators),
             function.modules,
             self.resumes,
+            (*function.arrays, *map(self._constant, arrays)) if arrays else function.arrays,
         )
-        return pickle.dumps(call, 5), [*used, *self._after(options)]
+        return (pickle.dumps(call, 5), len(used)), [*used, *self._after(options)]
 
     def _pickle(
         self,
@@ -256,6 +266,7 @@ class Caller:
         if options.reads:
             raise ValueError("a program's files are named by `inputs`, and not by `reads`")
         files = {"inputs": dict(inputs or {}), "outputs": dict(outputs or {})}
+        timeout = options.timeout_s if timeout is None else timeout
         exec: dict[str, object] = {"argv": list(argv), "env": dict(env or {}), "timeout_s": timeout, **files}
         if (leftovers := leftovers or options.leftovers) != "wait":
             exec["leftovers"] = leftovers

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import _thread
 import collections
 import concurrent.futures
 import contextlib
@@ -47,13 +48,31 @@ class _Unfetched:
             return self._value
 
 
+class _Condition(_thread.RLock):  # type: ignore[misc]
+    """A `threading.Condition` that is its own lock. That class takes 1.3 kB, and several times as long to make and to use."""
+
+    __slots__ = ("_waiters",)
+    _waiters: list[object]
+    wait, notify = threading.Condition.wait, threading.Condition.notify
+
+    def notify_all(self) -> None:
+        if self._waiters:
+            self.notify(len(self._waiters))  # type: ignore[misc]
+
+
 class Future(concurrent.futures.Future[T]):
     """One task. As an argument of another, it makes that one wait, and is replaced by the result."""
 
+    # `_has_heir` says whether a task that waits for this one has been put on its partition.
+    _was_submitted = _was_spawned = _has_heir = False
+
     def __init__(self, id: str, job: _native.Job) -> None:
-        super().__init__()
+        """Does what the base class does, but with a lighter condition."""
+        condition: Any = _Condition()
+        condition._waiters, self._condition = [], condition
+        self._state, self._result, self._exception = "PENDING", None, None
+        self._waiters, self._done_callbacks = [], []  # type: ignore[var-annotated]
         self.id, self._job = id, job
-        self._was_submitted = self._was_spawned = False
 
     def result(self, timeout: float | None = None) -> T:
         value: Any = super().result(timeout)
@@ -175,6 +194,14 @@ class Resolver:
 
     def forget(self, id: str) -> None:
         self._pending.pop(id, None)
+
+    def take_heirless(self, ids: list[str]) -> str | None:
+        """The first of these tasks that has not ended, and that this has not given before."""
+        for id in ids:
+            if type(future := self._pending.get(id)) is Future and not future._has_heir:
+                future._has_heir = True
+                return id
+        return None
 
     def submitted(self) -> list[str]:
         """The tasks that this program has added, and that have not ended."""

@@ -66,11 +66,8 @@ class _Stream(io.RawIOBase):
 class _Log:
     """The two pipes from which the worker makes each task's log. They take the place of descriptors 1 and 2."""
 
-    def __init__(self) -> None:
-        with socket.socket(fileno=os.dup(0)) as line:
-            self._pipes = socket.recv_fds(line, 1, 2)[1]
-        for pipe in self._pipes:
-            os.set_inheritable(pipe, False)
+    def __init__(self, pipes: list[int]) -> None:
+        self._pipes = pipes
         self._stats = [os.fstat(pipe) for pipe in self._pipes]
         self._nowhere = [os.open(os.devnull, os.O_WRONLY)] * 2
         self._flush_c = _flusher_of_c()
@@ -162,9 +159,9 @@ def _account_of(error: BaseException) -> tuple[str, bytes]:
 
 
 class _Interpreter:
-    def __init__(self, worker: _native.Worker, log: _Log) -> None:
+    def __init__(self, worker: _native.Worker, log: _Log, hatch: socket.socket) -> None:
         self._worker, self._log, self._process = worker, log, os.getpid()
-        self._loader = Loader(worker)
+        self._loader = Loader(worker, hatch)
         self._garbage, self._outputs = _Garbage(), Outputs()
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
         self._processes, self._hooks = leftovers.Processes(), exit_hooks.ExitHooks()
@@ -202,7 +199,9 @@ class _Interpreter:
         if not waits:
             leftovers.exit_without_them()
 
-    def _run(self, next_task: tuple[str, int, int, bytes, list[int]]) -> tuple[str | None, bytes]:
+    def _run(
+        self, next_task: tuple[str, int, int, bytes, list[int], list[bytes] | None]
+    ) -> tuple[str | None, bytes]:
         """Returns the task's error, if any, and its value."""
         error: str | None = None
         try:
@@ -223,13 +222,15 @@ class _Interpreter:
             task.end()
         return error, value
 
-    def _call(self, id: str, attempt: int, slots: int, pickled: bytes, sizes: list[int]) -> bytes:
+    def _call(
+        self, id: str, attempt: int, slots: int, pickled: bytes, sizes: list[int], values: list[bytes] | None
+    ) -> bytes:
         worker, call = self._worker, read_row(pickled)
         self._kills_leftovers = call.kills_leftovers
         forget_classes()
         self._threads.forget()
-        own_modules.importer.use(call.modules, worker.constant)
-        load = self._loader.fetch(call)
+        own_modules.importer.use(call.modules, self._loader.constant)
+        load = self._loader.fetch(call, values)
         self._generators.reseed()
         # A module may use the cluster's files as it is imported.
         task.begin((worker, id, attempt, slots, call.reads, sizes, call.resumes))
@@ -271,7 +272,11 @@ class _Interpreter:
 
 def main() -> None:
     worker = _native.Worker()
-    log = _Log()
+    with socket.socket(fileno=os.dup(0)) as line:
+        *pipes, hatch = socket.recv_fds(line, 1, 3)[1]
+    for descriptor in (*pipes, hatch):
+        os.set_inheritable(descriptor, False)
+    log = _Log(pipes)
     with open(os.devnull) as nothing:
         os.dup2(nothing.fileno(), 0)
     log.open()
@@ -280,7 +285,7 @@ def main() -> None:
     own_modules.importer.install()
     task.prepare_for_children()
     try:
-        _Interpreter(worker, log).serve()
+        _Interpreter(worker, log, socket.socket(fileno=hatch)).serve()
     finally:
         log.flush()
         sys.stdout, sys.stderr = sys.__stdout__, sys.__stderr__

@@ -17,7 +17,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from types import TracebackType
-from typing import Any, Literal, NamedTuple, TypeVar, cast
+from typing import Any, Literal, NamedTuple, TypeVar
 
 from . import _native, exits
 from .calls import DEFAULTS, Caller, Described, Leftovers, Options, TaskId, made_up_id, taken_id
@@ -97,7 +97,7 @@ class Submitter:
         def submit(count: int | None) -> None:
             for args in itertools.islice(calls, count):
                 what, after = job._open_caller().call(fn, args, {}, options, function)
-                batch.ids.append(id := made_up_id(stem, next(job._numbers)))
+                batch.ids.append(id := job._new_id(stem, after))
                 job._resolver.expect(id, batch)
                 try:
                     job._native.add(id, what, after, options.needs)
@@ -135,8 +135,9 @@ class Submitter:
     def _add(self, fn: object, describe: Callable[..., Described], *what: Any) -> Future[Any]:
         job, id = self._job, self._options.id
         if id is None:
-            id = made_up_id(job._stem(fn), next(job._numbers))
-            future = self._send(id, describe(*what, self._options), self._options.needs)
+            described = describe(*what, self._options)
+            id = job._new_id(job._stem(fn), described[1])
+            future = self._send(id, described, self._options.needs)
         else:
             future = self._add_as(id, lambda: describe(*what, self._options))
         future._was_submitted = True
@@ -164,7 +165,7 @@ class Submitter:
     def _send(self, id: str, described: Described, needs: _native.Needs) -> Future[Any]:
         resolver = self._job._resolver
         own: Future[Any] = Future(id, self._job._native)
-        future = cast("Future[Any]", resolver.expect(id, own))
+        future: Future[Any] = resolver.expect(id, own)  # type: ignore[assignment]
         try:
             self._job._native.add(id, *described, needs)
         except BaseException:
@@ -224,6 +225,7 @@ class Job(Submitter, concurrent.futures.Executor):
         labels: Iterable[str] = (),
         temporary: Iterable[str] = (),
         disk_mb: int | None = None,
+        timeout_s: float | None = None,
     ) -> Submitter:
         """Use it as `job.options(retries=2).submit(...)`.
 
@@ -231,7 +233,7 @@ class Job(Submitter, concurrent.futures.Executor):
         `after` adds tasks to wait for. `reads` lists the files that the task may open.
         The rest are as in a job file.
         """
-        needs = (memory_mb, max_memory_mb, resources, labels, temporary, disk_mb)
+        needs = (memory_mb, max_memory_mb, resources, labels, temporary, disk_mb, timeout_s)
         return Submitter(self, Options(id, after, slots, priority, retries, reads, leftovers, *needs))
 
     def future(self, id: str | TaskId) -> Future[Any]:
@@ -511,6 +513,13 @@ class Job(Submitter, concurrent.futures.Executor):
     def _stem(self, fn: object) -> str:
         """Ids begin with this. The token keeps them apart from those of other programs."""
         return f"{getattr(fn, '__name__', 'task')[:32].strip('<>')}-{self._token}"
+
+    def _new_id(self, stem: str, after: list[str]) -> str:
+        """A task's first follower gets an id on that task's partition, so a chain runs or is skipped without crossing any."""
+        id = made_up_id(stem, next(self._numbers))
+        if after and (earlier := self._resolver.take_heirless(after)):
+            return self._native.id_beside(id, earlier)
+        return id
 
     def _task_of(self, item: object) -> str | None:
         if isinstance(item, Future) and item._job is not self._native:

@@ -4,9 +4,11 @@ from __future__ import annotations
 
 import functools
 import pickle
+import socket
 from collections.abc import Callable, Sequence
+from typing import Any
 
-from . import _native, old_calls, unpickling
+from . import _native, buffers, old_calls, unpickling
 from .calls import Call, Stored
 from .old_calls import OldCall
 
@@ -20,21 +22,28 @@ def read_row(pickled: bytes) -> Call | OldCall:
 
 
 class Loader:
-    def __init__(self, worker: _native.Worker) -> None:
-        self._worker = worker
+    def __init__(self, worker: _native.Worker, hatch: socket.socket) -> None:
+        self._worker, self._receive = worker, functools.partial(buffers.SharedFile, hatch)
         self._function = functools.lru_cache(_FUNCTIONS)(self._join_function)
-        # The constants in the last task's arguments, with their bytes if the task before it had them too.
-        self._last: dict[bytes, bytes | None] = {}
+        # The constants in the last task's arguments and arrays, with their bytes if the task before it had them too.
+        self._last: dict[bytes, buffers.Source | None] = {}
 
-    def fetch(self, call: Call | OldCall) -> Callable[[], unpickling.Loaded]:
-        """Gets all the call's bytes. What it returns unpickles them, which can run the user's code."""
-        values = self._worker.values(list(call.used)) if call.used else []
+    def constant(self, id: bytes) -> bytes:
+        return buffers.view(*self._worker.constants([id], self._receive))[:]
+
+    def fetch(self, call: Call | OldCall, given: list[Any] | None) -> Callable[[], unpickling.Loaded]:
+        """Gets all the call's bytes. What it returns unpickles them, which can run the user's code.
+
+        `given` has its values, if they have come with the task.
+        """
+        values = given or (self._worker.values(list(call.used), self._receive) if call.used else [])
         if isinstance(call, Call):
-            parts = self._function(call.function), self._join_arguments(call.arguments)
+            arguments, arrays = self._join_arguments(call.arguments, call.arrays)
+            parts = self._function(call.function), arguments, map(buffers.own, arrays)
             return functools.partial(unpickling.load_call, call, *parts, values)
-        arguments = self._worker.constant(call.arguments) if call.is_large else call.arguments
+        arguments = self.constant(call.arguments) if call.is_large else call.arguments
         if call.is_in_pieces:
-            arguments = self._join_arguments(pickle.loads(arguments))
+            arguments, _ = self._join_arguments(pickle.loads(arguments), ())
         function, references, state = (
             self._function((it,)) if isinstance(it, tuple) else it
             for it in ((call.function,), call.references, call.state)
@@ -42,10 +51,17 @@ class Loader:
         return functools.partial(old_calls.load_call, call, function, references, state, arguments, values)
 
     def _join_function(self, pieces: Stored) -> bytes:
-        return b"".join([self._worker.constant(*it) if isinstance(it, tuple) else it for it in pieces])
+        return b"".join([self.constant(*it) if isinstance(it, tuple) else it for it in pieces])
 
-    def _join_arguments(self, pieces: Sequence[bytes | tuple[bytes]]) -> bytes:
-        ids = {piece[0] for piece in pieces if isinstance(piece, tuple)}
-        found = {id: self._last.get(id) or self._worker.constant(id) for id in ids}
-        self._last = {id: piece if id in self._last else None for id, piece in found.items()}
-        return b"".join([found[piece[0]] if isinstance(piece, tuple) else piece for piece in pieces])
+    def _join_arguments(self, pieces: Stored, arrays: Sequence[bytes]) -> tuple[bytes, list[buffers.Source]]:
+        """Also gets these arrays."""
+        if len(pieces) == 1 and isinstance(pieces[0], bytes) and not arrays:
+            self._last = {}
+            return pieces[0], []
+        ids = {*arrays, *(piece[0] for piece in pieces if isinstance(piece, tuple))}
+        found = {id: source for id in ids if (source := self._last.get(id))}
+        if missing := [*ids - found.keys()]:
+            found.update(zip(missing, self._worker.constants(missing, self._receive)))
+        self._last = {id: source if id in self._last else None for id, source in found.items()}
+        joined = b"".join([buffers.view(found[it[0]]) if isinstance(it, tuple) else it for it in pieces])
+        return joined, [found[id] for id in arrays]

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 from . import randomness
+from .buffers import Source
 from .unpickling import Loaded, Parts, holding_values, unpickler_of_function
 
 # The code and globals that the arguments being loaded refer to.
@@ -42,7 +43,7 @@ class OldCall(NamedTuple):
 
 
 def load_call(
-    call: OldCall, function: bytes, references: bytes, state: bytes, arguments: bytes, values: list[bytes]
+    call: OldCall, function: bytes, references: bytes, state: bytes, arguments: bytes, values: list[Source]
 ) -> Loaded:
     """It empties `values`, which are those of `call.used`."""
     spaces: dict[object, Any] = {}

@@ -1,7 +1,8 @@
 """Writes calls and results as bytes. `unpickling` reads them.
 
 A call is one cloudpickle of its function and arguments, so an object that they share is still one object in the task.
-The bytes are cut after the function, and around each large string or array. Calls can then share those pieces.
+The bytes are cut after the function, and around each large string. Calls can then share those pieces.
+Large arrays travel beside the pickle: see `buffers`.
 """
 
 from __future__ import annotations
@@ -19,7 +20,7 @@ from typing import Any
 
 import cloudpickle
 
-from . import decorators, randomness
+from . import buffers, decorators, definitions, randomness
 
 # Stored pickles look these up in this module.
 from .old_calls import _branched, _part_of_state  # noqa: F401
@@ -42,16 +43,22 @@ _FIELDS = {
 
 # Gives the reduction that takes an object's place, or `None`.
 StandIn = Callable[[object], Any]
-# The pieces of a call's function or arguments, and the generators in them that need labels: see `randomness`.
+# The pieces of a call's function or arguments, its large arrays, and the generators that need labels: see `randomness`.
 # If there are any such, the pieces end with a list of them.
-Part = tuple[list[bytes], list[object]]
+Part = tuple[list[bytes], list[bytes], list[object]]
 
 
 class _Pieces:
-    """A file for a pickler, which keeps each large string or array apart from the bytes around it."""
+    """A file for a pickler, which keeps each large string apart from the bytes around it."""
 
     def __init__(self) -> None:
         self._pieces: list[list[bytes]] = [[]]
+        self.arrays: list[bytes] = []
+
+    def keeps_in_pickle(self, buffer: pickle.PickleBuffer) -> bool:
+        if is_apart := len(self.arrays) < _MOST_PIECES and buffers.goes_apart(buffer):
+            self.arrays.append(bytes(buffer.raw()))
+        return not is_apart
 
     def write(self, data: Any) -> None:
         data = bytes(data.raw() if type(data) is pickle.PickleBuffer else data)
@@ -72,15 +79,19 @@ def _is_frame(data: bytes) -> bool:
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
-    def __init__(self, file: object, stand_in: StandIn | None = None) -> None:
-        super().__init__(file, _PROTOCOL)
+    def __init__(self, file: object, stand_in: StandIn | None = None, buffer_callback: Any = None) -> None:
+        super().__init__(file, _PROTOCOL, buffer_callback)
         self._stand_in, self._generator_types = stand_in, randomness.generator_types()
         # The outermost generator of each random stream that has been met.
         self.generators: dict[object, object] = {}
         # What another pickler has met in the call's function, by `id`, each with its place in the memo.
         self._definitions: dict[int, tuple[int, object]] = {}
 
+    _dynamic_function_reduce = definitions.reduce_function
+
     def reducer_override(self, item: Any) -> Any:
+        if id(item) in definitions.BUILDERS:
+            return NotImplemented
         kind = type(item)
         if kind is FunctionType or issubclass(kind, type):
             # What is sent by name needs no reference.
@@ -89,6 +100,8 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             if known := self._definitions.get(id(item)):
                 return _Reference(known[0]).__reduce__()
             return (kind is FunctionType and decorators.reduce(item)) or reduced
+        if reduce := definitions.REDUCERS.get(kind):
+            return reduce(item)
         if kind in decorators.TYPES:
             return decorators.reduce(item) or NotImplemented
         if self._stand_in and (reduced := self._stand_in(item)):
@@ -125,7 +138,7 @@ class CallPickler(_Pickler):
     """Pickles one call: first its function, and then its arguments, which refer to what the function has brought."""
 
     def __init__(self) -> None:
-        super().__init__(file := _Pieces())
+        super().__init__(file := _Pieces(), None, file.keeps_in_pickle)
         self._file = file
 
     def function(self, function: Callable[..., object], stand_in: StandIn) -> Part:
@@ -160,19 +173,20 @@ class CallPickler(_Pickler):
         self._stand_in, self.generators, own = stand_in, {}, []
         self.dump(item)
         if self.generators:
-            (data := _DataPickler(io.BytesIO(), stand_in)).dump(passed)
+            (data := _DataPickler(io.BytesIO(), stand_in, lambda _: False)).dump(passed)
             own = [it for stream, it in self.generators.items() if stream not in data.generators]
             if own := randomness.bundled(own):
                 self.dump(own)
-        return self._file.take(), own
+        arrays, self._file.arrays = self._file.arrays, []
+        return self._file.take(), arrays, own
 
 
 def dump_plain(arguments: object) -> Part:
     """For arguments that are all `PLAIN`. cloudpickle takes several times as long as pickle to get started."""
     if len(pickled := pickle.dumps(arguments, _PROTOCOL)) < _FRAME_BYTES:
-        return [pickled], []
+        return [pickled], [], []
     pickle.dump(arguments, file := _Pieces(), _PROTOCOL)
-    return file.take(), []
+    return file.take(), [], []
 
 
 def dump_value(value: object) -> bytes:
@@ -180,8 +194,9 @@ def dump_value(value: object) -> bytes:
         return b""
     if type(value) in PLAIN:
         return pickle.dumps(value, _PROTOCOL)
-    _Pickler(file := io.BytesIO()).dump(value)
-    return file.getvalue()
+    file, packer = io.BytesIO(), buffers.Packer()
+    _Pickler(file, None, packer.keeps_in_pickle).dump(value)
+    return packer.finish(file.getvalue())
 
 
 def stand_in_for_task(position: int) -> Any:

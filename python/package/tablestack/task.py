@@ -204,9 +204,10 @@ class Task(Spawner):
         labels: Iterable[str] = (),
         temporary: Iterable[str] = (),
         disk_mb: int | None = None,
+        timeout_s: float | None = None,
     ) -> Spawner:
         """Like `Job.options`."""
-        needs = (memory_mb, max_memory_mb, resources, labels, temporary, disk_mb)
+        needs = (memory_mb, max_memory_mb, resources, labels, temporary, disk_mb, timeout_s)
         return Spawner(self, Options(id, after, slots, priority, retries, reads, leftovers, *needs))
 
     def open(self, path: str) -> IO[bytes]:

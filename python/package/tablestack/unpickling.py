@@ -9,13 +9,13 @@ import io
 import pickle
 import sys
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from types import CodeType, FunctionType
 from typing import TYPE_CHECKING, Any
 
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
 
-from . import randomness
+from . import buffers, randomness
 from .errors import Error
 
 if TYPE_CHECKING:
@@ -40,18 +40,20 @@ _function_memo: list[_Memo] = []
 Loaded = tuple[Any, Any, Any]
 
 
-def load_call(call: Call, function: bytes, arguments: bytes, values: list[bytes]) -> Loaded:
+def load_call(
+    call: Call, function: bytes, arguments: bytes, arrays: Iterator[memoryview], values: list[buffers.Source]
+) -> Loaded:
     """It empties `values`, which are those of `call.used`."""
     spaces: dict[object, Any] = {}
     file = Parts()
-    unpickler = unpickler_of_function(file, function, spaces if values else None)
+    unpickler = unpickler_of_function(file, function, spaces if values else None, arrays)
     loaded = _load_part(unpickler, call.function_labels)
     _function_memo.append(_Memo(unpickler))
     try:
         with holding_values(call.used, values, spaces):
             file.go_to(arguments, 0)
             if call.is_apart:
-                unpickler = pickle.Unpickler(file)
+                unpickler = pickle.Unpickler(file, buffers=arrays)
             return loaded, *_load_part(unpickler, call.argument_labels)
     finally:
         _function_memo.clear()
@@ -64,6 +66,15 @@ class _Memo:
     @functools.cached_property
     def objects(self) -> Any:
         return self._unpickler.memo.copy()
+
+
+@functools.lru_cache(256)
+def _load_code(pickled: bytes) -> Any:
+    return pickle.loads(pickled)
+
+
+def _code(pickled: bytes) -> Any:
+    return _load_code(pickled)
 
 
 def _part_of_function(place: int) -> Any:
@@ -86,17 +97,23 @@ class Parts(io.BytesIO):
         self.seek(start)
 
 
-def unpickler_of_function(file: Parts, function: bytes, spaces: dict[object, Any] | None) -> pickle.Unpickler:
+def unpickler_of_function(
+    file: Parts, function: bytes, spaces: dict[object, Any] | None, arrays: Iterable[memoryview] = ()
+) -> pickle.Unpickler:
     """It notes the function's globals in `spaces`, if the results of other tasks are to share them."""
     if function[:2] != VERSION:
         versions = (*function[:2], *VERSION, sys.executable)
         raise Error("it was sent by Python {}.{}, but the worker runs {}.{} ({})".format(*versions))
     file.go_to(function, len(VERSION))
-    return pickle.Unpickler(file) if spaces is None else _SharingUnpickler(file, spaces, is_value=False)
+    if spaces is None:
+        return pickle.Unpickler(file, buffers=arrays)
+    return _SharingUnpickler(file, arrays, spaces, is_value=False)
 
 
 @contextlib.contextmanager
-def holding_values(used: Sequence[str], values: list[bytes], spaces: dict[object, Any]) -> Iterator[None]:
+def holding_values(
+    used: Sequence[str], values: list[buffers.Source], spaces: dict[object, Any]
+) -> Iterator[None]:
     try:
         if values:
             _values.update(enumerate(load_value(value, spaces) for value in values))
@@ -118,8 +135,10 @@ class _SharingUnpickler(pickle.Unpickler):
     A lambda or an inner function in a value keeps its own, and a value changes no global that is there.
     """
 
-    def __init__(self, file: io.BytesIO, spaces: dict[object, Any], is_value: bool) -> None:
-        super().__init__(file)
+    def __init__(
+        self, file: io.BytesIO, arrays: Iterable[memoryview], spaces: dict[object, Any], is_value: bool
+    ) -> None:
+        super().__init__(file, buffers=arrays)
         self._spaces, self._is_value = spaces, is_value
         # The first globals of each module in this pickle. Any others were made by `exec`, and only bear its name.
         self._first: dict[object, Any] = {}
@@ -165,8 +184,8 @@ def _fill_in_function(fill: Any, function: FunctionType, state: Any) -> None:
 class _ValueUnpickler(_SharingUnpickler):
     """A class that returns with a value is the one that was sent. cloudpickle would set it back to what it was then."""
 
-    def __init__(self, pickled: bytes, spaces: dict[object, Any]) -> None:
-        super().__init__(io.BytesIO(pickled), spaces, is_value=True)
+    def __init__(self, pickled: bytes, arrays: list[memoryview], spaces: dict[object, Any]) -> None:
+        super().__init__(io.BytesIO(pickled), arrays, spaces, is_value=True)
         self._known = {known() for known in _DYNAMIC_CLASS_TRACKER_BY_CLASS.keyrefs()}
 
     def find_class(self, module: str, name: str) -> Any:
@@ -176,13 +195,14 @@ class _ValueUnpickler(_SharingUnpickler):
         return found
 
 
-def load_value(pickled: bytes | None, spaces: dict[object, Any] | None = None) -> Any:
-    if not pickled:
+def load_value(source: buffers.Source | None, spaces: dict[object, Any] | None = None) -> Any:
+    if not source:
         return None
+    pickled, arrays = buffers.unpack(source)
     if _FILL_CLASS.encode() not in pickled:
-        return pickle.loads(pickled)
+        return pickle.loads(pickled, buffers=arrays)
     with _making_classes:
-        return _ValueUnpickler(pickled, {} if spaces is None else spaces).load()
+        return _ValueUnpickler(pickled, arrays, {} if spaces is None else spaces).load()
 
 
 def forget_classes() -> None:

@@ -5,7 +5,8 @@
 //! Bytes of any size follow their message raw.
 //!
 //! Before any frame, the worker sends one byte with two pipes, for standard output and standard error. What is
-//! printed into those between a task's `Run` and its `End` is its log.
+//! printed into those between a task's `Run` and its `End` is its log. The same byte brings the *hatch*, a socket on which
+//! [files](ToInterpreter::File) come.
 
 use crate::files::FileError;
 use crate::growing::{ConstantId, NamedTask, ValueName};
@@ -15,9 +16,10 @@ use crate::{Format, Inode, Name, Path, Time, codec};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 /// Raise this whenever these messages change.
-pub const INTERPRETER_VERSION: u32 = 7;
+pub const INTERPRETER_VERSION: u32 = 8;
 /// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
 pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
 
@@ -35,6 +37,38 @@ pub fn unframe<T: DeserializeOwned>(message: &[u8]) -> Option<T> {
     Format::CURRENT.during(|| codec::decode(message).ok())
 }
 
+/// What the worker needs to know of a call, whose pickle it cannot read. Rows hold this, so it must stay readable.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Preface {
+    /// The values among the arguments, in order; or none, if there are more than [`Preface::MOST_VALUES`].
+    pub takes: Vec<ValueName>,
+    pub timeout: Option<Duration>,
+}
+
+impl Preface {
+    pub const MOST_VALUES: usize = 64;
+    /// No pickle begins with this.
+    const MARK: u8 = 0;
+
+    pub fn join(&self, call: &[u8]) -> Vec<u8> {
+        if *self == Preface::default() {
+            call.into()
+        } else {
+            [&[Preface::MARK], &*frame(self), call].concat()
+        }
+    }
+
+    pub fn split(call: Bytes) -> (Preface, Bytes) {
+        let parts = || {
+            let (len, rest) = call.strip_prefix(&[Preface::MARK])?.split_first_chunk()?;
+            let (preface, rest) = rest.split_at_checked(u32::from_le_bytes(*len) as usize)?;
+            let preface = unframe(preface).filter(|it: &Preface| it.takes.len() <= Preface::MOST_VALUES)?;
+            Some((preface, call.slice_ref(rest)))
+        };
+        parts().unwrap_or((Preface::default(), call))
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToInterpreter {
     Run {
@@ -44,9 +78,13 @@ pub enum ToInterpreter {
         call: Bytes,
         /// The size of each file in the task's `reads`.
         sizes: Vec<u64>,
+        /// The values that its [`Preface`] lists, unless the interpreter is to ask for them.
+        values: Option<Vec<Bytes>>,
     },
     /// So many bytes follow.
     Bytes(u64),
+    /// A sealed file of so many bytes has been sent through the hatch.
+    File(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,7 +93,7 @@ pub enum ToWorker {
     Hello {
         version: u32,
     },
-    /// Is answered with the bytes of each, in order.
+    /// Is answered with the bytes of each or a file of them, in order.
     Get(Vec<ValueName>),
     /// Is answered with this range of one of the task's reads or [opened](Look::Open) files, cut off at the file's end.
     Read {

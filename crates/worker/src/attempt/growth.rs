@@ -2,12 +2,13 @@
 
 use super::effects::ROW_BYTES;
 use super::{Attempt, AttemptError};
+use crate::lookups::Lookups;
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use tablestack_client::{Error, cipher};
 use tablestack_protocol::content::NewContent;
-use tablestack_protocol::encrypted::Encrypted;
+use tablestack_protocol::encrypted::{ContentKey, Encrypted};
 use tablestack_protocol::exchange::Unanswered;
 use tablestack_protocol::growing::{ConstantId, NamedTask, ValueName, Yield};
 use tablestack_protocol::limits::{INLINE_BODY_BYTES, MAX_BLOB_CONTENT_BYTES};
@@ -15,20 +16,32 @@ use tablestack_protocol::mail::Body;
 
 type Blocks<'a> = BoxStream<'a, Result<Bytes, AttemptError>>;
 
+fn of_lookup(error: Error) -> AttemptError {
+    match error {
+        Error::Unavailable { partition, .. } => AttemptError::CutOff(
+            Unanswered { partition, for_bytes: false, is_stranded: false },
+            error.to_string(),
+        ),
+        error => error.into(),
+    }
+}
+
 impl Attempt {
     pub async fn find_values(&self, names: &[ValueName]) -> Result<Vec<Body>, AttemptError> {
         let access = self.assignment.values.as_deref();
         let access = access
             .ok_or_else(|| AttemptError::Failed("its job came from a file, and has no values".into()))?;
-        self.client().hasty().jobs().values(self.assignment.job, access, names).await.map_err(|error| {
-            match error {
-                Error::Unavailable { partition, .. } => AttemptError::CutOff(
-                    Unanswered { partition, for_bytes: false, is_stranded: false },
-                    error.to_string(),
-                ),
-                error => error.into(),
-            }
-        })
+        self.client().hasty().jobs().values(self.assignment.job, access, names).await.map_err(of_lookup)
+    }
+
+    /// `None` if they cannot all be found at once.
+    pub(crate) async fn peek_at_values(
+        &self,
+        lookups: &Lookups,
+        names: &[ValueName],
+    ) -> Result<Option<Vec<Body>>, AttemptError> {
+        let Some(access) = self.assignment.values.as_deref() else { return Ok(None) };
+        lookups.peek(self.client(), self.assignment.job, access, names).await.map_err(of_lookup)
     }
 
     pub async fn spawn(&mut self, task: NamedTask) -> Result<(), AttemptError> {
@@ -50,13 +63,20 @@ impl Attempt {
     }
 
     /// Saves the task's return value. This must be the last effect, since it goes in the report that has the outcome.
-    pub async fn return_value(&mut self, size: u64, blocks: Blocks<'_>) -> Result<(), AttemptError> {
-        if size > 0 {
-            let (body, bytes) = self.save_body(size, blocks).await?;
-            self.yields().value = Some(body);
-            self.draft.size += bytes;
+    /// Returns the key of a value that is stored out of line.
+    pub async fn return_value(
+        &mut self,
+        size: u64,
+        blocks: Blocks<'_>,
+    ) -> Result<Option<ContentKey>, AttemptError> {
+        if size == 0 {
+            return Ok(None);
         }
-        Ok(())
+        let (body, bytes) = self.save_body(size, blocks).await?;
+        let key = if let Body::Stored(stored) = &body { Some(stored.key) } else { None };
+        self.yields().value = Some(body);
+        self.draft.size += bytes;
+        Ok(key)
     }
 
     fn yields(&mut self) -> &mut Yield {

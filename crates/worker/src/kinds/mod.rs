@@ -10,6 +10,7 @@ mod program_inputs;
 mod program_outputs;
 mod python;
 mod python_files;
+mod python_values;
 mod recipe;
 mod remnants;
 mod remnants_before14;

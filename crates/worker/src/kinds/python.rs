@@ -2,26 +2,24 @@
 
 use super::derived::{declare_temporary, hasher_of};
 use super::python_files::Opened;
+use super::python_values::{Returned, Values, blocks, pour};
 use super::symptoms;
 use crate::attempt::{Attempt, AttemptError};
 use crate::interpreters::Interpreter;
 use crate::sandbox::signal_wait;
-use blake3::Hasher;
+use blake3::Hash;
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
-use tablestack_client::content::batch_len;
-use tablestack_client::growing::Value;
+use futures::{StreamExt, TryStreamExt};
+use std::time::Duration;
 use tablestack_protocol::Path;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Assignment, Blame, Outcome};
 use tablestack_protocol::files::FileOp;
-use tablestack_protocol::growing::ValueName;
-use tablestack_protocol::interpreter::{Sequel, ToInterpreter, ToWorker};
-use tablestack_protocol::limits::{BLOCK_BYTES, MAX_MESSAGE_BYTES};
+use tablestack_protocol::interpreter::{Preface, Sequel, ToInterpreter, ToWorker};
+use tablestack_protocol::limits::MAX_MESSAGE_BYTES;
 use tablestack_protocol::mail::Receiver;
 use tablestack_protocol::resources::{GPU, Needs, Usage};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 /// An interpreter stays warm after a task that has asked for memory only if the task used no more than this.
 const WARM_BYTES: u64 = 256 << 20;
@@ -31,26 +29,35 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
     let (Some(interpreters), Some(sandboxes)) = (&host.interpreters, &host.settings.sandboxes) else {
         return Err(AttemptError::Blamed(Blame::Unclear, "its worker cannot run Python".into()));
     };
+    let (values, (preface, call)) = (Values { interpreters, sandboxes: &**sandboxes }, Preface::split(call));
+    let early = match preface.takes.is_empty() {
+        true => None,
+        false => Box::pin(values.fetch_early(attempt, &preface.takes)).await?,
+    };
     let Assignment { job, id, attempt: number, slots, inputs, .. } = &attempt.assignment;
     let turn = Box::pin(interpreters.turns.take(*job, *slots)).await;
     let sizes = inputs.iter().map(|input| input.content.size()).collect();
-    let task = ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes };
+    let task =
+        ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes, values: early };
     let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task).await?;
     attempt.follow(interpreter.printout.clone());
     attempt.begin_work();
     attempt.write_while_working();
     let mut opened = Opened::default();
-    let served = serve(attempt, &mut interpreter, &mut opened).await;
+    let served = serve(attempt, &mut interpreter, &mut opened, values, preface.timeout).await;
     interpreter.lifetime_usage.into_iter().for_each(|usage| attempt.note_usage(usage));
-    let (outcome, sequel) = served?;
+    let (error, returned, sequel) = served?;
     if sequel != Sequel::Stays {
         interpreter.end().await;
         attempt.release_program();
+        drop(turn);
     } else {
         attempt.release_program();
         interpreters.give_back(interpreter);
         interpreters.turns.pass_on(turn);
     }
+    let value = Box::pin(values.finish(attempt, returned)).await?;
+    let outcome = outcome(attempt, error, value);
     Box::pin(opened.expect(attempt)).await?;
     if let Outcome::Done { .. } = outcome {
         declare_temporary(attempt, temporary).await?;
@@ -58,19 +65,27 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
     Ok(outcome)
 }
 
-async fn serve(
+/// Returns the function's error, if it has raised. Its time `limit` does not count the waits for its values.
+async fn serve<'a>(
     attempt: &mut Attempt,
     interpreter: &mut Interpreter,
     opened: &mut Opened,
-) -> Result<(Outcome, Sequel), AttemptError> {
-    let began = Instant::now();
+    values: Values<'a>,
+    limit: Option<Duration>,
+) -> Result<(Option<String>, Returned<'a>, Sequel), AttemptError> {
+    let (began, mut waited, mut mapped) = (Instant::now(), Duration::ZERO, Vec::new());
     loop {
-        match interpreter.hear().await {
+        let heard = match limit {
+            Some(limit) => Box::pin(hear_within(interpreter, limit, began + waited)).await,
+            None => interpreter.hear().await,
+        };
+        match heard {
             Ok(ToWorker::End { error, size, sequel, handles_sigterm, usage }) => {
                 attempt.note_usage(usage);
+                interpreter.last_values = mapped;
                 let mut must_go = sequel == Sequel::Stays && may_hold_on(&attempt.assignment.needs, usage);
                 let (has_raised, wait) = (error.is_some(), signal_wait(began.elapsed(), handles_sigterm));
-                let outcome = end(attempt, interpreter, error, size).await?;
+                let returned = values.take(attempt, interpreter, size).await?;
                 let mut settled = match sequel {
                     Sequel::Exits => match Box::pin(interpreter.await_exit()).await {
                         Err(AttemptError::Failed(_)) if has_raised => Ok(()),
@@ -87,7 +102,12 @@ async fn serve(
                     }
                 }
                 keep_log(attempt, interpreter, has_raised || settled.is_err());
-                return settled.map(|()| (outcome, if must_go { Sequel::IsSpent } else { sequel }));
+                return settled.map(|()| (error, returned, if must_go { Sequel::IsSpent } else { sequel }));
+            }
+            Ok(ToWorker::Get(names)) => {
+                let asked_at = Instant::now();
+                Box::pin(values.send(attempt, interpreter, &mut mapped, &names)).await?;
+                waited += asked_at.elapsed();
             }
             Ok(request) => Box::pin(fulfil(attempt, interpreter, opened, request)).await?,
             Err(
@@ -98,6 +118,18 @@ async fn serve(
             }
             Err(error) => return Err(error),
         }
+    }
+}
+
+async fn hear_within(
+    interpreter: &mut Interpreter,
+    limit: Duration,
+    since: Instant,
+) -> Result<ToWorker, AttemptError> {
+    match timeout(limit.saturating_sub(since.elapsed()), interpreter.hear()).await {
+        Ok(Ok(request)) if since.elapsed() <= limit || matches!(request, ToWorker::End { .. }) => Ok(request),
+        Ok(Err(error)) => Err(error),
+        _ => Err(AttemptError::Failed(format!("the function timed out after {} s", limit.as_secs_f64()))),
     }
 }
 
@@ -124,7 +156,6 @@ async fn fulfil(
         opened.sights.note_change(&request);
     }
     match request {
-        ToWorker::Get(names) => send_values(attempt, interpreter, &names).await,
         ToWorker::Read { input, offset, len } => {
             send_input(attempt, interpreter, opened, input as usize, offset, len).await
         }
@@ -150,50 +181,10 @@ async fn fulfil(
 }
 
 /// The result is `H(id ‖ 0x00 ‖ H(value))`.
-async fn end(
-    attempt: &mut Attempt,
-    interpreter: &mut Interpreter,
-    error: Option<String>,
-    size: u64,
-) -> Result<Outcome, AttemptError> {
-    let mut value = Hasher::new();
-    let blocks = blocks(interpreter, size).inspect_ok(|bytes| _ = value.update(bytes));
-    attempt.return_value(size, blocks.boxed()).await?;
-    let result = || hasher_of(&attempt.assignment.id).update(value.finalize().as_bytes()).finalize().into();
+fn outcome(attempt: &Attempt, error: Option<String>, value: Hash) -> Outcome {
+    let result = || hasher_of(&attempt.assignment.id).update(value.as_bytes()).finalize().into();
     let failure = |error: String| Outcome::Failed { blame: symptoms::of_words(error.as_bytes()), error };
-    Ok(error.map_or_else(|| Outcome::Done { result: result() }, failure))
-}
-
-/// The `size` bytes that follow a message.
-fn blocks(interpreter: &mut Interpreter, size: u64) -> BoxStream<'_, Result<Bytes, AttemptError>> {
-    let blocks = stream::try_unfold((interpreter, size), |(interpreter, left)| async move {
-        let len = left.min(BLOCK_BYTES as u64);
-        if len == 0 {
-            return Ok(None);
-        }
-        Ok(Some((interpreter.take(len as usize).await?, (interpreter, left - len))))
-    });
-    blocks.boxed()
-}
-
-async fn send_values(
-    attempt: &Attempt,
-    interpreter: &mut Interpreter,
-    names: &[ValueName],
-) -> Result<(), AttemptError> {
-    let (client, mut bodies) = (attempt.client().hasty(), attempt.find_values(names).await?);
-    while !bodies.is_empty() {
-        let count = batch_len(bodies.iter().map(|body| body.size() as usize));
-        for value in client.open_values(bodies.drain(..count).collect()).await? {
-            match value {
-                Value::Small(bytes) => interpreter.announce(bytes.len() as u64, &bytes).await?,
-                Value::Large(value) => {
-                    pour(interpreter, value.content.size, client.stream_value(value).boxed()).await?
-                }
-            }
-        }
-    }
-    Ok(())
+    error.map_or_else(|| Outcome::Done { result: result() }, failure)
 }
 
 async fn send_input(
@@ -220,16 +211,4 @@ async fn send_input(
     };
     let name_it = |error| async move { Err::<Bytes, _>(opened.explain(attempt, number, error).await) };
     pour(interpreter, range.end - range.start, pieces.or_else(name_it).boxed()).await
-}
-
-async fn pour(
-    interpreter: &mut Interpreter,
-    size: u64,
-    mut pieces: impl Stream<Item = Result<Bytes, impl Into<AttemptError>>> + Unpin,
-) -> Result<(), AttemptError> {
-    interpreter.announce(size, &[]).await?;
-    while let Some(bytes) = pieces.try_next().await.map_err(Into::into)? {
-        interpreter.pour(&bytes).await?;
-    }
-    Ok(())
 }

@@ -1,0 +1,199 @@
+//! The values that a function takes, and the one that it returns.
+
+use crate::attempt::{Attempt, AttemptError};
+use crate::interpreters::{Interpreter, Interpreters};
+use crate::memory::PETTY_BYTES;
+use crate::sandbox::{MemoryFile, Sandboxes};
+use crate::shelf::Place;
+use blake3::{Hash, Hasher};
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{Stream, StreamExt, TryStreamExt};
+use std::io;
+use std::sync::Arc;
+use tablestack_client::content::batch_len;
+use tablestack_client::growing::Value;
+use tablestack_protocol::content::Striped;
+use tablestack_protocol::encrypted::Encrypted;
+use tablestack_protocol::exchange::Blame;
+use tablestack_protocol::growing::ValueName;
+use tablestack_protocol::interpreter::{ToInterpreter, frame};
+use tablestack_protocol::limits::{BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES};
+use tablestack_protocol::mail::Body;
+use tokio::sync::SemaphorePermit;
+
+/// How many of one task's values are mapped. Each takes a descriptor here and in the interpreter. The others are poured.
+const MAPPED: usize = 16;
+
+#[derive(Clone, Copy)]
+pub struct Values<'a> {
+    pub interpreters: &'a Interpreters,
+    pub sandboxes: &'a dyn Sandboxes,
+}
+
+pub enum Returned<'a> {
+    Saved(Hash),
+    /// It is saved later, while the interpreter runs the next task.
+    Held {
+        size: u64,
+        blocks: Vec<Bytes>,
+        _room: Option<SemaphorePermit<'a>>,
+    },
+}
+
+impl<'a> Values<'a> {
+    /// Gets a task's values if they are small, before it takes an interpreter, which would otherwise wait for the stores.
+    pub async fn fetch_early(
+        self,
+        attempt: &Attempt,
+        names: &[ValueName],
+    ) -> Result<Option<Vec<Bytes>>, AttemptError> {
+        let bodies = attempt.peek_at_values(&self.interpreters.lookups, names).await?;
+        let is_petty = |bodies: &Vec<Body>| bodies.iter().map(Body::size).sum::<u64>() <= PETTY_BYTES as u64;
+        let Some(bodies) = bodies.filter(is_petty) else { return Ok(None) };
+        let bytes = |value| if let Value::Small(bytes) = value { Some(bytes) } else { None };
+        Ok(attempt.client().hasty().open_values(bodies).await?.into_iter().map(bytes).collect())
+    }
+
+    /// `mapped` holds the places of the values that this task has been given as files.
+    pub async fn send(
+        self,
+        attempt: &Attempt,
+        interpreter: &mut Interpreter,
+        mapped: &mut Vec<Arc<Place>>,
+        names: &[ValueName],
+    ) -> Result<(), AttemptError> {
+        let (client, mut bodies) = (attempt.client().hasty(), attempt.find_values(names).await?);
+        while !bodies.is_empty() {
+            let count = batch_len(bodies.iter().map(|body| body.size() as usize));
+            for value in client.open_values(bodies.drain(..count).collect()).await? {
+                match value {
+                    Value::Small(bytes) => interpreter.announce(bytes.len() as u64, &bytes).await?,
+                    Value::Large(value) => self.send_large(attempt, interpreter, mapped, value).await?,
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn send_large(
+        self,
+        attempt: &Attempt,
+        interpreter: &mut Interpreter,
+        mapped: &mut Vec<Arc<Place>>,
+        value: Encrypted<Arc<Striped>>,
+    ) -> Result<(), AttemptError> {
+        let size = value.content.size;
+        let fetch = || attempt.client().hasty().stream_value(value.clone()).err_into().boxed();
+        if mapped.len() < MAPPED {
+            let place = self.interpreters.shelf.place(attempt.assignment.job, value.key, size);
+            let fill = async || {
+                let file = self.sandboxes.memory_file().map_err(|_| None)?;
+                copying_into(&*file, fetch()).try_for_each(async |_| Ok(())).await?;
+                file.seal().map_err(|error| Some(lacks_memory(error)))?;
+                Ok::<_, Option<AttemptError>>(file)
+            };
+            match place.file.get_or_try_init(fill).await {
+                Ok(file) if interpreter.hatch.pass(&**file).is_ok() => {
+                    mapped.push(place.clone());
+                    return interpreter.pour(&frame(&ToInterpreter::File(size))).await;
+                }
+                Err(Some(error)) => return Err(error),
+                // The system has no descriptor to spare.
+                Ok(_) | Err(None) => {}
+            }
+        }
+        pour(interpreter, size, fetch()).await
+    }
+
+    /// Reads the value that follows an interpreter's last message.
+    pub async fn take(
+        self,
+        attempt: &mut Attempt,
+        interpreter: &mut Interpreter,
+        size: u64,
+    ) -> Result<Returned<'a>, AttemptError> {
+        let room = match size <= MAX_BLOB_CONTENT_BYTES as u64 {
+            true => Some(None),
+            false => u32::try_from(size)
+                .ok()
+                .and_then(|size| self.interpreters.unsaved.try_acquire_many(size).ok())
+                .map(Some),
+        };
+        let blocks = blocks(interpreter, size);
+        match room {
+            Some(_room) => Ok(Returned::Held { size, blocks: blocks.try_collect().await?, _room }),
+            None => Box::pin(self.save(attempt, size, blocks)).await.map(Returned::Saved),
+        }
+    }
+
+    /// Returns the value's hash.
+    pub async fn finish(self, attempt: &mut Attempt, returned: Returned<'_>) -> Result<Hash, AttemptError> {
+        match returned {
+            Returned::Saved(hash) => Ok(hash),
+            Returned::Held { size, blocks, _room } => {
+                self.save(attempt, size, stream::iter(blocks).map(Ok).boxed()).await
+            }
+        }
+    }
+
+    /// A large value also goes on the shelf, since the task that takes it may run here.
+    async fn save(
+        self,
+        attempt: &mut Attempt,
+        size: u64,
+        blocks: BoxStream<'_, Result<Bytes, AttemptError>>,
+    ) -> Result<Hash, AttemptError> {
+        let (shelf, mut hasher) = (&self.interpreters.shelf, Hasher::new());
+        let is_kept = size > MAX_BLOB_CONTENT_BYTES as u64 && shelf.welcomes(size);
+        let file = is_kept.then(|| self.sandboxes.memory_file().ok()).flatten();
+        let mut blocks = blocks.inspect_ok(|bytes| _ = hasher.update(bytes)).boxed();
+        if let Some(file) = &file {
+            blocks = copying_into(&**file, blocks);
+        }
+        let key = attempt.return_value(size, blocks).await?;
+        if let Some((key, file)) = key.zip(file).filter(|(_, file)| file.seal().is_ok()) {
+            let _ = shelf.place(attempt.assignment.job, key, size).file.set(file);
+        }
+        Ok(hasher.finalize())
+    }
+}
+
+fn copying_into<'a>(
+    file: &'a dyn MemoryFile,
+    blocks: BoxStream<'a, Result<Bytes, AttemptError>>,
+) -> BoxStream<'a, Result<Bytes, AttemptError>> {
+    let copy = move |bytes: Bytes| async move {
+        file.append(bytes.clone()).await.map(|()| bytes).map_err(lacks_memory)
+    };
+    blocks.and_then(copy).boxed()
+}
+
+fn lacks_memory(error: io::Error) -> AttemptError {
+    let why = format!("its worker cannot keep a value in memory: {error}");
+    AttemptError::Blamed(Blame::Unclear, why)
+}
+
+/// The `size` bytes that follow a message.
+pub fn blocks(interpreter: &mut Interpreter, size: u64) -> BoxStream<'_, Result<Bytes, AttemptError>> {
+    let blocks = stream::try_unfold((interpreter, size), |(interpreter, left)| async move {
+        let len = left.min(BLOCK_BYTES as u64);
+        if len == 0 {
+            return Ok(None);
+        }
+        Ok(Some((interpreter.take(len as usize).await?, (interpreter, left - len))))
+    });
+    blocks.boxed()
+}
+
+pub async fn pour(
+    interpreter: &mut Interpreter,
+    size: u64,
+    mut pieces: impl Stream<Item = Result<Bytes, impl Into<AttemptError>>> + Unpin,
+) -> Result<(), AttemptError> {
+    interpreter.announce(size, &[]).await?;
+    while let Some(bytes) = pieces.try_next().await.map_err(Into::into)? {
+        interpreter.pour(&bytes).await?;
+    }
+    Ok(())
+}
