@@ -23,7 +23,7 @@ pub struct Jobs {
     pub(crate) pins: Tree<(JobId, u32), (BlockHash, Advice)>,
     /// What each work partition last said of its part of each job.
     #[table(name = "part_reports", key(job, reporter))]
-    pub(crate) reports: Tree<(JobId, PartitionId), PartReport>,
+    pub(crate) reports: Tree<(JobId, PartitionId), PartReport, 18>,
     /// The latest job's number.
     pub(crate) newest: JobId,
     /// For how many unsafe recoveries that number has skipped ahead.

@@ -14,7 +14,7 @@ use tablestack_tables::{Row, Tables, Tree};
 pub struct Roster {
     /// The workers that have run a job's tasks.
     #[table(name = "part_workers", key(worker))]
-    workers: Tree<WorkerId, Worker>,
+    workers: Tree<WorkerId, Worker, 34>,
     /// An index of `part_workers` by name.
     #[table(name = "part_worker_names", key(name, worker))]
     names: WorkerNames,

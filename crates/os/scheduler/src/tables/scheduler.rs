@@ -46,7 +46,7 @@ pub struct Scheduler {
     pub staged: Staged,
     /// The workers that are at the partition, or were lately.
     #[table(name = "workers", key(worker))]
-    pub worker_rows: Tree<WorkerId, WorkerRow>,
+    pub worker_rows: Tree<WorkerId, WorkerRow, 26>,
     /// An index of `workers` by name.
     #[table(name = "worker_names", key(name, worker))]
     pub(crate) worker_row_names: WorkerNames,
@@ -125,7 +125,7 @@ pub(crate) struct PartMut<'a> {
     pub file_turns: &'a mut FileTurns,
     pub health: &'a mut Health,
     pub waits: &'a Waits,
-    pub worker_rows: &'a Tree<WorkerId, WorkerRow>,
+    pub worker_rows: &'a Tree<WorkerId, WorkerRow, 26>,
 }
 
 impl std::ops::Deref for PartMut<'_> {

@@ -57,15 +57,18 @@ impl Majority {
 
 /// This counts by itself, so that it would notice a mistake in the product's own count.
 fn is_in_minority(network: &Network, node: NodeId, partition: &Partition) -> bool {
-    let lacks_majority_without = |absent: Option<NodeId>| {
-        let voters = partition.replicas.iter().filter(|&&voter| Some(voter) != absent);
+    let lacks_majority_without = |absent: &[NodeId]| {
+        let voters = partition.replicas.iter().filter(|voter| !absent.contains(voter));
         let is_heard = |&&voter: &&NodeId| !network.is_cut(Endpoint::Store(voter), Endpoint::Store(node));
         2 * voters.clone().filter(is_heard).count() <= voters.count()
     };
-    match partition.moving {
-        Some(moving) if moving.is_joint => {
-            lacks_majority_without(Some(moving.to)) || lacks_majority_without(moving.from)
+    match (&partition.moving, &partition.resizing) {
+        (Some(it), _) if it.is_joint => {
+            lacks_majority_without(&[it.to]) || lacks_majority_without(it.from.as_slice())
         }
-        _ => lacks_majority_without(None),
+        (_, Some(it)) if it.is_joint => {
+            lacks_majority_without(&it.joining) || lacks_majority_without(&it.leaving)
+        }
+        _ => lacks_majority_without(&[]),
     }
 }
