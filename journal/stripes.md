@@ -88,7 +88,7 @@ Both sides of these runs have one more change, which was not measured alone. A h
 ## Next steps
 
 The patch's core has passed the simulator's seeds and stories, the replay of formats 11 to 13, and the cluster tests of stripes, holders, backups and restores.
-Two changes came later: the whole copy's holder cuts a piece, and a lost block keeps its pieces. With them the patch passes clippy on all targets. Its tests have not run since.
+Two changes came later: the whole copy's holder cuts a piece, and a lost block keeps its pieces. With them the patch passes clippy on all targets, the seeds of wide stripes, the owner's scenarios, and the cluster tests of stripes. The stories have not run since.
 
 1. `git apply --3way journal/spikes/stripes.patch`, and delete the patch and this file's first paragraph.
 2. Record format 14's fixture anew, and run `scripts/test`. The test of cycles among files has not been run, and the new tests have run only once or twice.
