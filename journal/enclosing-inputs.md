@@ -27,6 +27,8 @@ In a profile of `skewed-shuffle` the socket threads had a third of the stores' t
 | `read-and-delete` | 93, 89 | 50, 33 | 27, 26 |
 | `night` | 62, 56 | 29, 30 | 38, 48 |
 
+That build kept the fetched bytes in a hash map, and the product has a B-tree. At a load of 170 to 200 the latter took 128 and 45 µs for `skewed-shuffle`, with no control beside it. No run was made on a quiet machine.
+
 The night reads few foreign files, so its difference is probably noise. The ratio of the stores' time to the workers' cannot judge this change, since it takes more from the workers.
 
-**Deltas** may now be sixteen times as large as their calls, instead of four. That had [halved a collapsing job's time](thrashing.md). It changed nothing in the two shapes above (106 and 87 µs).
+**Deltas** may now be sixteen times as large as their calls, instead of four. That had [halved a collapsing job's time](thrashing.md). It changed nothing in the two shapes above (106 and 87 µs), and no run was seen to give deltas up. So it is not shown that followers keep taking them in every shape.

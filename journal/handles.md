@@ -51,7 +51,18 @@ Lineage is untouched, since a handle has the inode and the lease has the paths. 
 **The price.** The first deletion beneath a claim needs the claim's home and every partition that has borrowed its row. If one is down, that deletion waits, where today it would need only the readers of that one name.
 And a job that deletes or moves other tasks' files gains nothing. The submitter stops asking at the first such line, so the night pays nothing either.
 
-**Tested so far.** The patch compiles. Its tests have not been run, and it has not been measured.
+**Tested.** The patch's five kernel scenarios pass, once. 120 seeds of `--remakes` pass, and the planted bug `KeepClaim` is caught by the first seed. No other tests were run, nor Clippy, and only the kernel and the simulator were checked with all their tests.
+
+**Measured, and the gain is small.** These are single verified runs of 300,000 tasks on tmpfs, with a switch in the submitter, at a load of 170 to 200.
+
+| store µs a task; worker µs | without handles | with |
+| --- | --- | --- |
+| `skewed-shuffle` | 128; 45 | 115; 39, and 104; 34 in a later run |
+| `monorepo` | 299; 65 | 287; 68 |
+
+The workers' time moved as much as the stores', though handles do not touch them. So these runs do not show a gain beyond the noise, and certainly none of two times.
+In a profile of the shuffle, the code for walks' messages and trails had fallen to a quarter or less, so most handles arrived. But a request and a handle cost codec, log and rows too.
+We guess that `monorepo`'s requests come late, when the writer's partition no longer has the directories at hand. A table of outputs by (writer, ordinal) would cure that, and would make the requests a few bytes instead of a path.
 
 ## Stage 2: names are filed after the commit
 
@@ -82,8 +93,8 @@ The others are melees beside a client that replaces their files and swaps their 
 
 ## Next steps
 
-1. Apply the patch. Most of its files are tests that gain one field. Run the kernel's `handles`, the planted bug `KeepClaim`, and sweeps of `--remakes` alone and with `--raise` and `--moves`.
-2. Measure it on `skewed-shuffle`, `monorepo` and `foreign-reads`, with `Planner::writers` set to `None` as the control. Count the walks that remain. Stop here if it saves less than a fifth, since the later stages rest on it.
+1. Apply the patch. Most of its files are tests that gain one field. Run all the kernel tests, and sweeps of `--remakes` with `--raise` and `--moves`.
+2. Measure it on `skewed-shuffle`, `monorepo` and `foreign-reads`, with `Planner::writers` set to `None` as the control. Count the walks that remain. Use a quiet machine. Then try requests by (writer, ordinal). Stop if that saves less than a fifth, since the later stages rest on it.
 3. Have the repair after an unsafe recovery clear every claim. The patch does not, so a handle could outlive its name there.
 4. Decide on the price above. Ending a claim when its job ends would spare later deletions.
 5. Claim directories below the top, or no job in a team's or another existing directory gains. Claim the highest new directory above all of the job's outputs, keep its depth in the path cache's read sets, and stop walks there.
