@@ -115,7 +115,8 @@ def test_a_rule_has_the_submitters_environment_which_no_observer_reads(lab):
     observer = ["tablestack", "--cluster", lab.home / "observer.toml"]
     tables = lab.query(
         "select table_schema || '.' || table_name from information_schema.tables "
-        "where table_schema in ('sys', 'public')"
+        # These two need a file to begin at, and show only rows of `lineage`.
+        "where table_schema in ('sys', 'public') and table_name not in ('ancestors', 'descendants')"
     )
     shown = "".join(lab.run(*observer, "sql", "--format=csv", f"select * from {it}") for (it,) in tables)
     (lab.work / "go").touch()

@@ -200,7 +200,10 @@ fn no_secret_is_in_a_log_a_table_a_data_folder_or_the_arguments_of_a_process() {
 
     let (mut session, mut seen) = (cluster.session(), format!("{access:?}"));
     for table in session.query("select distinct table_name from columns").lines() {
-        seen += &session.query(&format!("select * from {table}"));
+        // These need a file to begin at, and show only rows of `lineage`.
+        let filter =
+            if ["ancestors", "descendants"].contains(&table) { "where origin = '/file'" } else { "" };
+        seen += &session.query(&format!("select * from {table} {filter}"));
     }
     seen +=
         &cluster.run(&["--timeout=120", "sql", "--psql", "-c", r"\! cat /proc/$PPID/cmdline"]).ok().text();
