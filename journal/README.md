@@ -73,6 +73,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Snapshots](snapshots.md) | Epochs give a consistent cut with no pause. A query waits for the slowest partition | reasoning |
 | [Clients and the clock](clients-and-the-clock.md) | Stores believe no client's stamp. A client asks for the epoch before it saves | reasoning; its cost is measured |
 | [Thrashing](thrashing.md) | Tasks look for names no faster than their homes answer, and cold fetches share reader threads | rivals |
+| [Enclosing inputs](enclosing-inputs.md) | A leader fetches its tasks' foreign inputs in batches | measured |
 | [Pacing by delay](pacing-by-delay.md) | Every submitter yields to the stores' delay | measured |
 
 ## Scheduling
