@@ -40,6 +40,15 @@ impl Scenario {
         let scenario = self.with_unsafe_recovery();
         Scenario { undone: true, stores: scenario.replicas as u32, ..scenario }
     }
+
+    /// No checkpoint is made. A leader that sent one would overwrite the undone entries, whether or not they were set aside.
+    pub fn with_undone_and_whole_logs(self) -> Scenario {
+        let (mut scenario, never) = (self.with_undone(), Duration::from_secs(3600));
+        let config = &mut scenario.config;
+        (config.checkpoint_interval, config.checkpoint_idle, config.checkpoint_busy) = (never, never, never);
+        config.checkpoint_bytes = 1 << 30;
+        scenario
+    }
 }
 
 pub async fn story(sim: &Arc<Sim>) {

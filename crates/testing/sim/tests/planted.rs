@@ -114,13 +114,12 @@ fn an_unsafe_recovery_needs_a_recount_of_loans() {
     assert!(stalls_after_an_unsafe_recovery());
 }
 
-/// Only about one seed in thirty shows this bug, so the search goes further than the others do.
 #[test]
 fn what_an_unsafe_recovery_has_undone_must_be_set_aside() {
-    let breaks = |seed| run(&Scenario::draw(seed).with_undone(), false).violation.is_some();
+    let breaks = |seed| run(&Scenario::draw(seed).with_undone_and_whole_logs(), false).violation.is_some();
     let search = std::thread::spawn(move || {
         DbBug::KeepUndoneLog.plant();
-        (0..5 * SEEDS).find(|&seed| breaks(seed))
+        (0..SEEDS).find(|&seed| breaks(seed))
     });
     let seed = search.join().unwrap().expect("the bug was not caught");
     assert!(!breaks(seed), "seed {seed} fails without the bug too");

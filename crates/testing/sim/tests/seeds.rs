@@ -86,6 +86,7 @@ fn replicas_agree_however_they_have_followed_a_repair() {
 #[test]
 fn a_disk_from_before_an_unsafe_recovery_catches_up() {
     sweep(8, Scenario::with_undone);
+    sweep(8, Scenario::with_undone_and_whole_logs);
 }
 
 #[test]
