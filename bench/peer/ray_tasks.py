@@ -31,13 +31,13 @@ class Submitter:
         return ray.get([self.target.remote(*task) for task in tasks])
 
 
-def start_ray(folder, cores=1):
+def start_ray(folder, cores=1, object_store_memory=1 << 30):
     command = Path(sys.executable).with_name("ray")
     harness.spawn(
         command, "start", "--head", f"--node-ip-address={harness.HOST}", f"--port={PORT}",
         f"--num-cpus={cores}", "--include-dashboard=false", "--disable-usage-stats",
         "--min-worker-port=24100", "--max-worker-port=24999", f"--temp-dir={folder}",
-        f"--object-store-memory={1 << 30}",
+        f"--object-store-memory={object_store_memory}",
     ).wait()  # fmt: skip
     ray.init(f"{harness.HOST}:{PORT}", _node_ip_address=harness.HOST, log_to_driver=False)
 
