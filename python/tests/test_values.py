@@ -6,6 +6,7 @@ import os
 import pickle
 import time
 
+import fsspec
 import numpy
 import pandas
 import pytest
@@ -160,3 +161,13 @@ def test_a_chain_stays_on_one_partition_and_a_fan_does_not(cluster, name, tmp_pa
     rows = cluster.query(f"select id, partition_id from tasks where job = '{name}'").to_pylist()
     homes = {row["id"]: row["partition_id"] for row in rows}
     assert len({homes[it.id] for it in chain}) == 1 and len({homes[it.id] for it in fan}) > 1
+
+
+@pytest.mark.parametrize("size", [10, 10_000, 1 << 20, 270 << 20])
+def test_a_function_returns_a_value_though_its_lookups_fill_several_reports(executor, name, size):
+    def look_around():
+        files = fsspec.filesystem("tablestack")
+        assert not any(files.exists(f"/{name}-{n}" + "/a" * 500) for n in range(300))
+        return bytes(size)
+
+    assert executor.submit(len, executor.submit(look_around)).result() == size

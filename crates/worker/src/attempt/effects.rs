@@ -201,7 +201,10 @@ impl Attempt {
         let (waiter, answered) = oneshot::channel();
         let _listed = self.draft.outputs.as_mut().map(|outputs| Box::new(outputs.take_listed()));
         let receipt = Receipt { waiter: Some(waiter), _listed, ..Receipt::default() };
-        let piece = self.draft.cut(self.assignment.lease_id, None, receipt);
+        let mut piece = self.draft.cut(self.assignment.lease_id, None, receipt);
+        if let Some(value) = piece.report.effects.yields.as_mut().and_then(|yields| yields.value.take()) {
+            self.draft.effects.yields.get_or_insert_default().value = Some(value);
+        }
         let _ = self.workshop.reporter.send((self.session_proof.session, piece)).await;
         self.draft.earlier = Some(answered);
         Ok(())

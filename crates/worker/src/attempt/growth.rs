@@ -62,7 +62,8 @@ impl Attempt {
         self.added(bytes).await
     }
 
-    /// Saves the task's return value. This must be the last effect, since it goes in the report that has the outcome.
+    /// Saves the task's return value. It goes in the report that has the outcome, so it must be the last effect, unless it
+    /// is large and [the work goes on](Attempt::write_while_working).
     /// Returns the key of a value that is stored out of line.
     pub async fn return_value(
         &mut self,

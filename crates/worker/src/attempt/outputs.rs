@@ -58,6 +58,11 @@ impl Attempt {
         self.writes_while_working = true;
     }
 
+    /// What is written from now on is linked at once. That spares it two calls, unless earlier content has begun the uploads.
+    pub fn write_no_more_while_working(&mut self) {
+        self.writes_while_working &= self.draft.outputs.is_some();
+    }
+
     /// Writes a new file, whose bytes `fill` gives in order.
     pub async fn write(
         &mut self,

@@ -56,13 +56,12 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
         interpreters.give_back(interpreter);
         interpreters.turns.pass_on(turn);
     }
-    let value = Box::pin(values.finish(attempt, returned)).await?;
-    let outcome = outcome(attempt, error, value);
     Box::pin(opened.expect(attempt)).await?;
-    if let Outcome::Done { .. } = outcome {
+    if error.is_none() {
         declare_temporary(attempt, temporary).await?;
     }
-    Ok(outcome)
+    let value = Box::pin(values.finish(attempt, returned)).await?;
+    Ok(outcome(attempt, error, value))
 }
 
 /// Returns the function's error, if it has raised. Its time `limit` does not count the waits for its values.

@@ -132,6 +132,7 @@ impl<'a> Values<'a> {
         match returned {
             Returned::Saved(hash) => Ok(hash),
             Returned::Held { size, blocks, _room } => {
+                attempt.write_no_more_while_working();
                 self.save(attempt, size, stream::iter(blocks).map(Ok).boxed()).await
             }
         }
