@@ -130,9 +130,11 @@ class _Garbage:
             if not gc.collect():
                 break
 
-    def put_away(self, task_took: float) -> None:
+    def put_away(self, task_took: float, log: _Log) -> None:
         began = time.monotonic()
         if began - self._swept_at >= _WORK_PER_SWEEP * self._sweep_takes:
+            # Nobody can tell whose objects print in a sweep.
+            log.close()
             gc.unfreeze()
             self.collect()
             self._swept_at = time.monotonic()
@@ -162,10 +164,11 @@ class _Interpreter:
     def __init__(self, worker: _native.Worker, log: _Log, hatch: socket.socket) -> None:
         self._worker, self._log, self._process = worker, log, os.getpid()
         self._loader = Loader(worker, hatch)
-        self._garbage, self._outputs = _Garbage(), Outputs()
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
         self._processes, self._hooks = leftovers.Processes(), exit_hooks.ExitHooks()
         self._threads = leftovers.Threads()
+        # It takes all the descriptors that are open by now for the interpreter's own.
+        self._garbage, self._outputs = _Garbage(), Outputs()
         self._is_spent = self._kills_leftovers = False
         # The task's function and arguments, until its open files have been found.
         self._in_use: object = None
@@ -182,9 +185,7 @@ class _Interpreter:
             if (has_processes and waits) or self._outputs.need_an_exit:
                 return self._end_by_exit(error, value, waits)
             self._is_spent = self._is_spent or has_processes or self._log.is_displaced()
-            # Nobody can tell whose objects print in a sweep.
-            self._log.close()
-            self._garbage.put_away(time.monotonic() - began)
+            self._garbage.put_away(time.monotonic() - began, self._log)
             self._log.open()
             is_spent = self._is_spent or leftovers.has_thread_or_alarm() or not self._surroundings.restore()
             self._worker.end(error, value, is_spent, self._surroundings.has_handled_sigterm)

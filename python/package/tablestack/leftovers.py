@@ -117,8 +117,9 @@ class Processes:
 
     def __init__(self) -> None:
         self._keeper = "/proc/{0}/task/{0}".format(os.getsid(0))
-        self._reaped = b""
+        self._reaped, self._children = b"", -1
         with contextlib.suppress(OSError):
+            self._children = os.open(f"{self._keeper}/children", os.O_RDONLY)
             self._reaped = self._faults_of_reaped()
 
     def _faults_of_reaped(self) -> bytes:
@@ -134,9 +135,8 @@ class Processes:
         except ChildProcessError:
             pass
         try:
-            with open(f"{self._keeper}/children", "rb", 0) as children:
-                if len(children.read(64).split()) > 1:
-                    return True
+            if len(os.pread(self._children, 64, 0).split()) > 1:
+                return True
             has_had_children = resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt > 0
             return has_had_children and self._faults_of_reaped() != self._reaped
         except OSError:
