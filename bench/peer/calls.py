@@ -63,6 +63,10 @@ def on_dask(folder: str) -> Iterator[System]:
         yield System(functools.partial(client.submit, pure=False), client.gather)
 
 
+def nap() -> None:
+    time.sleep(0.05)
+
+
 def same(number: int) -> int:
     return number
 
@@ -151,7 +155,7 @@ def main() -> None:
     args = parser.parse_args()
     with harness.sandbox() as folder, SYSTEMS[args.system](folder) as system:
         # Every interpreter starts, and imports numpy.
-        system.gather([system.submit(time.sleep, 0.05) for _ in range(64)])
+        system.gather([system.submit(nap) for _ in range(64)])
         passed_on(80, system, 500)
         figures = {shape: measure(system, shape, args.tasks) for shape in args.shapes}
     common.report(figures)
