@@ -3,7 +3,21 @@
 **Problem.** On eight quiet cores, one result of 100 MB that 100 tasks take ran at 7 tasks a second against Ray's 1,160, and results of 1 MB at 170 against 720.
 A graph of empty functions ran at 2,700 against 4,170, and one program submitted 6,900 calls a second. `bench/peers --only tablestack-calls ray-calls` runs these shapes.
 
-FIGURES
+**Measured** by `bench/peer/calls.py` on eight cores of a quiet machine, with release builds, three replicas, fsync and TLS. `ae0c455e` and the new code ran in turn, three times.
+Ray's figures are the earlier ones, from another run.
+
+| a second | before | after | Ray | target | µs of CPU for each, before and after: client, stores, worker, interpreters |
+| --- | --- | --- | --- | --- | --- |
+| 100 MB, taken by 100 tasks | 7.9, 7.6, 7.6 | 188, 195, 176 | 1,160 | 175 | 900, 142,000, 114,000, 245,000; 300, 4,400, 3,800, 3,500 |
+| 1 MB, passed on | 199, 196, 190 | 186, 198, 181 | 720 | 430 | 730, 9,100, 4,400, 7,200; 430, 7,400, 5,700, 5,100 |
+| 100 MB, passed on | 2.6, 2.6, 2.4 | 2.8, 2.8, 2.8 | 45 | 6.8 | 3,800, 416,000, 335,000, 424,000; 2,500, 366,000, 376,000, 219,000 |
+| empty functions | 9,893, 8,793, 8,721 | 10,834, 9,905, 9,560 | 4,730 | 14,200 | 116, 147, 77, 397; 77, 125, 73, 341 |
+| of those, submitted | 11,024, 9,190, 8,894 | 14,281, 14,975, 11,693 | 7,400 | 37,000, with workers elsewhere | |
+| a graph of them | 2,860, 2,758, 2,781 | 6,941, 7,352, 6,705 | 4,170 | 8,340 | 151, 1,052, 226, 707; 110, 337, 93, 416 |
+| a chain of them | 104, 102, 108 | 175, 172, 156 | 580 | 406 | 400, 8,966, 600, 1,100; 300, 2,700, 400, 666 |
+
+The changes were timed together, so their single gains are known only where a shape depends on one. The first row is the shelf's, and the chain gains by its ids and its early values.
+**A wrong guess:** that the reader's fetch and the two extra commits were what held back results of 1 MB. Both went, and the rate stayed.
 
 ## Large values
 
@@ -42,7 +56,11 @@ Skipping 3,200 functions took 15 s, since each link was on another partition and
 
 ## What is left, in order
 
-NEXT
+- **Results that are passed on.** PASSED
+- **An empty call costs its interpreter 340 µs**, over half of all its CPU. Under `cProfile` no step stands out: the collection takes 50, unpickling 55, and about 45 system calls of the checks take 110.
+  One call into Rust for those checks should save about 40. The rest is spread over some sixty small Python functions.
+- **`submit` costs its program about 75 µs**, and the target allows 27. Half is the pickle and its scaffolding (22 µs even for a built-in function, on a busy machine), and half the future, the id and the ending.
+  Move `Caller.call`'s row, ids and hashing into Rust first. `map` pickles once, and is the way to go faster today.
 - **Results are not freed before their job is removed.** A chain of thirty results of 25 MB holds 2.2 GB. The plan is a procedure of format 14 by which the executor of an unnamed job releases a large value,
   once its future is collected and every task that took it is done. A released value must read as an error, since an empty one means `None`. Three things can still ask for it:
   `completed()`, `future(id)` or a `TaskId`, and a done task that runs again to remake a temporary file. The first two need an upgrade step, and the third must pin its inputs.
