@@ -52,11 +52,13 @@ Skipping 3,200 functions took 15 s, since each link was on another partition and
 
 - *The submitter withdraws the followers.* They would end in another state, and a retry would not run them.
 - *Each task also follows far ancestors.* Every graph would pay for it.
-- *A task's first follower gets a made-up id with the same home.* Chosen. Further followers go by their hash, so a fan still spreads. Chains of chosen ids, of spawned tasks, or of `TaskId`s still cross partitions.
+- *A task's first follower gets a made-up id with the same home.* Chosen. It takes 0.04 s. Further followers go by their hash, so a fan still spreads. Chains of chosen ids, of spawned tasks, or of `TaskId`s still cross partitions.
 
 ## What is left, in order
 
-- **Results that are passed on.** PASSED
+- **Results that are passed on.** The worker's one thread is the likely limit: 1 MB costs its process 5 ms, which is about the time between two results. That thread reads the value, hashes it,
+  encrypts it, sums it, and encrypts it three more times for TLS; in `perf` the ciphers and copies lead. The disk was not ruled out, so first run on `tmpfs` on a quiet machine.
+  Then let the interpreter fill the `memfd` itself, and hash and encrypt on other threads. Results of 100 MB also overflow the shelf before their readers start.
 - **An empty call costs its interpreter 340 µs**, over half of all its CPU. Under `cProfile` no step stands out: the collection takes 50, unpickling 55, and about 45 system calls of the checks take 110.
   One call into Rust for those checks should save about 40. The rest is spread over some sixty small Python functions.
 - **`submit` costs its program about 75 µs**, and the target allows 27. Half is the pickle and its scaffolding (22 µs even for a built-in function, on a busy machine), and half the future, the id and the ending.
