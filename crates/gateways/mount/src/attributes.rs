@@ -114,6 +114,13 @@ impl Entry {
 
 impl Volume {
     pub async fn change(&self, thread: Thread, entry: &Entry, changes: Changes) -> Result<()> {
+        let sets_nothing = matches!(
+            changes,
+            Changes { mode: None, user: None, group: None, size: None, accessed: None, time: None, .. }
+        );
+        if sets_nothing && thread.process().0 == std::process::id() {
+            return self.prepare_correction(thread, entry).await;
+        }
         let mut setting = self.setting(entry, &changes)?;
         self.await_backlog(thread, Some(entry).filter(|it| it.has_changes_to_save())).await?;
         self.require_no_refusal(thread, Some(entry.identity))?;

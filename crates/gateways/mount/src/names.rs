@@ -37,11 +37,7 @@ impl Volume {
                 let mut known = entries.at(place);
                 known.retain(|entry| entry.identity == node.first_version());
                 // These are left to those who have them open, but their appends must be seen.
-                let is_left = |it: &mut Arc<Entry>| {
-                    it.is_overcounted()
-                        && (self.is_overcounted_for(thread, it) || !self.is_open_in_lineage(thread, it))
-                };
-                let mut left = Vec::from_iter(known.extract_if(.., is_left));
+                let mut left = Vec::from_iter(known.extract_if(.., |it| it.is_overcounted()));
                 left.retain(|entry| entry.has_appends_to_save());
                 let is_fresh = |it: &Entry| {
                     it.shows(&node)

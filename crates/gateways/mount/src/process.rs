@@ -1,7 +1,8 @@
 //! What `/proc` says about the thread that made a request. FUSE gives only the thread's number.
 
 use nix::time::ClockId;
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, chownat, statx};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
@@ -63,6 +64,16 @@ impl Descriptor {
 
     pub fn is_of(&self, file: FileId) -> bool {
         file.device == Some(self.device) && file.inodes.contains(&self.inode)
+    }
+
+    /// The descriptor may be another file's by now.
+    fn change_nothing(&self, file: FileId) -> io::Result<()> {
+        let held = rustix::fs::open(&self.link, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+        let link = format!("/proc/thread-self/fd/{}", held.as_raw_fd());
+        if Descriptor::at(link.as_ref()).is_some_and(|it| it.is_of(file)) {
+            chownat(&held, "", None, None, AtFlags::EMPTY_PATH)?;
+        }
+        Ok(())
     }
 }
 
@@ -151,6 +162,11 @@ impl Thread {
             .is_some_and(|(number, _)| [SYS_writev, SYS_pwritev, SYS_pwritev2].contains(&number))
     }
 
+    /// Whether the thread is known to wait in `lseek`.
+    pub fn is_in_seek(self) -> bool {
+        self.system_call().is_some_and(|(number, _)| number == nix::libc::SYS_lseek)
+    }
+
     /// The number and the sixth argument of the call in which the thread waits. Linux may show that only to root.
     fn system_call(self) -> Option<(nix::libc::c_long, u64)> {
         let began = Instant::now();
@@ -220,12 +236,23 @@ impl Thread {
 
     /// Has Linux ask the mount for the size of a file that the process has open. This waits for the answer.
     pub fn refresh(self, file: FileId) {
-        let stat = || {
-            let_go_of_fuse();
-            // A descriptor that has been closed meanwhile needs no size.
-            self.descriptors().filter(|it| it.is_of(file)).for_each(|it| drop(fs::metadata(it.link)));
-        };
-        std::thread::scope(|scope| drop(scope.spawn(stat)));
+        // A descriptor that has been closed meanwhile needs no size.
+        ask_this_mount(|| {
+            self.descriptors().filter(|it| it.is_of(file)).for_each(|it| drop(fs::metadata(it.link)))
+        });
+    }
+
+    /// Has Linux ask the mount to change no attribute of a file that the process has open or mapped. This waits for the
+    /// answer, and returns the thread that has asked.
+    pub fn change_nothing(self, file: FileId) -> Thread {
+        ask_this_mount(|| {
+            let mut ways = Vec::from_iter(self.descriptors().filter(|it| it.is_of(file)));
+            if ways.is_empty() {
+                // Only root may follow these links.
+                ways.extend(self.links("map_files").filter(|it| it.is_of(file)));
+            }
+            ways.iter().for_each(|it| drop(it.change_nothing(file)));
+        })
     }
 
     /// If Linux itself has given the process a `flock` on this directory, whether that lock is exclusive.
@@ -264,7 +291,11 @@ impl Thread {
     }
 
     pub fn descriptors(self) -> impl Iterator<Item = Descriptor> {
-        let links = fs::read_dir(format!("/proc/{}/fd", self.0)).into_iter().flatten().flatten();
+        self.links("fd")
+    }
+
+    fn links(self, folder: &str) -> impl Iterator<Item = Descriptor> + use<> {
+        let links = fs::read_dir(format!("/proc/{}/{folder}", self.0)).into_iter().flatten().flatten();
         links.filter_map(|link| Descriptor::at(&link.path()))
     }
 
@@ -304,6 +335,16 @@ impl Thread {
     fn read(self, name: &str) -> Option<String> {
         Some(String::from_utf8_lossy(&fs::read(format!("/proc/{}/{name}", self.0)).ok()?).into_owned())
     }
+}
+
+/// Makes calls that this mount must answer, in a thread of their own. Returns that thread, which has ended.
+fn ask_this_mount(calls: impl FnOnce() + Send) -> Thread {
+    let work = || {
+        let_go_of_fuse();
+        calls();
+        Thread(nix::unistd::gettid().as_raw() as u32)
+    };
+    std::thread::scope(|scope| scope.spawn(work).join().unwrap_or(Thread::UNKNOWN))
 }
 
 /// Leaves this thread, which must end soon, without `/dev/fuse`. No signal ends its wait for the mount's own answer. So if the

@@ -258,6 +258,68 @@ def shrunk_by_a_save():
         assert reader.ask(f"log = os.open('{log}', O_RDONLY); {sent('log')}") == b"new ours"
 
 
+READ_PAGES = """
+def read_pages(name, flags, locks):
+    with contextlib.suppress(OSError), open(name, flags, 0) as log:
+        for turn in range(40):
+            if locks and turn % 10 == 0:
+                flock(log, LOCK_UN), flock(log, LOCK_SH)
+            os.lseek(out, 0, 0)
+            if flags == "r+b":
+                seen = os.pread(log.fileno(), 1 << 17, 0)
+            else:
+                seen = os.pread(out, os.sendfile(out, log.fileno(), 0, 1 << 20), 0)
+            zeros.append(seen.count(0))
+            time.sleep(0.005)
+
+import contextlib
+out, zeros = os.memfd_create("out"), []
+"""
+
+
+def emptied_logs():
+    """Readers of pages, with and without locks, beside a machine that takes none. Two of the logs have an appender here."""
+    writers, appenders, readers = [], [], []
+    for log in "abcd":
+        append(HERE / log, b"x" * 5000)
+        writers.append(Remote(THERE, f"name = '{log}'"))
+        for flags, locks in ("rb", True), ("rb", log < "c"), ("r+b", log < "c"):
+            readers.append(Remote(HERE, READ_PAGES))
+            keep_doing(readers[-1], f"read_pages('{log}', '{flags}', {locks})")
+        if log < "c":
+            appenders.append(Remote(HERE, f"log = os.open('{log}', {APPEND})"))
+            keep_doing(appenders[-1], "os.write(log, b'x'); time.sleep(0.01)")
+    refill = f"os.truncate(name, 0); log = os.open(name, {APPEND}); os.write(log, b'y' * size); os.close(log)"
+    for writer in writers:
+        writer.begin(f"for size in [60_000, 5000] * 75: {refill}; time.sleep(0.04)")
+    answers = [it.answer() for it in writers]
+    STOP.touch()
+    assert answers == [None] * 4
+    assert all(isinstance(it.answer(), int) for it in appenders + readers)
+    assert [it.ask("len(zeros) > 0, sum(zeros)") for it in readers] == [(True, 0)] * 12
+
+
+def shorter_under_a_lock():
+    """The holder goes on with the descriptor or map that it has, though a neighbour's append was placed in the shorter file."""
+    lock, directory = "flock(os.open('lock', O_CREAT), LOCK_EX)", "flock(os.open('.', O_RDONLY), LOCK_EX)"
+    ways = [
+        ("pass", lock, "os.pread(log, 9999, 0)"),
+        ("pass", lock, sent("log")),
+        ("pass", lock, "mmap.mmap(log, 0)[:]"),
+        ("pass", directory, "os.pread(log, os.lseek(log, 0, os.SEEK_END), 0)"),
+    ]
+    if os.geteuid() == 0:
+        ways.append(("page = mmap.mmap(log, 0); os.closerange(log, log + 2)", lock, "page[:8]"))
+    for number, (first, locking, reading) in enumerate(ways):
+        (THERE / f"{number}").write_bytes(b"x" * 5000)
+        holder = Remote(HERE, f"log = os.open('{number}', O_RDWR); os.read(log, 9999); {first}")
+        logger = Remote(HERE, f"log = os.open('{number}', {APPEND}); os.write(log, b'ours')")
+        (THERE / f"{number}").write_bytes(b"new ")
+        assert holder.ask(f"{locking}; {reading}") == b"new ours", reading
+        logger.do("os.close(log)")
+        holder.process.communicate()
+
+
 def mapped_last_page():
     for number, opening in enumerate(["a+b", "r+b"]):
         (HERE / f"{number}").write_bytes(b"0 header\n")

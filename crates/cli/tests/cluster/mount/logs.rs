@@ -69,6 +69,16 @@ fn a_reader_of_pages_gets_no_zeros_after_another_machines_truncation() {
 }
 
 #[test]
+fn no_lock_shows_zeros_in_a_log_that_another_machine_keeps_emptying() {
+    play_from("logs.py", "emptied_logs", &[]);
+}
+
+#[test]
+fn a_locks_holder_reads_the_pages_of_a_file_that_has_shrunk() {
+    play_from("logs.py", "shorter_under_a_lock", &[]);
+}
+
+#[test]
 fn a_mapped_last_page_saves_no_zeros_over_an_append() {
     play_from("logs.py", "mapped_last_page", &[]);
 }

@@ -81,16 +81,13 @@ impl Volume {
             readers.lock().confined.retain(|handle, _| !own.contains(handle));
         }
         self.release_size(entry).await?;
+        self.correct_size(thread, entry).await;
         let _dropping = dropping_pages.lock().await;
         if std::mem::take(&mut status.lock().has_stale_pages) {
             self.drop_pages(entry).await?;
-            // Linux does not ask for the size before an append, and takes a smaller one only from an answer to `stat`.
+            // Linux does not ask for the size before an append.
             let file = self.file_id(entry);
             tokio::task::spawn_blocking(move || thread.refresh(file)).await.map_err(|_| Errno::EIO)?;
-        }
-        if entry.is_overcounted() {
-            let process = thread.process();
-            entry.file()?.pages.lock().refreshed_for.insert(process);
         }
         Ok(())
     }
@@ -299,10 +296,7 @@ impl Locked<'_> {
         }
         if version.size() < size {
             pages.note_shrunk();
-            // Without appends, the size that a lock's taker asks for stands.
-            if announces || self.state.writers.values().any(|it| it.is_appending) {
-                pages.note_overcounted();
-            }
+            pages.note_overcounted();
         }
         drop(pages);
         self.note_growth(kept);

@@ -6,6 +6,7 @@
 mod backlog;
 mod catching_up;
 mod closing;
+mod correcting;
 mod locked;
 mod occasion;
 mod patches;

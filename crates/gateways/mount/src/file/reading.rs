@@ -70,7 +70,7 @@ impl Volume {
             .map_err(Failure::from)?;
         let served = range.start..range.start + bytes.len() as u64;
         // Linux shows zeros for what an answer lacks, up to the size that it remembers. It asks for no page beyond that.
-        if !is_direct && (served.is_empty() || self.is_overcounted_for(caller.thread, entry)) {
+        if !is_direct && (served.is_empty() || entry.is_overcounted()) {
             return Err(Errno::ESTALE.into());
         }
         if !served.is_empty() {

@@ -32,14 +32,6 @@ impl Volume {
         self.locks_of(thread).iter().any(|(file, _)| *file == entry.identity || self.openers.edits(handle))
     }
 
-    /// Whether the thread must do without this [entry's pages](crate::state::pages::Pages::is_overcounted). After a lock that
-    /// has had Linux ask for the size again, its holder goes on with the descriptors that it has.
-    pub fn is_overcounted_for(&self, thread: Thread, entry: &Entry) -> bool {
-        let is_refreshed =
-            |lock: &Lock| entry.file().is_ok_and(|it| it.pages.lock().refreshed_for.contains(&lock.holder));
-        entry.is_overcounted() && !self.locks_of(thread).iter().any(|(_, lock)| is_refreshed(lock))
-    }
-
     /// Whether a user of this file has locked only a range, so that other machines may be changing other parts.
     pub fn is_shared_by_ranges(&self, entry: &Entry) -> bool {
         self.locks.all().iter().any(|(file, Lock { range, holder, .. })| {

@@ -51,13 +51,14 @@ impl Filesystem for Requests {
 
     fn getattr(&self, request: &Request, number: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
         // Linux names a handle before a `read` or a seek to the end, and not for `fstat`.
-        let may_be_under_directory_lock =
-            handle.is_some_and(|it| self.volume.directories.is_any_open() && self.volume.openers.edits(it));
+        let is_for_editor = handle.is_some_and(|it| self.volume.openers.edits(it));
+        let may_be_under_directory_lock = is_for_editor && self.volume.directories.is_any_open();
         let is_for_reading = handle.is_some_and(|it| self.volume.openers.reads(it));
         let has_unread_appends = move |entry: &Entry| is_for_reading && entry.has_appends_to_save();
         let must_wait = |entry: &Entry| {
             may_be_under_directory_lock
                 || has_unread_appends(entry)
+                || is_for_editor && entry.is_overcounted()
                 || entry.file().is_ok_and(|it| it.pages.lock().hold.is_some())
         };
         match self.entry(number) {
@@ -72,6 +73,9 @@ impl Filesystem for Requests {
                     // The read may be served from pages that an append has gone through.
                     if has_unread_appends(&entry) {
                         volume.save(&entry, Occasion::Look(thread)).await?;
+                    }
+                    if is_for_editor {
+                        volume.correct_size(thread, &entry).await;
                     }
                     volume.release_size(&entry).await?;
                     file_attributes(&volume, &Handle::current(), thread, &entry, handle)

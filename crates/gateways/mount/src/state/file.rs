@@ -33,6 +33,8 @@ pub struct File {
     pub dropping_pages: tokio::sync::Mutex<()>,
     /// Held while a [hold](super::pages::Hold) is being ended.
     pub releasing_size: tokio::sync::Mutex<()>,
+    /// Held while Linux is being given a smaller size.
+    pub correcting_size: tokio::sync::Mutex<()>,
 }
 
 pub struct State {
@@ -117,6 +119,7 @@ impl File {
             pages: Mutex::default(),
             dropping_pages: Default::default(),
             releasing_size: Default::default(),
+            correcting_size: Default::default(),
         }
     }
 }

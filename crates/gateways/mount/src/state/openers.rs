@@ -6,7 +6,7 @@ use crate::process::Thread;
 use fuser::FileHandle;
 use lru::LruCache;
 use parking_lot::Mutex;
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Instant;
@@ -70,6 +70,16 @@ impl Openers {
     pub fn handles(&self, file: Inode, processes: &[Thread]) -> Vec<FileHandle> {
         let is_wanted = |it: &Opener| it.entry.identity == file && processes.contains(&it.process);
         self.by_handle.lock().iter().filter(|(_, it)| is_wanted(it)).map(|(handle, _)| *handle).collect()
+    }
+
+    /// The processes that have opened this entry.
+    pub fn processes(&self, entry: &Entry) -> HashSet<Thread> {
+        self.by_handle
+            .lock()
+            .values()
+            .filter(|it| it.entry.number == entry.number)
+            .map(|it| it.process)
+            .collect()
     }
 
     pub fn being_read(&self) -> Vec<Arc<Entry>> {

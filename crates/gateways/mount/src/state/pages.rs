@@ -4,7 +4,7 @@
 //! zeros must be neither shown to a reader, nor saved when a map has changed another part of the page.
 
 use crate::process::Thread;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 #[derive(Default)]
@@ -15,12 +15,11 @@ pub struct Pages {
     unseen: BTreeSet<u64>,
     pub hold: Option<Hold>,
     holds: u64,
-    /// Whether Linux may take the file for longer than it is, and so show padding. No answer surely corrects that: Linux
-    /// ignores one that another has overtaken, and counts an append from the end that it knew before. So it gets no more
-    /// pages of this entry, and the next lookup makes another.
+    /// Whether Linux may take the file for longer than it is, and so show padding. Until that is
+    /// [corrected](crate::volume::Volume::correct_size), nobody gets pages of this entry, and a lookup makes another.
     pub is_overcounted: bool,
-    /// The processes whose locks have had Linux ask for the size since it was last misled.
-    pub refreshed_for: HashSet<Thread>,
+    /// The mount's thread whose request for a correction has come since Linux was last misled.
+    pub corrector: Option<Thread>,
     /// Whether a size is on its way to Linux.
     is_announcing: bool,
     /// Whether the file has taken in another machine's version, whose size Linux may have ignored.
@@ -97,8 +96,12 @@ impl Pages {
     }
 
     pub fn note_overcounted(&mut self) {
-        self.is_overcounted = true;
-        self.refreshed_for.clear();
+        (self.is_overcounted, self.corrector) = (true, None);
+    }
+
+    /// Linux has taken the answers to all of this thread's requests.
+    pub fn note_corrected(&mut self, asker: Thread) {
+        self.is_overcounted &= self.corrector.take() != Some(asker);
     }
 
     pub fn note_shrunk(&mut self) {
