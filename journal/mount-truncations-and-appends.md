@@ -72,6 +72,20 @@ There are two prices. The time that `stat` shows for unsaved changes moves at th
 And a program that alternates between writing an open file and saving others pays one more save each time: up to 1 MiB more than the new bytes if the file only grows, and the whole file if it is changed in place. Sending only changed blocks would bound that.
 Twenty small files, each after 100 bytes to an open file of 64 MiB, took 0.14 s before and 0.24 s after if those bytes were added, and 0.36 s and 4.22 s if they were written in place. That is one run each, of a release build before and an optimized debug build after, on a busy machine.
 
+### Two machines that write the same bytes
+
+That save broke a promise, as a model that tested the mount found. Two machines wrote the same bytes to an emptied file, one saved a progress file half-way, and the other's `close` got `ESTALE`.
+
+| option | verdict |
+| --- | --- |
+| accept any version that is a start of the draft | a finished `seq 5` would silently give way to a slower `seq 10` |
+| accept equal bytes whatever the draft began from | two unlocked increments of a counter would both succeed |
+| **a bit of the signature marks a save that nobody asked for, of a file that is being filled** | chosen. Only such a version may be continued |
+
+The writer of such a version keeps its bytes, and may still find that another machine has written the rest. If that machine is further on already, the unasked save is left out, and the writer's `close` decides.
+Older mounts count their saves in that bit. So half of their versions can be continued, but only by a draft that has all their bytes.
+A writer is still refused if another machine empties the file after a half-way save, and has not caught up with it: its `close` would bring back bytes that a truncation has removed.
+
 ## The set-user-ID bit
 
 Before a user's write, Linux set the whole mode that it remembered, less that bit, and so undid another machine's `chmod`.

@@ -63,6 +63,32 @@ def two_redirects():
     assert race(b"first", b"other") == ([None, "ESTALE"], b"first")
 
 
+def two_redirects_with_progress():
+    """A step names a machine, and a byte to write, `.` to close, or `!` to save another file, and so this one."""
+
+    def play(name, steps):
+        writers = [Remote(root, f"out = os.open('{name}', {EMPTY})") for root in (HERE, THERE)]
+        calls = {"!": "Path(f'progress{os.getpid()}').write_text('half')", ".": "os.close(out)"}
+        answers = [
+            writers[int(who)].ask(calls.get(step, f"os.write(out, b'{step}')") + "; None")
+            for who, step in steps.split()
+        ]
+        return [it for it in answers if it], (HERE / name).read_text()
+
+    stories = {
+        "0a 1a 0! 1b 0b 1. 0.": ([], "ab"),
+        "0a 1a 1! 1b 0b 0. 1.": ([], "ab"),
+        "0a 1a 0! 0b 1b 0. 1.": ([], "ab"),
+        "0a 1a 1b 1. 0! 0b 0.": ([], "ab"),
+        "0a 0! 1a 1b 1! 0b 0c 0! 1c 1d 0d 1. 0.": ([], "abcd"),
+        "0a 0! 1x 1b 1. 0b 0.": (["ESTALE"], "ab"),
+        "0a 0! 1a 1b 1. 0x 0.": (["ESTALE"], "ab"),
+        "0a 0. 1a 1b 1.": (["ESTALE"], "a"),
+    }
+    for number, (steps, expected) in enumerate(stories.items()):
+        assert (found := play(f"{number}", steps)) == expected, (steps, found)
+
+
 def killed_before_its_truncation():
     (HERE / "out").write_text("old")
     attempt = Remote(HERE, "out = os.open('out', O_WRONLY)")

@@ -24,6 +24,11 @@ fn of_two_redirects_one_fails_unless_they_agree() {
 }
 
 #[test]
+fn two_redirects_that_agree_succeed_though_they_are_saved_half_way() {
+    play_from("logs.py", "two_redirects_with_progress", &[]);
+}
+
+#[test]
 fn a_killed_program_empties_nothing() {
     play_from("logs.py", "killed_before_its_truncation", &[]);
 }

@@ -61,7 +61,7 @@ impl Volume {
             if entry.has_changes_to_save() {
                 earlier.note_if_killed(thread);
                 let its_turn = if turn.is_ok() { Ok(()) } else { Err(Failure::BehindBacklog) };
-                match earlier.save(Occasion::Order(Thread::UNKNOWN), its_turn).await {
+                match earlier.save(Occasion::Date, its_turn).await {
                     Err(failure) if failure.is_outage() => turn = turn.and(Err(failure)),
                     // Its own `close` reports a refusal.
                     _ => {}

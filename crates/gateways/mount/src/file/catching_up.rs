@@ -310,7 +310,7 @@ impl Locked<'_> {
 
     /// Replaces the draft by a version.
     pub(super) fn start_from(&mut self, version: Arc<Version>) {
-        self.state.draft = Draft::new(version.clone());
+        (self.state.draft, self.state.began_empty) = (Draft::new(version.clone()), false);
         self.rest_on(version.clone());
         let mut status = self.status.lock();
         (status.size, status.time, status.changed_at) = (version.size(), version.time, version.changed_at);

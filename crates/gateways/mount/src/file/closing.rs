@@ -88,7 +88,7 @@ impl Locked<'_> {
         let is_wanted = match occasion {
             Occasion::Close(caller) => self.has_changes(caller.handle),
             Occasion::Sync(_, Some(handle)) if self.has_changes(handle) => true,
-            Occasion::Sync(..) | Occasion::Order(_) => self.entry.has_changes_to_save(),
+            Occasion::Sync(..) | Occasion::Order(_) | Occasion::Date => self.entry.has_changes_to_save(),
             Occasion::Look(_) => self.entry.has_appends_to_save(),
         };
         let Some(change) = standing.change().filter(|_| is_wanted && !self.entry.is_removed()) else {
@@ -99,6 +99,7 @@ impl Locked<'_> {
             let is_anothers = match occasion {
                 Occasion::Close(caller) => it.caller.closes_apart_from(caller),
                 Occasion::Sync(..) => false,
+                Occasion::Date => true,
                 Occasion::Order(thread) | Occasion::Look(thread) => it.caller.thread != thread,
             };
             change == Change::Appended && is_anothers && it.is_running()
@@ -111,10 +112,18 @@ impl Locked<'_> {
             self.add_fence(self.volume.fence(thread, Some(self.entry.identity)));
         }
         let end = left_out.map_or(self.state.draft.size, |append| append.start);
+        let is_half_way =
+            matches!(occasion, Occasion::Date) && change == Change::Edited && self.state.is_filling();
         let saved = match self.require_savable(thread).and(turn) {
-            Ok(()) => self.race_to_save(change, end).await,
+            Ok(()) => self.race_to_save(change, end, is_half_way).await,
             barred => barred,
         };
+        match &saved {
+            Ok(()) => self.state.began_empty = is_half_way,
+            // The other machine may be further on with the same bytes. The writer's own save decides.
+            Err(failure) if is_half_way && failure.is_stale() => return saved,
+            Err(_) => {}
+        }
         let abandoned = self.state.abandoned.unwrap_or(Abandoned { since: began, was_killed: false });
         self.state.abandoned = saved.is_err().then_some(abandoned);
         match (saved, left_out) {
@@ -216,8 +225,8 @@ impl Locked<'_> {
         state.writers.values_mut().for_each(|writer| writer.has_changes = false);
         (state.abandoned, state.long_write, state.patches, state.has_truncation) = Default::default();
         (state.in_doubt, state.signer, state.drops_privileges) = Default::default();
-        // A lock's holder saves the whole file again if a rival has emptied it.
-        if !(is_locked && state.draft.is_local()) || state.placed_in.is_some() {
+        // A lock's holder saves the whole file again if a rival has emptied it. One who fills it compares it with a rival's.
+        if !((is_locked || state.began_empty) && state.draft.is_local()) || state.placed_in.is_some() {
             state.draft = Draft::new(state.draft.base.clone());
         }
         self.status.lock().clean();
@@ -242,6 +251,7 @@ impl Locked<'_> {
     pub fn forget(&mut self, handle: FileHandle) {
         self.state.readers = self.state.readers.saturating_sub(usize::from(only_reads(handle)));
         self.state.writers.remove(&handle);
+        self.state.began_empty &= !self.state.writers.is_empty();
         self.readers.lock().forget(handle);
         self.readers.lock().confined.remove(&handle);
         self.volume.accounts.forget(handle);

@@ -12,8 +12,10 @@ pub enum Occasion {
     Close(Caller),
     /// An `fsync` of this handle, or a rename. Linux lets no `write` be half done meanwhile.
     Sync(Thread, Option<FileHandle>),
-    /// Something else must come after the save: a lock, an unlock, a directory's move, a later write's save, or the rest of the backlog.
+    /// Something else must come after the save: a lock, an unlock, a directory's move, or the rest of the backlog.
     Order(Thread),
+    /// A file that the same process has written later is being saved, and must not be the older.
+    Date,
     /// This thread is to see the appends, which have no place until they are saved. It does not answer for them.
     Look(Thread),
 }
@@ -24,7 +26,7 @@ impl Occasion {
             Occasion::Close(Caller { thread, .. }) | Occasion::Sync(thread, _) | Occasion::Order(thread) => {
                 thread
             }
-            Occasion::Look(_) => Thread::UNKNOWN,
+            Occasion::Date | Occasion::Look(_) => Thread::UNKNOWN,
         }
     }
 

@@ -30,8 +30,8 @@ const BACK_OFF: Duration = Duration::from_millis(4);
 const MOST_BACK_OFFS: u32 = 64;
 
 impl Locked<'_> {
-    /// Saves the draft up to `end`.
-    pub(super) async fn race_to_save(&mut self, change: Change, end: u64) -> Result<()> {
+    /// Saves the draft up to `end`. See [`signatures::HALF_WAY`].
+    pub(super) async fn race_to_save(&mut self, change: Change, end: u64, is_half_way: bool) -> Result<()> {
         if change == Change::Appended && end <= self.state.draft.saved && self.state.in_doubt.is_empty() {
             return Ok(());
         }
@@ -56,7 +56,7 @@ impl Locked<'_> {
                 // That save has landed, whatever has become of its locks or its file since.
                 return Ok(());
             }
-            match self.try_to_save(change, end, newest, looks, may_extend).await {
+            match self.try_to_save(change, end, newest, looks, may_extend, is_half_way).await {
                 Err(failure) if matches!(failure.refusal(), Some(FileError::NotExtensible(_))) => {
                     may_extend = false
                 }
@@ -86,7 +86,8 @@ impl Locked<'_> {
             }
             Change::Edited if self.is_written_already(newest).await? => {
                 self.rest_on(newest.clone());
-                return Ok(false);
+                self.state.began_empty = true;
+                return Ok(newest.size() < end);
             }
             Change::Edited => false,
         };
@@ -114,13 +115,18 @@ impl Locked<'_> {
         newest.size() == 0 && state.draft.is_local() && (is_first_save || self.has_write_lock())
     }
 
-    /// Whether another machine has filled the empty file with the very same bytes, as tasks do that all leave one marker.
+    /// Whether another machine has filled the empty file with the very same bytes, as tasks do that all leave one marker,
+    /// or is half-way through them.
     async fn is_written_already(&self, newest: &Arc<Version>) -> Result<bool> {
         let (ours, theirs) = (&self.state.draft, Draft::new(newest.clone()));
-        if ours.base.size() > 0 || ours.size != theirs.size {
+        let is_on_the_way = newest.is_half_way
+            && (ours.base.size().max(1)..ours.size).contains(&theirs.size)
+            && self.state.abandoned.is_none()
+            && !self.status.lock().is_superseded;
+        if !(self.state.is_filling() && (ours.size == theirs.size || is_on_the_way)) {
             return Ok(false);
         }
-        let [ours, theirs] = [ours, &theirs].map(|it| it.blocks(&self.volume.space, 0..it.size));
+        let [ours, theirs] = [ours, &theirs].map(|it| it.blocks(&self.volume.space, 0..newest.size()));
         let (mut ours, mut theirs) = (std::pin::pin!(ours), std::pin::pin!(theirs));
         while let Some(block) = ours.try_next().await? {
             if theirs.try_next().await? != Some(block) {
@@ -138,6 +144,7 @@ impl Locked<'_> {
         newest: Arc<Version>,
         has_looked: bool,
         may_extend: bool,
+        is_half_way: bool,
     ) -> Result<()> {
         if !self.has_work(change, end, &newest).await? {
             return Ok(());
@@ -164,7 +171,8 @@ impl Locked<'_> {
         let has_only_grown = newest.id == draft.base.id && draft.extends_base() && !self.state.has_truncation;
         let extends = change == Change::Appended || has_only_grown;
         let (is_rebased, changes) = (rebased.is_some(), self.state.changes);
-        let signature = self.sign(&self.state.fence.clone());
+        let signature =
+            self.sign(&self.state.fence.clone()) | if is_half_way { signatures::HALF_WAY } else { 0 };
         let attempt = Attempt { signature, change, replaces: newest, end, is_rebased, extends, changes };
         self.link(staged, attempt, has_looked).await?;
         // Another machine may have set those bits since the write.
@@ -183,7 +191,7 @@ impl Locked<'_> {
     /// A new signature, for a change that is made under these leases.
     pub(super) fn sign(&mut self, fence: &Fence) -> u64 {
         let volume = self.volume;
-        let count = volume.saves.fetch_add(2, Ordering::Relaxed) % (1 << signatures::COUNTER_BITS);
+        let count = volume.saves.fetch_add(4, Ordering::Relaxed) % (1 << signatures::COUNTER_BITS);
         let is_locked = fence.0.iter().flat_map(|lease| lease.locks()).any(|lock| lock.exclusive);
         let signer = self.state.signer.get_or_insert_with(|| volume.signers.take(self.entry.identity));
         let name = volume.id.wrapping_add(signer.number);

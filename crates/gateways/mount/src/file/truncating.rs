@@ -50,7 +50,7 @@ impl Locked<'_> {
         self.require_leases(caller.thread)?;
         self.state.draft.resize(&self.volume.space, size)?;
         self.pages.lock().note_resized(size);
-        self.state.has_truncation = true;
+        (self.state.has_truncation, self.state.began_empty) = (true, false);
         self.state.patches.spoil();
         self.note(caller.handle, Change::Edited);
         Ok(())
@@ -62,7 +62,7 @@ impl Locked<'_> {
         let draft = std::mem::replace(&mut self.state.draft, trial);
         let mut outcome = self.resize(caller, size);
         if outcome.is_ok() {
-            outcome = self.race_to_save(Change::Edited, size).await;
+            outcome = self.race_to_save(Change::Edited, size, false).await;
         }
         if outcome.is_err() {
             self.volume.drafts.remove(self.entry.number);

@@ -1,7 +1,7 @@
 //! Reading saved versions. Linux asks for far less than a block at a time, so blocks are kept for a
 //! while, and fetched ahead of a reader that goes from one to the next.
 
-use super::signatures::UNDER_LOCK;
+use super::signatures::{HALF_WAY, UNDER_LOCK};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use lru::LruCache;
@@ -29,6 +29,7 @@ pub struct Version {
     pub stamped_at: Time,
     pub appends: Appends,
     pub was_saved_under_lock: bool,
+    pub is_half_way: bool,
     pub is_temporary: bool,
     pub file: File,
     /// A later version that extends this one. The cluster keeps only the newest.
@@ -45,6 +46,7 @@ impl Version {
             stamped_at: node.stamped_at(),
             appends: node.appends(),
             was_saved_under_lock: node.signature().is_some_and(|it| it & UNDER_LOCK != 0),
+            is_half_way: node.signature().is_some_and(|it| it & HALF_WAY != 0),
             is_temporary: node.temporary_of().is_some(),
             file: client.files().open_content(path, content),
             extension: Mutex::default(),

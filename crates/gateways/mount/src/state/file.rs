@@ -45,6 +45,8 @@ pub struct State {
     pub patches: Patches,
     /// Whether the draft has been resized since its last save.
     pub has_truncation: bool,
+    /// Whether the draft began from an empty version, and has since had only [half-way](super::signatures::HALF_WAY) saves.
+    pub began_empty: bool,
     /// The leases under which the unsaved changes were made.
     pub fence: Fence,
     /// The thread whose leases were last added, and the count of [grants](super::locks::Locks::grants) then.
@@ -133,6 +135,7 @@ impl State {
             long_write: None,
             patches: Patches::default(),
             has_truncation: false,
+            began_empty: false,
             fence: Fence::default(),
             fenced_for: None,
             changes: 0,
@@ -145,6 +148,11 @@ impl State {
             lost_page: None,
             in_doubt: Vec::new(),
         }
+    }
+
+    /// Whether the draft fills an empty file, and no program has had any of its bytes saved.
+    pub fn is_filling(&self) -> bool {
+        self.began_empty || self.draft.base.size() == 0
     }
 
     pub fn is_open(&self) -> bool {

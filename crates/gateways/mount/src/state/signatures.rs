@@ -34,10 +34,12 @@ impl Drop for Signer {
     }
 }
 
-/// A signature's upper bits name its [`Signer`], and the others count the mount's saves, in twos.
+/// A signature's upper bits name its [`Signer`], and the others count the mount's saves, in fours.
 pub const COUNTER_BITS: u32 = 24;
 /// The lowest bit says that the writer held a write lock.
 pub const UNDER_LOCK: u64 = 1;
+/// The next says that the writer was still filling the file, and had not asked for the save.
+pub const HALF_WAY: u64 = 2;
 
 /// The latest signature in this run of the mount that made `signature`.
 pub fn latest_like(signature: u64, appends: &Appends) -> Option<u64> {
