@@ -33,12 +33,32 @@ About one in ten of those reads now gets `ESTALE`, against one in 27. A plain `r
 An empty answer for a page is always `ESTALE`, since Linux asks for none beyond its size. That deleted the guess from the handle's last read.
 
 At first the rule held for the holders of locks too. Their descriptors and their next `open` then had two entries, and the comparison with a local disk failed. So a holder kept its entry and its pages.
-That spared too many: readers that held a lock on another file got zeros in 5 of 2,141 reads. Now a holder is spared only if its lock has refreshed the entry since Linux was last misled, and 0 of 13,452 had zeros.
+That spared too many: readers that held a lock on another file got zeros in 5 of 2,141 reads. Then a holder was spared only if its lock had refreshed the entry since Linux was last misled, and 0 of 13,452 had zeros.
+
+## A size that Linux must take
+
+A model that tested the mount then showed two cases that had been known from reading. Readers that locked the log itself, beside writers that did not, got zeros in 204 of 101,880 reads.
+Readers without a lock got them in 9 of 115,315, while a neighbour's lock showed a shorter version of a file without appenders.
+Both came from one guess: that a `stat` by the lock's taker corrects Linux's size.
+
+The rule now has no exceptions. **Every entry that shrinks gives no pages, to anybody, until Linux surely has its size.**
+
+| way to be sure | verdict |
+| --- | --- |
+| none: the entry never gives pages again | not built. A lock's holder could not go on with its descriptor or map after another machine's truncation |
+| `stat`, and then read back the size that Linux has | not built. An append that has been answered, but has not yet returned, raises the size afterwards |
+| `lseek` to the end, which waits for appends | not built. Linux may still ignore the answer |
+| **`chown(-1, -1)` by the mount itself** | chosen. Linux holds the inode's lock meanwhile, so no append is under way. It takes the size from that answer without conditions, and ignores all earlier answers |
+
+The mount makes that call through a descriptor or map in `/proc`, when a lock is taken and before a read through `O_RDWR`. That deleted the list of spared processes, and the exception for files without appenders.
+The call needs the inode's lock, which a seeking thread holds while the mount takes its lock on a directory. So such a thread does not wait for the call, and no thread waits longer than 2 s. To stop waiting can cost an `ESTALE`, never a wrong byte.
+
+The tester's two loads then had zeros in 0 of 62,661 reads and 0 of 248,933. That is one run of 70 s each, of an optimized debug build on a busy machine.
+The test `emptied_logs` has both loads, and fails without the change. It is a load, since no way was found to hold an answered append back. `shorter_under_a_lock` forces each way in which a holder goes on.
 
 ## What is left
 
 These are from reading, and no run has shown them.
 
-- A process whose lock has just refreshed such an entry gets its pages. It could get zeros if others, who take no lock, make Linux ignore that refresh.
-- So could a reader without a lock, in the moment in which a neighbour's lock shows a shorter version of a file that has no appender.
-- Linux reads its size only after it has taken a page. A reader that is preempted in between, for as long as the mount takes to drop that page and announce a size, would see padding.
+- Linux reads its size only after it has taken a page. A reader that is preempted in between, for as long as the mount takes to drop that page and announce a larger size, would see padding.
+- A mount that is not root cannot reach a map whose descriptors have all been closed. If a lock shows that map a shorter version, it gets `SIGBUS`.
