@@ -36,7 +36,28 @@ At a program's end Python only printed that error, and exited with 0, where a lo
 The file has been saved by then, without the finalizer's bytes. Other errors do not count, since libraries' finalizers often fail harmlessly in a half-emptied module.
 An object that `sys`, `os`, `logging` or a daemon thread kept wrote nothing and the code stayed 0, on a local disk too.
 
-To drop the globals before any layer is closed would order all owners rightly. It was not built, since a subclass's `close` then finds its module empty.
+### Owners at any distance
+
+Errors were not enough. A finalizer with `if not file.closed:` raises none, so one that reached its file through a list lost its footer in silence.
+The rule is now: **whatever has a finalizer and reaches an open file is ended before that file is closed, and before anything else that it reaches.**
+`reach.py` follows attributes, containers and closures to any depth, and the globals that the program's own functions name. Globals are whole while these finalizers run.
+
+| option | verdict |
+| --- | --- |
+| Drop the globals before any layer is closed | Not built. A subclass's `close` then finds its module empty, and an object that `sys` keeps is missed |
+| Run every finalizer of the program's own first | Not built. One that joins a daemon thread would hang a program that Python ends, and unrelated errors would fail it |
+| Fail if a finalizer reaches a closed file | Only where a `LocalCluster` closes, since the program goes on and may still need the object |
+| **Run those that reach an open file** | Chosen. The heap is searched only if a file was left open |
+
+A task had a second cause. The collector finalized a travelling function's globals in the order of their creation, and so the file before its owner. Such owners are now kept until the save.
+`test_finalizers.py` runs each kind of owner under plain Python on a local disk, and then as a program and in tasks. An object that `sys` or a daemon thread's globals keep now writes its footer, which plain Python leaves out.
+
+These are not covered:
+
+- An object in a variable of a running daemon thread is not ended, as in Python. Nor is a library's object inside a library's writer, which is left to that writer.
+- A library's object with a `close` is ended by that, and not by its `__del__`. Libraries' globals are not followed.
+- A lone local file keeps the interpreter, so a finalizer that only names it as a global does not run. To exit instead would empty a log that is opened with `"w"` on import.
+- In the middle of a run, the collector may finalize a cycle's file before a distant owner, as it does on a local disk.
 
 ## Cluster files
 

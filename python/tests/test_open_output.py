@@ -8,7 +8,6 @@ import shelve
 import subprocess
 import sys
 import zipfile
-import zlib
 
 import pyarrow.parquet
 import pytest
@@ -47,6 +46,7 @@ def unzip(data):
     return zipfile.ZipFile(io.BytesIO(data)).read("a")
 
 
+DISTANT = "out = Distant(stream(path)); out.files[0].write(b'who')"
 # Each leaves `out` open, on a local file or on one of the cluster. With it comes the way to read that file.
 WRITERS = {
     "text": ("out = io.TextIOWrapper(stream(path)); out.write('whole')", bytes),
@@ -63,6 +63,11 @@ WRITERS = {
         gzip.decompress,
     ),
     "finalizer beyond close": ("out = Batch(stream(path)); out.file.write(b'who')", bytes),
+    "distant finalizer": (DISTANT, bytes),
+    "distant finalizer on gzip": (
+        DISTANT.replace("stream(path)", "gzip.open(stream(path), 'wb')"),
+        gzip.decompress,
+    ),
     "zip": ("out = zipfile.ZipFile(stream(path), 'w'); out.writestr('a', 'whole')", unzip),
     "arrow": (
         ARROW + "out = pyarrow.CompressedOutputStream(stream(path), 'gzip'); out.write(b'whole')",
@@ -86,7 +91,6 @@ WRITERS = {
 LOCAL_WRITERS = {
     "plain": ("out = open(path, 'w'); out.write('whole')", bytes),
     "unbuffered gzip": ("out = gzip.open(open(path, 'wb', 0), 'wb'); out.write(b'whole')", gzip.decompress),
-    "distant finalizer": ("out = Distant(stream(path)); out.files[0].write(b'who')", bytes),
     "c": (C + "out = ctypes.c_void_p(c.fopen(path.encode(), b'w')); c.fputs(b'whole', out)", bytes),
     "map": (
         "file = open(path, 'w+b'); file.truncate(5); out = mmap.mmap(file.fileno(), 5); out[:] = b'whole'",
@@ -215,7 +219,7 @@ def test_a_programs_kept_writer_leaves_a_whole_cluster_file(cluster, name, kind)
 UNDYING = WRITERS["arrow"][0] + "; ctypes.pythonapi.Py_IncRef(ctypes.py_object(out))"
 
 
-@pytest.mark.parametrize("writer", [UNDYING, LOCAL_WRITERS["distant finalizer"][0]])
+@pytest.mark.parametrize("writer", [UNDYING, DISTANT + "; ctypes.pythonapi.Py_IncRef(ctypes.py_object(out))"])
 def test_a_cluster_file_that_cannot_be_finished_fails_its_task_and_replaces_nothing(
     cluster, load, name, writer
 ):
@@ -224,14 +228,6 @@ def test_a_cluster_file_that_cannot_be_finished_fails_its_task_and_replaces_noth
     with cluster.executor() as executor:
         error = executor.submit(module.write, f"tablestack:///{name}").exception()
     assert "and then the file" in str(error) and cluster.files.cat(f"/{name}") == b"old"
-
-
-@pytest.mark.parametrize("is_local", [True, False])
-def test_a_finalizer_that_finds_its_gzip_file_closed_fails_its_task(cluster, load, tmp_path, is_local):
-    opening = "gzip.open(path, 'wb')" if is_local else "gzip.open(stream('tablestack://' + path), 'wb')"
-    module = load(module_with(f"out = Distant({opening})"))
-    with cluster.executor() as executor:
-        assert "Distant.__del__" in str(executor.submit(module.write, str(tmp_path / "out")).exception())
 
 
 def test_a_finalizer_finds_the_globals_that_follow_its_own(cluster, load, tmp_path):
@@ -345,35 +341,14 @@ def test_a_plain_log_is_flushed_and_costs_no_interpreter(lone, tmp_path, name, o
         assert (tmp_path / "log").read_text() == "a\n" * 3
 
 
-@pytest.mark.parametrize("keeper", ["module", "cache"])
-@pytest.mark.parametrize("holder", ["pass", "out.cycle = out"])
-def test_a_finalizer_that_finds_its_gzip_file_closed_fails_its_program(cluster, name, keeper, holder):
-    source = module_with(f"out = Distant(gzip.open(stream(path), 'wb')); {holder}", keeper)
-    with program(source + "\nwrite(sys.argv[1])", f"tablestack:///{name}") as process:
-        assert "close its writer" in process.communicate()[1] and process.returncode == 120
-
-
-@pytest.mark.parametrize(
-    "holder",
-    ["os.kept = out", "threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()"],
-)
-def test_an_object_that_outlives_pythons_exit_writes_nothing_as_on_a_local_disk(
-    cluster, name, tmp_path, holder
-):
-    source = module_with(f"out = Distant(gzip.open(stream(path), 'wb')); {holder}") + "\nwrite(sys.argv[1])"
-    for path in tmp_path / "out", f"tablestack:///{name}":
-        with program(source, path) as process:
-            assert (process.communicate()[1], process.returncode) == ("", 0)
-    for data in (tmp_path / "out").read_bytes(), cluster.files.cat(f"/{name}"):
-        assert zlib.decompressobj(wbits=31).decompress(data) == b""
-
-
-def test_a_finalizer_that_outlives_its_local_cluster_fails_its_program(tmp_path):
+@pytest.mark.parametrize("guard", ["", "if not self.files[0].closed: "])
+def test_a_finalizer_that_outlives_its_local_cluster_fails_its_program(tmp_path, guard):
     source = (
         "import tablestack\nwith tablestack.LocalCluster(sys.argv[1], stores=1, workers=0) as cluster:\n"
         " out = Distant(gzip.open(cluster.files.open('/out', 'wb'), 'wb'))"
     )
-    with program(IMPORTS + FOOTER + source, tmp_path) as process:
+    footer = FOOTER.replace("self.files[0].write", f"\n        {guard}self.files[0].write")
+    with program(IMPORTS + footer + source, tmp_path) as process:
         assert "close its writer" in process.communicate()[1] and process.returncode == 120
 
 

@@ -148,7 +148,14 @@ def save_open_files(cluster: str | None = None) -> bool:
     _has_closed_files = True
     for file in files:
         file._is_abandoned = True
-    if close_in_order(files, _close) and cluster is None:
+    if cluster is not None:
+        # The program goes on, and may still need an object that merely reaches one of the files.
+        for owner in wrappers.distant_owners(files):
+            if own_code.finalizer_of(type(owner)):
+                why = "its finalizer comes after an open file was saved; close its writer, and then the file"
+                report_loss(owner, Error(why))
+        close_in_order(files, _close, wrappers.with_wrappers)
+    elif close_in_order(files, _close):
         drop_own_globals()
         close_in_order(open_files(), _close)
     for file in open_files(cluster):
@@ -164,14 +171,19 @@ def _close(layer: Any) -> None:
         forget(layer)
 
 
-def close_in_order(files: list[Any], close: Callable[[Any], None]) -> list[Any]:
-    """Closes files after their wrappers, and reports each failure. Returns the layers that compiled code holds."""
-    return wrappers.close_free_layers(files, functools.partial(close_or_report, close=close))
+def close_in_order(
+    files: list[Any],
+    close: Callable[[Any], None],
+    find: Callable[[list[Any]], list[Any]] = wrappers.with_owners,
+) -> list[Any]:
+    """Closes files after their owners and wrappers, and reports each failure. Returns those that compiled code holds."""
+    return wrappers.close_free_layers(files, functools.partial(close_or_report, close=close), find)
 
 
 def close_or_report(layer: Any, close: Callable[[Any], None]) -> None:
     """An object with a finalizer of the program's own is left to that, as at Python's exit. It may do more than `close`."""
-    finalizer = own_code.finalizer_of(kind := type(layer))
+    kind: Any = type(layer)
+    finalizer = own_code.finalizer_of(kind) if hasattr(kind, "close") else getattr(kind, "__del__", None)
     try:
         (finalizer or close)(layer)
     except Exception as error:

@@ -31,17 +31,22 @@ class Outputs:
         # The namespace and name of each lone file, by its descriptor.
         self._lone: dict[int, tuple[dict[str, Any], str]] = {}
         self._layers: list[Any] = []
+        # The collector might finalize a cluster file before these, so they are kept until that is saved.
+        self._owners: list[Any] = []
         self.need_an_exit = False
 
     def flush(self, drop_garbage: Callable[[], None]) -> None:
         """Calls `drop_garbage` while no file can be finalized before its wrapper. Sets `need_an_exit`."""
         self.need_an_exit = True
         try:
+            self._owners = wrappers.distant_owners(exits.open_files())
             is_open = bool(self._unaccounted() or _shelves())
             self._layers = wrappers.with_wrappers(self._files()) if is_open else []
         finally:
             drop_garbage()
-        if any(id(type(layer)) not in _PLAIN for layer in self._layers if not _is_closed(layer)):
+        if self._owners or any(
+            id(type(layer)) not in _PLAIN for layer in self._layers if not _is_closed(layer)
+        ):
             return
         while self._layers:
             _flush(self._layers.pop(0))
@@ -53,7 +58,7 @@ class Outputs:
     def finish(self) -> None:
         """For the interpreter's exit, after its hooks. Finalizers would hide an error, and might run in a bad order."""
         gc.unfreeze()
-        self._lone = {}
+        self._lone, self._owners = {}, []
         held = exits.close_in_order(self._files(), self._finish_layer)
         if self.need_an_exit:
             # These must outlive the finalizers that write to them.

@@ -13,10 +13,10 @@ packages: set[str | None] = {None}
 def namespaces() -> list[dict[str, Any]]:
     """The globals of the modules that are neither Python's nor a library's, the latest first."""
     modules = [module for module in sys.modules.copy().values() if type(module) is ModuleType]
-    return [vars(module) for module in reversed(modules) if _is_own(vars(module))]
+    return [vars(module) for module in reversed(modules) if is_own(vars(module))]
 
 
-def _is_own(namespace: dict[str, Any]) -> bool:
+def is_own(namespace: dict[str, Any]) -> bool:
     package = str(namespace.get("__package__") or namespace.get("__name__")).partition(".")[0]
     if package == __package__ or package in sys.stdlib_module_names:
         return False
@@ -30,4 +30,4 @@ def is_installed(file: str) -> bool:
 
 def finalizer_of(kind: type) -> FunctionType | None:
     finalizer = getattr(kind, "__del__", None)
-    return finalizer if type(finalizer) is FunctionType and _is_own(finalizer.__globals__) else None
+    return finalizer if type(finalizer) is FunctionType and is_own(finalizer.__globals__) else None

@@ -11,12 +11,13 @@ import gc
 import inspect
 import itertools
 import sys
+import threading
 import traceback
 from collections.abc import Callable, Iterable, Iterator
-from types import GeneratorType
+from types import FunctionType, GeneratorType
 from typing import Any
 
-from . import own_code
+from . import own_code, reach
 
 
 def with_wrappers(files: list[Any]) -> list[Any]:
@@ -26,7 +27,29 @@ def with_wrappers(files: list[Any]) -> list[Any]:
     for item in self_closing(gc.get_objects()) if files else ():
         for part in parts(item) if id(item) not in dying else ():
             wrappers[id(part)].append(item)
-    return list(_outermost_first(files, wrappers, set()))
+    return list(reach.holders_first(files, wrappers))
+
+
+def with_owners(files: list[Any]) -> list[Any]:
+    """The files, their wrappers, and all else that has a finalizer and reaches them. Each comes before what it reaches."""
+    if not (layers := with_wrappers(files)):
+        return []
+    # What a library's writer has within it is left to that writer. What a thread still uses is not finalized by Python.
+    inner = reach.holders([it for it in layers if not own_code.finalizer_of(type(it))])
+    in_use = {*map(id, _being_finalized()), *map(id, _variables(but=threading.get_ident()))}
+    ending = layers + [
+        item
+        for item in self_closing(gc.get_objects(), _has_finalizer)
+        if id(item) not in in_use and (id(item) not in inner or own_code.finalizer_of(type(item)))
+    ]
+    holders, ids = reach.holders(ending), set(map(id, ending))
+    return [item for item in reach.holders_first(files + layers, holders) if id(item) in ids]
+
+
+def distant_owners(files: list[Any]) -> list[Any]:
+    """The objects with a finalizer that reach the files, and are no wrappers of theirs."""
+    layers = set(map(id, with_wrappers(files)))
+    return [item for item in with_owners(files) if id(item) not in layers]
 
 
 def _being_finalized() -> Iterator[object]:
@@ -36,27 +59,6 @@ def _being_finalized() -> Iterator[object]:
             yield frame.f_locals.get(frame.f_code.co_varnames[0])
 
 
-def _outermost_first(items: list[Any], wrappers: dict[int, list[Any]], met: set[int]) -> Iterator[Any]:
-    for item in items:
-        if id(item) not in met:
-            met.add(id(item))
-            yield from _outermost_first(wrappers.get(id(item), []), wrappers, met)
-            yield item
-
-
-def self_closing(objects: list[Any]) -> list[Any]:
-    """Those of the objects that Python would close on collecting them, or that have a finalizer of the program's own."""
-    kinds = list(map(type, objects))
-    try:
-        distinct: Iterable[type] = set(kinds)
-    except TypeError:
-        distinct = dict(zip(map(id, kinds), kinds)).values()
-    if not (closing := {id(kind) for kind in distinct if _closes_itself(kind)}):
-        return []
-    found = itertools.compress(objects, map(closing.__contains__, map(id, kinds)))
-    return [item for item in found if not (isinstance(item, GeneratorType) and item.gi_running)]
-
-
 def _closes_itself(kind: type) -> bool:
     """From Python 3.12 on, a `GzipFile` has a buffer within it that refers back to it."""
     if not hasattr(kind, "__del__") or kind.__name__ == "_WriteBufferStream":
@@ -64,22 +66,41 @@ def _closes_itself(kind: type) -> bool:
     return hasattr(kind, "close") or own_code.finalizer_of(kind) is not None
 
 
+def _has_finalizer(kind: type) -> bool:
+    return _closes_itself(kind) or type(getattr(kind, "__del__", None)) is FunctionType
+
+
+def self_closing(objects: list[Any], counts: Callable[[type], bool] = _closes_itself) -> list[Any]:
+    """Those of the objects that Python would close on collecting them, or that have a finalizer of the program's own."""
+    kinds = list(map(type, objects))
+    try:
+        distinct: Iterable[type] = set(kinds)
+    except TypeError:
+        distinct = dict(zip(map(id, kinds), kinds)).values()
+    if not (closing := {id(kind) for kind in distinct if counts(kind)}):
+        return []
+    found = itertools.compress(objects, map(closing.__contains__, map(id, kinds)))
+    return [item for item in found if not (isinstance(item, GeneratorType) and item.gi_running)]
+
+
 def parts(item: Any) -> list[Any]:
     found = gc.get_referents(item)
     return found + gc.get_referents(*(part for part in found if type(part) is dict))
 
 
-def close_free_layers(files: list[Any], close: Callable[[Any], None]) -> list[Any]:
-    """Closes the files and their wrappers in order. Returns the layers that compiled code holds, and those beneath them.
+def close_free_layers(
+    files: list[Any], close: Callable[[Any], None], find: Callable[[list[Any]], list[Any]]
+) -> list[Any]:
+    """Closes what `find` gives for the files, in order. Returns the layers that compiled code holds, and those beneath them.
 
     They stay open, since such code may have bytes for them which it writes only when it is destroyed.
     """
     gc.unfreeze()
-    layers = with_wrappers(files)
+    layers = find(files)
     held = _held_by_compiled_code(layers)
     for layer in layers:
         if id(layer) in held:
-            held.update(map(id, parts(layer)))
+            held.update(reach.holders([layer]))
         else:
             close(layer)
     return [layer for layer in layers if id(layer) in held]
@@ -95,9 +116,9 @@ def _held_by_compiled_code(items: list[Any]) -> set[int]:
     return {id(items[n]) for n, count in enumerate(others) if count > baseline}
 
 
-def _variables() -> Iterator[object]:
+def _variables(but: int | None = None) -> Iterator[object]:
     """The collector does not look into the frames of running functions."""
-    for innermost in sys._current_frames().values():
+    for innermost in [frame for thread, frame in sys._current_frames().items() if thread != but]:
         for frame, _ in traceback.walk_stack(innermost):
             code = frame.f_code
             if code.co_flags & inspect.CO_OPTIMIZED and frame.f_globals is not globals():
