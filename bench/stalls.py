@@ -5,12 +5,11 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
-# A task for which `is_work` is false gives its partition nothing to do while it waits.
-FINISHES = """select partition_id, count(*) as done, min(ms) as first, max(ms) as last,
-min(case when {is_work} then ready else ms end) as ready
-from (select partition_id, attempts, floor(extract(epoch from finished_at) * 1000)::bigint - {origin} as ms,
-      floor(extract(epoch from started_at) * 1000 - wait_ms)::bigint - {origin} as ready
-      from tasks where state = 'done')
+# Each row of `tasks` is work for its partition from its `ready_at` on.
+FINISHES = """select partition_id, count(*) as done, min(ms) as first, max(ms) as last, min(ready) as ready
+from (select partition_id, floor(extract(epoch from finished_at) * 1000)::bigint - {origin} as ms,
+      floor(extract(epoch from ready_at) * 1000)::bigint - {origin} as ready
+      from {tasks} where state = 'done')
 group by partition_id, floor(ms / 50.0)"""
 
 

@@ -16,6 +16,8 @@
 So the record is small, some 500 calls in 40 s, and its checks have not been shown to fail by lies. The digests, and `verify`, cover the night itself. The form for many machines has run once, as six processes on one machine's loopback addresses. Its 20 s ended before the first query of leases was due, which the judge rightly reported. That query now goes first.
 
 **Wrong stalls.** The first runs reported stalls of 2.1 to 5.6 s. The one that we looked into had only 64 tasks of a killed worker, which waited for their leases to end. Such tasks no longer count as a partition's work, and the time until they are given up is checked against its own 10 s.
+That first left a rerun task out for its whole life, and held only a worker's first loss to the 10 s. Now a task is work again from the end of its lost attempt, a rerun on a live worker is never excused, and the last loss counts.
+With the stricter count, one run of `scripts/check night`'s size on a busy machine stalled for 1.13 s, and gave up the last task after 6.0 s. The 1.1 s below is by the earlier count.
 With 15 workers for 18 partitions, a partition may also lose its only worker, so small runs give each node several.
 
 ## Figures

@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import math
 import re
 import shutil
 import statistics
@@ -24,8 +25,15 @@ TRUE_BYTES = 750_000
 WRITE = re.compile(rb'("path":"[^"]*","bytes":)(\d+)')
 OVERLOADING_JOBS = 16
 REASSIGN_S = 10
-LOST = """select worker, count(*) as tasks, min(extract(epoch from finished_at)) as at
-from attempts where outcome = 'lost' group by worker"""
+# No partition may stall for longer, however busy the machine is.
+STALL_S = 10
+LOST = """select worker, count(*) as tasks, min(extract(epoch from finished_at)) as first,
+max(extract(epoch from finished_at)) as last from attempts where outcome = 'lost' group by worker"""
+# A task that waits for a dead worker's lease to end is no stall, since `reassigned_s` limits that. Its next attempt is work.
+AFTER_DEATHS = """(select partition_id, state, finished_at, coalesce(given_up_at, ready_at) as ready_at
+from tasks left join (select job, task, max(finished_at) as given_up_at from attempts
+                      where outcome = 'lost' and worker not in ({living}) group by job, task) as lost
+on lost.job = tasks.job and lost.task = tasks.id) as work"""
 # What a partition had to do when it stalled.
 STALLED = """select attempts, count(*) as tasks, max(wait_ms) as wait_ms, max(run_ms) as run_ms from tasks
 where partition_id = {partition} and extract(epoch from ready_at) <= {since} and extract(epoch from finished_at) > {since}
@@ -109,15 +117,24 @@ class Stage:
         span = f"extract(epoch from finished_at) between {self.began + first} and {self.began + last}"
         return round(self.sql(f"select count(*) as done from tasks where {span}")[0]["done"] / (last - first))
 
+    def losses(self) -> list[Figures]:
+        """The rows of `LOST`. A worker `was_alive` unless it had been killed or cut off before its first lost attempt."""
+        deaths, rows = self.machine.plan.deaths(), self.sql(LOST)
+        for row in rows:
+            died = next((at for name, at in deaths.items() if row["worker"].startswith(name)), math.inf)
+            row |= {"was_alive": row["first"] < self.began + died, "took": row["last"] - self.began - died}
+        return rows
+
+    def finishes(self) -> list[Figures]:
+        living = ", ".join(["''", *(f"'{row['worker']}'" for row in self.losses() if row["was_alive"])])
+        tasks = AFTER_DEATHS.format(living=living)
+        return self.sql(stalls.FINISHES.format(origin=round(self.began * 1000), tasks=tasks))
+
     def reruns(self) -> Figures:
-        """An attempt that was lost counts against the cluster, unless its worker had been killed or cut off by then."""
-        deaths, live, dead, slowest = self.machine.plan.deaths(), 0, 0, 0.0
-        for row in self.sql(LOST):
-            died = next((at for name, at in deaths.items() if row["worker"].startswith(name)), None)
-            if died is None or row["at"] < self.began + died:
-                live += row["tasks"]
-            else:
-                dead, slowest = dead + row["tasks"], max(slowest, row["at"] - self.began - died)
+        losses = self.losses()
+        live = sum(row["tasks"] for row in losses if row["was_alive"])
+        dead = sum(row["tasks"] for row in losses) - live
+        slowest = max([0.0, *(row["took"] for row in losses)])
         again = self.sql("select count(*) as tasks from attempts where outcome not in ('lost', 'done')")[0][
             "tasks"
         ]
@@ -147,9 +164,10 @@ def night(stage: Stage) -> Figures:
             stage.command("verify", file, "--name", file.stem, "--allow-reruns", "--sample-files=20")
         except Failure as failure:
             broken.append(f"{file.stem} is not verified: {failure}")
-    # A task that waits for a dead worker's lease to end is no stall. It counts toward `reassigned_s`.
-    finishes = stage.sql(stalls.FINISHES.format(origin=round(stage.began * 1000), is_work="attempts = 1"))
+    finishes = stage.finishes()
     stall, at, partition = max(stalls.each(finishes, 0, args.seconds * 1000))
+    if (worst := stalls.longest_stall(finishes, 0, math.inf)) > STALL_S:
+        broken.append(f"a partition recorded no result for {worst} s, though it had work")
     stalled = STALLED.format(partition=partition, since=stage.began + at + 0.001)
     wait = stage.sql("select percentile_cont(0.99) within group (order by wait_ms) as p99 from tasks")[0][
         "p99"
