@@ -74,6 +74,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Clients and the clock](clients-and-the-clock.md) | Stores believe no client's stamp. A client asks for the epoch before it saves | reasoning; its cost is measured |
 | [Thrashing](thrashing.md) | Tasks look for names no faster than their homes answer, and cold fetches share reader threads | rivals |
 | [Enclosing inputs](enclosing-inputs.md) | A leader fetches its tasks' foreign inputs in batches | measured |
+| [Handles](handles.md) | A design by which names leave the commit. Its first stage is a patch | measured |
 | [Pacing by delay](pacing-by-delay.md) | Every submitter yields to the stores' delay | measured |
 
 ## Scheduling
@@ -151,6 +152,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Laggards](laggards.md) | A replica that cannot keep up gets a delta from its own base, or a checkpoint | measured |
 | [Without partition 0](without-partition-0.md) | A work partition relays a submitter's pins, and clients rest during an outage | measured |
 | [The number of replicas](number-of-replicas.md) | It changes by joint consensus, and a new cluster's stores form groups | a model and the simulator |
+| [Stripes](stripes.md) | One whole copy and a parity stripe. It is still a patch | a model and the simulator |
 | [The bad night](bad-night.md) | One script for one machine or many, and what its first runs showed | measured |
 
 ## SQL and watching
@@ -214,6 +216,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [The mount's truncations and appends](mount-truncations-and-appends.md) | The store orders them, and no clock decides whose save wins | measured |
 | [Slurm's steps](slurm-steps.md) | They take turns for their job's CPUs, memory and GPUs | reasoning |
 | [Readers of a busy log](mount-readers-of-busy-logs.md) | A file that Linux may take for too long gives no more pages | rivals |
+| [A function's values](python-values.md) | Sealed files in memory, mapped by each task; small values come with their task | measured |
 | [S3 and shared disks](outside.md) | An output is committed in the cluster, and then exported | reasoning |
 
 ## Checking
