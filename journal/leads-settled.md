@@ -42,7 +42,7 @@ A lead could also be closed because it lies outside [what the promises assume](.
 | `spawned-task-is-said-not-to-exist` | A task that was just spawned is "not found" | Fixed, except for an observer, or on a cluster of format 12. There it is an error, and a later lookup finds the task |
 | `unseen-wait-makes-a-first-task` | A task that Python submits after a wait for a file, for mail or in another program reads a dropped writer's file | It did. Now a loud error: [no task of a Python job is a first task](bugs/reuse-takes-a-waited-for-task-for-a-first.md), so the reader fails and names the file and `given` |
 | `function-finds-its-own-old-output` | Under `reuse=True`, `exists()` shows a function its own old output | A function that skipped its work for that reason was done with the stale output. [It now fails](bugs/function-lists-its-own-old-output.md). One that asks and writes anyway is told that the output exists, as in a process pool |
-| `finalizer-writes-after-a-programs-last-save` | At a program's end, a finalizer finds its `GzipFile` closed, and the exit code is 0 | It happened. Now [an error](open-output.md): the program exits with 120, though the file is saved without those bytes. An object that a library or a daemon thread keeps still writes nothing, as on a local disk: `test_an_object_that_outlives_pythons_exit_writes_nothing_as_on_a_local_disk` |
+| `finalizer-writes-after-a-programs-last-save` | At a program's end, a finalizer finds its `GzipFile` closed, and the exit code is 0 | It happened. A first fix made it an error, but a tester's finalizer that checked `closed` still lost its bytes. Now [such a finalizer runs before the save](open-output.md#owners-at-any-distance): `test_finalizers.py` |
 
 ## Files, the mount and SQL
 
@@ -55,6 +55,6 @@ A lead could also be closed because it lies outside [what the promises assume](.
 | `outrun-file-keeps-its-old-time` | `make` on another machine misses a change whose writer has saved another file first | [Fixed](bugs/outrun-file-keeps-its-old-time.md) |
 | `busy-logs-reader-is-told-it-was-replaced` | A reader of a log that only grows gets `ESTALE`, or a short read | It did, when unsaved appends or a neighbour's lock kept the file on a freed version. [Fixed](mount-readers-of-busy-logs.md#a-freed-version): those bytes are read from the version that extends it |
 | `sendfile-misses-the-newest-append` | `sendfile` on a fresh descriptor ends before a confirmed append | It did, when Linux ignored the size in a lookup's answer. [Fixed](mount-readers-of-busy-logs.md#the-size-at-an-open): the `open` announces the size |
-| `pages-after-anothers-truncation` | `O_RDWR` and `sendfile` readers get NUL bytes from a log that two machines empty and append to | It did, in 294 of 26,969 reads. Now [a loud error](mount-readers-of-busy-logs.md#zeros), `ESTALE`, and none of 134,836 reads had NUL bytes. [Three narrower cases](mount-readers-of-busy-logs.md#what-is-left) are known from reading; no run showed them, and none was forced |
+| `pages-after-anothers-truncation` | `O_RDWR` and `sendfile` readers get NUL bytes from a log that two machines empty and append to | It did, in 294 of 26,969 reads. Now [a loud error](mount-readers-of-busy-logs.md#zeros), `ESTALE`, and none of 134,836 reads had NUL bytes. A tester then showed zeros under locks, which is [fixed](mount-readers-of-busy-logs.md#a-size-that-linux-must-take) too |
 | `sql-shapes-that-no-test-makes` | Rare shapes of query differ from PostgreSQL | Tried. 114 more shapes on five pairs of tables gave 345 equal answers, 7 errors in both, 218 refusals and no difference |
 | `sql-empty-catalog-hides-errors` | A misspelt column of an empty catalog table is no error | An error. A bare name in a query that also reads a catalog with rows is still not checked, and gets the answer that the right name would |

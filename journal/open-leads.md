@@ -9,7 +9,8 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | lead | what may happen |
 | --- | --- |
 | `forced-removal-leaves-one-copy` | One seed of the simulator's `--moves --absences` left a volume with one copy (seed 6, near `949b1855`, with the patch for stripes but no stripe). It seems to have opened on two stores, of which the operator then removed one and accepted the loss. That is inferred. The check does not count such a removal as a harm. |
-| `locked-reader-may-see-padding` | A `sendfile` or `O_RDWR` reader of a log that other machines empty without a lock could still get NUL bytes, in [three narrow cases](mount-readers-of-busy-logs.md#what-is-left). No run has shown them. |
+| `preempted-reader-may-see-padding` | A `sendfile` or `O_RDWR` reader that Linux preempts at one point [could still get NUL bytes](mount-readers-of-busy-logs.md#what-is-left) from a log that grows. None of 311,594 reads did, but nobody has forced it. |
+| `unreached-finalizer-loses-its-bytes` | [Three kinds of finalizer](open-output.md#owners-at-any-distance) are not run before their file is closed: in a task, one that only names a local file in a global; one that reaches its file through a library's globals; and that of a library's object with a `close`. From reading. |
 
 ## Somebody may get in
 
@@ -37,6 +38,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `a-grown-cluster-keeps-one-copy` | A cluster that began on one store keeps one replica however it grows, and `status` does not warn. |
 | `resumed-submission-fails-during-a-raise` | One of 300 seeds of the simulator's `--raise` failed with "there is no such procedure" (seed 194, near `17d79c11`). Probably `CloseRelay` reached a partition that had not logged the raise yet, and should be refused as busy. |
 | `mapped-reader-of-a-busy-log-gets-sigbus` | A read-only map of a log that two machines append to got SIGBUS in several runs, also in format 13. |
+| `users-mount-gives-a-map-sigbus` | On a mount that is not root's, a map with no open descriptor gets `SIGBUS` once a lock has shown a shorter version. From reading. |
 | `one-end-changes-all-waiting-rows` | A store can take [twice its memory limit](bugs/one-end-changes-all-waiting-rows.md) when millions of tasks wait. `run` submits only a little ahead, and so avoids it. |
 | `month-in-little-memory-collapses` | With `--memory-limit 1G` and 25 nights of history, [a night became very slow](../docs/benchmarks.md#many-nights), and tasks ran again. |
 | `endless-spawn-stops-all-jobs` | Tasks that spawn without end fill the stores, which then start no task until the job is removed. |
