@@ -217,6 +217,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Slurm's steps](slurm-steps.md) | They take turns for their job's CPUs, memory and GPUs | reasoning |
 | [Readers of a busy log](mount-readers-of-busy-logs.md) | A file that Linux may take for too long gives no more pages | rivals |
 | [A function's values](python-values.md) | Sealed files in memory, mapped by each task; small values come with their task | measured |
+| [Short programs](short-programs.md) | A program's files move while others run. It is still a patch | measured |
 | [S3 and shared disks](outside.md) | An output is committed in the cluster, and then exported | reasoning |
 
 ## Checking

@@ -41,7 +41,7 @@ impl Scenario {
         Scenario { undone: true, stores: scenario.replicas as u32, ..scenario }
     }
 
-    /// No checkpoint is made. A leader that sent one would overwrite the undone entries, whether or not they were set aside.
+    /// No checkpoint comes due. A leader that sent one would overwrite the undone entries, whether or not they were set aside.
     pub fn with_undone_and_whole_logs(self) -> Scenario {
         let (mut scenario, never) = (self.with_undone(), Duration::from_secs(3600));
         let config = &mut scenario.config;
