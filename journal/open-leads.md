@@ -37,6 +37,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `restart-of-stores-loses-live-workers` | After a restart of all stores, each worker opens up to seven connections. On four cores, [490 tasks of 2,000 workers ran again](without-partition-0.md); on eight, none. |
 | `a-grown-cluster-keeps-one-copy` | A cluster that began on one store keeps one replica however it grows, and `status` does not warn. |
 | `resumed-submission-fails-during-a-raise` | One of 300 seeds of the simulator's `--raise` failed with "there is no such procedure" (seed 194, near `17d79c11`). Probably `CloseRelay` reached a partition that had not logged the raise yet, and should be refused as busy. |
+| `worker-outlives-its-local-cluster` | Four workers outlived the clusters of Python's tests, on a very busy machine. SIGTERM ended them. The cause is unknown. |
 | `mapped-reader-of-a-busy-log-gets-sigbus` | A read-only map of a log that two machines append to got SIGBUS in several runs, also in format 13. |
 | `users-mount-gives-a-map-sigbus` | On a mount that is not root's, a map with no open descriptor gets `SIGBUS` once a lock has shown a shorter version. From reading. |
 | `one-end-changes-all-waiting-rows` | A store can take [twice its memory limit](bugs/one-end-changes-all-waiting-rows.md) when millions of tasks wait. `run` submits only a little ahead, and so avoids it. |

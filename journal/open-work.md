@@ -9,6 +9,7 @@ Most figures are single runs on a busy machine, and none is from separate machin
 
 | name | state |
 | --- | --- |
+| `second-drain-misses-a-last-copy` | **Fix this first.** It is a loss, `ddf19c2d` has it too, and it has had no attempt: [its file](bugs/open/second-drain-misses-a-last-copy.md) |
 | `live-pid-lock-looks-stale` | Two attempts failed, so the guard wins: [its file](bugs/open/live-pid-lock-looks-stale.md) |
 | `copied-credential-not-hidden` | No guard holds without `--run-as` |
 | `retired-stores-revive`, `directory-lock-covers-only-the-mount` | They have no whole fix. The first now also covers a grown cluster's first store, started from a folder that is older than `replicas set`. That case has no script and no attempt |
@@ -57,7 +58,7 @@ Until `tablestack upgrade`, the stores act as in format 13. The fixes of tempora
 | a release binary after those edits | 90 s | 59 s; 43 s, likewise |
 | the README's first command | 240 s | 218 s, likewise |
 | `scripts/test` with warm dependencies | 15 minutes | 711 s, likewise. From nothing it now takes 1,006 s |
-| whole runs that have passed in a row | 3 | The latest, at `ed1efec1`, failed three tests, which have been mended |
+| whole runs that have passed in a row | 3 | 0. The latest, at `ed1efec1`, failed three tests, which have been mended. The cluster tests then failed once, by `second-drain-misses-a-last-copy` |
 
 [Three sleeps](named-steps.md#load) still stand for events. The binary's and the extension's features [are not unified](build-times.md#not-done), so `cargo build -p tablestack` builds DataFusion anew.
 
