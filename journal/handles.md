@@ -101,3 +101,5 @@ The others are melees beside a client that replaces their files and swaps their 
    One hole must be closed first: a directory above the claim is moved away, a mount writes by inode under the old path, and the directory is moved back.
 6. Put `Pending::handover` among the rare fields, so that no row grows, and add it and `only_adds` to `docs/sys-tables.md`. Add the fields to format 14's fixture.
 7. Stages 2 and 3. `overwriting`, the night and a shuffle that deletes gain only from the third.
+
+[A second patch](spikes/names-switch.patch), on top of the first, has the switch with which handles were measured.

@@ -38,7 +38,11 @@ Until `tablestack upgrade`, the stores act as in format 13. The fixes of tempora
 
 - No tester has tried teams, steering, outside data, lineage, `replicas set`, locality, enclosed inputs or functions' values. Nor has one tried the changes for partition 0 and [thrashing](thrashing.md), or the latest fixes of the mount's padding and of finalizers.
 - [The recorded check](checks.md) has not been repeated since those changes, but for the short form in `scripts/test`.
-- The three tests of finalizers that were replaced last, and the stricter count of stalls, have had no independent check.
+- A model that read the changed checks found these **less strict** than at `ddf19c2d`. They need tightening:
+  - The fault trials' `documents.rs` excuses a rewrite's `ESTALE` by any overlapping rival, and accepts an empty file during or after a failed rewrite. That follows the mount's new rule. `doctored.rs` has lost its demands for a prompt refusal and about a rival rewrite.
+  - The histories' mount writes by renaming, so no overwrite in place is recorded. Their judge excuses a named probe while its sender's partition is down.
+  - The simulator's `replicas.rs` skips its comparison at term 0 if the format differs from the first.
+  - The test of an owner that would outlive Python's exit has lost its gzip case, and its comparison with a local disk.
 - The tests of teams and steering have not run twenty times each. `million-reads-never-start` was fixed without a test.
 - Two failures of the simulator are [open leads](open-leads.md): `resumed-submission-fails-during-a-raise` and `forced-removal-leaves-one-copy`.
 - Nextflow, Cromwell and Toil have not run on the new `srun`. The mount has run only on Linux 6.18, and Python only as 3.11.
