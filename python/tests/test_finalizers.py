@@ -14,9 +14,17 @@ def end(file):
 class Listed:
     def __init__(self, file): self.files = [file]
     def __del__(self): end(self.files[0])
+class Closable:
+    def __init__(self, file): self.file = file
+    def close(self): self.file.close()
+    def __del__(self): end(self.file)
+class Watcher:
+    def __del__(self, end=end): end(kept[0])
+kept = []
+def end_kept(): end(kept[0])
 """
 SOURCE = """
-import fsspec, gzip, sys, threading, types
+import fsspec, gzip, os, sys, threading, types
 {library}
 class Nested:
     def __init__(self, file): self.state = types.SimpleNamespace(files=dict(a=(file,)))
@@ -26,6 +34,10 @@ class Calling:
     def __del__(self): self.end()
 class Global:
     def __del__(self): end(logs[0])
+class Naming:
+    def __del__(self): end(log)
+class Asking:
+    def __del__(self): self.library.end_kept()
 class Outer:
     def __init__(self, file): self.parts = [Listed(file)]
     def __del__(self): self.parts[0].files[0].write(b"o")
@@ -35,7 +47,7 @@ def suspended(files):
     finally:
         end(files[0])
 def write(path):
-    global out, logs
+    global out, logs, log
     file = fsspec.open(path, "wb").open() if "://" in path else open(path, "wb")
     file = {wrapped}
     file.write(b"wh")
@@ -47,6 +59,10 @@ OWNERS = {
     "nested": "out = [Nested(file)]",
     "closure": "out = Calling(file)",
     "global": "out = Global(); logs = [file]",
+    "lone global": "out = Naming(); log = file",
+    "through a library": "out = Asking(); out.library = __import__('footers'); out.library.kept[:] = [file]",
+    "library's global": "out = (library := __import__('footers')).Watcher(); library.kept[:] = [file]",
+    "library with close": "out = __import__('footers').Closable(file)",
     "cycle": "out = Listed(file); out.cycle = out",
     "generator": "next(out := suspended([file]))",
 }
@@ -86,16 +102,18 @@ def test_a_guarded_finalizer_ends_its_file(cluster, start, tmp_path, name, monke
     assert {place: WRAPPERS[wrapped](data) for place, data in files.items()} == dict.fromkeys(files, b"whole")
 
 
+@pytest.mark.parametrize("wrapped", WRAPPERS)
 @pytest.mark.parametrize(
     "holder",
-    ["sys.kept = out", "threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()"],
+    ["os.kept = out", "threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()"],
 )
-def test_an_owner_that_would_outlive_pythons_exit_ends_its_file(cluster, name, holder):
-    run(
-        SOURCE.format(library=LIBRARY, wrapped="file", owner=f"{OWNERS['list']}; {holder}"),
-        f"tablestack:///{name}",
-    )
-    assert cluster.files.cat(f"/{name}") == b"whole"
+def test_an_owner_that_would_outlive_pythons_exit_ends_its_file(cluster, tmp_path, name, holder, wrapped):
+    """On a local disk, where Python alone decides, nothing of it is written."""
+    source = SOURCE.format(library=LIBRARY, wrapped=wrapped, owner=f"{OWNERS['list']}; {holder}")
+    run(source, tmp_path / "plain")
+    run(source, f"tablestack:///{name}")
+    assert (tmp_path / "plain").read_bytes() == b""
+    assert WRAPPERS[wrapped](cluster.files.cat(f"/{name}")) == b"whole"
 
 
 def test_an_object_that_a_thread_still_uses_is_not_finalized(cluster, name):
