@@ -52,11 +52,18 @@ The rule is now: **whatever has a finalizer and reaches an open file is ended be
 A task had a second cause. The collector finalized a travelling function's globals in the order of their creation, and so the file before its owner. Such owners are now kept until the save.
 `test_finalizers.py` runs each kind of owner under plain Python on a local disk, and then as a program and in tasks. An object that `sys` or a daemon thread's globals keep now writes its footer, which plain Python leaves out.
 
+### Every finalizer, whatever it reaches
+
+Three finalizers were still left out, and each lost its bytes in silence when it was tried beside plain Python: one that only names a task's plain log, one that writes through a library's globals, and that of a library's object with a `close`.
+What a finalizer reaches cannot be known, so the rule no longer asks: **if a file is left open, every finalizer that is not Python's own runs before that file is closed.**
+Reach now only gives the order, and says whose error is a loss. Others' errors are printed, as at Python's exit. An object that another thread or compiled code holds is left alone, which answers the hang that was feared above.
+
+So a lone file keeps its interpreter only while the task's own code has no finalizer left to run. A module that has both pays for its imports in each task, and empties a log that it opens with `"w"`, as a second interpreter always did.
+
 These are not covered:
 
-- An object in a variable of a running daemon thread is not ended, as in Python. Nor is a library's object inside a library's writer, which is left to that writer.
-- A library's object with a `close` is ended by that, and not by its `__del__`. Libraries' globals are not followed.
-- A lone local file keeps the interpreter, so a finalizer that only names it as a global does not run. To exit instead would empty a log that is opened with `"w"` on import.
+- An object in a variable of a running daemon thread is not ended, as in Python. One that a file's owner holds, and that does not visibly reach the file, is left to that owner.
+- A library's finalizer does not end an interpreter that has only lone files open.
 - In the middle of a run, the collector may finalize a cycle's file before a distant owner, as it does on a local disk.
 
 ## Cluster files

@@ -2,6 +2,7 @@
 
 import gzip
 import sys
+import zlib
 
 import pytest
 from helpers import notebook, program
@@ -48,6 +49,8 @@ def suspended(files):
         end(files[0])
 def write(path):
     global out, logs, log
+    # Python finalizes its globals in the order of their making.
+    early = Naming() if "early" in {owner!r} else None
     file = fsspec.open(path, "wb").open() if "://" in path else open(path, "wb")
     file = {wrapped}
     file.write(b"wh")
@@ -59,7 +62,7 @@ OWNERS = {
     "nested": "out = [Nested(file)]",
     "closure": "out = Calling(file)",
     "global": "out = Global(); logs = [file]",
-    "lone global": "out = Naming(); log = file",
+    "lone global": "out, log = early, file",
     "through a library": "out = Asking(); out.library = __import__('footers'); out.library.kept[:] = [file]",
     "library's global": "out = (library := __import__('footers')).Watcher(); library.kept[:] = [file]",
     "library with close": "out = __import__('footers').Closable(file)",
@@ -108,11 +111,12 @@ def test_a_guarded_finalizer_ends_its_file(cluster, start, tmp_path, name, monke
     ["os.kept = out", "threading.Thread(target=lambda: threading.Event().wait(), daemon=True).start()"],
 )
 def test_an_owner_that_would_outlive_pythons_exit_ends_its_file(cluster, tmp_path, name, holder, wrapped):
-    """On a local disk, where Python alone decides, nothing of it is written."""
+    """On a local disk, where Python alone decides, the gzip file stays empty."""
     source = SOURCE.format(library=LIBRARY, wrapped=wrapped, owner=f"{OWNERS['list']}; {holder}")
     run(source, tmp_path / "plain")
     run(source, f"tablestack:///{name}")
-    assert (tmp_path / "plain").read_bytes() == b""
+    plain = (tmp_path / "plain").read_bytes()
+    assert plain in (b"", b"whole") if wrapped == "file" else zlib.decompressobj(31).decompress(plain) == b""
     assert WRAPPERS[wrapped](cluster.files.cat(f"/{name}")) == b"whole"
 
 

@@ -154,7 +154,10 @@ def save_open_files(cluster: str | None = None) -> bool:
             if own_code.finalizer_of(type(owner)):
                 why = "its finalizer comes after an open file was saved; close its writer, and then the file"
                 report_loss(owner, Error(why))
-        close_in_order(files, _close, wrappers.with_wrappers)
+        gc.unfreeze()
+        wrappers.close_free_layers(
+            wrappers.with_wrappers(files), functools.partial(close_or_report, close=_close)
+        )
     elif close_in_order(files, _close):
         drop_own_globals()
         close_in_order(open_files(), _close)
@@ -171,28 +174,46 @@ def _close(layer: Any) -> None:
         forget(layer)
 
 
-def close_in_order(
-    files: list[Any],
-    close: Callable[[Any], None],
-    find: Callable[[list[Any]], list[Any]] = wrappers.with_owners,
-) -> list[Any]:
-    """Closes files after their owners and wrappers, and reports each failure. Returns those that compiled code holds."""
-    return wrappers.close_free_layers(files, functools.partial(close_or_report, close=close), find)
+def close_in_order(files: list[Any], close: Callable[[Any], None]) -> list[Any]:
+    """Closes files after all finalizers and wrappers, and reports each failure. Returns those that compiled code holds."""
+    gc.unfreeze()
+    for item in wrappers.bystanders(wrappers.with_owners(files)) if files else ():
+        try:
+            _finalize(item)
+        except Exception:
+            # It is not known to write anything, so its error is only printed, as at Python's exit.
+            traceback.print_exc(file=sys.__stderr__)
+    return wrappers.close_free_layers(
+        wrappers.with_owners(files), functools.partial(close_or_report, close=close)
+    )
 
 
 def close_or_report(layer: Any, close: Callable[[Any], None]) -> None:
-    """An object with a finalizer of the program's own is left to that, as at Python's exit. It may do more than `close`."""
+    """A finalizer in Python comes first, as at Python's exit, since it may do more than `close`."""
     kind: Any = type(layer)
-    finalizer = own_code.finalizer_of(kind) if hasattr(kind, "close") else getattr(kind, "__del__", None)
+    finalizer = getattr(kind, "__del__", None)
+    is_in_python = type(finalizer) is FunctionType and own_code.is_unknown(finalizer.__globals__)
     try:
-        (finalizer or close)(layer)
+        if is_in_python or (finalizer and not hasattr(kind, "close")):
+            _finalize(layer, close)
+        else:
+            close(layer)
     except Exception as error:
         report_loss(layer, error)
-    if finalizer:
+
+
+def _finalize(item: Any, close: Callable[[Any], None] = lambda _: None) -> None:
+    """`close` is for a finalizer that leaves its object open, as one that only warns does."""
+    kind: Any = type(item)
+    try:
+        kind.__del__(item)
+        if hasattr(kind, "close") and getattr(item, "closed", None) is False:
+            close(item)
+    finally:
         # A second call might write again.
         with contextlib.suppress(Exception):
             nothing = dict.fromkeys(["close", "__del__"], lambda _: None)
-            object.__setattr__(layer, "__class__", type(kind.__name__, (kind,), {"__slots__": (), **nothing}))
+            object.__setattr__(item, "__class__", type(kind.__name__, (kind,), {"__slots__": (), **nothing}))
 
 
 def report_held(file: Any) -> None:

@@ -1,7 +1,8 @@
 """The local files that a function leaves open for writing. Any object, in Python or compiled, may hold bytes for them.
 
 Only a program's exit makes all such objects write. So the interpreter exits, before its task is done, if a descriptor
-is still open for writing. It stays only for a plain file that provably has nothing wrapped around it, such as a log.
+is still open for writing. It stays only for a plain file that provably has nothing wrapped around it, such as a log,
+and only while the task's own code has no finalizer left to run.
 """
 
 from __future__ import annotations
@@ -52,8 +53,10 @@ class Outputs:
             _flush(self._layers.pop(0))
         if is_open:
             drop_garbage()
-        # A finalizer may have written to a lone file.
-        self.need_an_exit = bool((is_open or self._lone) and self._unaccounted())
+        # A finalizer may have written to a lone file, and one that has yet to run may.
+        self.need_an_exit = bool((is_open or self._lone) and self._unaccounted()) or bool(
+            self._lone and wrappers.finalized_by(own_code.is_own)
+        )
 
     def finish(self) -> None:
         """For the interpreter's exit, after its hooks. Finalizers would hide an error, and might run in a bad order."""
@@ -112,7 +115,11 @@ class Outputs:
         if any(
             number not in self._lone or _lone_file(*self._lone[number]) != number for number in descriptors
         ):
+            known = self._lone
             self._lone = {number: place for place in _places() if (number := _lone_file(*place)) is not None}
+            if (self._lone.keys() & descriptors) - known.keys():
+                # Earlier tasks may have left finalizers, which could not write to it then.
+                gc.unfreeze()
         self._lone = {number: place for number, place in self._lone.items() if number in descriptors}
         for namespace, name in self._lone.values():
             namespace[name].flush()

@@ -16,11 +16,19 @@ def namespaces() -> list[dict[str, Any]]:
     return [vars(module) for module in reversed(modules) if is_own(vars(module))]
 
 
+def _package(namespace: dict[str, Any]) -> str:
+    return str(namespace.get("__package__") or namespace.get("__name__")).partition(".")[0]
+
+
+def is_unknown(namespace: dict[str, Any]) -> bool:
+    """Whether it is neither Python's nor this package's."""
+    return (package := _package(namespace)) != __package__ and package not in sys.stdlib_module_names
+
+
 def is_own(namespace: dict[str, Any]) -> bool:
-    package = str(namespace.get("__package__") or namespace.get("__name__")).partition(".")[0]
-    if package == __package__ or package in sys.stdlib_module_names:
+    if not is_unknown(namespace):
         return False
-    file = str(namespace.get("__file__"))
+    package, file = _package(namespace), str(namespace.get("__file__"))
     return package == "__main__" or (file.endswith(".py") and (package in packages or not is_installed(file)))
 
 

@@ -52,6 +52,30 @@ def distant_owners(files: list[Any]) -> list[Any]:
     return [item for item in with_owners(files) if id(item) not in layers]
 
 
+def finalized_by(is_wanted: Callable[[dict[str, Any]], bool]) -> list[Any]:
+    """The objects and suspended generators whose end runs Python code with such globals."""
+
+    def globals_of(item: Any) -> dict[str, Any] | None:
+        if type(item) is GeneratorType:
+            return item.gi_frame and item.gi_frame.f_globals
+        return getattr(type(item).__del__, "__globals__", None)
+
+    ending = self_closing(gc.get_objects(), _has_finalizer)
+    return [item for item in ending if (found := globals_of(item)) and is_wanted(found)]
+
+
+def bystanders(layers: list[Any]) -> list[Any]:
+    """All other objects with a finalizer that nothing still needs, each before what it reaches.
+
+    Nobody can tell what a finalizer writes to, since it may go through any module's globals.
+    """
+    users = [*layers, *_being_finalized(), *_variables(but=threading.get_ident())]
+    needed = {*map(id, users), *reach.holders(users)}
+    others = [item for item in finalized_by(own_code.is_unknown) if id(item) not in needed]
+    free = set(map(id, others)) - _held_by_compiled_code(others)
+    return [item for item in reach.holders_first(others, reach.holders(others)) if id(item) in free]
+
+
 def _being_finalized() -> Iterator[object]:
     """A finalizer may close a `LocalCluster`. Its object must not be ended a second time."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
@@ -88,15 +112,11 @@ def parts(item: Any) -> list[Any]:
     return found + gc.get_referents(*(part for part in found if type(part) is dict))
 
 
-def close_free_layers(
-    files: list[Any], close: Callable[[Any], None], find: Callable[[list[Any]], list[Any]]
-) -> list[Any]:
-    """Closes what `find` gives for the files, in order. Returns the layers that compiled code holds, and those beneath them.
+def close_free_layers(layers: list[Any], close: Callable[[Any], None]) -> list[Any]:
+    """Closes them in order. Returns the layers that compiled code holds, and those beneath them.
 
     They stay open, since such code may have bytes for them which it writes only when it is destroyed.
     """
-    gc.unfreeze()
-    layers = find(files)
     held = _held_by_compiled_code(layers)
     for layer in layers:
         if id(layer) in held:
