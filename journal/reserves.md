@@ -33,7 +33,7 @@ So the slot was lent to a third session, and the task's own never had one to pro
 The first `night` and both `uneven` runs are of a release build from before that mend, and the other two of a debug build after it. Without the high priority, at a load of 500, a commit took 100 ms,
 and the gain was lost: 34.5 and 64.9% in two runs, against 49.9% in one run before.
 
-**What remains.** What `uneven` loses to wide tasks has [an entry of its own](wide-tasks.md). A program's inputs are not fetched while it is reserved, and its outputs are uploaded while it holds its slots.
+**What remains.** What `uneven` loses to wide tasks has [an entry of its own](wide-tasks.md). So has [the moving of programs' files](short-programs.md).
 
 ## The rules in detail
 
@@ -41,5 +41,5 @@ A task goes to the fullest worker that it fits. Once a job's tasks have read and
 A task of a higher priority goes ahead of every reserve, and [other partitions hear of it](urgent-tasks.md) within about 100 ms.
 Within a partition and a priority, the owner that holds the fewest slots has the turn, and of its jobs the one that holds the fewest.
 
-The partition records a task's `ready_at`, `leased_at` and `finished_at`. The worker measures `started_at` and `ended_at`, from the launch of a program or function until its outputs have left it.
+The partition records a task's `ready_at`, `leased_at` and `finished_at`. The worker measures `started_at` and `ended_at`, from the launch of a program or function until it leaves its slots.
 Both times, and so `wait_p99_ms`, are early by the quickest one-way trip from a store.

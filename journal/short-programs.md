@@ -1,12 +1,5 @@
 # Short programs, and tasks that wait in a worker
 
-**State.** The code is not on main. It is [a patch](spikes/programs.patch), with its tests and its changes to the manual, and it touches only the worker, the sandbox and the worker's command.
-
-- Passed: the worker's unit tests, the 158 cluster tests of `programs::` (two need a `TMPDIR` that `nobody` can write, and passed once they had one), its three new cluster tests twenty times, and clippy for the worker and the sandbox.
-  So did the first 74 of about 200 Python tests of executors, before a time limit ended that run. A late worker ran 12 of 24 functions, and an urgent call waited 3.1 s on a loaded machine with a debug build.
-- To do before it lands: check and lint the whole workspace. Run all Python tests, the other cluster tests, the simulator and a fault trial with real work. Time short functions of many jobs,
-  which now may be returned while they wait for an interpreter. Then delete the patch and this paragraph.
-
 **Problem.** On eight cores with eight slots we ran 0.6 times as many `sort`s of 4 kB as `xargs`, 0.2 times as many of 750 kB, and 0.55 times as many `minimap2`s of 16 ms.
 A slot was held while inputs were fetched, outputs were synced on three holders, and partition 0 was asked for the epoch. The advice was to give a worker more slots than
 programs or interpreters. Then an urgent call waited 29 s behind the tasks in those slots, and a worker that came late got none of them.

@@ -14,7 +14,7 @@ use crate::timer::{self, Timer};
 use crate::warden::Warden;
 use crate::{Confinement, Settings, cgroups};
 use async_trait::async_trait;
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
 use nix::unistd::{self, User};
 use serde::de::DeserializeOwned;
 use std::collections::VecDeque;
@@ -26,7 +26,7 @@ use std::process::{self, Stdio};
 use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError, Weak};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
-use std::{env, io};
+use std::{env, io, mem};
 use tablestack_client::task::Owned;
 use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Blame;
@@ -47,6 +47,8 @@ pub const SMALL_PAGES: &str = "MIMALLOC_ALLOW_THP";
 const IDLE: Duration = Duration::from_secs(5);
 /// An idle keeper may still be clearing the last program's litter away. After this long another keeper is used instead.
 const CLEANING: Duration = Duration::from_millis(500);
+/// A keeper that has been idle for this long has most likely finished clearing.
+const USUAL_CLEANING: Duration = Duration::from_millis(20);
 /// A keeper that has not answered this long after its program's time limit is stopped or stuck.
 const OVERDUE: Duration = Duration::from_secs(5);
 /// How many keepers are started for one attempt, if the secrets or the mounts change under each.
@@ -204,7 +206,9 @@ impl Pool {
     /// Takes an idle keeper that this thread has used before, so that its answers wake no other thread.
     fn take_idle(&self) -> Option<Keeper> {
         let (mut idle, thread) = (self.idle(), thread::current().id());
-        let position = idle.iter().rposition(|(keeper, _)| keeper.thread == thread)?;
+        let is_own = |(keeper, _): &(Keeper, Instant)| keeper.thread == thread;
+        let rested = idle.iter().rposition(|it| is_own(it) && it.1.elapsed() >= USUAL_CLEANING);
+        let position = rested.or_else(|| idle.iter().position(is_own))?;
         idle.remove(position).map(|(keeper, _)| keeper)
     }
 
@@ -378,8 +382,19 @@ impl Hired {
     }
 
     async fn ask<T: DeserializeOwned>(&mut self, request: Request) -> Result<T, SandboxError> {
-        let keeper = self.keeper.as_mut().ok_or(SandboxError::Interrupted)?;
-        if let Ok(answer) = keeper.ask(&request).await {
+        let answer = self.keeper()?.ask(&request).await;
+        self.unless_killed(answer).await
+    }
+
+    fn keeper(&mut self) -> Result<&mut Keeper, SandboxError> {
+        self.keeper.as_mut().ok_or(SandboxError::Interrupted)
+    }
+
+    async fn unless_killed<T>(
+        &mut self,
+        answer: io::Result<Result<T, SandboxError>>,
+    ) -> Result<T, SandboxError> {
+        if let Ok(answer) = answer {
             return answer;
         }
         self.dismiss().await;
@@ -402,11 +417,13 @@ impl Sandbox for Hired {
         self.timer.clone()
     }
 
-    async fn append(&mut self, piece: InputPiece) -> Result<(), SandboxError> {
-        match self.supply.is_filling() {
-            true => self.supply.append(piece).await,
-            false => self.ask(Request::Append(piece)).await,
+    async fn append(&mut self, mut piece: InputPiece) -> Result<(), SandboxError> {
+        if self.supply.is_filling() {
+            return self.supply.append(piece).await;
         }
+        let bytes = mem::take(&mut piece.bytes);
+        let answer = self.keeper()?.ask_with(&Request::Append { piece, len: bytes.len() }, &bytes).await;
+        self.unless_killed(answer).await
     }
 
     async fn find(&mut self, input: LargeInput) -> bool {
@@ -442,7 +459,8 @@ impl Sandbox for Hired {
     }
 
     async fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError> {
-        self.ask(Request::Read { name: name.into(), offset, len }).await
+        let answer = self.keeper()?.read(name, offset, len).await;
+        self.unless_killed(answer).await
     }
 }
 
@@ -474,8 +492,31 @@ struct Keeper {
 
 impl Keeper {
     async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<Result<T, SandboxError>> {
+        self.ask_with(request, &[]).await
+    }
+
+    async fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Result<Bytes, SandboxError>> {
+        if let Err(error) = self.ask::<()>(&Request::Read { name: name.into(), offset, len }).await? {
+            return Ok(Err(error));
+        }
         self.owes_answer = true;
-        self.requests.write_all(&talk::frame(request)).await?;
+        let mut bytes = Vec::with_capacity(len).limit(len);
+        while bytes.has_remaining_mut() {
+            if self.answers.read_buf(&mut bytes).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        self.owes_answer = false;
+        Ok(Ok(bytes.into_inner().into()))
+    }
+
+    async fn ask_with<T: DeserializeOwned>(
+        &mut self,
+        request: &Request,
+        bytes: &[u8],
+    ) -> io::Result<Result<T, SandboxError>> {
+        self.owes_answer = true;
+        self.requests.write_all_buf(&mut Buf::chain(&talk::frame(request)[..], bytes)).await?;
         let frame = hear(&mut self.answers, &self.told).await?;
         let answer = codec::decode(&frame).map_err(io::Error::other)?;
         self.owes_answer = false;

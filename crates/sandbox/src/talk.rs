@@ -2,7 +2,8 @@
 //!
 //! Each frame is a length and a value. The keeper answers each request that has an `Answer` here with a
 //! `Result` of that type and [`SandboxError`](tablestack_worker::sandbox::SandboxError), before it reads the next.
-//! While a program runs, frames of [`News`] may come before the answer.
+//! While a program runs, frames of [`News`] may come before the answer. The bytes of files follow their frames as they
+//! are, so that neither side copies them.
 
 use crate::Settings;
 use crate::cache::Cached;
@@ -25,8 +26,8 @@ pub enum Request {
     Begin { settings: Settings, folder: PathBuf, cache: PathBuf },
     /// Makes a fresh folder. Answer: `false` if the secrets or the mounts have changed, so that another keeper must.
     Open,
-    /// Answer: `()`.
-    Append(InputPiece),
+    /// The piece's `len` bytes follow the frame. Answer: `()`.
+    Append { piece: InputPiece, len: usize },
     /// Adds inputs from the cache to the folder. It comes at most once for a program. Answer: `()`.
     Give(Vec<Cached>),
     /// Answer: [`Ended`](tablestack_worker::sandbox::Ended).
@@ -37,7 +38,7 @@ pub enum Request {
     List { folder: String, is_first: bool },
     /// Answer: `u64`.
     Size { name: String },
-    /// Answer: `Bytes`.
+    /// Answer: `()`, and then the bytes.
     Read { name: String, offset: u64, len: usize },
     /// Answer: `()`, which shows that the keeper lives.
     Ping,

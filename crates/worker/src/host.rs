@@ -6,6 +6,7 @@ use crate::memory::{Budget, Cache};
 use crate::outfit::{Gpus, Outfit};
 use crate::outside::Outside;
 use crate::sandbox::Sandboxes;
+use crate::transfers::Transfers;
 use crate::turns::Turns;
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -13,6 +14,9 @@ use std::time::Duration;
 use tablestack_client::Client;
 use tablestack_protocol::resources::Needs;
 use tablestack_protocol::{JobId, LeaseId, Name, PartitionId, SessionId, TaskNumber};
+use tokio::sync::Semaphore;
+
+const CACHE_BY_PREFETCH: usize = 4;
 
 #[derive(Clone)]
 pub struct Settings {
@@ -37,6 +41,7 @@ pub struct Settings {
     pub python: Option<Python>,
     /// Without it, tasks that name URLs fail.
     pub outside: Option<Arc<dyn Outside>>,
+    pub transfers: Transfers,
 }
 
 impl Settings {
@@ -54,6 +59,7 @@ impl Settings {
             programs: None,
             python: None,
             outside: None,
+            transfers: Transfers::default(),
         }
     }
 }
@@ -87,6 +93,8 @@ pub struct Host {
     pub(crate) settings: Settings,
     pub(crate) cache: Cache,
     pub(crate) budget: Budget,
+    /// The bytes that may be on their way into the cache for tasks that have not started.
+    pub(crate) prefetching: Arc<Semaphore>,
     /// Shared by the tasks that are on probation, or held by one that is on its last.
     pub(crate) quarantine: tokio::sync::RwLock<()>,
     pub(crate) interpreters: Option<Interpreters>,
@@ -105,6 +113,7 @@ impl Host {
                 .clone()
                 .map(|python| Interpreters::new(python, settings.cache_bytes, settings.buffer_bytes)),
             programs: Turns::new(settings.programs.unwrap_or(NonZeroU32::MAX)),
+            prefetching: Arc::new(Semaphore::new(settings.cache_bytes / CACHE_BY_PREFETCH)),
             quarantine: Default::default(),
             client,
             settings,

@@ -10,6 +10,7 @@
 //! - [`sandbox`] is what real programs need of the machine, and `interpreters` keeps Python warm there.
 //! - [`outside`] is how it reaches S3 and shared disks.
 //! - `watchdogs` ends programs whose leases may have ended, also while the worker is paused.
+//! - `transfers` moves large files on other threads.
 //! - `turns` queues tasks in a process that runs fewer at a time than it has slots.
 //!
 //! The simulator runs this code as it is, under the same rules as the client library.
@@ -31,6 +32,7 @@ pub mod sandbox;
 mod scout;
 mod shelf;
 mod sleepers;
+mod transfers;
 mod turns;
 mod watchdogs;
 mod worker;
@@ -38,4 +40,5 @@ mod worker;
 pub use host::{Host, Lease, Observer, Settings};
 pub use interpreters::Python;
 pub use outfit::{Gpus, Outfit};
+pub use transfers::Transfers;
 pub use worker::Worker;

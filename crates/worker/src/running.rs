@@ -122,6 +122,10 @@ impl Task for Running {
         self.programs.is_none()
     }
 
+    fn awaits_turn(&self) -> bool {
+        self.programs.as_deref().is_some_and(Programs::await_turn)
+    }
+
     fn hold(&mut self) {
         self.set_held(true);
         self.observed.iter().for_each(|observed| observed.0.stopped(&observed.1));

@@ -1,6 +1,6 @@
 //! A process may run fewer functions, or programs, than it has slots. The other tasks then wait here, each
 //! with its lease and its slots, and the next starts the moment that one ends, without a round trip to its
-//! partition.
+//! partition. The ledger returns those that wait too long.
 
 use std::num::NonZeroU32;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! One worker's loop. It tells the ledger what has happened, and sends the exchanges that the ledger
 //! says are due.
 
-use crate::attempt::{Attempt, Ending, Workshop};
+use crate::attempt::{Attempt, Ending, Workshop, prefetch};
 use crate::exchanges::{Exchanges, RENEWAL_PATIENCE};
 use crate::host::{Host, Lease};
 use crate::ledger::{Dispatch, Identity, Ledger};
@@ -22,9 +22,10 @@ use tablestack_client::{Client, Envelope, Error, Push};
 use tablestack_protocol::exchange::{Assignment, Assignments, Exchange, SessionProof, SessionRefusal};
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
 use tablestack_protocol::resources::Equipment;
-use tablestack_protocol::{PartitionId, Refusal, SessionId, codec};
+use tablestack_protocol::tasks::Kind;
+use tablestack_protocol::{LeaseId, PartitionId, Refusal, SessionId, codec};
 use tokio::sync::mpsc;
-use tokio::task::yield_now;
+use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 /// Reports that tasks have made and the loop has not seen. Tasks wait for room.
@@ -42,6 +43,8 @@ pub struct Worker {
     workshop: Arc<Workshop>,
     pushes: mpsc::Receiver<Push>,
     reports: mpsc::Receiver<(SessionId, Piece)>,
+    vacancies: mpsc::UnboundedReceiver<(SessionId, LeaseId)>,
+    prefetches: JoinSet<()>,
     sleepers: Sleepers,
     /// The uptime at which the watchdogs of idle interpreters are next moved.
     next_idle_renewal: Duration,
@@ -56,6 +59,7 @@ pub struct Worker {
 enum Event {
     Pushed(Push),
     Reported(SessionId, Piece),
+    Vacated(SessionId, LeaseId),
     Answered(SessionId, Result<u64, Error>),
     /// A renewal that was sent at this time has been answered.
     Renewed(SessionId, Instant),
@@ -72,6 +76,7 @@ impl Worker {
     ) -> Worker {
         let (client, pushes) = client.sibling_with_pushes();
         let (reporter, reports) = mpsc::channel(REPORT_QUEUE);
+        let (vacate, vacancies) = mpsc::unbounded_channel();
         let outfit = host.settings.outfits.get(index).cloned().unwrap_or_default();
         let identity = Identity {
             node: host.settings.node.clone(),
@@ -84,6 +89,7 @@ impl Worker {
             client: client.with_timeout(TASK_PATIENCE),
             reporter,
             gpus: outfit.gpus,
+            vacancies: vacate,
             watchdogs: Default::default(),
             has_separate_holders: Default::default(),
         };
@@ -94,6 +100,8 @@ impl Worker {
             client: client.with_timeout(Duration::MAX),
             pushes,
             reports,
+            vacancies,
+            prefetches: JoinSet::new(),
             sleepers: Sleepers::default(),
             next_idle_renewal: Duration::ZERO,
             exchanges: Exchanges::default(),
@@ -174,6 +182,9 @@ impl Worker {
         if let Poll::Ready(Some(push)) = self.pushes.poll_recv(context) {
             return Poll::Ready(Event::Pushed(push));
         }
+        if let Poll::Ready(Some((session, lease_id))) = self.vacancies.poll_recv(context) {
+            return Poll::Ready(Event::Vacated(session, lease_id));
+        }
         if let Poll::Ready(Some((session, piece))) = self.reports.poll_recv(context) {
             return Poll::Ready(Event::Reported(session, piece));
         }
@@ -195,6 +206,7 @@ impl Worker {
             },
             Event::Pushed(Push::Disconnected) => self.ledger.disconnected(),
             Event::Reported(session, piece) => self.ledger.report(session, piece, now),
+            Event::Vacated(session, lease_id) => self.ledger.vacate(session, lease_id, now),
             Event::Answered(session, Ok(renewals)) => self.ledger.answered(session, renewals, now),
             Event::Answered(session, Err(error)) => self.on_refusal(session, error, now),
             Event::Renewed(session, sent_at) => self.ledger.renewed(session, sent_at, now),
@@ -225,7 +237,17 @@ impl Worker {
         self.workshop.has_separate_holders.store(assignments.has_separate_holders, Ordering::Relaxed);
         let waits = |&lease_id: &_| !self.workshop.watchdogs.has_begun(assignments.session, lease_id);
         assignments.cancelled.extend(assignments.withdrawn.drain(..).filter(waits));
+        let (session, from) = (assignments.session, assignments.from);
+        let has_programs = assignments.assignments.iter().any(|it| Kind::of(&it.work) == Some(Kind::Exec));
         self.ledger.on_assignments(assignments, now);
+        if has_programs {
+            self.start_waiting(now);
+            while self.prefetches.try_join_next().is_some() {}
+            let new = self.ledger.waiting(session).filter(|task| task.lease_id >= from);
+            if let Some(fetch) = prefetch(&self.workshop, new) {
+                self.prefetches.spawn(fetch);
+            }
+        }
     }
 
     fn start_waiting(&mut self, now: Instant) {

@@ -1,7 +1,7 @@
 //! `tablestack worker`
 //!
 //! Each thread runs some of the workers on a runtime of its own, so a worker, its tasks and its
-//! connections never wake another thread.
+//! connections never wake another thread. Only the large files of programs and functions are moved by others.
 
 use super::keeper::Programs;
 use crate::equipment::{EquipmentFlags, Machine};
@@ -15,17 +15,20 @@ use futures::{FutureExt, TryFutureExt};
 use std::future::pending;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 use std::{io, thread};
 use tablestack_client::{Client, Error};
 use tablestack_net::Right;
 use tablestack_outside::{Outside, Reach};
 use tablestack_sandbox::Keepers;
-use tablestack_worker::{Host, Outfit, Settings};
-use tokio::runtime::{self, Runtime};
+use tablestack_worker::{Host, Outfit, Settings, Transfers};
+use tokio::runtime::{self, Handle, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Notify, oneshot};
+
+/// A transfer has one connection to each of three holders, and one to read from.
+const MOST_TRANSFER_THREADS: usize = 4;
 
 /// One worker's run, given the signal on which it leaves.
 type Life = Box<dyn FnOnce(BoxFuture<'static, ()>) -> BoxFuture<'static, ()> + Send>;
@@ -163,6 +166,7 @@ impl Args {
             cache_bytes: (self.cache as usize) << 20,
             buffer_bytes: (self.buffer.get() as usize) << 20,
             drain: self.drain,
+            transfers: Transfers(Some(transfer_threads)),
             programs: self.programs.at_a_time,
             python: Some(self.programs.python()),
             ..Settings::new(&self.name.clone().unwrap_or_else(machine), self.slots.get())
@@ -191,6 +195,16 @@ async fn wait_for_cluster(global: &Global) -> anyhow::Result<Client> {
             connected => return connected.map(|client| client.sibling()),
         }
     }
+}
+
+/// They are started by the first large file of a program or function.
+fn transfer_threads() -> Option<Handle> {
+    static THREADS: LazyLock<Option<Runtime>> = LazyLock::new(|| {
+        let count = thread::available_parallelism().map_or(1, usize::from).min(MOST_TRANSFER_THREADS);
+        let mut builder = runtime::Builder::new_multi_thread();
+        builder.worker_threads(count).thread_name("transfers").enable_all().build().ok()
+    });
+    THREADS.as_ref().map(|threads| threads.handle().clone())
 }
 
 fn one_thread() -> io::Result<Runtime> {

@@ -6,6 +6,7 @@
 use super::overlay::{self, Overlay};
 use crate::cache::Cached;
 use crate::litter::{empty_folder, remove_folder};
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use rustix::io::Errno;
 use std::fs::{self, DirBuilder, File};
 use std::io;
@@ -49,6 +50,9 @@ impl Private {
         let lock = File::open(&path)?;
         // Some network file systems have no locks.
         let _ = lock.try_lock_shared();
+        // ext4 then puts the folders within it into groups of inodes that are little used. Without a journal it passes over
+        // each inode of the group that was freed in the last minute, for every new file. Other file systems refuse the flag.
+        let _ = ioctl_getflags(&lock).and_then(|flags| ioctl_setflags(&lock, flags | IFlags::TOPDIR));
         Ok(Private { path, _lock: lock })
     }
 }

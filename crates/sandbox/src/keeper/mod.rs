@@ -36,7 +36,7 @@ use serde::Serialize;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::fmt::Display;
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, IoSlice, Read, Write};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
@@ -130,9 +130,21 @@ impl Line {
     fn hear(&mut self) -> io::Result<Request> {
         let mut len = [0; 4];
         self.0.read_exact(&mut len)?;
-        let mut frame = vec![0; u32::from_be_bytes(len) as usize];
-        self.0.read_exact(&mut frame)?;
-        codec::decode(&frame).map_err(io::Error::other)
+        codec::decode(&self.take(u32::from_be_bytes(len) as usize)?).map_err(io::Error::other)
+    }
+
+    fn take(&mut self, len: usize) -> io::Result<Bytes> {
+        let mut bytes = vec![0; len];
+        self.0.read_exact(&mut bytes)?;
+        Ok(bytes.into())
+    }
+
+    fn answer_with_bytes(&mut self, answer: Result<Bytes, SandboxError>) -> io::Result<()> {
+        let bytes = answer.as_ref().ok().cloned().unwrap_or_default();
+        let frame = talk::frame(&answer.map(drop));
+        let sent = self.0.write_vectored(&[IoSlice::new(&frame), IoSlice::new(&bytes)]).unwrap_or(0);
+        self.0.write_all(frame.get(sent..).unwrap_or_default())?;
+        self.0.write_all(&bytes[sent.saturating_sub(frame.len())..])
     }
 
     fn answer<T: Serialize>(&mut self, answer: Result<T, SandboxError>) -> io::Result<()> {
@@ -185,13 +197,18 @@ impl Keeper {
         loop {
             match line.hear()? {
                 Request::Open => line.answer(self.open())?,
-                Request::Append(piece) => line.answer(self.append(&piece))?,
+                Request::Append { piece, len } => {
+                    let bytes = line.take(len)?;
+                    line.answer(self.append(&InputPiece { bytes, ..piece }))?
+                }
                 Request::Give(inputs) => line.answer(self.inputs.give(inputs, &mut self.folders))?,
                 Request::Run(command) => self.run(command, Stdio::null(), line)?,
                 Request::RunResident(command) => self.run(command, take_output()?, line)?,
                 Request::List { folder, is_first } => line.answer(self.list(&folder, is_first))?,
                 Request::Size { name } => line.answer(self.size(&name))?,
-                Request::Read { name, offset, len } => line.answer(self.read(&name, offset, len))?,
+                Request::Read { name, offset, len } => {
+                    line.answer_with_bytes(self.read(&name, offset, len))?
+                }
                 Request::Ping => line.answer(Ok(()))?,
                 Request::Close => {
                     (self.measures, self.listing) = Default::default();

@@ -11,6 +11,7 @@ use super::{Line, cannot, environment, tree};
 use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::prctl;
 use nix::unistd::Pid;
 use std::fs::File;
 use std::io::{self, Read};
@@ -277,7 +278,11 @@ fn start(task: &Command, input: Stdio, folders: &Folders) -> Result<process::Chi
     // The program gets its own process group, so that its `kill 0` spares the keeper.
     command.process_group(0);
     command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped());
-    command.spawn().map_err(|error| match error.kind() {
+    // The keeper's allocator has switched huge pages off, and the program would inherit that.
+    let _ = prctl::set_thp_disable(false);
+    let child = command.spawn();
+    let _ = prctl::set_thp_disable(true);
+    child.map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => {
             cannot(format_args!("run {name}"))("the worker has no such program, or not its interpreter")
         }

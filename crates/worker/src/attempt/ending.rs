@@ -1,7 +1,7 @@
 //! An attempt that has nothing left to do but to keep its slots until its time is up.
 
 use super::Workshop;
-use super::stopwatch::Stopwatch;
+use super::stopwatch::{Reading, Stopwatch};
 use crate::piece::Piece;
 use std::time::Duration;
 use tablestack_client::Client;
@@ -14,6 +14,8 @@ pub struct Ending {
     /// The report with the outcome. It may leave once no time [remains](Ending::remaining).
     pub piece: Piece,
     pub(super) stopwatch: Option<Stopwatch>,
+    /// Takes the place of the stopwatch, if the attempt has vacated its slots.
+    pub(super) worked: Option<Box<Reading>>,
     /// The least time that the work is to take.
     pub(super) length: Duration,
     pub(super) usage: Option<Box<Usage>>,
@@ -23,12 +25,11 @@ impl Ending {
     /// Notes in the report how long the work has taken so far, and returns how much longer it must. That is by the
     /// cluster's clock or this machine's, whichever runs slower.
     pub fn remaining(&mut self, client: &Client) -> Duration {
-        let Some(stopwatch) = &mut self.stopwatch else { return Duration::ZERO };
-        let (mut worked, mut span) = stopwatch.read(client);
+        let reading = self.stopwatch.map(|it| it.read(client)).or_else(|| self.worked.as_deref().cloned());
+        let Some((mut worked, mut span)) = reading else { return Duration::ZERO };
         // The cluster's clock may have been set back to before the start. The time then begins anew.
         if worked.micros == 0 && !self.length.is_zero() {
-            *stopwatch = Stopwatch::start(client);
-            (worked, span) = stopwatch.read(client);
+            (worked, span) = self.stopwatch.insert(Stopwatch::start(client)).read(client);
         }
         worked.usage = self.usage.as_deref().copied();
         self.piece.report.worked = Some(worked);

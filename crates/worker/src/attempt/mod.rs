@@ -12,18 +12,21 @@ mod growth;
 mod inputs;
 mod live_log;
 mod outputs;
+mod prefetch;
 mod read_ahead;
 mod stopwatch;
 
 pub use ending::Ending;
 pub use inputs::Reader;
 pub use live_log::saving;
+pub use prefetch::prefetch;
 
 use crate::host::Host;
 use crate::kinds;
 use crate::outfit::Gpus;
 use crate::piece::Piece;
 use crate::sandbox::{GPU_VARIABLES, MEMORY_VARIABLE, Sandbox, SandboxError, Watchdog};
+use crate::transfers::Transfers;
 use crate::watchdogs::Watchdogs;
 use effects::Draft;
 use futures::FutureExt;
@@ -34,9 +37,9 @@ use std::fmt::Display;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
-use stopwatch::Stopwatch;
+use stopwatch::{Reading, Stopwatch};
 use tablestack_client::{Client, Error};
 use tablestack_protocol::exchange::{
     Assignment, Blame, LeaseProof, Outcome, Probation, SessionProof, Unanswered,
@@ -63,6 +66,8 @@ pub struct Workshop {
     pub host: Arc<Host>,
     pub client: Client,
     pub reporter: mpsc::Sender<(SessionId, Piece)>,
+    /// Takes the leases that have [vacated](Attempt::vacate) their slots, each at most once.
+    pub vacancies: mpsc::UnboundedSender<(SessionId, LeaseId)>,
     pub watchdogs: Watchdogs,
     /// As in [`Outfit`](crate::Outfit).
     pub gpus: Option<Vec<String>>,
@@ -77,11 +82,16 @@ pub struct Programs {
     session: SessionId,
     lease_id: LeaseId,
     log: Arc<LiveLog>,
+    awaits_turn: Arc<AtomicBool>,
 }
 
 impl Programs {
     pub fn are_running(&self) -> bool {
         self.workshop.watchdogs.is_watching(self.session, self.lease_id)
+    }
+
+    pub fn await_turn(&self) -> bool {
+        self.awaits_turn.load(Relaxed)
     }
 
     /// Reports `ending` once nothing is left of the programs. The attempt must have dropped them.
@@ -104,8 +114,11 @@ pub struct Attempt {
     writes_while_working: bool,
     /// The built-in kinds have none.
     live_log: Option<Arc<LiveLog>>,
+    awaits_turn: Option<Arc<AtomicBool>>,
     /// Set once the work has begun.
     stopwatch: Option<Stopwatch>,
+    /// Set once it has vacated its slots.
+    worked: Option<Box<Reading>>,
     /// The least time that the work is to take.
     length: Duration,
 }
@@ -185,13 +198,20 @@ impl Attempt {
             draft: Draft::default(),
             writes_while_working: false,
             live_log: None,
+            awaits_turn: None,
             stopwatch: None,
+            worked: None,
             length: Duration::ZERO,
         }
     }
 
     pub fn host(&self) -> Arc<Host> {
         self.workshop.host.clone()
+    }
+
+    /// The built-in kinds stay on their worker's thread, since a process has many workers for them.
+    fn transfers(&self) -> Transfers {
+        if self.live_log.is_some() { self.workshop.host.settings.transfers } else { Transfers::default() }
     }
 
     fn proof(&self) -> LeaseProof {
@@ -202,9 +222,25 @@ impl Attempt {
         &self.workshop.client
     }
 
+    /// Waits for a [turn](crate::turns). Meanwhile the worker may return the task.
+    pub async fn await_turn<T>(&self, turn: impl Future<Output = T>) -> T {
+        self.awaits_turn.iter().for_each(|flag| flag.store(true, Relaxed));
+        let turn = turn.await;
+        self.awaits_turn.iter().for_each(|flag| flag.store(false, Relaxed));
+        turn
+    }
+
     /// Notes that the task's own work begins now.
     pub fn begin_work(&mut self) {
         self.stopwatch = Some(Stopwatch::start(&self.workshop.client));
+    }
+
+    /// Leaves its slots to the next task, while it saves what its work has made. It keeps its memory and resources.
+    pub fn vacate(&mut self) {
+        if let Some(stopwatch) = self.stopwatch.take() {
+            self.worked = Some(Box::new(stopwatch.read(&self.workshop.client)));
+            let _ = self.workshop.vacancies.send((self.session_proof.session, self.assignment.lease_id));
+        }
     }
 
     pub fn note_usage(&mut self, usage: Usage) {
@@ -262,7 +298,8 @@ impl Attempt {
         let (workshop, session) = (self.workshop.clone(), self.session_proof.session);
         let log = Arc::new(LiveLog::new(workshop.clone(), self.partition, self.proof()));
         self.live_log = Some(log.clone());
-        Programs { workshop, session, lease_id: self.assignment.lease_id, log }
+        let awaits_turn = self.awaits_turn.insert(Arc::default()).clone();
+        Programs { workshop, session, lease_id: self.assignment.lease_id, log, awaits_turn }
     }
 
     async fn run_on_probation(&mut self, probation: Probation) -> Result<Outcome, AttemptError> {
@@ -326,6 +363,7 @@ impl Attempt {
             session: self.session_proof.session,
             piece,
             stopwatch: self.stopwatch,
+            worked: self.worked,
             length: self.length,
             usage: self.usage,
         }

@@ -99,10 +99,11 @@ impl Attempt {
         }
         self.make_way(size, WINDOW - 1).await?;
         let block = blocks.try_next().await?.unwrap_or_default();
-        let (position, outputs) = (self.draft.effects.files.len(), self.outputs());
+        let (position, transfers) = (self.draft.effects.files.len(), self.transfers());
+        let outputs = self.outputs();
         let uploads = outputs.uploads.clone();
         let save = async move { uploads.write(stream::iter([Ok(block)]), Some(size), 1).await };
-        outputs.saving.push_back((position, Owned::spawn(save)));
+        outputs.saving.push_back((position, transfers.spawn(save)));
         outputs.bytes += size;
         // No draft leaves before `await_files` has put the true content here.
         self.link(path, NewContent::Empty, LISTED_BLOCK_BYTES, replace).await
@@ -128,6 +129,7 @@ impl Attempt {
         }
         let count = size.div_ceil(BLOCK_BYTES as u64).min(WINDOW as u64) as usize;
         self.make_way(size, WINDOW - count).await?;
+        let transfers = self.transfers();
         let Outputs { uploads, bytes, .. } = self.outputs();
         // The upload cannot carry an `AttemptError`. It is given a stand-in that stops it, and the cause is kept here.
         let mut cause = None;
@@ -135,7 +137,7 @@ impl Attempt {
             cause = Some(attempt_error);
             io::Error::from(io::ErrorKind::Interrupted).into()
         });
-        let written = uploads.write(blocks.boxed(), Some(size), WINDOW).await;
+        let written = transfers.drive(Box::pin(uploads.write(blocks.boxed(), Some(size), WINDOW))).await;
         let content = written.map_err(|error| cause.unwrap_or_else(|| self.blame_for(error)))?;
         let listed = if let NewContent::Placed(blocks) = &content { blocks.len() } else { 0 };
         Ok((content, listed * LISTED_BLOCK_BYTES))

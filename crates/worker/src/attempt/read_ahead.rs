@@ -5,6 +5,7 @@
 
 use super::{WINDOW_BYTES, Workshop};
 use crate::memory::{Cache, Key};
+use crate::transfers::Transfers;
 use bytes::Bytes;
 use futures::future::{self, Either, Ready};
 use std::collections::VecDeque;
@@ -24,6 +25,7 @@ type Fetch = Either<Ready<Result<Bytes>>, Owned<Result<Bytes>>>;
 pub(super) struct ReadAhead {
     cache: Cache,
     client: Client,
+    transfers: Transfers,
     /// The blocks that have not been asked for yet, in order.
     unasked: VecDeque<(Arc<Striped>, Range<u64>)>,
     /// The reader of the first of those files.
@@ -38,11 +40,19 @@ impl ReadAhead {
     pub fn new(
         workshop: &Workshop,
         client: Client,
+        transfers: Transfers,
         unasked: VecDeque<(Arc<Striped>, Range<u64>)>,
     ) -> ReadAhead {
         let cache = workshop.host.cache.clone();
-        let mut ahead =
-            ReadAhead { cache, client, unasked, source: None, fetches: VecDeque::new(), window_used: 0 };
+        let mut ahead = ReadAhead {
+            cache,
+            client,
+            transfers,
+            unasked,
+            source: None,
+            fetches: VecDeque::new(),
+            window_used: 0,
+        };
         ahead.fill_window();
         ahead
     }
@@ -73,7 +83,7 @@ impl ReadAhead {
                     let new = || Arc::new(Blocks::new(&self.client, striped.clone()));
                     let (cache, source) = (self.cache.clone(), self.source.get_or_insert_with(new).clone());
                     let read = async move { source.read(block).await };
-                    Either::Right(Owned::spawn(async move { cache.get_or_fetch(key, read).await }))
+                    Either::Right(self.transfers.spawn(async move { cache.get_or_fetch(key, read).await }))
                 }
             };
             self.window_used += share;

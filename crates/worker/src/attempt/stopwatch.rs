@@ -13,6 +13,9 @@ use tokio::time::Instant;
 /// No clock runs so slowly that the cluster's would go this many times as far.
 const LEAP: u32 = 2;
 
+/// The work so far, and its span by the machine's own clock.
+pub type Reading = (Worked, Range<Instant>);
+
 #[derive(Clone, Copy)]
 pub struct Stopwatch {
     started_at: Time,
@@ -25,8 +28,8 @@ impl Stopwatch {
     }
 
     /// Each frame from a store corrects the stamps, so this machine's clock may run at the wrong speed. But a leap of the
-    /// cluster's clock does not lengthen the work. This also returns the work's span by the machine's own clock.
-    pub fn read(self, client: &Client) -> (Worked, Range<Instant>) {
+    /// cluster's clock does not lengthen the work.
+    pub fn read(self, client: &Client) -> Reading {
         let (now, by_cluster) = (Instant::now(), client.stamp().time.since(self.started_at));
         let own = now - self.started;
         let took = if by_cluster > own * LEAP { own } else { by_cluster };

@@ -126,12 +126,13 @@ async fn run_in_sandbox(
     exported: &[(String, Url)],
 ) -> Result<Vec<Product>, AttemptError> {
     let host = attempt.host();
-    let _turn = host.programs.take(attempt.assignment.slots).await;
+    let _turn = attempt.await_turn(host.programs.take(attempt.assignment.slots)).await;
     let mut sandbox = attempt.open_sandbox().await?;
     program_inputs::give(attempt, &mut *sandbox, inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;
     exports::clear_copies(attempt, exported).await?;
     let products = program_outputs::save(attempt, &mut *sandbox, outputs).await?;
+    attempt.vacate();
     // The later a folder is looked at, the less can arrive unseen.
     for folder in folders {
         folder.expect_with_arrivals(attempt).await?;

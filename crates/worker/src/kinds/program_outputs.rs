@@ -10,6 +10,10 @@ use tablestack_protocol::Path;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::limits::BLOCK_BYTES;
 
+/// A folder with more outputs than this stays for a while. Unless its task has asked for the disk that it takes, the next
+/// program must then wait, or the two might fill the disk together.
+const BRIEF_BYTES: u64 = 16 << 20;
+
 pub async fn save(
     attempt: &mut Attempt,
     sandbox: &mut dyn Sandbox,
@@ -28,6 +32,10 @@ pub async fn save(
         sizes.push(if name.ends_with('/') { 0 } else { sandbox.size(name).await? });
     }
     attempt.make_room(sizes.iter().copied()).await;
+    let has_own_disk = attempt.assignment.needs.amounts.disk_mb > 0;
+    if has_own_disk || sizes.iter().fold(0, |sum: u64, &size| sum.saturating_add(size)) <= BRIEF_BYTES {
+        attempt.vacate();
+    }
     let mut products = Vec::with_capacity(items.len());
     for ((name, path, is_in_folder), size) in items.into_iter().zip(sizes) {
         let mut hash = None;

@@ -35,7 +35,7 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
         false => Box::pin(values.fetch_early(attempt, &preface.takes)).await?,
     };
     let Assignment { job, id, attempt: number, slots, inputs, .. } = &attempt.assignment;
-    let turn = Box::pin(interpreters.turns.take(*job, *slots)).await;
+    let turn = Box::pin(attempt.await_turn(interpreters.turns.take(*job, *slots))).await;
     let sizes = inputs.iter().map(|input| input.content.size()).collect();
     let task =
         ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes, values: early };

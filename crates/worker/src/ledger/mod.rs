@@ -4,7 +4,8 @@
 //! exchange that was answered, and stops the task before the partition can give it to another worker.
 //!
 //! A task starts only when enough of the worker's slots are free in fact, and until then waits in the worker's *reserve*.
-//! The worker asks for a reserve that fits its [pace], and returns the tasks that wait too long.
+//! The worker asks for a reserve that fits its [pace], and returns the tasks that wait too long. A task that has only its
+//! results left to save *vacates* its slots. The rows count them until its report, so the reserve grows by as many.
 //!
 //! Two rules keep a worker from being over its slots in the cluster's tables. They hold for its memory and resources too.
 //!
@@ -20,6 +21,7 @@
 //! Free slots do not wait for that. While a partition is silent, the worker looks for a *refuge*, which is another that
 //! answers. If it has one when the leases may have ended, a new incarnation takes the free slots there.
 
+mod crowding;
 mod linger;
 mod pace;
 mod reserve;
@@ -31,6 +33,7 @@ mod tests;
 pub use session::Dispatch;
 
 use crate::piece::Piece;
+use crowding::Crowding;
 use linger::Linger;
 use pace::Pace;
 use rand::rngs::SmallRng;
@@ -38,9 +41,10 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use session::Session;
 use std::time::Duration;
-use tablestack_protocol::exchange::{Assignments, Opening, Worker, WorkerKey};
+use tablestack_protocol::exchange::{Assignment, Assignments, Opening, Worker, WorkerKey};
 use tablestack_protocol::resources::Equipment;
-use tablestack_protocol::{Inode, Name, PartitionId, SessionId, Time};
+use tablestack_protocol::tasks::Kind;
+use tablestack_protocol::{Inode, LeaseId, Name, PartitionId, SessionId, Time};
 use tokio::time::Instant;
 
 /// A worker with fewer running tasks than this reports at once: another is unlikely to end soon, and the job may
@@ -62,6 +66,8 @@ pub struct Identity {
 /// A running task, which stops when it is dropped.
 pub trait Task {
     fn can_be_held(&self) -> bool;
+    /// Whether it waits for a [turn](crate::turns), and so has not begun its work.
+    fn awaits_turn(&self) -> bool;
     /// Pauses the task until it is resumed.
     fn hold(&mut self);
     fn resume(&mut self);
@@ -91,6 +97,7 @@ pub struct Ledger<T> {
     /// An operator has dismissed it, and waits to see in its last stay's row that it leaves.
     owes_farewell: bool,
     pace: Pace,
+    crowding: Crowding,
     /// See [`Linger::departure`]. It follows the cluster's clock with each exchange.
     departure: Option<Instant>,
 }
@@ -117,6 +124,7 @@ impl<T: Task> Ledger<T> {
             leaving: false,
             owes_farewell: false,
             pace: Pace::default(),
+            crowding: Crowding::default(),
             departure: None,
         }
     }
@@ -152,6 +160,7 @@ impl<T: Task> Ledger<T> {
     /// assignments which were delayed by a pause start nothing.
     pub fn advance(&mut self, now: Instant) {
         self.sessions.iter_mut().for_each(|session| session.return_overdue(now));
+        self.review_crowding(now);
         self.refuge = self.refuge.filter(|_| self.wastes_slots(now));
         self.sessions.iter_mut().for_each(|session| session.hold_if_overdue(now));
         self.write_off_held(now);
@@ -242,6 +251,17 @@ impl<T: Task> Ledger<T> {
         if let Some((slots, held)) = self.session(session).and_then(|session| session.report(piece, now)) {
             self.pace.note_end(slots, held, now);
         }
+    }
+
+    pub fn vacate(&mut self, session: SessionId, lease_id: LeaseId, now: Instant) {
+        if let Some((slots, held)) = self.session(session).and_then(|session| session.vacate(lease_id, now)) {
+            self.pace.note_end(slots, held, now);
+        }
+    }
+
+    /// The tasks of a session that wait for slots.
+    pub fn waiting(&self, session: SessionId) -> impl Iterator<Item = &Assignment> {
+        self.sessions.iter().filter(move |it| it.id == session).flat_map(Session::waiting)
     }
 
     /// The exchange that was dispatched last for this session has been answered.
@@ -338,9 +358,11 @@ impl<T: Task> Ledger<T> {
         let more = self.to_lend(position);
         let has_later_stay = self.has(self.last_stay) || self.needs_a_stay();
         let widest_elsewhere = self.sessions[..position].iter().flat_map(Session::running_widths).max();
+        let vacated: u64 = self.sessions.iter().map(|session| session.vacated).sum();
         let session = &mut self.sessions[position];
         let reserve = if session.is_current() {
-            self.pace.reserve(self.identity.slots, linger.longest(), now)
+            let by_pace = self.pace.reserve(self.identity.slots, linger.longest(), now);
+            by_pace.saturating_add(vacated.try_into().unwrap_or(u32::MAX))
         } else {
             0
         };
@@ -366,7 +388,9 @@ impl<T: Task> Ledger<T> {
         let owed: u64 = self.sessions[..position].iter().map(Session::owed).sum();
         let left = u64::from(self.identity.slots).saturating_sub(held + owed);
         match &self.sessions[position] {
-            session if session.is_current() => left,
+            session if session.is_current() => {
+                left.min(self.crowding.most_to_lend().saturating_sub(held + owed))
+            }
             session if session.is_fenced() => 0,
             session if session.id.worker == self.last_stay.worker => left.min(session.owed()),
             _ => 0,
@@ -381,7 +405,7 @@ impl<T: Task> Ledger<T> {
             .iter()
             .flat_map(|session| [Some(session.deadline()), session.due(linger), session.next_return()]);
         let refuge = self.refuge.filter(|_| self.sessions.iter().any(Session::may_be_written_off));
-        times.chain([self.reopen_at, refuge.map(|(_, from)| from)]).flatten().min()
+        times.chain([self.reopen_at, self.crowding.wake_at(), refuge.map(|(_, from)| from)]).flatten().min()
     }
 
     /// Whether a new session may be opened now. An incarnation opens its sessions one at a time, because a
@@ -415,7 +439,11 @@ impl<T: Task> Ledger<T> {
     }
 
     fn linger(&self) -> Linger {
+        // While programs wait in a reserve, no core waits for an exchange.
+        let mut heads = self.sessions.iter().filter_map(|session| session.waiting().next());
+        let has_programs_ahead = heads.any(|task| Kind::of(&task.work) == Some(Kind::Exec));
         match self.departure {
+            Some(departure) if has_programs_ahead => Linger::ForDeparture(departure),
             _ if self.running() < CROWD => Linger::None,
             Some(departure) if self.pace.are_tasks_long() => Linger::ForDeparture(departure),
             _ => Linger::Briefly,

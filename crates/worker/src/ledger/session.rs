@@ -52,7 +52,9 @@ pub struct Session<T> {
     running: BTreeMap<LeaseId, Started<T>>,
     /// The slots that the running tasks occupy.
     busy: u32,
-    /// The memory and resources that they need.
+    /// The slots that tasks have vacated, which the rows count until those tasks are reported.
+    pub vacated: u64,
+    /// The memory and resources that the running tasks need.
     pub busy_amounts: Amounts,
     unsent: VecDeque<Piece>,
 
@@ -79,9 +81,20 @@ pub struct Session<T> {
 struct Started<T> {
     task: T,
     slots: u32,
+    priority: i8,
     needs: Needs,
     gpus: Gpus,
-    at: Instant,
+    /// Since when it occupies its slots, unless it has vacated them.
+    since: Option<Instant>,
+}
+
+/// A task that has its slots, and waits for a turn.
+pub struct Queued {
+    pub session: SessionId,
+    pub lease_id: LeaseId,
+    pub slots: u32,
+    pub priority: i8,
+    pub waited: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -131,6 +144,7 @@ impl<T: Task> Session<T> {
             reserve: Reserve::default(),
             running: BTreeMap::new(),
             busy: 0,
+            vacated: 0,
             busy_amounts: Amounts::NONE,
             unsent: VecDeque::new(),
             sent_on: false,
@@ -337,18 +351,28 @@ impl<T: Task> Session<T> {
     }
 
     pub fn running_widths(&self) -> impl Iterator<Item = u32> {
-        self.running.values().map(|started| started.slots)
+        self.running.values().filter(|started| started.since.is_some()).map(|started| started.slots)
+    }
+
+    pub fn awaiting_turns(&self, now: Instant) -> impl Iterator<Item = Queued> {
+        let waiting = self.running.iter().filter(|(_, started)| started.task.awaits_turn());
+        waiting.filter_map(move |(&lease_id, &Started { slots, priority, since, .. })| {
+            Some(Queued { session: self.id, lease_id, slots, priority, waited: now - since? })
+        })
     }
 
     /// Starts the waiting task at this position.
     pub fn start(&mut self, position: usize, now: Instant, gpus: Gpus, start: impl FnOnce(Assignment) -> T) {
-        if let Some(assignment @ Assignment { lease_id, slots, .. }) = self.reserve.take(position) {
+        if let Some(assignment @ Assignment { lease_id, slots, priority, .. }) = self.reserve.take(position) {
             self.busy += slots;
             let needs = assignment.needs.clone();
             if !needs.is_empty() {
                 self.busy_amounts = mem::take(&mut self.busy_amounts).plus(&needs.amounts);
             }
-            self.running.insert(lease_id, Started { task: start(assignment), slots, needs, gpus, at: now });
+            self.running.insert(
+                lease_id,
+                Started { task: start(assignment), slots, priority, needs, gpus, since: Some(now) },
+            );
         }
     }
 
@@ -367,18 +391,30 @@ impl<T: Task> Session<T> {
         }
     }
 
-    fn give_back(&mut self, lease_id: LeaseId) {
+    pub fn give_back(&mut self, lease_id: LeaseId) {
         self.stop(Piece::ending(lease_id, 0, Outcome::Returned));
     }
 
-    /// Drops a lease's task, if it has one. Returns its slots, and since when it has held them.
-    fn end(&mut self, lease_id: LeaseId) -> Option<(u32, Instant)> {
-        let Started { slots, needs, at, .. } = self.running.remove(&lease_id)?;
-        self.busy -= slots;
+    /// Frees the slots of a task that goes on without them. Returns them, and for how long it held them.
+    pub fn vacate(&mut self, lease_id: LeaseId, now: Instant) -> Option<(u32, Duration)> {
+        let Started { slots, since, .. } = self.running.get_mut(&lease_id)?;
+        let held = now - since.take()?;
+        self.busy -= *slots;
+        self.vacated += u64::from(*slots);
+        Some((*slots, held))
+    }
+
+    /// Drops a lease's task, if it has one. Returns its slots, and since when it has held them, if it still did.
+    fn end(&mut self, lease_id: LeaseId) -> Option<(u32, Option<Instant>)> {
+        let Started { slots, needs, since, .. } = self.running.remove(&lease_id)?;
+        match since {
+            Some(_) => self.busy -= slots,
+            None => self.vacated -= u64::from(slots),
+        }
         if !needs.is_empty() {
             self.busy_amounts = mem::take(&mut self.busy_amounts).minus(&needs.amounts);
         }
-        Some((slots, at))
+        Some((slots, since))
     }
 
     fn abandon(&mut self, lease_id: LeaseId) {
@@ -399,7 +435,7 @@ impl<T: Task> Session<T> {
         }
     }
 
-    /// If this ends a task, it returns the task's slots and for how long it held them.
+    /// If this frees a task's slots, it returns them and for how long it held them.
     pub fn report(&mut self, piece: Piece, now: Instant) -> Option<(u32, Duration)> {
         let (lease_id, is_last) = (piece.report.lease_id, piece.report.outcome.is_some());
         let ended = is_last.then(|| self.end(lease_id)).flatten();
@@ -409,7 +445,7 @@ impl<T: Task> Session<T> {
             self.urgent |= !is_last;
             self.has_news(now);
         }
-        ended.map(|(slots, since)| (slots, now - since))
+        ended.and_then(|(slots, since)| Some((slots, now - since?)))
     }
 
     /// When the next exchange should go, if news may wait for `linger`.

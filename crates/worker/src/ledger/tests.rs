@@ -1,5 +1,6 @@
 //! Scenario tests of one worker with sixteen slots, in which the test plays the partitions.
 
+use super::crowding::{REVIEW, TURN_PATIENCE, WIDENING};
 use super::linger::LINGER;
 use super::*;
 use session::HOLD;
@@ -31,11 +32,16 @@ struct Tasks {
     can_be_held: Cell<bool>,
     held: Cell<usize>,
     have_processes: Cell<bool>,
+    await_turns: bool,
 }
 
 impl Task for Rc<Tasks> {
     fn can_be_held(&self) -> bool {
         self.can_be_held.get()
+    }
+
+    fn awaits_turn(&self) -> bool {
+        self.await_turns
     }
 
     fn hold(&mut self) {
@@ -552,6 +558,70 @@ fn a_waiting_task_starts_the_moment_that_a_slot_is_free_and_an_urgent_one_first(
     assert_eq!(scenario.tasks_alive(), 16);
     (0..2).for_each(|lease_id| scenario.finish(session, lease_id));
     assert_eq!((scenario.tasks_alive(), &scenario.started[16..]), (16, &[18, 16][..]));
+}
+
+#[test]
+fn a_task_that_vacates_its_slot_lets_the_next_start_and_the_slot_is_not_lent_twice() {
+    let (mut scenario, session) = Scenario::running(0..SLOTS + 2);
+    scenario.pass(RESERVE_PATIENCE / 2);
+    for _ in 0..2 {
+        scenario.ledger.vacate(session, 0, scenario.now);
+        scenario.start_waiting();
+    }
+    assert_eq!(scenario.tasks_alive(), 17);
+    scenario.pass(2 * HEARTBEAT);
+    let exchange = scenario.exchange();
+    assert_eq!((exchange.lent, exchange.reserve, returned(&exchange)), (SLOTS, 1, vec![17]));
+
+    scenario.on_assignments(assignments(session, 18..19));
+    scenario.finish(session, 0);
+    assert_eq!((scenario.tasks_alive(), scenario.started.len()), (16, 17));
+    scenario.pass(GATHER);
+    let exchange = scenario.exchange();
+    assert_eq!((exchange.reserve, exchange.reports.len()), (0, 1));
+}
+
+/// Two tasks are at work, and six wait for their turns.
+fn crowded() -> (Scenario, SessionId) {
+    let (mut scenario, session) = Scenario::running(0..2);
+    scenario.task = Rc::new(Tasks { await_turns: true, ..Tasks::default() });
+    scenario.on_assignments(assignments(session, 2..8));
+    (scenario, session)
+}
+
+#[test]
+fn a_crowded_worker_returns_what_waits_and_lends_fewer_slots_for_a_while() {
+    let (mut scenario, first) = crowded();
+    scenario.pass(TURN_PATIENCE - REVIEW);
+    assert!(returned(&scenario.exchange()).is_empty());
+    scenario.pass(REVIEW);
+    let (last, opening) = (scenario.exchange(), scenario.exchange());
+    assert_eq!((returned(&last), last.leaving, last.goes_on), (vec![2, 3, 4, 5, 6, 7], true, true));
+    assert_eq!((opening.session.worker, opening.lent), (first.worker, 0));
+
+    scenario.on_assignments(Assignments { released: SLOTS - 2, ..assignments(first, 8..8) });
+    let mut lent_after = |time: Duration| {
+        let mut lent = 0;
+        for _ in 0..time.div_duration_f64(REVIEW).round() as u32 {
+            scenario.pass(REVIEW);
+            while let Some(Dispatch { exchange, .. }) = scenario.send() {
+                scenario.ledger.answered(exchange.session, exchange.renewals + 1, scenario.now);
+                lent = if exchange.session == opening.session { exchange.lent } else { lent };
+            }
+        }
+        lent
+    };
+    assert_eq!([WIDENING - REVIEW, WIDENING, WIDENING, WIDENING].map(&mut lent_after), [0, 2, 6, 14]);
+}
+
+#[test]
+fn tasks_that_wait_for_turns_make_way_for_an_urgent_one() {
+    let (mut scenario, session) = crowded();
+    let mut urgent = assignments(session, 8..9);
+    urgent.assignments[0].priority = 1;
+    scenario.on_assignments(urgent);
+    scenario.pass(REVIEW);
+    assert_eq!((returned(&scenario.exchange()), scenario.tasks_alive()), (vec![2, 3, 4, 5, 6, 7], 1));
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! `exec` tasks: their files, their logs and their failures.
 
+mod ahead;
 mod broken;
 mod cancelling;
 mod clean_start;
