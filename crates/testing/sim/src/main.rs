@@ -58,6 +58,9 @@ struct Arguments {
     /// Makes half of the jobs melees, whose tasks read all over a tree while they rearrange it
     #[arg(long)]
     melees: bool,
+    /// Makes half of the jobs overwrite, swap, delete and remake names: in a fixed order, or in a melee with a client
+    #[arg(long)]
+    remakes: bool,
     /// Has leaders let calls gather, as they otherwise do only at a high load
     #[arg(long)]
     gathering: bool,
@@ -131,6 +134,7 @@ fn main() -> ExitCode {
         duels,
         races,
         melees,
+        remakes,
         gathering,
         uneven,
         steered,
@@ -162,6 +166,7 @@ fn main() -> ExitCode {
     let draw = |seed| if gathering { draw(seed).with_gathering() } else { draw(seed) };
     let draw = |seed| if duels { draw(seed).with_duels() } else { draw(seed) };
     let draw = |seed| if melees { draw(seed).with_melees() } else { draw(seed) };
+    let draw = |seed| if remakes { draw(seed).with_remakes() } else { draw(seed) };
     let draw = |seed| if races { draw(seed).with_races() } else { draw(seed) };
     let draw = |seed| if steered { draw(seed).with_steering() } else { draw(seed) };
     let draw = |seed| if uneven { draw(seed).with_uneven() } else { draw(seed) };

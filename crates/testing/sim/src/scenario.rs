@@ -61,6 +61,8 @@ pub struct Scenario {
     pub races: bool,
     /// Whether half of the jobs are melees, whose tasks read all over a tree while they rearrange it.
     pub melees: bool,
+    /// Whether half of the jobs overwrite, swap, delete and remake names: in a fixed order, or in a melee with a client.
+    pub remakes: bool,
     /// Whether half of the jobs are backlogs of tasks of very uneven length, width and priority.
     pub uneven: bool,
     /// Whether half of the jobs are paused, given priorities, cancelled and retried while they run.
@@ -106,6 +108,7 @@ impl Scenario {
             duels: false,
             races: false,
             melees: false,
+            remakes: false,
             uneven: false,
             steered: false,
             needs: false,
@@ -225,6 +228,10 @@ impl Scenario {
         Scenario { melees: true, submitters: self.submitters.max(1), ..self }
     }
 
+    pub fn with_remakes(self) -> Scenario {
+        Scenario { remakes: true, submitters: self.submitters.max(1), ..self }
+    }
+
     pub fn with_duels(self) -> Scenario {
         Scenario { duels: true, submitters: self.submitters.max(1), ..self }
     }
@@ -298,6 +305,7 @@ impl Scenario {
             (self.duels, " --duels"),
             (self.races, " --races"),
             (self.melees, " --melees"),
+            (self.remakes, " --remakes"),
             (self.config.gather_from_calls == 0, " --gathering"),
             (self.uneven, " --uneven"),
             (self.steered, " --steered"),

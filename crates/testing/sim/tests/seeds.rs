@@ -121,6 +121,11 @@ fn tasks_that_rearrange_the_tree_which_they_read_are_serializable() {
 }
 
 #[test]
+fn tasks_read_the_right_files_while_names_are_remade_by_their_job_and_from_outside() {
+    sweep(8, Scenario::with_remakes);
+}
+
+#[test]
 fn tasks_that_replace_one_file_need_few_attempts() {
     sweep(12, Scenario::with_races);
 }

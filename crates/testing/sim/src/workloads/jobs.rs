@@ -1,5 +1,6 @@
 //! A user who submits one job after another, and judges each as `tablestack verify` would.
 
+use super::remakes::remakes;
 use super::scripts::{self, Obstructed, Script};
 use super::{PATIENT, delete, insist, list, path};
 use crate::Climate;
@@ -32,9 +33,11 @@ use tokio::time::{sleep, timeout};
 const FILES_READ: usize = 12;
 /// A task that races for a file loses once, once more in its turn, and perhaps again while the guard is on its way.
 const MOST_ATTEMPTS: u32 = 4;
+/// How often a client joins in a melee.
+const OUTSIDE_CHANGES: u32 = 12;
 
 pub(super) struct User<'a> {
-    sim: &'a Arc<Sim>,
+    pub sim: &'a Arc<Sim>,
     place: Endpoint,
     pub client: Client,
     pub random: SmallRng,
@@ -49,7 +52,13 @@ pub async fn run(sim: &Arc<Sim>, number: usize) {
             kind if sim.scenario.steered && kind % 2 == 1 => user.steer(&name).await,
             kind if sim.scenario.duels && kind % 2 == 0 => user.duel(&name).await,
             kind if sim.scenario.races && kind % 2 == 0 => user.replace_one_file(&name).await,
-            kind if sim.scenario.melees && kind % 2 == 0 => user.melee(&name).await,
+            kind if sim.scenario.melees && kind % 2 == 0 => user.melee(&name, 0).await,
+            kind if sim.scenario.remakes && kind % 4 == 0 => user.melee(&name, OUTSIDE_CHANGES).await,
+            kind if sim.scenario.remakes && kind % 2 == 0 => {
+                count("job: remade its names");
+                let script = remakes(root, random);
+                user.verify(&name, &script).await;
+            }
             kind if sim.scenario.needs && kind % 2 == 0 => {
                 let script = scripts::with_needs(root, &sim.scenario, random);
                 user.verify(&name, &script).await;

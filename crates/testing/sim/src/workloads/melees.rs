@@ -2,21 +2,30 @@
 //!
 //! A task's result shows which files it has read. Taken in the order in which they were recorded, the tasks must have read
 //! what [the model](super::tree) then had, and must leave the tree that the model has in the end.
+//!
+//! A client may join in from outside the job. It must find and change the tree in that same order.
 
 use super::jobs::User;
 use super::scripts::Script;
 use super::tree::{Change, Item, Seen, Tree};
-use super::{insist, list, path};
+use super::{insist, is_not_found, list, path, patient_client};
 use crate::promise::RIGHT_RESULTS;
+use crate::sim::Sim;
 use blake3::Hasher;
 use porcupine_rs::Operation;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+use tablestack_client::content::Blob;
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::tasks::{TaskFilter, TaskState};
-use tablestack_sim_core::chance::pick;
+use tablestack_sim_core::chance::{a_while, pick};
 use tablestack_sim_core::record::{self, ensure};
+use tokio::time::sleep;
 
 const DEPTH: usize = 3;
 const FILE_BYTES: usize = 20;
@@ -126,22 +135,93 @@ fn files_read(hasher: &Hasher, count: usize, result: &[u8; 32], tags: &Tags) -> 
 /// The files' tags, by the hash of their bytes.
 type Tags = BTreeMap<[u8; 32], u32>;
 
+/// The tag of what a client writes is this and the number of its change.
+const OUTSIDE_TAGS: u32 = 1 << 20;
+
+fn outside_bytes(tag: u32) -> Vec<u8> {
+    tag.to_le_bytes().repeat(FILE_BYTES / 4)
+}
+
+/// What happened between two times of the cluster. Things that overlap may come in any order.
+fn during(from: i64, to: i64, op: Seen) -> Operation<Tree> {
+    Operation { client_id: None, call_time: 2 * from, return_time: 2 * to + 1, op, metadata: None }
+}
+
+/// A client that replaces a melee's files and swaps its directories, once the tree has been built.
+async fn meddle(sim: &Arc<Sim>, root: &str, count: u32) -> Vec<Operation<Tree>> {
+    if count == 0 {
+        return Vec::new();
+    }
+    let (client, random, mut history) = (patient_client(sim).await, &mut sim.random(), Vec::new());
+    let full = |name: &str| path(&format!("{root}{name}"));
+    for file in builders().iter().map(|builder| full(&builder.writes[0])) {
+        while client
+            .files()
+            .read(&file)
+            .await
+            .is_err_and(|error| is_not_found(&error) || error.is_unavailable())
+        {
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+    for tag in OUTSIDE_TAGS..OUTSIDE_TAGS + count {
+        sleep(a_while(random, Duration::from_millis(150))).await;
+        let (depth, spare, mut blob) =
+            (random.random_range(1..=DEPTH), format!("/spare{tag}"), Blob::default());
+        let (one, other) = (directory(random, depth), directory(random, depth));
+        let (changes, ops): (Vec<_>, Vec<_>) = if one == other || random.random() {
+            let (name, content) = (file(random), blob.add(&outside_bytes(tag)));
+            let op = FileOp::Write { path: full(&name), content, replace: true };
+            (vec![Change::Write { path: name, tag, replace: true }], vec![op])
+        } else {
+            let rename = |(from, to): (&String, &String)| {
+                let op = FileOp::Rename { from: full(from), to: full(to), replace: false };
+                (Change::Rename { from: from.clone(), to: to.clone(), replace: false }, op)
+            };
+            [(&one, &spare), (&other, &one), (&spare, &other)].into_iter().map(rename).unzip()
+        };
+        let partition = PartitionId(random.random_range(1..=sim.scenario.work_partitions));
+        let began = client.stamp().time.0 as i64;
+        match client.call_with(partition, Transact { ops }, blob.into_bytes()).await {
+            Ok(_) => {
+                let ended = client.stamp().time.0 as i64;
+                history.push(during(began, ended, Seen::Changed { changes, succeeded: Some(true) }));
+            }
+            Err(error) => {
+                ensure!(RIGHT_RESULTS, error.is_unavailable(), "a change in {root} failed: {error}")
+            }
+        }
+    }
+    record::add("files: changes beside a melee", history.len() as u64);
+    history
+}
+
 impl User<'_> {
-    pub(super) async fn melee(&mut self, name: &str) {
+    pub(super) async fn melee(&mut self, name: &str, outside_changes: u32) {
         let (mut tasks, root) = (builders(), format!("/{name}"));
+        // Then nothing in the job's file shows that its names will change.
+        let only_adds = outside_changes > 0 && self.random.random();
         let built = tasks.len();
         for number in built..built + self.random.random_range(8..40) {
             let earlier = self.random.random_range(0..number);
-            tasks.push(fighter(&mut self.random, number, (0..built).chain([earlier]).collect()));
+            let task = fighter(&mut self.random, number, (0..built).chain([earlier]).collect());
+            tasks.push(if only_adds {
+                Task { renames: Vec::new(), deletes: Vec::new(), ..task }
+            } else {
+                task
+            });
         }
         let script = Script::new(root.clone(), tasks.iter().enumerate().map(|(at, it)| it.line(at, &root)));
-        let job = self.run_to_end(name, &script).await;
+        let outsider = meddle(self.sim, &root, outside_changes);
+        let (job, mut history) = tokio::join!(biased; self.run_to_end(name, &script), outsider);
         let done = TaskFilter::InState(TaskState::Done);
         let mut done = insist(RIGHT_RESULTS, || self.client.jobs().find(&job, done, usize::MAX)).await;
         ensure!(RIGHT_RESULTS, done.len() == tasks.len(), "only {} tasks of {name} are done", done.len());
         done.sort_by_key(|report| report.id.parse::<usize>().ok());
 
-        let mut tags = Tags::new();
+        let outside_tags = OUTSIDE_TAGS..OUTSIDE_TAGS + outside_changes;
+        let mut tags =
+            Tags::from_iter(outside_tags.map(|tag| (blake3::hash(&outside_bytes(tag)).into(), tag)));
         for (number, (task, report)) in tasks.iter().zip(&done).enumerate() {
             for index in 0..task.writes.len() {
                 let (mut hasher, mut bytes) = (Hasher::new(), [0; FILE_BYTES]);
@@ -150,15 +230,8 @@ impl User<'_> {
                 tags.insert(blake3::hash(&bytes).into(), tag(number, index));
             }
         }
-        // Tasks that were recorded at the same time may come in any order.
-        let at = |time: i64, op| Operation::<Tree> {
-            client_id: None,
-            call_time: 2 * time,
-            return_time: 2 * time + 1,
-            op,
-            metadata: None,
-        };
-        let mut history = vec![at(i64::MAX / 4, Seen::Whole(self.tree_under(&root, &tags).await))];
+        let at = |time, op| during(time, time, op);
+        history.push(at(i64::MAX / 4, Seen::Whole(self.tree_under(&root, &tags).await)));
         for (number, (task, report)) in tasks.iter().zip(&done).enumerate() {
             let (mut hasher, result) = (Hasher::new(), report.result.unwrap_or_default());
             let read = files_read(

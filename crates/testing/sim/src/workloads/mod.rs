@@ -9,6 +9,7 @@ mod jobs;
 mod mail;
 mod melees;
 mod order;
+mod remakes;
 mod scripts;
 mod tree;
 

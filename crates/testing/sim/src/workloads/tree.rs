@@ -69,7 +69,7 @@ impl Model for Tree {
 }
 
 impl Tree {
-    fn apply(&mut self, change: &Change) -> Option<()> {
+    pub fn apply(&mut self, change: &Change) -> Option<()> {
         match change {
             Change::Write { path, tag, replace } => self.put(path, Item::File(*tag), *replace),
             Change::MakeDirectory { path, existing_ok: true }
