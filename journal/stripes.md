@@ -1,7 +1,5 @@
 # One whole copy and a stripe
 
-**Only the model is in the product so far.** The code, its tests and its docs are complete in [a patch](spikes/stripes.patch). The last section says how to go on.
-
 **Problem.** On sixteen machines the true night sent 2.9 bytes for each byte written, and filled the links at 22% of the customer's peak. Two of those bytes were the remote copies.
 [Plain erasure coding](holders.md) had lost, because it makes every read remote.
 

@@ -58,6 +58,7 @@ mod slurm;
 mod small_holders;
 mod sql;
 mod steering;
+mod stripes;
 mod submitting;
 mod teams;
 mod trees;

@@ -15,7 +15,7 @@ use std::time::Duration;
 use tablestack_protocol::backup::LocatePlace;
 use tablestack_protocol::codec::checksum;
 use tablestack_protocol::content::BeginUpload;
-use tablestack_protocol::volumes::{Place, Site, Span};
+use tablestack_protocol::volumes::{Located, Place, Site, Span};
 use tablestack_protocol::{HolderId, PartitionId};
 
 const TINY: [&str; 3] = ["--stores=1", "--partitions=1", "--workers=0"];
@@ -75,7 +75,8 @@ fn a_block_that_moves_to_a_holder_which_has_denied_it_is_not_taken_for_lost() {
             let _asked = cut_off.accept().unwrap();
             Outcome::of(&mut drain, &[]).ok();
         });
-        assert!(client.read_place(place, sites).await? == bytes);
+        let volumes = vec![(volume, sites.iter().map(|site| site.holder).collect())];
+        assert!(client.read_place(place, &Located { volumes, sites, ..Located::default() }).await? == bytes);
         mover.join().unwrap();
         Ok(())
     });

@@ -18,10 +18,10 @@ use tablestack_wire::backup::{
     BackupRefusal, CloseForRestore, CommitRestore, Plan, PlanRestore, Staged, Transfer,
 };
 use tablestack_wire::cluster::{GetMap, Store};
-use tablestack_wire::frames::BlockAt;
 use tablestack_wire::holders::Holder;
 use tablestack_wire::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES};
-use tablestack_wire::volumes::{Site, VolumeId};
+use tablestack_wire::stripes::{Cut, STRIPE_COPIES};
+use tablestack_wire::volumes::{Part, Site, VolumeId};
 use tablestack_wire::{Format, HolderId, NodeId, PartitionId, Refusal};
 use tokio::time::timeout;
 
@@ -136,6 +136,11 @@ impl Restore<'_> {
         }
         // Otherwise the stores would be sent the plan without what is added here.
         plan.map.format().agree();
+        let is_new = |part: &crate::folder::Part| part.head.format.has::<14>();
+        let plan = Plan {
+            may_stripe: plan.map.format().has::<14>() && self.manifest.parts.values().all(is_new),
+            ..plan
+        };
         let room_of = |(holder, row): &(HolderId, Holder)| {
             let replicas = holder.store().into_iter().flat_map(|node| plan.map.held_by(node));
             let staged = replicas.map(|partition| self.manifest.parts[&partition].contents);
@@ -149,7 +154,8 @@ impl Restore<'_> {
                 let bytes =
                     blocks.iter().map(|it| u64::from(it.extent.len.next_multiple_of(BLOCK_ALIGNMENT))).sum();
                 needed += bytes;
-                fitted += if destinations.fit(volume, bytes, &mut room) { bytes } else { 0 };
+                let spans = Vec::from_iter(blocks.iter().map(|it| it.extent.into()));
+                fitted += if destinations.fit(volume, &spans, &mut room) { bytes } else { 0 };
             }
         }
         if fitted < needed {
@@ -169,8 +175,9 @@ impl Restore<'_> {
         for (&owner, part) in &self.manifest.parts {
             let index = self.folder.index(owner, part)?;
             in_parallel(volumes_of(owner, &index), VOLUMES_AT_ONCE, |(volume, blocks)| {
-                let holders = destinations.holders_of(volume);
-                self.send_volume(volume, blocks, &Vec::from_iter(holders.iter().map(|holder| &sites[holder])))
+                let placement = destinations.of_volume(volume);
+                let holders = Vec::from_iter(placement.files().map(|(part, holder)| (part, &sites[&holder])));
+                self.send_volume(volume, blocks, placement.width, &holders)
             })?;
         }
         Ok(plan)
@@ -203,20 +210,31 @@ impl Restore<'_> {
         Ok(())
     }
 
-    fn send_volume(&self, volume: VolumeId, blocks: &[Value], holders: &[&Site]) -> Result<()> {
+    fn send_volume(
+        &self,
+        volume: VolumeId,
+        blocks: &[Value],
+        width: u8,
+        holders: &[(Part, &Site)],
+    ) -> Result<()> {
         if holders.is_empty() {
             return Err(Error::Cluster(Refusal::Full("no holder has room; add holders".into()).into()));
         }
         let mut packs = PackReader::new(&self.folder.of(volume.owner));
         for batch in batches(blocks, PUT_BYTES) {
-            let read = |block: &Value| {
-                let (offset, checksum) = (block.extent.address.offset, block.extent.checksum);
-                Ok(BlockAt { offset, checksum, bytes: packs.value(block)? })
+            let blocks =
+                batch.iter().map(|block| Ok((Cut::new(block.extent.into(), width), packs.value(block)?)));
+            let blocks = blocks.collect::<Result<Vec<_>>>()?;
+            let share = |&(part, site)| {
+                let share =
+                    Vec::from_iter(blocks.iter().filter_map(|(cut, bytes)| cut.block_at(part, bytes)));
+                (!share.is_empty()).then_some((site, volume.file(part), share))
             };
-            let blocks = batch.iter().map(read).collect::<Result<Vec<_>>>()?;
+            let shares = Vec::from_iter(holders.iter().filter_map(share));
             let send = || {
-                let puts =
-                    holders.iter().map(|site| self.cluster.driver.restore_blocks(site, volume, &blocks));
+                let puts = shares
+                    .iter()
+                    .map(|(site, file, share)| self.cluster.driver.restore_blocks(site, *file, share));
                 self.cluster.wait(join_all(puts)).into_iter().collect::<Result<(), _>>()
             };
             let (beside_others, sent) = (self.sending.read(), send());
@@ -229,8 +247,9 @@ impl Restore<'_> {
                 }
                 sent => sent?,
             };
-            self.progress
-                .advance(blocks.iter().map(|block| (block.bytes.len() * holders.len()) as u64).sum());
+            // The total counts each block as its copies.
+            let copies = if width > 0 { STRIPE_COPIES } else { holders.len() };
+            self.progress.advance(blocks.iter().map(|(_, bytes)| (bytes.len() * copies) as u64).sum());
         }
         Ok(())
     }

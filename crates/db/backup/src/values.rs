@@ -182,6 +182,6 @@ impl VolumeReader {
     async fn read(&self, place: Place) -> Result<Bytes, Error> {
         let located =
             self.located.get_or_try_init(|| self.driver.read(place.volume.owner, LocatePlace(place)));
-        self.driver.read_place(place, located.await?.sites.clone()).await
+        self.driver.read_place(place, located.await?).await
     }
 }

@@ -5,36 +5,34 @@ use crate::directory::Route;
 use crate::driver::Driver;
 use crate::error::{Error, Result};
 use crate::hedge::Unanswered;
+use crate::sources::{Sources, cause_of};
 use bytes::Bytes;
-use std::collections::BTreeSet;
 use tablestack_wire::backup::LocatePlace;
 use tablestack_wire::frames::{Ask, BlockAt};
-use tablestack_wire::volumes::{Place, Secret, Site, VolumeId};
+use tablestack_wire::volumes::{Located, Place, Secret, Site, VolumeId};
 use tablestack_wire::{Refusal, ensure};
 use tokio::time::{Instant, sleep};
 
 impl Driver {
-    /// Reads a block from one of `sites`, or from wherever its volume has moved. It is refused with
+    /// Reads a block from where it was `located`, or from wherever its volume has moved. It is refused with
     /// [`NoBytes`](Refusal::NoBytes) if the block has been freed or lost.
-    pub async fn read_place(&self, place: Place, mut sites: Vec<Site>) -> Result<Bytes> {
+    pub async fn read_place(&self, place: Place, located: &Located) -> Result<Bytes> {
         let (partition, started, mut backoff) = (place.volume.owner, Instant::now(), Backoff::default());
+        let mut sources = Sources::located(self, place, located, false);
         loop {
-            let asked = BTreeSet::from_iter(sites.iter().map(|site| site.holder));
-            let misses = match self.ask_holders(place, sites).await {
+            let misses = match sources.ask().await {
                 Ok(bytes) => return Ok(bytes),
                 Err(misses) => misses,
             };
             let located = self.read(partition, LocatePlace(place)).await?;
-            let mut holders = located.holders_of(place.volume).iter();
+            let asked = std::mem::replace(&mut sources, Sources::located(self, place, &located, false));
             // A holder that has denied the block may have got it since, and have taken another's place.
-            let has_moved = asked != located.sites.iter().map(|site| site.holder).collect();
-            let may_be_there = located.lost.is_empty() && holders.any(|it| !misses.deniers.contains(it));
+            let has_moved = asked.addresses() != sources.addresses();
+            let may_be_there = located.lost.is_empty() && !sources.are_denied(&misses);
             ensure(may_be_there || has_moved && !located.sites.is_empty(), Refusal::NoBytes)?;
             if started.elapsed() >= self.timeout() {
-                let cause = misses.trouble.unwrap_or_else(|| "one of them has not joined yet".into());
-                return Err(Error::OutOfReach { partition, cause });
+                return Err(Error::OutOfReach { partition, cause: cause_of(misses) });
             }
-            sites = located.sites;
             sleep(backoff.next(self.random())).await;
         }
     }

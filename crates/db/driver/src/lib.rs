@@ -46,7 +46,10 @@ mod retry;
 
 mod calls;
 
+pub mod gather;
 mod hedge;
+
+mod sources;
 
 mod backup;
 mod blocks;

@@ -1,6 +1,6 @@
 //! Saving one block on all the holders of a volume.
 //!
-//! A block counts as saved only when every holder of its volume has synced it. So one holder that fails or lags cannot be
+//! A block counts as saved only when every holder of its volume has synced its part. So one holder that fails or lags cannot be
 //! outvoted. Instead the writer shuns that holder, and sends the block again, to a volume on others. The first copy is
 //! never offered to the owner, and goes when its volume closes. If all the holders are slow, the writer waits.
 
@@ -18,7 +18,8 @@ use std::time::Duration;
 use tablestack_wire::cluster::Store;
 use tablestack_wire::frames::{Ask, BlockAt};
 use tablestack_wire::planted::Bug;
-use tablestack_wire::volumes::{Place, Placed, Site, Span};
+use tablestack_wire::stripes::{Cut, with_parts};
+use tablestack_wire::volumes::{Place, Placed, Site, Span, VolumeId};
 use tablestack_wire::{HolderId, PartitionId, Refusal, content};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -65,12 +66,11 @@ impl Driver {
             let began = Instant::now();
             let allotment = shelf.allot(self, bytes.len()).await?;
             let Allotment { ref volume, offset, .. } = allotment;
-            let block = BlockAt { offset, checksum, bytes: bytes.clone() };
+            let span = Span { offset, len: bytes.len() as u32, checksum };
             let Err(Failure { culprits, error, is_final, moved_at }) =
-                self.put_on_all(volume, block, lag).await
+                self.put_on_all(volume, Cut::new(span, volume.width), &bytes, lag).await
             else {
-                let place =
-                    Place { volume: volume.id, span: Span { offset, len: bytes.len() as u32, checksum } };
+                let place = Place { volume: volume.id, span };
                 return Ok(Saved { placed: Placed { place, secret: volume.secret }, volume: volume.clone() });
             };
             shelf.retire(volume.id);
@@ -94,11 +94,27 @@ impl Driver {
         }
     }
 
-    async fn put_on_all(&self, volume: &Volume, block: BlockAt, lag: Duration) -> Result<(), Failure> {
-        let (started, block) = (Instant::now(), &block);
-        let put = |site| async move { (site, self.put_on(site, volume, block).await) };
-        let mut answers: FuturesUnordered<_> = volume.holders.iter().map(put).collect();
-        let (mut awaited, mut answered_at) = (Vec::from_iter(&volume.holders), None);
+    async fn put_on_all(
+        &self,
+        volume: &Volume,
+        cut: Cut,
+        bytes: &Bytes,
+        lag: Duration,
+    ) -> Result<(), Failure> {
+        let started = Instant::now();
+        // A small block has fewer pieces than its volume.
+        let shares = Vec::from_iter(
+            with_parts(volume.width, &volume.holders)
+                .filter_map(|(part, site)| Some((site, volume.id.file(part), cut.block_at(part, bytes)?))),
+        );
+        let mut answers: FuturesUnordered<_> =
+            (shares.iter())
+                .map(|&(site, file, ref block)| async move {
+                    (site, self.put_on(site, volume, file, block).await)
+                })
+                .collect();
+        let holders = Vec::from_iter(shares.iter().map(|&(site, ..)| site));
+        let (mut awaited, mut answered_at) = (holders.clone(), None);
         // It outlasts the connections, which forget their moves when they are replaced.
         let mut last_move = started;
         loop {
@@ -136,7 +152,7 @@ impl Driver {
                         let is_thin = since - started > LAG_OF_LAST_RESORT;
                         let pause = if is_thin { lag.max(self.timeout().min(since - started)) } else { lag };
                         // The writer's own machine is no measure for another that the volume cannot do without.
-                        let mut answered = volume.holders.iter().filter(|it| !awaited.contains(it));
+                        let mut answered = holders.iter().filter(|it| !awaited.contains(it));
                         let first = answered.next().map(|it| Store::host_of(&it.address));
                         let is_second_host = volume.last_resorts.contains(&site.holder)
                             && first != Some(Store::host_of(&site.address))
@@ -156,7 +172,13 @@ impl Driver {
     }
 
     /// Waits for one holder's answer. A repeat does no harm, so a request that may have been lost is repeated.
-    async fn put_on(&self, site: &Site, volume: &Volume, block: &BlockAt) -> Result<(), Failure> {
+    async fn put_on(
+        &self,
+        site: &Site,
+        volume: &Volume,
+        file: VolumeId,
+        block: &BlockAt,
+    ) -> Result<(), Failure> {
         let failure = |error, is_final| Failure { is_final, ..Failure::new(vec![site.holder], error) };
         let (route, len) = (Route::to_holder(site), block.bytes.len());
         let (started, mut silent_for, mut has_broken) = (Instant::now(), Duration::ZERO, false);
@@ -167,7 +189,7 @@ impl Driver {
         loop {
             let (link, blocks) = (self.link(&route), vec![block.clone()]);
             let was_connected = link.heard_at().is_some();
-            let ask = Ask::Put { holder: site.holder, volume: volume.id, secret: volume.secret, blocks };
+            let ask = Ask::Put { holder: site.holder, volume: file, secret: volume.secret, blocks };
             let patience = (LOST + transfer_time(len)).max(silent_for).min(self.timeout() - silent_for);
             let cause = match self.ask_while_moving(&route, &link, ask, len, patience).await {
                 Ok(Ok(_)) => return Ok(()),

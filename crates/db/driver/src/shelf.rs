@@ -32,7 +32,9 @@ const MAX_IN_USE: usize = 4;
 pub(crate) struct Volume {
     pub id: VolumeId,
     pub secret: Secret,
+    /// See [`OpenedVolume`](tablestack_wire::volumes::OpenedVolume) for both.
     pub holders: Vec<Site>,
+    pub width: u8,
     /// The holders that the writer shunned, and that the owner could not do without.
     pub last_resorts: Vec<HolderId>,
     pub unanswered_bytes: AtomicUsize,

@@ -109,15 +109,17 @@ impl Stock {
             .filter(|site| machine.is_empty() || site.machine != machine)
             .map(|site| site.holder)
             .collect();
-        let open = OpenVolume { lock: secret.lock(), machine, shun, avoid };
-        let OpenedVolume { volume: id, holders, capacity_bytes } = driver.call(self.partition, open).await?;
+        let open = OpenVolume { lock: secret.lock(), machine, shun, avoid, may_stripe: true };
+        let OpenedVolume { volume: id, holders, capacity_bytes, width } =
+            driver.call(self.partition, open).await?;
         let last_resorts = {
             let sites = &mut driver.directory().sites;
             sites.learn(&holders);
             sites.capacity_bytes = capacity_bytes;
             holders.iter().map(|site| site.holder).filter(|&holder| sites.is_shunned(holder)).collect()
         };
-        let volume = Arc::new(Volume { id, secret, holders, last_resorts, unanswered_bytes: 0.into() });
+        let volume =
+            Arc::new(Volume { id, secret, holders, width, last_resorts, unanswered_bytes: 0.into() });
         // A call that has waited out an outage has been answered only just now.
         let confirmed_at = asked_at.max(Instant::now().checked_sub(TOUCH_EVERY).unwrap_or(asked_at));
         let entry = Entry { volume, end: 0, used_at: Instant::now(), confirmed_at, is_retired: false };

@@ -10,7 +10,7 @@ use crate::streams::Streams;
 use crate::volumes::tending::Policy;
 use crate::volumes::{Volume, Volumes};
 use crate::{Header, Outbox, check};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_tables::{LoadError, Source, Tables, load_value};
@@ -18,7 +18,7 @@ use tablestack_wire::cluster::{ClusterMap, Health, PartitionKind, Store, StoreSt
 use tablestack_wire::content::Extent;
 use tablestack_wire::holders::Protection;
 use tablestack_wire::limits::{CRAMPED_DIVISOR, MAX_BATCH_BYTES};
-use tablestack_wire::volumes::{Place, Site, VolumeId};
+use tablestack_wire::volumes::{Located, Part, Place, Site, Stripe, VolumeId};
 use tablestack_wire::{Format, HolderId, Misuse, PartitionId, Refusal, Stamp, Time, ensure};
 
 /// A partition that has left a batch unconfirmed for this long is probably down.
@@ -210,6 +210,32 @@ impl System {
             .filter(|volume| volume.lock == id.lock && id.owner == self.partition)
     }
 
+    /// The volume that a holder's file belongs to, and which part of it the name says it is.
+    pub fn volume_of_file(&self, file: VolumeId) -> Option<(&Volume, Part)> {
+        let volume = self.volumes.volumes.get(&file.serial).filter(|_| file.owner == self.partition)?;
+        Some((volume, file.part_of(volume.lock)?))
+    }
+
+    /// Tells a reader who has some blocks, each of which comes with its number and its volume.
+    pub(crate) fn locate<'a>(&self, rows: impl Iterator<Item = (u64, Place, &'a Volume)>) -> Located {
+        let (mut blocks, mut lost, mut volumes) = (Vec::new(), Vec::new(), BTreeMap::new());
+        for (block, place, volume) in rows {
+            volumes.insert(place.volume, volume);
+            blocks.push((block, place));
+            // A whole copy may be a disk that has come back since the loss was found.
+            if volume.has_lost(place.span.offset) && !volume.holdings.iter().any(|holding| holding.is_whole) {
+                lost.push(block);
+            }
+        }
+        Located {
+            blocks,
+            lost,
+            sites: self.sites(volumes.values().flat_map(|volume| volume.all_holders())),
+            volumes: volumes.iter().map(|(&id, volume)| (id, self.holders_of(volume))).collect(),
+            stripes: volumes.iter().filter_map(|(&id, volume)| Some((id, self.stripe_of(volume)?))).collect(),
+        }
+    }
+
     /// Where a row of `blocks` points.
     pub fn place_of(&self, extent: Extent) -> Option<(Place, &Volume)> {
         let serial = extent.address.segment.serial();
@@ -218,18 +244,35 @@ impl System {
         Some((Place { volume, span: extent.into() }, row))
     }
 
-    /// The holders that may have the volume's blocks. Those with a whole copy come first.
+    /// The holders that may have the volume's blocks whole. Those with a complete copy come first.
     pub fn holders_of(&self, volume: &Volume) -> Vec<HolderId> {
         volume.holders().filter(|&holder| !self.holders.is_removed(holder)).collect()
     }
 
-    /// The same by their names, with commas between.
+    /// Those that may have its pieces.
+    pub fn stripe_of(&self, volume: &Volume) -> Option<Stripe> {
+        let mut stripe = volume.stripe()?;
+        stripe.pieces.retain(|&(_, holder)| !self.holders.is_removed(holder));
+        Some(stripe)
+    }
+
+    /// Both kinds, those of copies first.
+    fn all_holders_of(&self, volume: &Volume) -> impl Iterator<Item = HolderId> {
+        volume.all_holders().into_iter().filter(|&holder| !self.holders.is_removed(holder))
+    }
+
+    /// Whether the volume's stripe is complete, on holders that are apart and stay.
+    pub fn has_whole_stripe(&self, volume: &Volume) -> bool {
+        self.policy().has_lineup(volume, |holding| holding.is_whole)
+    }
+
+    /// The holders of copies and then those of pieces, by their names, with commas between.
     pub fn names_of_holders(&self, volume: &Volume) -> String {
         let name = |holder: HolderId| {
             let name = self.holders.holders.get(&holder).map(|row| row.name.clone());
             name.or(holder.store().map(Store::name_of)).unwrap_or_else(|| holder.to_string().into())
         };
-        Vec::from_iter(self.holders_of(volume).into_iter().map(name)).join(",")
+        Vec::from_iter(self.all_holders_of(volume).map(name)).join(",")
     }
 
     /// Whether a reader of this volume would get an answer now, if only that its blocks are freed or lost.
@@ -237,7 +280,8 @@ impl System {
         let Some(volume) = self.volume(id) else { return true };
         let mut up = volume.holdings.iter().filter(|holding| self.holders.is_up(holding.holder));
         up.any(|it| it.is_whole || self.format().has::<13>() && volume.has_all_that_is_left(it))
-            || self.holders_of(volume).into_iter().all(|holder| self.holders.is_up(holder))
+            || volume.worth_of_pieces(|holder| self.holders.is_up(holder)) > 0
+            || self.all_holders_of(volume).all(|holder| self.holders.is_up(holder))
     }
 
     /// How to reach each of these holders, unless it is unknown or removed.
@@ -266,7 +310,7 @@ impl System {
             match !has_rest || self.policy().is_rest_safe(volume) {
                 // Before format 13 such a volume drops no holding, and its readers wait for every holder.
                 true if !self.format().has::<13>() => {}
-                true => relieved += u64::from(holder.is_some_and(|it| volume.holding(it).is_some())),
+                true => relieved += u64::from(holder.is_some_and(|it| volume.names(it))),
                 false => short += 1,
             }
         }

@@ -6,41 +6,25 @@
 use crate::chores::{Chore, Filling};
 use crate::held::Held;
 use crate::holder::Holder;
+use crate::peers::{Miss, Peers};
 use crate::ranges::is_absent;
 use crate::review::Standing;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::join_all;
-use parking_lot::Mutex;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
-use tablestack_driver::{Driver, Error, Result};
+use tablestack_driver::{Driver, Result};
 use tablestack_wire::cluster::Health;
 use tablestack_wire::holders::{Finding, Listing};
 use tablestack_wire::planted::Bug;
-use tablestack_wire::volumes::{Place, Site, Span, VolumeId};
-use tablestack_wire::{HolderId, Refusal, ensure};
+use tablestack_wire::volumes::{Site, Span, VolumeId};
+use tablestack_wire::{Refusal, ensure};
 
 /// The volumes that are mended at once.
 const MENDERS: usize = 4;
 /// The blocks of one volume that are fetched at once, and share a sync.
 const FETCHED_TOGETHER: usize = 8;
-
-/// Why a fetch has brought nothing.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Miss {
-    Denied,
-    /// Some peer has not said whether it has the block.
-    Unanswered,
-}
-
-/// A volume's other holders, during one try.
-struct Peers {
-    /// `None` stands for a peer whose address the owner does not know yet.
-    sites: Vec<Option<Site>>,
-    /// These have failed to answer, and delay no further block.
-    silent: Mutex<BTreeSet<HolderId>>,
-}
 
 impl Holder {
     pub(crate) async fn keep_mending(&self, driver: &Driver) {
@@ -73,12 +57,12 @@ impl Holder {
                 let damaged = self.failing(volume, &suspects).await?;
                 self.confess(driver, volume, &damaged).await.map(|()| true)
             }
-            Standing::Closed { held, listing, sites } if listing.is_spare() => {
-                self.give_up(driver, volume, &held, &listing, Peers::new(volume, &listing, &sites)).await
+            Standing::Closed { held, listing, peers } if listing.is_spare() => {
+                self.give_up(driver, volume, &held, &listing, &peers).await
             }
             Standing::Closed { listing, .. } if listing.is_leaving => Ok(true),
-            Standing::Closed { held, listing, sites } => {
-                self.fill(driver, volume, &held, &listing, Peers::new(volume, &listing, &sites), chore).await
+            Standing::Closed { held, listing, peers } => {
+                self.fill(driver, volume, &held, &listing, &peers, chore).await
             }
         }
     }
@@ -90,13 +74,13 @@ impl Holder {
         volume: VolumeId,
         held: &Held,
         listing: &Listing,
-        peers: Peers,
+        peers: &Peers,
     ) -> Result<bool> {
         held.seal(Refusal::UploadExpired);
         let occupied = self.occupied(volume).await?;
         let here = Vec::from_iter(listing.blocks.iter().copied().filter(|&span| !is_absent(span, &occupied)));
         for spans in here.chunks(FETCHED_TOGETHER) {
-            let fetches = spans.iter().map(|&span| peers.fetch(driver, Place { volume, span }));
+            let fetches = spans.iter().map(|&span| peers.fetch(driver, span));
             if join_all(fetches).await.iter().any(Result::is_err) {
                 return Ok(false);
             }
@@ -152,7 +136,7 @@ impl Holder {
         volume: VolumeId,
         held: &Held,
         listing: &Listing,
-        peers: Peers,
+        peers: &Peers,
         chore: &mut Chore,
     ) -> Result<bool> {
         let number = listing.number;
@@ -174,8 +158,7 @@ impl Holder {
         for spans in wanted.chunks(FETCHED_TOGETHER) {
             let count =
                 |bytes: &Bytes| _ = self.fetched_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-            let fetches =
-                spans.iter().map(|&span| peers.fetch(driver, Place { volume, span }).inspect_ok(count));
+            let fetches = spans.iter().map(|&span| peers.fetch(driver, span).inspect_ok(count));
             let mut blocks = Vec::new();
             for (&span, fetched) in spans.iter().zip(join_all(fetches).await) {
                 match fetched {
@@ -194,7 +177,8 @@ impl Holder {
             // This also frees any block that was fetched after it had died.
             match self.look_up(driver, volume).await? {
                 Standing::Closed { listing: now, .. }
-                    if now.number == number && now.peers == listing.peers =>
+                    if now.number == number
+                        && (&now.peers, &now.stripe) == (&listing.peers, &listing.stripe) =>
                 {
                     filling.missing.retain(|&span| lists(&now, span));
                 }
@@ -235,36 +219,4 @@ impl Holder {
 fn lists(listing: &Listing, span: Span) -> bool {
     let found = listing.blocks.binary_search_by_key(&span.offset, |block| block.offset);
     found.is_ok_and(|position| listing.blocks[position] == span)
-}
-
-impl Peers {
-    fn new(volume: VolumeId, listing: &Listing, sites: &[Site]) -> Peers {
-        let site = |&peer: &HolderId| sites.iter().find(|site| site.holder == peer).cloned();
-        let mut sites = Vec::from_iter(listing.peers.iter().map(site));
-        // The first two are usually whole, and share the work.
-        if sites.len() > 1 && volume.serial % 2 == 1 {
-            sites.swap(0, 1);
-        }
-        sites.sort_by_key(|site| site.as_ref().is_none_or(|site| site.health != Health::Up));
-        Peers { sites, silent: Mutex::default() }
-    }
-
-    async fn fetch(&self, driver: &Driver, place: Place) -> Result<Bytes, Miss> {
-        let mut miss = Miss::Denied;
-        for site in &self.sites {
-            let Some(site) = site.as_ref().filter(|site| !self.silent.lock().contains(&site.holder)) else {
-                miss = Miss::Unanswered;
-                continue;
-            };
-            match driver.get_from(site, place).await {
-                Ok(bytes) => return Ok(bytes),
-                Err(Error::Refused(Refusal::NoBytes)) => {}
-                Err(_) => {
-                    self.silent.lock().insert(site.holder);
-                    miss = Miss::Unanswered;
-                }
-            }
-        }
-        Err(miss)
-    }
 }

@@ -9,6 +9,7 @@ use tablestack_wire::frames::{Ask, BlockAt};
 use tablestack_wire::limits::BLOCK_BYTES;
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::roles::{Right, Role};
+use tablestack_wire::stripes::Cut;
 use tablestack_wire::volumes::{Place, Secret, Span, VolumeId, VolumeMisuse};
 use tablestack_wire::{HolderId, Misuse, PartitionId, Refusal, ensure};
 
@@ -23,20 +24,21 @@ impl Holder {
                 if secret == Secret::RESTORING {
                     return self.take_restored(role, volume, blocks).await.map(|()| Bytes::new());
                 }
-                ensure(secret.opens(volume), VolumeMisuse::WrongSecret)?;
+                ensure(secret.opens_file(volume), VolumeMisuse::WrongSecret)?;
                 ensure(self.may_own(volume.owner), VolumeMisuse::NotItsOwner)?;
                 self.put(volume, blocks).await.map(|()| Bytes::new())
             }
-            Ask::Get { holder, volume, offset, len, checksum } => {
+            Ask::Get { holder, volume, offset, len, checksum, piece } => {
                 role.require(Right::Read, "read data")?;
                 let span = Span { offset, len, checksum };
                 let is_block = (1..=BLOCK_BYTES).contains(&(len as usize)) && span.end() <= u32::MAX.into();
                 ensure(is_block, VolumeMisuse::BadSpan)?;
-                if holder == self.id {
-                    self.get(volume, span).await
-                } else {
-                    self.relay(holder, Place { volume, span }).await
-                }
+                let block = match holder == self.id {
+                    true => self.get(volume, span).await?,
+                    false => self.relay(holder, Place { volume, span }).await?,
+                };
+                let Some((width, index)) = piece else { return Ok(block) };
+                Ok(Cut::new(span, width).block_at(Some(index), &block).ok_or(VolumeMisuse::BadSpan)?.bytes)
             }
             _ => Err(Refusal::NotLeader { leader: None }),
         }

@@ -5,6 +5,7 @@
 
 use crate::held::Held;
 use crate::holder::Holder;
+use crate::peers::{Peers, spans_of};
 use crate::ranges;
 use futures::future::join_all;
 use std::collections::BTreeSet;
@@ -16,7 +17,7 @@ use tablestack_driver::{Driver, Result};
 use tablestack_wire::holders::{Finding, Listing, ReportHoldings, Review, Reviewed, Verdict};
 use tablestack_wire::limits::{PAGE_ROWS, REVIEW_FILES};
 use tablestack_wire::planted::Bug;
-use tablestack_wire::volumes::{Site, Span, VolumeId};
+use tablestack_wire::volumes::{Span, VolumeId};
 use tablestack_wire::{PartitionId, Refusal};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -45,15 +46,9 @@ struct Progress {
 /// An owner's fresh word on one volume, which the holder has carried out.
 pub enum Standing {
     /// With the blocks that this run of the holder has synced, and the owner has not freed.
-    Open {
-        number: u64,
-        blocks: Vec<Span>,
-    },
-    Closed {
-        held: Arc<Held>,
-        listing: Listing,
-        sites: Vec<Site>,
-    },
+    Open { number: u64, blocks: Vec<Span> },
+    /// The listing has the spans that this file should have, which for a piece are not the blocks' own.
+    Closed { held: Arc<Held>, listing: Listing, peers: Box<Peers> },
     /// This holder is not meant to have it.
     Elsewhere,
 }
@@ -195,11 +190,16 @@ impl Holder {
         let held = self.held(volume);
         let Reviewed { verdicts, sites, .. } = self.review(driver, volume.owner, review, false).await?;
         Ok(match (verdicts.into_iter().find(|(named, _)| *named == volume), held) {
-            (Some((_, Verdict::Closed(listing))), Some(held)) => Standing::Closed { held, listing, sites },
+            (Some((_, Verdict::Closed(listing))), Some(held)) => {
+                let peers = Box::new(Peers::new(volume, &listing, &sites));
+                Standing::Closed { held, listing: Listing { blocks: spans_of(&listing), ..listing }, peers }
+            }
             (Some((_, Verdict::Open { number, freed, .. })), held) => {
-                let freed = BTreeSet::from_iter(freed);
+                // A block's piece has only the offset in common with it.
+                let freed = BTreeSet::from_iter(freed.iter().map(|span| span.offset));
                 let synced = held.and_then(|held| held.with_writes(|writes| writes.synced()).ok());
-                let blocks = synced.into_iter().flatten().filter(|span| !freed.contains(span)).collect();
+                let blocks =
+                    synced.into_iter().flatten().filter(|span| !freed.contains(&span.offset)).collect();
                 Standing::Open { number, blocks }
             }
             _ => Standing::Elsewhere,
@@ -342,9 +342,9 @@ impl Holder {
         // A block that came after the sweep would never be freed. So the writer is shut out first.
         held.seal(Refusal::UploadExpired);
         let _turn = held.turn.lock().await;
-        let occupied = self.occupied(volume).await?;
-        self.punch(volume, ranges::uncovered(&listing.blocks, &occupied)).await?;
-        if listing.is_whole && listing.blocks.iter().any(|&span| ranges::is_absent(span, &occupied)) {
+        let (occupied, spans) = (self.occupied(volume).await?, spans_of(listing));
+        self.punch(volume, ranges::uncovered(&spans, &occupied)).await?;
+        if listing.is_whole && spans.iter().any(|&span| ranges::is_absent(span, &occupied)) {
             tracing::warn!("blocks of volume {volume} are missing here");
             return Ok(Some(Finding::Lacking { number: listing.number }));
         }

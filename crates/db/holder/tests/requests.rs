@@ -107,7 +107,10 @@ async fn put(holder: &Holder, serial: u64, block: BlockAt) -> Answer {
 async fn get(holder: &Holder, serial: u64, offset: u32, bytes: &[u8]) -> Answer {
     let (len, checksum) = (bytes.len() as u32, checksum(bytes));
     holder
-        .answer(Role::Observer, Ask::Get { holder: HERE, volume: volume(serial), offset, len, checksum })
+        .answer(
+            Role::Observer,
+            Ask::Get { holder: HERE, volume: volume(serial), offset, len, checksum, piece: None },
+        )
         .await
 }
 
@@ -136,6 +139,28 @@ async fn saved_bytes_are_never_written_over_even_after_a_restart() {
     assert_eq!(put(&holder, 4, block(4096, b"other")).await, Err(Refusal::UploadExpired));
     for serial in 1..=4 {
         assert!(get(&holder, serial, 4096, &saved).await.unwrap() == saved[..]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_piece_is_cut_from_a_whole_block_on_request() {
+    let (holder, bytes) = (start(&Arc::<Blocks>::default()).await, [[1; 50_000], [2; 50_000]].concat());
+    put(&holder, 1, block(0, &bytes)).await.unwrap();
+    let get = async |piece| {
+        let (len, checksum, piece) = (bytes.len() as u32, checksum(&bytes), Some(piece));
+        holder
+            .answer(
+                Role::Holder,
+                Ask::Get { holder: HERE, volume: volume(1), offset: 0, len, checksum, piece },
+            )
+            .await
+    };
+    for index in 0..=2 {
+        let piece = get((2, index)).await.unwrap();
+        assert!(piece.len() == 50_004 && piece[..50_000] == [index + 1; 50_000]);
+    }
+    for missing in [(2, 3), (0, 0), (1, 255)] {
+        assert_eq!(get(missing).await, Err(VolumeMisuse::BadSpan.into()));
     }
 }
 

@@ -117,6 +117,9 @@ pub struct Plan {
     /// Each of these holders has no room from that volume on. The command adds them, since only it knows the volumes.
     #[serde(with = "Since::<13>")]
     pub full_from: Vec<(HolderId, VolumeId)>,
+    /// All the backup's snapshots are in a format whose rows can name pieces. The command sets this too.
+    #[serde(with = "Since::<14>")]
+    pub may_stripe: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

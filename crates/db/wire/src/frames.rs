@@ -3,7 +3,7 @@
 use crate::content::Extent;
 use crate::procedure::{Answer, Invocation};
 use crate::volumes::{Secret, VolumeId};
-use crate::{HolderId, PartitionId, Stamp};
+use crate::{HolderId, PartitionId, Since, Stamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,16 @@ pub enum Ask {
     /// A holder answers, with no bytes, once it has synced all the blocks. A repeat does no harm.
     Put { holder: HolderId, volume: VolumeId, secret: Secret, blocks: Vec<BlockAt> },
     /// A holder answers with the bare bytes, which it has checked against the checksum.
-    Get { holder: HolderId, volume: VolumeId, offset: u32, len: u32, checksum: u32 },
+    Get {
+        holder: HolderId,
+        volume: VolumeId,
+        offset: u32,
+        len: u32,
+        checksum: u32,
+        /// A stripe's width and an index. The answer is then only that [piece](crate::stripes) of the bytes.
+        #[serde(with = "Since::<14>")]
+        piece: Option<(u8, u8)>,
+    },
 }
 
 /// How long a leader may hold a call back, so that it shares an entry with others.

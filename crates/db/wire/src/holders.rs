@@ -8,7 +8,7 @@
 //! is heard, by the map partition and by each owner. A new life begins by comparing its disk with every owner's rows.
 
 use crate::cluster::{Health, StoreState};
-use crate::volumes::{self, Site, Span, VolumeId};
+use crate::volumes::{self, Part, Site, Span, Stripe, VolumeId};
 use crate::{HolderId, Name, NodeId, PartitionId, Since, refusals};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
@@ -201,14 +201,26 @@ pub struct Listing {
     pub is_leaving: bool,
     /// In order of offset.
     pub blocks: Vec<Span>,
-    /// The volume's other holders. Whole copies come first.
+    /// The holders of the volume's other copies. Complete ones come first.
     pub peers: Vec<HolderId>,
+    /// The volume's other pieces, if it is striped.
+    #[serde(with = "Since::<14>")]
+    pub stripe: Option<Stripe>,
+    /// Which part this file is. The blocks are listed whole even for a piece.
+    #[serde(with = "Since::<14>")]
+    pub part: Part,
 }
 
 impl Listing {
     /// No holding has this number. The rows do not name the holder, and call the peers' copies whole. But the rows may
     /// have gone back in time, so the holder deletes its file only once the peers have shown it the blocks.
     pub const SPARE: u64 = 0;
+
+    /// The holders of the other copies, and of the other pieces.
+    pub fn sources(&self) -> impl Iterator<Item = HolderId> {
+        let pieces = self.stripe.iter().flat_map(|stripe| &stripe.pieces);
+        self.peers.iter().copied().chain(pieces.map(|&(_, holder)| holder))
+    }
 
     pub fn is_spare(&self) -> bool {
         self.number == Listing::SPARE

@@ -39,6 +39,7 @@ mod resizing;
 pub mod roles;
 pub mod shared;
 pub mod streams;
+pub mod stripes;
 pub mod teams;
 pub mod time;
 pub mod volumes;

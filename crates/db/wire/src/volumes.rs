@@ -1,14 +1,18 @@
 //! Where the blocks of large content are, and the calls by which writers and readers find that out.
 //!
-//! A *volume* is a file that several [holders](crate::holders) each keep a copy of. It has one writer, and one *owner*:
+//! A *volume* is a file that several [holders](crate::holders) each keep a copy or a
+//! [piece](crate::stripes) of. It has one writer, and one *owner*:
 //! the partition whose rows say what the volume contains. The writer sends its blocks straight to the holders. It offers
 //! a block to the owner only after every holder that the volume opened with has synced the block.
 
 use crate::cluster::Health;
 use crate::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES, VOLUME_BYTES};
-use crate::{HolderId, Name, PartitionId, UploadId, refusals};
+use crate::{HolderId, Name, PartitionId, Since, UploadId, refusals};
 use serde::{Deserialize, Serialize};
 use std::fmt;
+
+/// A piece's file has its index, plus one, added into the bits of its volume's lock from this one up.
+const PART_SHIFT: u32 = 60;
 
 /// A volume's name. No two volumes share one, even if a restored backup gives out a serial number again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,7 +54,19 @@ pub struct Placed {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hint {
     pub place: Place,
+    /// Those of whole copies. One on the writer's machine comes first.
     pub holders: Vec<HolderId>,
+}
+
+/// Which of a volume's files is meant: a [piece](crate::stripes) by its index, or else the whole copy.
+pub type Part = Option<u8>;
+
+/// Where a volume's pieces are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stripe {
+    pub width: u8,
+    /// Each holder with its piece's index. A piece has several holders while it moves, and complete ones come first.
+    pub pieces: Vec<(u8, HolderId)>,
 }
 
 /// How to reach a holder.
@@ -77,14 +93,21 @@ pub struct OpenVolume {
     pub shun: Vec<HolderId>,
     /// Holders that are left out only if that costs nothing, such as those of the writer's other volume.
     pub avoid: Vec<HolderId>,
+    /// The writer knows of stripes.
+    #[serde(with = "Since::<14>")]
+    pub may_stripe: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenedVolume {
     pub volume: VolumeId,
+    /// In a stripe, the holder of the whole copy comes first, and then those of the pieces in order.
     pub holders: Vec<Site>,
     /// How much content the active holders could hold if they were empty.
     pub capacity_bytes: u64,
+    /// The width of its stripe, or 0 if each holder gets a copy.
+    #[serde(with = "Since::<14>")]
+    pub width: u8,
 }
 
 /// Keeps volumes open, and closes others for good. A closed volume gains no block.
@@ -115,16 +138,19 @@ pub struct LocateBlocks {
 }
 
 /// A block that is not listed has been freed. A listed block is lost only if every holder that is named for it denies
-/// having it, and a later answer names no other.
+/// having it, and likewise for two pieces of any stripe, and a later answer names no other.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Located {
     /// By their numbers, in order.
     pub blocks: Vec<(u64, Place)>,
     /// Those that all holders have denied to each other. A reader need not wait for a holder that has fallen silent since.
     pub lost: Vec<u64>,
-    /// The holders of those blocks' volumes. Whole copies come first.
+    /// The holders of copies of those blocks' volumes. Complete ones come first.
     pub volumes: Vec<(VolumeId, Vec<HolderId>)>,
     pub sites: Vec<Site>,
+    /// Those of the volumes that are striped.
+    #[serde(with = "Since::<14>")]
+    pub stripes: Vec<(VolumeId, Stripe)>,
 }
 
 /// Asks any partition how to reach some holders. Those that are unknown or removed are left out.
@@ -154,6 +180,25 @@ impl Secret {
 
     pub fn opens(self, volume: VolumeId) -> bool {
         self.lock() == volume.lock
+    }
+
+    /// Whether it lets the writer add to this [file](VolumeId::file).
+    pub fn opens_file(self, file: VolumeId) -> bool {
+        file.part_of(self.lock()).is_some()
+    }
+}
+
+impl VolumeId {
+    /// The name under which holders keep a part of this volume. To them it is a volume like any other.
+    pub fn file(self, part: Part) -> VolumeId {
+        VolumeId { lock: self.lock ^ part.map_or(0, |index| (u64::from(index) + 1) << PART_SHIFT), ..self }
+    }
+
+    /// Which part this file is, if it belongs to the volume with that lock.
+    pub fn part_of(self, lock: u64) -> Option<Part> {
+        let bits = self.lock ^ lock;
+        let is_part = bits == 0 || lock != 0 && bits.trailing_zeros() >= PART_SHIFT;
+        is_part.then(|| ((bits >> PART_SHIFT) as u8).checked_sub(1))
     }
 }
 
@@ -215,7 +260,17 @@ impl Span {
     }
 }
 
+impl Stripe {
+    pub fn holders_of(&self, index: u8) -> impl Iterator<Item = HolderId> {
+        self.pieces.iter().filter(move |piece| piece.0 == index).map(|&(_, holder)| holder)
+    }
+}
+
 impl Located {
+    pub fn stripe_of(&self, volume: VolumeId) -> Option<&Stripe> {
+        self.stripes.iter().find(|(listed, _)| *listed == volume).map(|(_, stripe)| stripe)
+    }
+
     pub fn holders_of(&self, volume: VolumeId) -> &[HolderId] {
         self.volumes.iter().find(|(listed, _)| *listed == volume).map_or(&[], |(_, holders)| holders)
     }

@@ -28,6 +28,9 @@ struct Arguments {
     /// Gives every seed separate holders with their faults, and makes most files large
     #[arg(long)]
     bytes: bool,
+    /// Like --bytes, with holders enough for the widest stripes
+    #[arg(long)]
+    wide_stripes: bool,
     /// Has stores join, drain, leave and be rebuilt throughout
     #[arg(long)]
     moves: bool,
@@ -124,6 +127,7 @@ fn main() -> ExitCode {
         seeds,
         heavy,
         bytes,
+        wide_stripes,
         moves,
         resizes,
         unsafe_recovery,
@@ -157,6 +161,7 @@ fn main() -> ExitCode {
     let (next, totals, started) = (AtomicU64::new(seeds.start), Mutex::<Totals>::default(), Instant::now());
     let draw = |seed| if heavy { Scenario::draw(seed).made_heavy() } else { Scenario::draw(seed) };
     let draw = |seed| if bytes { draw(seed).with_bytes() } else { draw(seed) };
+    let draw = |seed| if wide_stripes { draw(seed).with_wide_stripes() } else { draw(seed) };
     let draw = |seed| if moves { draw(seed).with_moves() } else { draw(seed) };
     let draw = |seed| if unsafe_recovery { draw(seed).with_unsafe_recovery() } else { draw(seed) };
     let draw = |seed| Scenario { bystanders, ..draw(seed) };

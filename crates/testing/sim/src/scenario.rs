@@ -12,6 +12,7 @@ use tablestack_sim_core::{Climate, Fault, LONGEST_FAULT, Setup, draw_config, fau
 
 /// With three copies, one of these can fail and another be drained.
 const SEPARATE_HOLDERS: u32 = 5;
+const WIDE_HOLDERS: u32 = 7;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -186,6 +187,11 @@ impl Scenario {
         Scenario { config: Config { gather_from_calls: 0, ..self.config }, ..self }
     }
 
+    /// There are holders enough for stripes of width 4, if the cluster keeps three copies.
+    pub fn with_wide_stripes(self) -> Scenario {
+        Scenario { holders: WIDE_HOLDERS, ..self.with_bytes() }
+    }
+
     /// There are separate holders, and most of the file clients' files are large.
     pub fn with_bytes(mut self) -> Scenario {
         if self.holders == 0 {
@@ -296,7 +302,7 @@ impl Scenario {
     pub fn replay_command(&self) -> String {
         let flags = [
             (self.heavy, " --heavy"),
-            (self.bytes, " --bytes"),
+            (self.bytes, if self.holders == WIDE_HOLDERS { " --wide-stripes" } else { " --bytes" }),
             (self.moves, " --moves"),
             (self.unsafe_recovery, " --unsafe-recovery"),
             (self.bystanders, " --bystanders"),

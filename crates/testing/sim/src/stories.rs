@@ -8,6 +8,7 @@ mod needs;
 mod reassignment;
 mod shares;
 mod slots;
+mod stripes;
 mod uploads;
 
 use crate::sim::{Sim, os};

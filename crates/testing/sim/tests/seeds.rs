@@ -63,6 +63,13 @@ fn raising_the_format_breaks_no_promise() {
 }
 
 #[test]
+fn the_widest_stripes_break_no_promise() {
+    sweep(16, Scenario::with_wide_stripes);
+    sweep(4, |scenario| scenario.with_wide_stripes().with_unsafe_recovery());
+    sweep(4, |scenario| scenario.with_wide_stripes().with_raise());
+}
+
+#[test]
 fn retired_stores_serve_no_client_that_could_know() {
     sweep(16, Scenario::with_retired);
 }

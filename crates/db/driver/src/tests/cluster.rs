@@ -207,7 +207,12 @@ impl State {
             holders.retain(|holder| Some(holder) != shun.first());
             let volume = VolumeId { owner: WORK, serial: self.volumes.len() as u64, lock };
             self.volumes.insert(volume, holders.clone());
-            codec::encode(&OpenedVolume { volume, holders: sites(holders), capacity_bytes: 1 << 40 })
+            codec::encode(&OpenedVolume {
+                volume,
+                holders: sites(holders),
+                capacity_bytes: 1 << 40,
+                width: 0,
+            })
         } else if let Some(TouchVolumes { touch, close }) = opened(invocation) {
             self.closed.extend(close.iter().map(|volume| volume.0));
             codec::encode(&Vec::from_iter(touch.iter().map(|it| it.0).filter(|it| self.closed.contains(it))))
@@ -223,6 +228,7 @@ impl State {
                 blocks,
                 lost: Vec::new(),
                 volumes,
+                stripes: Vec::new(),
                 sites: sites(HOLDERS.map(HolderId).into()),
             })
         } else if let Some(BeginUpload { .. }) = opened(invocation) {

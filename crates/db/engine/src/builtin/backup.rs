@@ -57,15 +57,7 @@ impl Run<Builtin> for OpenBackupEpoch {
 impl Query<Builtin> for LocatePlace {
     fn answer(&self, _: &Builtin, system: &System) -> Result<Located, Refusal> {
         let LocatePlace(place) = *self;
-        let Some(volume) = system.volume(place.volume) else { return Ok(Located::default()) };
-        let is_lost = volume.has_lost(place.span.offset) && !volume.holdings.iter().any(|it| it.is_whole);
-        let holders = system.holders_of(volume);
-        Ok(Located {
-            blocks: vec![(0, place)],
-            lost: Vec::from_iter(is_lost.then_some(0)),
-            sites: system.sites(holders.iter().copied()),
-            volumes: vec![(place.volume, holders)],
-        })
+        Ok(system.locate(system.volume(place.volume).map(|volume| (0, place, volume)).into_iter()))
     }
 }
 

@@ -39,8 +39,8 @@ pub(super) fn on_tick(txn: &mut Txn) {
     }
     if txn.volumes.posted_through < txn.volumes.revision {
         let changes = txn.volumes.volume_changes.iter_from(&(txn.volumes.posted_through + 1));
-        let holders = changes.filter(|(_, change)| change.is_news).flat_map(|(_, change)| &change.holders);
-        let tags = Vec::from_iter(BTreeSet::from_iter(holders.copied().map(tag_of)));
+        let holders = changes.filter(|(_, change)| change.is_news).flat_map(|(_, change)| change.files());
+        let tags = Vec::from_iter(BTreeSet::from_iter(holders.map(|(_, holder)| tag_of(holder))));
         txn.system.volumes.posted_through = txn.volumes.revision;
         if !tags.is_empty() {
             txn.send(PartitionId::MAP, &Bulletin { tags });

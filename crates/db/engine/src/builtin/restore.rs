@@ -64,7 +64,7 @@ impl Run<Builtin> for PlanRestore {
         }
         let holders = txn.holders.holders.iter().cloned().collect();
         let term = self.term.saturating_add(TERMS_SKIPPED);
-        Ok(Plan { id, map, holders, stamp: txn.stamp(), term, full_from: Vec::new() })
+        Ok(Plan { id, map, holders, stamp: txn.stamp(), term, full_from: Vec::new(), may_stripe: false })
     }
 }
 
@@ -86,8 +86,11 @@ fn require_fit(PlanRestore { origin, block_bytes, .. }: &PlanRestore, txn: &Txn)
     let are_up = map.members().all(|(_, store)| store.health == Health::Up);
     let has_holders = txn.holders.serving >= txn.copies().max(map.members().count()) as u64;
     ensure(are_up && has_holders && map.is_at_rest(), BackupRefusal::Unsettled)?;
+    // A stripe takes more than two copies do. The command works out the rest.
+    let may_stripe = origin.format().has::<14>() && txn.holders.widest(txn.copies()).is_some();
+    let copies = txn.copies() - usize::from(may_stripe);
     let [needed, room] =
-        [*block_bytes, txn.holders.room_for(txn.copies(), txn.format())].map(|bytes| bytes.div_ceil(1 << 20));
+        [*block_bytes, txn.holders.room_for(copies, txn.format())].map(|bytes| bytes.div_ceil(1 << 20));
     ensure(needed <= room, BackupRefusal::NoRoom { needed, room })
 }
 

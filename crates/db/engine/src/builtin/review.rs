@@ -37,11 +37,11 @@ impl Query<Builtin> for Review {
         verdicts.rows = 0;
         let covered_below = verdicts.on_range(self);
         let peers = verdicts.given.values().flat_map(|verdict| match verdict {
-            Verdict::Closed(listing) => &listing.peers[..],
-            _ => &[],
+            Verdict::Closed(listing) => listing.sources().collect(),
+            _ => Vec::new(),
         });
         Ok(Reviewed {
-            sites: system.sites(peers.copied()),
+            sites: system.sites(peers),
             verdicts: verdicts.given.into_iter().collect(),
             revision,
             has_more: revision < latest,
@@ -59,9 +59,10 @@ impl Verdicts<'_> {
             if position == CHANGES_A_REVIEW || self.rows >= ROWS_A_PART {
                 return revision - 1;
             }
-            if change.holders.contains(&self.holder) {
+            let holder = self.holder;
+            for (part, _) in change.files().filter(|&(_, other)| other == holder) {
                 let volume = VolumeId { owner: self.system.here(), serial: change.serial, lock: change.lock };
-                self.give(volume, true);
+                self.give(volume.file(part), true);
             }
         }
         volumes.revision
@@ -77,14 +78,18 @@ impl Verdicts<'_> {
 
         let listed = BTreeSet::from_iter(review.files.iter().map(|&(volume, _)| volume));
         let is_stale = |&&(volume, seen): &&(VolumeId, u64)| {
-            system.volume(volume).is_none_or(|row| row.revision != seen || row.holding(self.holder).is_none())
+            let row = system.volume_of_file(volume);
+            row.is_none_or(|(row, part)| row.revision != seen || row.file(part, self.holder).is_none())
         };
         let stale = review.files.iter().filter(is_stale).map(|&(volume, _)| volume);
         // Even a volume without live blocks may have some that the holder has synced, and the writer has yet to offer.
-        let lacking = held.into_iter().filter_map(|serial| {
-            let row = system.volumes.volumes.get(&serial)?;
-            Some(VolumeId { owner: system.here(), serial, lock: row.lock }).filter(|it| !listed.contains(it))
+        let rows = held.into_iter().filter_map(|serial| Some((serial, system.volumes.volumes.get(&serial)?)));
+        let holder = self.holder;
+        let named = rows.flat_map(|(serial, row)| {
+            let volume = VolumeId { owner: system.here(), serial, lock: row.lock };
+            row.files().filter(move |(_, it)| it.holder == holder).map(move |(part, _)| volume.file(part))
         });
+        let lacking = named.filter(|file| !listed.contains(file));
         for volume in BTreeSet::from_iter(stale.chain(lacking).filter(|volume| volume.serial < end)) {
             if self.rows >= ROWS_A_PART && volume.serial > serials.start {
                 return volume.serial;
@@ -99,7 +104,7 @@ impl Verdicts<'_> {
         self.given.entry(volume).or_insert_with(|| {
             self.rows += 1 + self
                 .system
-                .volume(volume)
+                .volume_of_file(volume)
                 .map_or(0, |_| self.system.volumes.blocks_of(volume.serial).count());
             verdict(self.system, self.holder, volume, was_named)
         });
@@ -107,7 +112,7 @@ impl Verdicts<'_> {
 }
 
 fn verdict(system: &System, holder: HolderId, id: VolumeId, was_named: bool) -> Verdict {
-    let Some(volume) = system.volume(id) else {
+    let Some((volume, part)) = system.volume_of_file(id) else {
         // No serial number is issued twice in one history, so a volume that was issued and has no row is gone for good.
         let was_issued = match id.lock {
             0 => system.is_kind(system.here(), PartitionKind::Bulk),
@@ -119,10 +124,20 @@ fn verdict(system: &System, holder: HolderId, id: VolumeId, was_named: bool) -> 
         let rows = system.volumes.blocks_of(id.serial).filter(|&(_, is_freed)| is_freed == freed);
         rows.map(|(extent, _)| Span::from(extent)).collect()
     };
-    let Some(holding) = volume.holding(holder) else {
+    let listing = |number, is_whole, is_leaving| {
+        let (mut peers, mut stripe) = (system.holders_of(volume), system.stripe_of(volume));
+        peers.retain(|&peer| (None, peer) != (part, holder));
+        stripe
+            .iter_mut()
+            .for_each(|it| it.pieces.retain(|&(index, peer)| (Some(index), peer) != (part, holder)));
+        let (revision, blocks) = (volume.revision, blocks(false));
+        Verdict::Closed(Listing { revision, number, is_whole, is_leaving, blocks, peers, stripe, part })
+    };
+    let Some(holding) = volume.file(part, holder) else {
         return match !volume.is_open() && system.policy().is_safe(volume) {
             false
-                if system.holders.standing(holder).0 == StoreState::Draining
+                if part.is_none()
+                    && system.holders.standing(holder).0 == StoreState::Draining
                     && system.policy().lacks_only_lost_blocks(volume) =>
             {
                 let mut blocks: Vec<Span> = blocks(false);
@@ -130,29 +145,16 @@ fn verdict(system: &System, holder: HolderId, id: VolumeId, was_named: bool) -> 
                 Verdict::Wanted { revision: volume.revision, blocks }
             }
             false => Verdict::Offer,
-            true if was_named => Verdict::Delete,
-            true => Verdict::Closed(Listing {
-                revision: volume.revision,
-                number: Listing::SPARE,
-                is_whole: false,
-                is_leaving: true,
-                blocks: blocks(false),
-                peers: system.holders_of(volume),
-            }),
+            // A volume never gets its stripe back, however far the rows have gone back in time.
+            true if was_named || volume.parts().all(|other| other != part) => Verdict::Delete,
+            true => listing(Listing::SPARE, false, true),
         };
     };
     let (revision, number) = (volume.revision, holding.number);
     if volume.is_open() && !Bug::SweepOpenVolume.is_planted() {
         return Verdict::Open { revision, number, freed: blocks(true) };
     }
-    Verdict::Closed(Listing {
-        revision,
-        number,
-        is_whole: holding.is_whole,
-        is_leaving: system.holders.standing(holder).0 != StoreState::Active,
-        blocks: blocks(false),
-        peers: system.holders_of(volume).into_iter().filter(|&peer| peer != holder).collect(),
-    })
+    listing(number, holding.is_whole, system.holders.standing(holder).0 != StoreState::Active)
 }
 
 impl Run<Builtin> for ReportHoldings {
@@ -164,9 +166,9 @@ impl Run<Builtin> for ReportHoldings {
             return Ok(());
         }
         for (volume, finding) in self.findings {
-            if txn.volume(volume).is_some() {
+            if let Some((_, part)) = txn.volume_of_file(volume) {
                 let (volumes, policy) = txn.system.volumes_mut();
-                volumes.on_finding(volume.serial, holder, finding, &policy);
+                volumes.on_finding(volume.serial, (part, holder), finding, &policy);
             }
         }
         Ok(())

@@ -1,7 +1,7 @@
 //! What an owner does for the writers and readers of its volumes.
 
 use super::Builtin;
-use crate::holders::placement::Wishes;
+use crate::holders::placement::{Placement, Wishes};
 use crate::{Query, Run, System, Txn};
 use std::collections::BTreeMap;
 use tablestack_wire::cluster::PartitionKind;
@@ -10,7 +10,7 @@ use tablestack_wire::limits::{BLOCK_BYTES, PAGE_ROWS};
 use tablestack_wire::volumes::{
     LocateBlocks, Located, NoteBlocks, OpenVolume, OpenedVolume, TouchVolumes, VolumeId, VolumeMisuse,
 };
-use tablestack_wire::{Misuse, Refusal, ensure};
+use tablestack_wire::{HolderId, Misuse, Refusal, ensure};
 
 /// More blocks would make a size that does not fit in 63 bits.
 const MAX_BLOCKS: u64 = (1 << 63) / BLOCK_BYTES as u64;
@@ -21,27 +21,39 @@ impl Run<Builtin> for OpenVolume {
         ensure(self.lock != 0, VolumeMisuse::WrongSecret)?;
         let wishes = Wishes { machine: &self.machine, shun: &self.shun, avoid: &self.avoid };
         let (copies, seed) = (txn.copies(), self.lock ^ txn.volumes.issued);
-        let (holders, sole_host) = if txn.format().has::<13>() {
-            let holders = txn.holders.place_apart(&wishes, seed, copies);
-            let sole_host = txn.holders.sole_host(&holders, copies);
-            (holders, sole_host)
-        } else {
-            (txn.holders.place(&wishes, seed, copies), None)
+        let may_stripe = self.may_stripe && txn.format().has::<14>();
+        let placement = match may_stripe.then(|| txn.holders.place_stripe(&wishes, seed, copies)).flatten() {
+            Some(stripe) => stripe,
+            None => Placement { width: 0, holders: place_copies(txn, &wishes, seed)? },
         };
-        if holders.len() <= copies / 2 || sole_host.is_some() {
-            ensure(sole_host.is_none_or(|host| txn.holders.serves_beyond(host)), Refusal::Busy)?;
-            ensure(txn.holders.serving > copies as u64 / 2, Refusal::Busy)?;
-            return Err(Refusal::Full("the holders' disks are full; delete files, or add a holder".into()));
-        }
         let (volumes, policy) = txn.system.volumes_mut();
-        let serial = volumes.open(self.lock, &holders, &policy);
+        let serial = volumes.open(self.lock, &placement, &policy);
         let volume = VolumeId { owner: txn.here(), serial, lock: self.lock };
-        Ok(OpenedVolume {
-            volume,
-            holders: txn.sites(holders),
-            capacity_bytes: txn.holders.capacity_for(copies, txn.format()),
-        })
+        let Placement { width, holders } = placement;
+        let mut sites = txn.sites(holders.iter().copied());
+        if width > 0 {
+            sites.sort_by_key(|site| holders.iter().position(|&holder| holder == site.holder));
+        }
+        let capacity_bytes = txn.holders.capacity_for(copies, txn.format());
+        Ok(OpenedVolume { volume, holders: sites, capacity_bytes, width })
     }
+}
+
+fn place_copies(txn: &Txn, wishes: &Wishes, seed: u64) -> Result<Vec<HolderId>, Refusal> {
+    let copies = txn.copies();
+    let (holders, sole_host) = if txn.format().has::<13>() {
+        let holders = txn.holders.place_apart(wishes, seed, copies);
+        let sole_host = txn.holders.sole_host(&holders, copies);
+        (holders, sole_host)
+    } else {
+        (txn.holders.place(wishes, seed, copies), None)
+    };
+    if holders.len() <= copies / 2 || sole_host.is_some() {
+        ensure(sole_host.is_none_or(|host| txn.holders.serves_beyond(host)), Refusal::Busy)?;
+        ensure(txn.holders.serving > copies as u64 / 2, Refusal::Busy)?;
+        return Err(Refusal::Full("the holders' disks are full; delete files, or add a holder".into()));
+    }
+    Ok(holders)
 }
 
 impl Run<Builtin> for TouchVolumes {
@@ -95,18 +107,8 @@ impl Run<Builtin> for NoteBlocks {
 
 impl Query<Builtin> for LocateBlocks {
     fn answer(&self, _: &Builtin, system: &System) -> Result<Located, Refusal> {
-        let (mut blocks, mut lost, mut volumes) = (Vec::new(), Vec::new(), BTreeMap::new());
         let rows = system.content.blocks_of(self.upload, self.from).take(PAGE_ROWS.min(self.limit as usize));
-        for (block, extent) in rows {
-            let Some((place, volume)) = system.place_of(extent) else { continue };
-            volumes.entry(place.volume).or_insert_with(|| system.holders_of(volume));
-            blocks.push((block, place));
-            // A whole copy may be a disk that has come back since the loss was found.
-            if volume.has_lost(place.span.offset) && !volume.holdings.iter().any(|holding| holding.is_whole) {
-                lost.push(block);
-            }
-        }
-        let sites = system.sites(volumes.values().flatten().copied());
-        Ok(Located { blocks, lost, volumes: volumes.into_iter().collect(), sites })
+        let found = rows.filter_map(|(block, extent)| Some((block, system.place_of(extent)?)));
+        Ok(system.locate(found.map(|(block, (place, volume))| (block, place, volume))))
     }
 }

@@ -84,7 +84,7 @@ impl Database {
         }
         for (serial, lock) in Vec::from_iter(system.volumes.volumes.iter().map(|row| (row.0, row.1.lock))) {
             let (volumes, policy) = system.volumes_mut();
-            volumes.transplant(serial, &destinations.holders_of(VolumeId { owner, serial, lock }), &policy);
+            volumes.transplant(serial, &destinations.of_volume(VolumeId { owner, serial, lock }), &policy);
         }
         // The backup's own pin is among these. They end at the first tick.
         for (backup, mut pin) in Vec::from_iter(system.backups.pins.iter().cloned()) {

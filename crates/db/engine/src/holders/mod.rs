@@ -1,6 +1,6 @@
 //! The table of holders. The map partition keeps it, and sends each change to all owners of volumes.
 
-pub(crate) mod placement;
+pub mod placement;
 mod rings;
 
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,7 @@
 //! stand on two rings, and a volume gets a holder and its next neighbours in other zones. That makes about two sets for
 //! each holder. These are *copysets* (Cidon et al., 2013). Of two sets that are drawn, the volume takes the roomier.
 //!
-//! The stores have a ring of their own. They get a volume only if it would be less safe without them.
+//! The stores have a ring of their own. They get a volume only if it would be less safe without them, and never a piece.
 
 use super::Holders;
 use super::rings::{HOSTS, MACHINES, STORES, ZONES, mix, position};
@@ -13,12 +13,18 @@ use tablestack_wire::HolderId;
 use tablestack_wire::cluster::Store;
 use tablestack_wire::holders::Holder;
 use tablestack_wire::ids::stable_hash;
+use tablestack_wire::stripes::{STRIPE_COPIES, with_parts};
+use tablestack_wire::volumes::Part;
 
 /// A search looks at so many holders of a ring.
 const NEIGHBOURS: usize = 48;
 /// The gaps on a ring are uneven, so the holder after a long gap would be drawn several times as often as the mean. A
 /// search therefore first skips some holders, as many as the last bits of its starting point say.
 const SKIPS: u64 = 64;
+/// A wider stripe saves little more, and makes each write wait for more holders.
+const WIDEST: u64 = 4;
+/// Stripes use one ring only, since each set of their holders has ten triples whose loss is fatal.
+const STRIPES: u8 = 0;
 
 /// What a writer asks of a new volume's holders. See [`OpenVolume`](tablestack_wire::volumes::OpenVolume).
 #[derive(Default)]
@@ -26,6 +32,19 @@ pub(crate) struct Wishes<'a> {
     pub machine: &'a str,
     pub shun: &'a [HolderId],
     pub avoid: &'a [HolderId],
+}
+
+/// The holders of a new volume.
+pub struct Placement {
+    /// See [`OpenedVolume`](tablestack_wire::volumes::OpenedVolume) for both.
+    pub width: u8,
+    pub holders: Vec<HolderId>,
+}
+
+impl Placement {
+    pub fn files(&self) -> impl Iterator<Item = (Part, HolderId)> {
+        with_parts(self.width, self.holders.iter().copied())
+    }
 }
 
 /// How well a set of holders protects a volume: its copies, its zones and its hosts. Two zones are enough to outlive one.
@@ -64,6 +83,70 @@ impl Holders {
         let mut wider = shunned.map(|&it| self.safest(chosen.iter().copied().chain([it]), copies).1);
         let apart = if hosts(&chosen) == 1 { wider.find(|it| hosts(it) > 1) } else { None };
         apart.unwrap_or(chosen)
+    }
+
+    /// The widest stripe that the cluster has holders for, if that is wider than copies are.
+    pub(crate) fn place_stripe(&self, wishes: &Wishes, seed: u64, copies: usize) -> Option<Placement> {
+        let (count, seed) = (self.widest(copies)? + 2, mix(seed));
+        let draw = |excluded: &[HolderId]| match self.local(wishes.machine, excluded, seed) {
+            Some(local) => {
+                self.line_up(&[local], excluded, position(STRIPES, local.0) / SKIPS * SKIPS, count)
+            }
+            None => {
+                let [one, other] = [0, 1].map(|draw| self.line_up(&[], excluded, mix(seed ^ draw), count));
+                max_by_key(other, one, |set| (set.len(), set.iter().map(|(_, row)| row.room_bytes).min()))
+            }
+        };
+        let mut chosen = draw(wishes.shun);
+        if chosen.iter().any(|(holder, _)| wishes.avoid.contains(holder)) {
+            chosen = max_by_key(chosen, draw(&[wishes.shun, wishes.avoid].concat()), Vec::len);
+        }
+        let width = chosen.len().checked_sub(2).filter(|&width| width > 1)? as u8;
+        Some(Placement { width, holders: chosen.into_iter().map(|(holder, _)| holder).collect() })
+    }
+
+    /// No stripe is wider than this. It leaves one holder out, to take the place of any that dies.
+    pub(crate) fn widest(&self, copies: usize) -> Option<usize> {
+        let domains = if self.zones > 1 { self.zones.min(self.hosts) } else { self.hosts };
+        let width = domains.min(self.separate.saturating_sub(1)).saturating_sub(2).min(WIDEST);
+        (copies == STRIPE_COPIES && width > 1).then_some(width as usize)
+    }
+
+    /// One more holder for a stripe. Stripes with the same `survivors` get the same one.
+    pub(crate) fn one_apart(&self, survivors: &[HolderId], excluded: &[HolderId]) -> Option<HolderId> {
+        let seed = survivors.iter().fold(0, |seed, holder| seed ^ mix(holder.0));
+        let survivors = self.members(survivors.iter().copied());
+        let lineup = self.line_up(&survivors, excluded, mix(seed), survivors.len() + 1);
+        lineup.get(survivors.len()).map(|&(holder, _)| holder)
+    }
+
+    /// Whether two holders may have parts of one stripe. They share no host, and no zone if the cluster has several.
+    pub(crate) fn are_apart(&self, one: HolderId, other: HolderId) -> bool {
+        let rows = self.holders.get(&one).zip(self.holders.get(&other));
+        rows.is_some_and(|(one, other)| self.lie_apart(one, other))
+    }
+
+    fn lie_apart(&self, one: &Holder, other: &Holder) -> bool {
+        host(one) != host(other) && (self.zones <= 1 || one.zone != other.zone)
+    }
+
+    /// Adds to `fixed` from a point of a ring on, until there are `count` or no holder is apart from all of them.
+    fn line_up<'a>(
+        &'a self,
+        fixed: &[Member<'a>],
+        excluded: &[HolderId],
+        point: u64,
+        count: usize,
+    ) -> Vec<Member<'a>> {
+        let strangers = [ZONES, HOSTS].into_iter().flat_map(|ring| self.strangers(ring, point, excluded));
+        let mut candidates = self.neighbours(STRIPES, point, excluded).into_iter().chain(strangers);
+        let mut chosen = fixed.to_vec();
+        while chosen.len() < count
+            && let Some(next) = candidates.find(|(_, row)| chosen.iter().all(|it| self.lie_apart(it.1, row)))
+        {
+            chosen.push(next);
+        }
+        chosen
     }
 
     /// The host of these holders, if they all share one though the cluster could lose a host and still have two.

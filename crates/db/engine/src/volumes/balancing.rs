@@ -33,14 +33,15 @@ impl Volumes {
                 return;
             };
             let is_still = !volume.is_open() && !self.unsettled_volumes.contains(&serial);
-            let mut sources = volume.holders().filter(|_| is_still);
-            let found = sources.find_map(|from| Some((from, successor(policy, volume, from, most, owners)?)));
+            let mut sources = volume.files().filter(|_| is_still).map(|(part, it)| (part, it.holder));
+            let found = sources
+                .find_map(|(part, from)| Some((part, from, successor(policy, volume, from, most, owners)?)));
             drop(sources);
             self.next_to_balance = serial + 1;
-            if let Some((from, to)) = found {
+            if let Some((part, from, to)) = found {
                 self.edit(serial, policy, |volumes, volume| {
-                    volume.holdings.iter_mut().for_each(|holding| holding.gives_way = holding.holder == from);
-                    volume.holdings.push(volumes.new_holding(to));
+                    volume.files_mut().for_each(|(_, holding)| holding.gives_way = holding.holder == from);
+                    volume.add(part, volumes.new_holding(to));
                 });
                 if self.balancing_volumes.len() >= MOVES {
                     return;
@@ -54,8 +55,13 @@ impl Volumes {
 fn successor(policy: &Policy, volume: &Volume, from: HolderId, most: u64, owners: usize) -> Option<HolderId> {
     let holders = policy.holders;
     let old = holders.holders.get(&from).filter(|old| share(old.room_bytes, old) + GAP <= most)?;
-    let others = Vec::from_iter(volume.holders().filter(|&holder| holder != from));
-    let to = holders.replacement(&others, &Vec::from_iter(volume.holders()))?;
+    let all = volume.all_holders();
+    let others = Vec::from_iter(all.iter().copied().filter(|&holder| holder != from));
+    let to = if volume.is_striped() {
+        holders.one_apart(&others, &all)
+    } else {
+        holders.replacement(&others, &all)
+    }?;
     let new = holders.holders.get(&to)?;
     let gap = share(new.room_bytes, new).saturating_sub(share(old.room_bytes, old));
     // If all owners made the same moves at once, those must not open the gap the other way.

@@ -11,6 +11,7 @@
 pub(crate) mod balancing;
 mod blocks;
 pub mod restore;
+mod stripes;
 pub(crate) mod tending;
 
 use crate::check;
@@ -19,6 +20,7 @@ use std::collections::BTreeMap;
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
 use tablestack_wire::content::{Address, Extent, Segment};
+use tablestack_wire::volumes::Part;
 use tablestack_wire::{HolderId, Since};
 
 /// Counters of the partition's volumes.
@@ -27,7 +29,7 @@ use tablestack_wire::{HolderId, Since};
 pub struct Volumes {
     /// The volumes that are open, or still have a block.
     #[table(key(serial))]
-    pub volumes: Tree<u64, Volume>,
+    pub volumes: Tree<u64, Volume, 39>,
     /// The blocks of those volumes. `term` and `number` are the two halves of the volume's serial number.
     #[table(key(..))]
     pub volume_blocks: Tree<Address, VolumeBlock>,
@@ -48,7 +50,7 @@ pub struct Volumes {
     pub lost_volumes: Tree<u64, ()>,
     /// The last minute's changes, from which holders learn what to look at.
     #[table(key(revision))]
-    pub(crate) volume_changes: Tree<u64, Change>,
+    pub(crate) volume_changes: Tree<u64, Change, 64>,
     /// The latest forgotten change that concerned each holder.
     #[table(key(holder), value(revision))]
     pub(crate) forgotten_changes: Tree<HolderId, u64>,
@@ -95,9 +97,15 @@ pub struct Volume {
     pub revision: u64,
     /// Its copies.
     pub holdings: Vec<Holding>,
+    /// So many pieces give a block, if it is striped. Otherwise 0.
+    #[serde(with = "Since::<14>")]
+    pub width: u8,
+    /// The holdings of its pieces, each with the piece's index.
+    #[serde(with = "Since::<14>")]
+    pub pieces: Vec<(u8, Holding)>,
 }
 
-/// One holder's copy of a volume.
+/// One holder's copy of a volume, or of one of its pieces.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holding {
     pub holder: HolderId,
@@ -135,6 +143,17 @@ pub(crate) struct Change {
     pub holders: Vec<HolderId>,
     /// Whether they may have to act on it, as they need not when a volume opens.
     pub is_news: bool,
+    /// The holders of its pieces, before and after, each with the piece's index.
+    #[serde(with = "Since::<14>")]
+    pub pieces: Vec<(u8, HolderId)>,
+}
+
+impl Change {
+    /// The files that it concerns.
+    pub fn files(&self) -> impl Iterator<Item = (Part, HolderId)> {
+        let pieces = self.pieces.iter().map(|&(index, holder)| (Some(index), holder));
+        self.holders.iter().map(|&holder| (None, holder)).chain(pieces)
+    }
 }
 
 impl Volume {
@@ -146,7 +165,7 @@ impl Volume {
         self.holdings.iter().find(|holding| holding.holder == holder)
     }
 
-    /// Those with a whole copy come first.
+    /// The holders of copies. Complete ones come first.
     pub fn holders(&self) -> impl Iterator<Item = HolderId> {
         let those = |is_whole| self.holdings.iter().filter(move |holding| holding.is_whole == is_whole);
         those(true).chain(those(false)).map(|holding| holding.holder)
@@ -164,7 +183,7 @@ impl Volume {
 
     /// Whether a holder has asked all the others for the block at this offset in vain, or no holder is left.
     pub fn has_lost(&self, offset: u32) -> bool {
-        self.holdings.is_empty() || self.holdings.iter().any(|holding| holding.lost.contains(&offset))
+        self.files().next().is_none() || self.holdings.iter().any(|holding| holding.lost.contains(&offset))
     }
 }
 
@@ -212,14 +231,14 @@ impl Volumes {
             );
             check!(blocks > 0 || volume.is_open(), "the closed volume {serial} is empty");
             all_bytes += bytes;
-            for holder in volume.holders() {
+            for holder in volume.all_holders() {
                 check!(
                     self.holdings.contains(&(holder, *serial)),
                     "a holding of volume {serial} is not listed"
                 );
                 *counts.entry(holder).or_insert(0) += 1;
             }
-            let is_whole = volume.holdings.iter().all(|holding| holding.is_whole);
+            let is_whole = volume.files().all(|(_, holding)| holding.is_whole);
             check!(is_whole || self.unsettled_volumes.contains(serial), "nobody tends volume {serial}");
         }
         check!(rows == self.volume_blocks.len(), "a block has no volume");

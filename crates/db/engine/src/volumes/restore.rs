@@ -1,13 +1,15 @@
 //! Giving the volumes of a backup to the holders of another cluster.
 
+use super::Volumes;
 use super::tending::Policy;
-use super::{Holding, Volumes};
 use crate::holders::Holders;
-use crate::holders::placement::Wishes;
+use crate::holders::placement::{Placement, Wishes};
 use std::collections::BTreeMap;
 use tablestack_wire::HolderId;
 use tablestack_wire::backup::Plan;
-use tablestack_wire::volumes::VolumeId;
+use tablestack_wire::limits::BLOCK_ALIGNMENT;
+use tablestack_wire::stripes::Cut;
+use tablestack_wire::volumes::{Span, VolumeId};
 
 /// Where a restore puts each volume. The command sends the blocks there, and each replica writes the same into its rows.
 pub struct Destinations {
@@ -15,6 +17,7 @@ pub struct Destinations {
     /// The same, with their hosts counted. That would change the placement, on which all releases must agree.
     counted: Holders,
     copies: usize,
+    may_stripe: bool,
     full_from: Vec<(HolderId, VolumeId)>,
 }
 
@@ -24,31 +27,45 @@ impl Destinations {
         plan.holders.iter().for_each(|(holder, row)| holders.set(*holder, row.clone()));
         let (mut counted, copies) = (holders.clone(), plan.map.volume_copies().into());
         counted.count_domains(&plan.map, copies, plan.map.format());
-        Destinations { holders, counted, copies, full_from: plan.full_from.clone() }
+        let may_stripe = plan.may_stripe;
+        Destinations { holders, counted, copies, may_stripe, full_from: plan.full_from.clone() }
     }
 
-    pub fn holders_of(&self, volume: VolumeId) -> Vec<HolderId> {
+    pub fn of_volume(&self, volume: VolumeId) -> Placement {
         let seed = volume.lock ^ volume.serial ^ u64::from(volume.owner.0) << 48;
         let full = self.full_from.iter().filter(|&&(_, first)| first <= volume);
         let shun = Vec::from_iter(full.map(|&(holder, _)| holder));
-        self.holders.place(&Wishes { shun: &shun, ..Wishes::default() }, seed, self.copies)
+        let wishes = Wishes { shun: &shun, ..Wishes::default() };
+        // The blocks of format 11 share pages, so their pieces would too.
+        let may_stripe = self.may_stripe && volume.lock != 0;
+        let stripe = may_stripe.then(|| self.counted.place_stripe(&wishes, seed, self.copies)).flatten();
+        stripe.unwrap_or_else(|| Placement {
+            width: 0,
+            holders: self.holders.place(&wishes, seed, self.copies),
+        })
     }
 
-    /// Takes the next volume's size from the `room` of its holders. One that lacks it is full from here on. Returns
+    /// Takes the next volume's `blocks` from the `room` of its holders. One that lacks it is full from here on. Returns
     /// whether enough holders are left, on as many hosts as a write needs.
-    pub fn fit(&mut self, volume: VolumeId, bytes: u64, room: &mut BTreeMap<HolderId, u64>) -> bool {
+    pub fn fit(&mut self, volume: VolumeId, blocks: &[Span], room: &mut BTreeMap<HolderId, u64>) -> bool {
         loop {
-            let holders = self.holders_of(volume);
-            match holders.iter().find(|holder| room[holder] < bytes) {
+            let placement = self.of_volume(volume);
+            let Placement { width, ref holders } = placement;
+            let bytes_of = |part| {
+                let spans = blocks.iter().filter_map(|&block| Cut::new(block, width).span(part));
+                spans.map(|span| u64::from(span.len.next_multiple_of(BLOCK_ALIGNMENT))).sum::<u64>()
+            };
+            let shares = Vec::from_iter(placement.files().map(|(part, holder)| (holder, bytes_of(part))));
+            match shares.iter().find(|(holder, bytes)| room[holder] < *bytes).map(|(holder, _)| holder) {
                 Some(full) if self.full_from.iter().any(|(holder, _)| holder == full) => return false,
                 Some(&full) => self.full_from.push((full, volume)),
                 None if !self.full_from.is_empty()
-                    && self.counted.sole_host(&holders, self.copies).is_some() =>
+                    && self.counted.sole_host(holders, self.copies).is_some() =>
                 {
                     return false;
                 }
                 None => {
-                    holders.iter().for_each(|&holder| _ = room.insert(holder, room[&holder] - bytes));
+                    shares.iter().for_each(|&(holder, bytes)| _ = room.insert(holder, room[&holder] - bytes));
                     return !holders.is_empty();
                 }
             }
@@ -63,10 +80,10 @@ impl Destinations {
 
 impl Volumes {
     /// Closes a volume, and says that these holders have it whole, and no others.
-    pub(crate) fn transplant(&mut self, serial: u64, holders: &[HolderId], policy: &Policy) {
+    pub(crate) fn transplant(&mut self, serial: u64, placement: &Placement, policy: &Policy) {
         self.edit(serial, policy, |volumes, volume| {
-            let whole = |&holder| Holding { is_whole: true, ..volumes.new_holding(holder) };
-            (volume.open_until, volume.holdings) = (None, holders.iter().map(whole).collect());
+            volume.open_until = None;
+            volumes.place_whole(volume, placement);
         });
     }
 }

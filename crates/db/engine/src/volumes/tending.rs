@@ -8,12 +8,14 @@
 
 use super::{Change, Holding, Volume, Volumes};
 use crate::holders::Holders;
+use crate::holders::placement::Placement;
 use tablestack_tables::Tree;
 use tablestack_wire::cluster::{Health, StoreState};
 use tablestack_wire::content::{Address, Segment};
 use tablestack_wire::holders::Finding;
 use tablestack_wire::limits::{RETIRING_TICKS, UPLOAD_TICKS};
 use tablestack_wire::planted::Bug;
+use tablestack_wire::volumes::Part;
 use tablestack_wire::{Format, HolderId};
 
 /// A tick looks at so many volumes for each of its chores.
@@ -23,7 +25,7 @@ const UNSETTLED_A_TICK: usize = 64;
 const CHANGES_KEPT_TICKS: u64 = 600;
 const CHANGES_FORGOTTEN_A_TICK: usize = 8192;
 /// A volume takes no offer once it has this many holdings beyond its copies, and no replacement at twice as many.
-const SPARE_HOLDINGS: usize = 8;
+pub(super) const SPARE_HOLDINGS: usize = 8;
 /// A holding remembers so many of its lost blocks.
 const LOST_BLOCKS_KEPT: usize = 256;
 
@@ -36,9 +38,19 @@ pub(crate) struct Policy<'a> {
 }
 
 impl Policy<'_> {
-    /// Whether the volume could do without any copy but those that are whole on holders that serve.
+    /// Whether the volume could do without any file but those that are complete on holders that serve.
     pub fn is_safe(&self, volume: &Volume) -> bool {
+        self.has_all_copies(volume) || self.has_lineup(volume, |it| self.is_sound(it))
+    }
+
+    fn has_all_copies(&self, volume: &Volume) -> bool {
         self.sound(volume).count() >= self.copies
+    }
+
+    /// Whether it has all its copies, and none that is still filling would make them safer.
+    fn has_safest_copies(&self, volume: &Volume) -> bool {
+        let safety = self.holders.safest(self.sound(volume), self.copies).0;
+        self.has_all_copies(volume) && safety >= self.holders.safest(self.staying(volume), self.copies).0
     }
 
     /// The same for the blocks that are not lost.
@@ -54,19 +66,30 @@ impl Policy<'_> {
         self.format.has::<13>() && volume.holdings.iter().all(|it| !it.is_whole) && self.is_rest_safe(volume)
     }
 
-    fn sound(&self, volume: &Volume) -> impl Iterator<Item = HolderId> {
-        let is_whole = |holding: &&Holding| holding.is_whole || Bug::DropBeforeFilled.is_planted();
-        let whole =
-            volume.holdings.iter().filter(|it| !it.gives_way).filter(is_whole).map(|holding| holding.holder);
-        whole.filter(|&holder| self.holders.serves(holder))
+    pub(super) fn is_sound(&self, holding: &Holding) -> bool {
+        let is_whole = holding.is_whole || Bug::DropBeforeFilled.is_planted();
+        is_whole && !holding.gives_way && self.holders.serves(holding.holder)
     }
 
-    /// The holders that have a whole copy or can get one, and will keep it.
+    fn sound(&self, volume: &Volume) -> impl Iterator<Item = HolderId> {
+        volume.holdings.iter().filter(|it| self.is_sound(it)).map(|holding| holding.holder)
+    }
+
+    /// Whether the holding is complete or can become so, and its holder will keep it.
+    pub(super) fn stays(&self, holding: &Holding) -> bool {
+        let has_room = holding.is_whole || !self.holders.is_full(holding.holder);
+        !holding.gives_way && self.holders.stays(holding.holder) && has_room
+    }
+
     fn staying(&self, volume: &Volume) -> impl Iterator<Item = HolderId> {
-        let stays = |holding: &&Holding| {
-            self.holders.stays(holding.holder) && (holding.is_whole || !self.holders.is_full(holding.holder))
-        };
-        volume.holdings.iter().filter(|it| !it.gives_way).filter(stays).map(|holding| holding.holder)
+        volume.holdings.iter().filter(|it| self.stays(it)).map(|holding| holding.holder)
+    }
+
+    fn must_move(&self, volume: &Volume) -> bool {
+        match volume.is_striped() {
+            true => !self.is_stripe_settled(volume),
+            false => !self.is_faultless(volume) || self.replacement(volume).is_some(),
+        }
     }
 
     fn is_faultless(&self, volume: &Volume) -> bool {
@@ -75,6 +98,9 @@ impl Policy<'_> {
 
     /// The last holding is the successor's.
     fn may_go_on_balancing(&self, volume: &Volume) -> bool {
+        if volume.is_striped() {
+            return self.may_stripe_go_on_balancing(volume);
+        }
         volume.holdings.len() == self.copies + 1
             && volume.holdings[..self.copies].iter().all(|it| it.is_whole && self.holders.stays(it.holder))
             && self.staying(volume).count() == self.copies
@@ -84,7 +110,8 @@ impl Policy<'_> {
     fn replacement(&self, volume: &Volume) -> Option<HolderId> {
         let staying = Vec::from_iter(self.staying(volume));
         // Without any holding there is nothing to copy from.
-        let has_space = (1..self.copies + 2 * SPARE_HOLDINGS).contains(&volume.holdings.len());
+        let has_space =
+            volume.files().next().is_some() && volume.holdings.len() < self.copies + 2 * SPARE_HOLDINGS;
         let is_short = staying.len() < self.copies;
         if !has_space || !is_short && self.crowding(&staying) == 0 {
             return None;
@@ -99,6 +126,9 @@ impl Policy<'_> {
     }
 
     fn is_settled(&self, volume: &Volume) -> bool {
+        if volume.is_striped() {
+            return self.is_stripe_settled(volume);
+        }
         volume.holdings.len() == self.copies
             && self.is_faultless(volume)
             && self.holders.crowding(volume.holders(), self.copies) == 0
@@ -108,7 +138,7 @@ impl Policy<'_> {
         if self.lacks_only_lost_blocks(volume) {
             volume.holdings.retain(|it| self.holders.standing(it.holder).0 == StoreState::Active);
         }
-        if volume.holdings.len() <= self.copies || !self.is_safe(volume) {
+        if volume.holdings.len() <= self.copies || !self.has_all_copies(volume) {
             return;
         }
         // Older copies give way only to a safer set, so that a newcomer's word alone cannot displace them.
@@ -124,16 +154,22 @@ impl Policy<'_> {
 
 impl Volumes {
     /// The new volume's copies are whole from the start, since its writer offers only what all of them have synced.
-    pub(crate) fn open(&mut self, lock: u64, holders: &[HolderId], policy: &Policy) -> u64 {
+    pub(crate) fn open(&mut self, lock: u64, placement: &Placement, policy: &Policy) -> u64 {
         self.issued += 1;
         let (serial, until) = (self.issued, policy.ticks + UPLOAD_TICKS);
         self.volumes.insert(serial, Volume { lock, open_until: Some(until), ..Volume::default() });
         self.volume_expiries.insert((until, serial), ());
-        self.edit(serial, policy, |volumes, volume| {
-            let whole = |&holder| Holding { is_whole: true, ..volumes.new_holding(holder) };
-            volume.holdings.extend(holders.iter().map(whole));
-        });
+        self.edit(serial, policy, |volumes, volume| volumes.place_whole(volume, placement));
         serial
+    }
+
+    /// Says that these holders have their parts complete, and that no others have any.
+    pub(super) fn place_whole(&mut self, volume: &mut Volume, placement: &Placement) {
+        volume.retain(|_, _| false);
+        volume.width = placement.width;
+        for (part, holder) in placement.files() {
+            volume.add(part, Holding { is_whole: true, ..self.new_holding(holder) });
+        }
     }
 
     /// Returns whether the volume should get further blocks.
@@ -141,7 +177,7 @@ impl Volumes {
         let Some(volume) = self.volumes.get_mut(&serial).filter(|volume| volume.is_open()) else {
             return false;
         };
-        if !policy.is_faultless(volume) || policy.replacement(volume).is_some() {
+        if policy.must_move(volume) {
             volume.retires_at.get_or_insert(policy.ticks + RETIRING_TICKS);
         }
         volume.open_until = Some((policy.ticks + UPLOAD_TICKS).min(volume.retires_at.unwrap_or(u64::MAX)));
@@ -156,7 +192,7 @@ impl Volumes {
     pub(crate) fn doubt(&mut self, serial: u64, policy: &Policy) {
         self.edit(serial, policy, |volumes, volume| {
             volume.open_until = None;
-            volume.holdings.iter_mut().for_each(|holding| *holding = volumes.new_holding(holding.holder));
+            volume.files_mut().for_each(|(_, holding)| *holding = volumes.new_holding(holding.holder));
         });
     }
 
@@ -170,13 +206,23 @@ impl Volumes {
         });
     }
 
-    pub(crate) fn on_finding(&mut self, serial: u64, holder: HolderId, finding: Finding, policy: &Policy) {
+    pub(crate) fn on_finding(
+        &mut self,
+        serial: u64,
+        (part, holder): (Part, HolderId),
+        finding: Finding,
+        policy: &Policy,
+    ) {
         self.edit(serial, policy, |volumes, volume| {
             let is_closed = !volume.is_open();
-            let takes_offers =
-                !policy.is_safe(volume) && volume.holdings.len() < policy.copies + SPARE_HOLDINGS;
-            let wants_lost_blocks = takes_offers && policy.lacks_only_lost_blocks(volume);
-            match (volume.holdings.iter_mut().find(|holding| holding.holder == holder), finding) {
+            let takes_offers = !policy.is_safe(volume)
+                && match part {
+                    None => volume.holdings.len() < policy.copies + SPARE_HOLDINGS,
+                    Some(index) => volume.takes_piece(index),
+                };
+            let wants_lost_blocks = takes_offers && part.is_none() && policy.lacks_only_lost_blocks(volume);
+            let file = volume.files_mut().find(|(other, it)| (*other, it.holder) == (part, holder));
+            match (file.map(|(_, holding)| holding), finding) {
                 (Some(holding), Finding::Whole { number }) if holding.number == number && is_closed => {
                     (holding.is_whole, holding.lost, holding.may_lack_more) = (true, Vec::new(), false);
                 }
@@ -194,7 +240,7 @@ impl Volumes {
                 }
                 // An open volume has moved only if the rows have gone back in time since.
                 (None, Finding::Offer) if takes_offers && (is_closed || policy.format.has::<13>()) => {
-                    volume.holdings.push(volumes.new_holding(holder));
+                    volume.add(part, volumes.new_holding(holder));
                 }
                 (None, Finding::Found) if wants_lost_blocks => {
                     // No holder has asked the finder, so no report of a loss stands.
@@ -250,10 +296,7 @@ impl Volumes {
         if let Some(&(last, _)) = changes.take_while(|(_, it)| it.tick + CHANGES_KEPT_TICKS < ticks).last() {
             for (revision, change) in self.volume_changes.iter().take_while(|(revision, _)| *revision <= last)
             {
-                change
-                    .holders
-                    .iter()
-                    .for_each(|&holder| _ = self.forgotten_changes.insert(holder, *revision));
+                change.files().for_each(|(_, holder)| _ = self.forgotten_changes.insert(holder, *revision));
             }
             self.volume_changes.drain_from(&0, |&revision| revision <= last, |_, _| {});
         }
@@ -292,34 +335,38 @@ impl Volumes {
         }
         let is_gone = !volume.is_open() && volume.live_blocks == 0;
         if is_gone {
-            volume.holdings.clear();
+            volume.retain(|_, _| false);
         }
         let is_settled = is_gone || policy.is_settled(&volume);
         mark(&mut self.unsettled_volumes, serial, !is_settled);
-        mark(&mut self.balancing_volumes, serial, volume.holdings.iter().any(|it| it.gives_way));
-        let has_lost = volume.holdings.is_empty() || volume.holdings.iter().any(|it| !it.lost.is_empty());
+        mark(&mut self.balancing_volumes, serial, volume.files().any(|(_, it)| it.gives_way));
+        let has_lost =
+            volume.files().next().is_none() || volume.holdings.iter().any(|it| !it.lost.is_empty());
         mark(&mut self.lost_volumes, serial, has_lost && !is_gone);
         if volume == before && !is_gone {
             return;
         }
 
-        let mut holders = Vec::from_iter(before.holders());
-        for holder in before.holders().filter(|&holder| volume.holding(holder).is_none()) {
+        for holder in before.all_holders().into_iter().filter(|&holder| !volume.names(holder)) {
             self.holdings.remove(&(holder, serial));
             if let Some(count @ 2..) = self.holding_counts.remove(&holder) {
                 self.holding_counts.insert(holder, count - 1);
             }
         }
-        for holder in volume.holders().filter(|&holder| before.holding(holder).is_none()) {
+        for holder in volume.all_holders().into_iter().filter(|&holder| !before.names(holder)) {
             self.holdings.insert((holder, serial), ());
             *self.holding_counts.get_or_insert_with(&holder, || 0) += 1;
-            holders.push(holder);
         }
+        let gained = volume.holders().filter(|&holder| before.holding(holder).is_none());
+        let holders = before.holders().chain(gained).collect();
+        let gained =
+            volume.pieces.iter().filter(|(index, it)| before.file(Some(*index), it.holder).is_none());
+        let pieces = before.pieces.iter().chain(gained).map(|(index, it)| (*index, it.holder)).collect();
         self.revision += 1;
-        let is_news = !(before.is_open() && before.holdings.is_empty());
+        let is_news = !(before.is_open() && before.files().next().is_none());
         self.volume_changes.insert(
             self.revision,
-            Change { tick: policy.ticks, serial, lock: volume.lock, holders, is_news },
+            Change { tick: policy.ticks, serial, lock: volume.lock, holders, is_news, pieces },
         );
         if is_gone {
             self.volumes.remove(&serial);
@@ -330,13 +377,13 @@ impl Volumes {
 
     fn tend(&mut self, serial: u64, volume: &mut Volume, policy: &Policy) {
         let is_removed = |holding: &Holding| policy.holders.is_removed(holding.holder);
-        if volume.holdings.iter().any(is_removed) {
+        if volume.files().any(|(_, holding)| is_removed(holding)) {
             // Otherwise a block could be linked whose copies are all given up.
             volume.open_until = None;
-            volume.holdings.retain(|holding| !is_removed(holding));
+            volume.retain(|_, holding| !is_removed(holding));
         }
         let segment = Segment::of_volume(serial);
-        for holding in &mut volume.holdings {
+        for (_, holding) in volume.files_mut() {
             holding.lost.retain(|&offset| self.volume_blocks.contains(&Address { segment, offset }));
             // A holder that returns from the dead must show what its disk still has.
             if holding.is_whole && policy.holders.standing(holding.holder).1 == Health::Dead {
@@ -346,13 +393,19 @@ impl Volumes {
         if volume.is_open() {
             return;
         }
-        if volume.holdings.iter().any(|it| it.gives_way) && !policy.may_go_on_balancing(volume) {
-            volume.holdings.iter_mut().for_each(|holding| holding.gives_way = false);
+        if volume.files().any(|(_, it)| it.gives_way) && !policy.may_go_on_balancing(volume) {
+            volume.files_mut().for_each(|(_, holding)| holding.gives_way = false);
+        }
+        if self.tend_stripe(volume, policy) {
+            return;
         }
         while let Some(holder) = policy.replacement(volume) {
             volume.holdings.push(self.new_holding(holder));
         }
         policy.drop_spare_holdings(volume);
+        if volume.is_striped() && policy.has_safest_copies(volume) {
+            (volume.width, volume.pieces) = (0, Vec::new());
+        }
     }
 }
 

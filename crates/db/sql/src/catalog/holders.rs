@@ -52,17 +52,20 @@ view! {
         blocks: Integer = row.2.live_blocks,
         /// Their size.
         bytes: Integer = row.2.live_bytes,
-        /// The holders that have it or are being given it, with commas between. Whole copies come first.
+        /// The holders that have it or are being given it, with commas between. Whole copies come first, and pieces last.
         holders: Text = row.0.names_of_holders(row.2),
-        /// How many copies on holders that are up have all its blocks, but for those that are lost.
+        /// How many copies on holders that are up have all its blocks, but for those that are lost. A stripe's pieces count as two, or as one if a piece is missing.
         copies: Integer = copies(row.0, row.2),
         /// Whether those are fewer than the cluster keeps.
         lacks_copies: Boolean = copies(row.0, row.2) < row.0.copies(),
         /// Whether it lacks copies, or they are all in one zone or mostly on one host though the cluster has others.
         under_protected: Boolean = copies(row.0, row.2) < row.0.copies()
-            || row.0.holders.crowding(whole_and_up(row.0, row.2), row.0.copies()) > 0,
+            || !row.0.has_whole_stripe(row.2)
+                && row.0.holders.crowding(whole_and_up(row.0, row.2), row.0.copies()) > 0,
         /// Whether it has a block that no holder has.
         lost: Boolean = row.0.volumes.lost_volumes.contains(&row.1.serial) && !row.0.content.awaits_heirs(),
+        /// So many of its pieces give a block, if it is kept as one whole copy and a stripe. Otherwise 1.
+        width: Integer = u32::from(row.2.width.max(1)),
     }
 }
 
@@ -115,7 +118,9 @@ fn volumes(source: &Source) -> impl Iterator<Item = (&Database, VolumeId, &Volum
 }
 
 fn copies(snapshot: &Database, volume: &Volume) -> usize {
-    whole_and_up(snapshot, volume).count()
+    let whole = Vec::from_iter(whole_and_up(snapshot, volume));
+    let counts = |holder| snapshot.holders.standing(holder).1 == Health::Up && !whole.contains(&holder);
+    whole.len() + volume.worth_of_pieces(counts)
 }
 
 fn whole_and_up(snapshot: &Database, volume: &Volume) -> impl Iterator<Item = HolderId> {

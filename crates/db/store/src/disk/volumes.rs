@@ -10,7 +10,7 @@ use bytes::Bytes;
 use rustix::fs::{FallocateFlags, OFlags, SeekFrom};
 use rustix::io::Errno;
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -24,8 +24,8 @@ use tokio::sync::Semaphore;
 const VOLUMES: &str = "volumes";
 /// A direct transfer must begin and end on a multiple of this, in the file and in memory.
 const PAGE: usize = BLOCK_ALIGNMENT as usize;
-/// Neighbouring blocks are joined into one write, until it has this size.
-const WRITE_BYTES: usize = 1 << 20;
+/// So many neighbouring blocks are joined into one write.
+const BLOCKS_A_WRITE: usize = 32;
 /// The threads that may wait for this disk. The runtime has others, for those who need no disk.
 const THREADS: usize = 32;
 /// Many small volumes can use up the inodes before the bytes. A store's logs and checkpoints need some.
@@ -169,26 +169,44 @@ fn directly(
 }
 
 fn write_padded(file: &File, blocks: &[(u32, Bytes)]) -> io::Result<()> {
+    // A large block arrives on a page boundary of memory, so only its last page needs a copy.
+    let ready = |bytes: &Bytes| {
+        if bytes.as_ptr().addr().is_multiple_of(PAGE) { bytes.len() / PAGE * PAGE } else { 0 }
+    };
     let padded = |bytes: &Bytes| bytes.len().next_multiple_of(PAGE);
-    // A whole block arrives on whole pages of memory, and needs no copy.
-    let is_on_pages = |(_, bytes): &&(u32, Bytes)| (bytes.as_ptr().addr() | bytes.len()).is_multiple_of(PAGE);
-    let (ready, blocks): (Vec<_>, Vec<_>) = blocks.iter().partition(is_on_pages);
-    ready.iter().try_for_each(|(offset, bytes)| file.write_all_at(bytes, (*offset).into()))?;
-    let (all, largest) = blocks
-        .iter()
-        .fold((0, 0), |(all, largest), (_, bytes)| (all + padded(bytes), padded(bytes).max(largest)));
-    // The buffer never grows, so its bytes stay aligned from `start` on.
-    let mut buffer = Vec::<u8>::with_capacity(PAGE + all.min(WRITE_BYTES + largest));
-    let start = buffer.as_ptr().align_offset(PAGE);
-    buffer.resize(start, 0);
-    for (position, (offset, bytes)) in blocks.iter().enumerate() {
-        buffer.extend_from_slice(bytes);
-        buffer.resize(buffer.len() + padded(bytes) - bytes.len(), 0);
-        let (end, len) = (*offset as usize + padded(bytes), buffer.len() - start);
-        if len >= WRITE_BYTES || blocks.get(position + 1).is_none_or(|&&(next, _)| next as usize != end) {
-            file.write_all_at(&buffer[start..], (end - len) as u64)?;
-            buffer.truncate(start);
+    let runs =
+        blocks.chunk_by(|(offset, bytes), (next, _)| *offset as usize + padded(bytes) == *next as usize);
+    for run in runs.flat_map(|run| run.chunks(BLOCKS_A_WRITE)) {
+        // The buffer never grows, so its bytes stay aligned from `start` on.
+        let copied: usize = run.iter().map(|(_, bytes)| padded(bytes) - ready(bytes)).sum();
+        let mut buffer = Vec::<u8>::with_capacity(PAGE + copied);
+        let start = buffer.as_ptr().align_offset(PAGE);
+        buffer.resize(start, 0);
+        for (_, bytes) in run {
+            buffer.extend_from_slice(&bytes[ready(bytes)..]);
+            buffer.resize(buffer.len() + padded(bytes) - bytes.len(), 0);
         }
+        let (mut copies, mut slices) = (&buffer[start..], Vec::new());
+        for (_, bytes) in run {
+            let (copy, rest) = copies.split_at(padded(bytes) - ready(bytes));
+            slices.extend(
+                [&bytes[..ready(bytes)], copy].into_iter().filter(|it| !it.is_empty()).map(IoSlice::new),
+            );
+            copies = rest;
+        }
+        write_slices(file, &mut slices, run[0].0.into())?;
+    }
+    Ok(())
+}
+
+fn write_slices(file: &File, mut slices: &mut [IoSlice], mut offset: u64) -> io::Result<()> {
+    while !slices.is_empty() {
+        let written = rustix::io::retry_on_intr(|| rustix::io::pwritev(file, slices, offset))?;
+        if written == 0 {
+            return Err(ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut slices, written);
+        offset += written as u64;
     }
     Ok(())
 }

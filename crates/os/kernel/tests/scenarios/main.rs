@@ -61,6 +61,7 @@ mod versions;
 mod volume_moves;
 mod volume_placement;
 mod volume_reviews;
+mod volume_stripes;
 mod walks;
 mod watches;
 mod widths;

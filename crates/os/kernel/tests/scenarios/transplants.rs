@@ -6,7 +6,7 @@ use tablestack_engine::volumes::restore::Destinations;
 use tablestack_protocol::backup::{CloseForRestore, Plan, PlanRestore};
 use tablestack_protocol::cluster::{ClusterMap, FolderId};
 use tablestack_protocol::holders::Identity;
-use tablestack_protocol::volumes::VolumeId;
+use tablestack_protocol::volumes::{Span, VolumeId};
 use tablestack_protocol::{Format, NodeId, PartitionId, codec};
 
 /// For a cluster whose holders have the keys 10 to 13. The last is alone in its zone.
@@ -70,8 +70,15 @@ fn a_repeated_restore_plans_with_the_room_that_the_first_had() {
 fn a_restore_does_not_fit_once_only_one_host_has_room() {
     let mut plan = plan_for(Farm::of(3).scenario.databases[MAP].map().clone());
     plan.holders[..3].iter_mut().for_each(|(_, row)| row.address = "large:1".into());
-    let mut room = plan.holders.iter().map(|&(holder, _)| holder).zip([9, 9, 9, 1]).collect();
+    let mut room =
+        plan.holders.iter().map(|&(holder, _)| holder).zip([9, 9, 9, 1].map(|pages| pages * 4096)).collect();
     let mut destinations = Destinations::of(&plan);
-    let fit = |serial| destinations.fit(VolumeId { owner: PartitionId(1), serial, lock: 1 }, 1, &mut room);
+    let fit = |serial| {
+        destinations.fit(
+            VolumeId { owner: PartitionId(1), serial, lock: 1 },
+            &[Span { len: 1, ..Span::default() }],
+            &mut room,
+        )
+    };
     assert_eq!([1, 2].map(fit), [true, false]);
 }

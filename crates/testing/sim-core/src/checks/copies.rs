@@ -9,8 +9,9 @@ use crate::world::{Endpoint, Sim, World};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tablestack_engine::Database;
-use tablestack_engine::volumes::Volume;
-use tablestack_wire::volumes::{Span, VolumeId};
+use tablestack_engine::volumes::{Holding, Volume};
+use tablestack_wire::stripes::{Cut, STRIPE_COPIES};
+use tablestack_wire::volumes::{Part, Span, VolumeId};
 use tablestack_wire::{HolderId, PartitionId};
 use tokio::time::sleep;
 
@@ -46,7 +47,8 @@ impl Copies {
         self.checked_at.insert(owner, now);
         for (&holder, volumes) in &mut self.suspects {
             volumes.retain(|&id| {
-                id.owner != owner || database.volume(id).is_some_and(|it| it.holding(holder).is_some())
+                id.owner != owner
+                    || database.volume_of_file(id).is_some_and(|(it, part)| it.file(part, holder).is_some())
             });
         }
         for (id, volume) in volumes_of(database) {
@@ -56,40 +58,61 @@ impl Copies {
 
     fn check(&mut self, world: &World, database: &Database, id: VolumeId, volume: &Volume) {
         let blocks = live_blocks(database, id);
-        // A block is linked with a majority of its copies, and loses one only to a fault.
-        let mut copies = vec![0; blocks.len()];
-        for holding in &volume.holdings {
-            let (holder, has) = (holding.holder, self.find(world, holding.holder, id, &blocks));
+        // For each block, the parts that are synced, or that a fault has taken.
+        let mut parts = vec![Vec::new(); blocks.len()];
+        for (part, holding) in volume.files() {
+            let (holder, file) = (holding.holder, id.file(part));
+            let spans = Vec::from_iter(blocks.iter().map(|&block| Cut::new(block, volume.width).span(part)));
+            let has = self.find(world, holder, file, &spans);
             let suspects = self.suspects.entry(holder).or_default();
             // An open volume may yet gain a block that the holder had synced before the fault.
-            if !volume.is_open() && !has.contains(&false) && suspects.remove(&id) {
+            if !volume.is_open() && !has.contains(&false) && suspects.remove(&file) {
                 count("check: a harmed copy was intact again");
             }
-            let is_suspect = suspects.contains(&id);
+            let is_suspect = suspects.contains(&file);
             ensure!(
                 DURABILITY,
                 is_suspect || !holding.is_whole || !has.contains(&false),
-                "holder {holder} counts as whole, and has not synced all of volume {id}: {has:?}"
+                "holder {holder} counts as whole, and has not synced all of volume {file}: {has:?}"
             );
-            copies.iter_mut().zip(has).for_each(|(copies, has)| *copies += usize::from(has || is_suspect));
+            for ((parts, has), span) in parts.iter_mut().zip(has).zip(spans) {
+                parts.extend((span.is_some() && (has || is_suspect)).then_some(part));
+            }
         }
-        let is_safe = copies.iter().all(|&copies| copies > database.copies() / 2);
+        let worth = |(&block, parts): (&Span, &Vec<Part>)| {
+            let (pieces, width) =
+                (BTreeSet::from_iter(parts.iter().flatten()), Cut::new(block, volume.width).width());
+            let whole = parts.iter().filter(|part| part.is_none()).count();
+            whole + if width > 0 { (pieces.len() + 1).saturating_sub(width.into()) } else { 0 }
+        };
+        // A block is linked with a majority of its copies or with all of its stripe, and loses any only to a fault.
+        let least = if volume.is_striped() {
+            database.copies().min(STRIPE_COPIES)
+        } else {
+            database.copies() / 2 + 1
+        };
+        let copies = Vec::from_iter(blocks.iter().zip(&parts).map(worth));
+        let is_safe = copies.iter().all(|&copies| copies >= least);
         ensure!(DURABILITY, is_safe, "the blocks of volume {id} have only {copies:?} copies: {volume:?}");
     }
 
-    /// Whether the holder has each block synced and intact.
-    fn find(&mut self, world: &World, holder: HolderId, volume: VolumeId, blocks: &[Span]) -> Vec<bool> {
+    /// Whether the holder has each block synced and intact, of those that its file should have.
+    fn find(
+        &mut self,
+        world: &World,
+        holder: HolderId,
+        volume: VolumeId,
+        blocks: &[Option<Span>],
+    ) -> Vec<bool> {
         let Some(file) = place_of(world, holder).and_then(|place| world.volumes(place).synced(volume)) else {
-            return vec![false; blocks.len()];
+            return blocks.iter().map(Option::is_none).collect();
         };
         let (version, intact) = self.intact.entry((holder, volume)).or_default();
         if std::mem::replace(version, file.version) != file.version {
             intact.clear();
         }
-        blocks
-            .iter()
-            .map(|&span| intact.contains(&span) || file.has_intact(span) && intact.insert(span))
-            .collect()
+        let mut has = |span| intact.contains(&span) || file.has_intact(span) && intact.insert(span);
+        blocks.iter().map(|span| span.is_none_or(&mut has)).collect()
     }
 }
 
@@ -127,22 +150,26 @@ fn first_flaw(world: &World) -> Option<(Promise, String)> {
     for database in world.databases() {
         for (id, volume) in volumes_of(database) {
             let blocks = live_blocks(database, id);
-            let places =
-                volume.holdings.iter().filter(|it| it.is_whole).filter_map(|it| place_of(world, it.holder));
-            let is_intact = |&place: &Endpoint| {
-                world
-                    .volumes(place)
-                    .synced(id)
-                    .is_some_and(|file| blocks.iter().all(|&it| file.has_intact(it)))
+            let intact = |(part, holding): (Part, &Holding)| {
+                let spans =
+                    Vec::from_iter(blocks.iter().filter_map(|&it| Cut::new(it, volume.width).span(part)));
+                let place = place_of(world, holding.holder).filter(|_| holding.is_whole)?;
+                let file = world.volumes(place).synced(id.file(part));
+                let is_intact = spans.iter().all(|&span| file.is_some_and(|file| file.has_intact(span)));
+                is_intact.then(|| (part, place, spans.iter().map(|span| span.len as usize).sum::<usize>()))
             };
-            let places = Vec::from_iter(places.filter(is_intact));
-            if volume.is_open() || places.len() != database.copies() || volume.holdings.len() != places.len()
-            {
-                return Some((PROGRESS, format!("volume {id} is intact on {places:?}, and is {volume:?}")));
+            let files = Vec::from_iter(volume.files().filter_map(intact));
+            let due = match volume.is_striped() && database.copies() == STRIPE_COPIES {
+                true => Vec::from_iter(volume.parts()),
+                false => vec![None; database.copies()],
+            };
+            let mut parts = Vec::from_iter(files.iter().map(|&(part, ..)| part));
+            parts.sort();
+            let counts = [volume.files().count(), volume.all_holders().len()];
+            if volume.is_open() || parts != due || counts != [due.len(); 2] {
+                return Some((PROGRESS, format!("volume {id} is intact on {files:?}, and is {volume:?}")));
             }
-            places
-                .into_iter()
-                .for_each(|place| *wanted.entry(place).or_default() += volume.live_bytes as usize);
+            files.into_iter().for_each(|(_, place, bytes)| *wanted.entry(place).or_default() += bytes);
         }
     }
     world.serving_holders().find_map(|place| {

@@ -37,7 +37,7 @@ fn deleted_files_outlive_the_loss_of_every_replica_in_turn_until_their_backup_di
         let blobs = Vec::from_iter(snapshot.content.extents());
         assert_eq!(client.fetch(owner, &blobs).await.unwrap(), ["bytes"]);
         let place = snapshot.places_of_blocks().next().unwrap();
-        assert!(client.read_place(place, Vec::new()).await.unwrap() == block);
+        assert!(client.read_place(place, &Default::default()).await.unwrap() == block);
 
         sleep(Duration::from_secs(90)).await;
         assert_eq!(STORES.map(|store| sim.world().volumes(Endpoint::Store(store)).bytes()), [0; 3]);

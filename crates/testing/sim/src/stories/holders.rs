@@ -21,11 +21,11 @@ use tablestack_sim_core::checks::await_protection;
 use tablestack_sim_core::world::Endpoint;
 use tokio::time::sleep;
 
-const WORK: PartitionId = PartitionId(1);
+pub(super) const WORK: PartitionId = PartitionId(1);
 /// Longer than a holder takes to hear of a change, and to act on it.
-const REVIEWS: Duration = Duration::from_secs(15);
+pub(super) const REVIEWS: Duration = Duration::from_secs(15);
 
-fn with_holders(replicas: usize, holders: u32) -> impl FnOnce(Scenario) -> Scenario {
+pub(super) fn with_holders(replicas: usize, holders: u32) -> impl FnOnce(Scenario) -> Scenario {
     move |scenario| Scenario { replicas, holders, climate: Climate::Storm, ..with_tcp(scenario) }
 }
 
@@ -43,12 +43,12 @@ async fn read(client: &Client, name: &str) -> Result<()> {
 }
 
 /// The holders that have any bytes.
-fn in_use(sim: &Sim) -> Vec<Endpoint> {
+pub(super) fn in_use(sim: &Sim) -> Vec<Endpoint> {
     let world = sim.world();
     world.serving_holders().filter(|&place| world.volumes(place).bytes() > 0).collect()
 }
 
-async fn set_state(sim: &Sim, client: &Client, place: Endpoint, state: StoreState) {
+pub(super) async fn set_state(sim: &Sim, client: &Client, place: Endpoint, state: StoreState) {
     let holder = sim.world().holder(place).id();
     client.call(PartitionId::MAP, SetHolderState { holder, state, accepts_loss: false }).await.unwrap();
 }

@@ -42,6 +42,23 @@ async fn blocks_are_read_as_they_were_saved_until_they_are_freed() {
 }
 
 #[tokio::test]
+async fn neighbours_are_saved_together_wherever_they_lie_in_memory() {
+    let data = tempfile::tempdir().unwrap();
+    let (files, memory) = (VolumeFiles::open(data.path()).unwrap(), block(0, MIB).1);
+    let (page, mut end) = (memory.as_ptr().align_offset(4096), 0);
+    let blocks = Vec::from_iter((0..100).map(|number: usize| {
+        let (start, len) = (page + number * 4096 + number % 2, [1, 4096, 4097, 20_000, 16_384][number % 5]);
+        let offset = end;
+        end += (len as u32).next_multiple_of(4096);
+        (offset, memory.slice(start..start + len))
+    }));
+    files.save(VOLUME, blocks.clone()).await.unwrap();
+    for block in &blocks {
+        assert!(has(&files, VOLUME, block).await);
+    }
+}
+
+#[tokio::test]
 async fn a_block_of_format_11_spares_the_neighbours_with_which_it_shares_pages() {
     let data = tempfile::tempdir().unwrap();
     let (files, volume) = (VolumeFiles::open(data.path()).unwrap(), VolumeId { lock: 0, ..VOLUME });
