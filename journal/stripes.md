@@ -82,15 +82,3 @@ Both sides of these runs have one more change, which was not measured alone. A h
 - While the whole copy's holder is down, or for good once that copy has moved, each first block costs a lookup at the owner, and so needs the owner to be up.
 - Room is still reckoned at three copies, so a large upload is refused a little early.
 - A volume that has turned into copies stays so.
-
-## Next steps
-
-The patch's core has passed the simulator's seeds and stories, the replay of formats 11 to 13, and the cluster tests of stripes, holders, backups and restores.
-Two changes came later: the whole copy's holder cuts a piece, and a lost block keeps its pieces. With them the patch passes clippy on all targets, the seeds of wide stripes, the owner's scenarios, and the cluster tests of stripes. The stories have not run since.
-
-1. `git apply --3way journal/spikes/stripes.patch`, and delete the patch and this file's first paragraph.
-2. Record format 14's fixture anew, and run `scripts/test`. The test of cycles among files has not been run, and the new tests have run only once or twice.
-3. Sweep `--wide-stripes` over some hundreds of seeds, alone and with `--moves`, `--unsafe-recovery` and `--raise`. Only 24 have run to a reported end.
-4. Give the holders in `checks/histories` six zones or none. With their three zones that check gets only copies.
-5. Time a release build on a real disk, together with locality. Then cut the writer's CPU: a data piece needs no copy, and the block's checksum can be combined from its pieces'.
-6. Settle one failure that was seen without any stripe, in `--moves --absences` on an earlier base. A volume that seems to have opened on two stores had one copy left after the simulated operator had forced the removal of the other. The check of copies does not count that as a harm.

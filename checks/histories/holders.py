@@ -10,6 +10,8 @@ import faults
 from cluster import HUB, PORT, Cluster, Process, ip, sh
 
 HOSTS = range(101, 106)
+# Six in zones of their own take the widest stripe, and one must be spare.
+STRIPE_HOSTS = range(101, 108)
 HARMS = [
     *("kill", "vanish", "pause", "limp", "unplug", "lossy"),
     *("emptied", "rolled_back", "rotten", "drained", "hidden_from_clients", "power_cut_of_all"),
@@ -36,7 +38,8 @@ class HolderFault(faults.Fault):
             self.cluster.insist(f"node undrain {self.store.name}")
 
     def hidden_from_clients(self) -> None:
-        self.cut(faults.between(list(HOSTS), [HUB, self.worker.host]), self.worker)
+        hosts = [holder.host for holder in self.cluster.holders]
+        self.cut(faults.between(hosts, [HUB, self.worker.host]), self.worker)
 
     def power_cut_of_all(self) -> None:
         for holder in self.cluster.holders:
@@ -48,7 +51,7 @@ class HolderFault(faults.Fault):
             holder.start()
 
 
-def start_holder(cluster: Cluster, host: int, disk_mib: int = 0) -> None:
+def start_holder(cluster: Cluster, host: int, disk_mib: int = 0, zones: int = 3) -> None:
     """With `disk_mib` it has a disk of its own, of that size."""
     name, keys = f"holder-{host}", f"{cluster.folder}/keys"
     cluster.network.add(host)
@@ -56,7 +59,7 @@ def start_holder(cluster: Cluster, host: int, disk_mib: int = 0) -> None:
     # The folder lies beside the stores', so that the power cuts strike it too.
     data = f"{cluster.folder}/data/stores/{name}"
     argv = f"""holder --cluster {keys}/{name}.toml --name {name} --data {data} --address {ip(host)}:{PORT}
-        --zone {host % 3} --dead-after 8 --scrub-rest 5""".split()
+        --zone {host % zones} --dead-after 8 --scrub-rest 5""".split()
     if disk_mib:
         sh(f"mkdir {data} && mount -t tmpfs -o size={disk_mib}M none {data}")
         argv += ["--disk-reserve", "16M"]
@@ -66,9 +69,19 @@ def start_holder(cluster: Cluster, host: int, disk_mib: int = 0) -> None:
 
 
 def holders(cluster: Cluster, options: argparse.Namespace, draw: random.Random) -> None:
+    harm_holders(cluster, options, draw, HOSTS, zones=3)
+
+
+def stripes(cluster: Cluster, options: argparse.Namespace, draw: random.Random) -> None:
+    harm_holders(cluster, options, draw, STRIPE_HOSTS, zones=len(STRIPE_HOSTS))
+
+
+def harm_holders(
+    cluster: Cluster, options: argparse.Namespace, draw: random.Random, hosts: range, zones: int
+) -> None:
     with faults.round_of(cluster, []):
-        for host in HOSTS:
-            start_holder(cluster, host)
+        for host in hosts:
+            start_holder(cluster, host, zones=zones)
         time.sleep(10)
     for name in draw.sample(HARMS, len(HARMS)):
         harms: list[faults.Fault] = [
@@ -82,4 +95,9 @@ def holders(cluster: Cluster, options: argparse.Namespace, draw: random.Random) 
         with faults.round_of(cluster, [it.name for it in harms]), ThreadPoolExecutor() as pool:
             list(pool.map(faults.Fault.run, harms))
     [[count]] = cluster.rows("select count(*) from holders where holder like 'holder-%' and volumes > 0")
-    cluster.expect("coverage", "how many separate holders have volumes", int(count), 3, 4, 5)
+    cluster.expect(
+        "coverage",
+        "how many separate holders have volumes",
+        int(count),
+        *range(len(hosts) - 2, len(hosts) + 1),
+    )

@@ -20,7 +20,7 @@ from backups import back_up_and_restore
 from cluster import HTTP_PORT, ip, sh
 from cramped import cramped
 from duels import overtaken, rewritten, rings, task
-from holders import holders
+from holders import holders, stripes
 from members import change_members, haunt, join, remove
 from undoing import Heirlooms, forced, restored
 from upgraded import upgraded
@@ -241,6 +241,7 @@ SCENARIOS = {
     ),
     "full": Scenario(in_turn(*["full_disk"] * 3, "one_short"), [3], "room deleting", on_volume=True),
     "holders": Scenario(holders, [3], "night", on_volume=True),
+    "stripes": Scenario(stripes, [3], "night", on_volume=True),
     "cramped": Scenario(cramped, [3], "night cramped clone"),
     "duels": Scenario(beside(mixed, *[rings, overtaken, rewritten] * 3), [3], "night duels"),
     "backups": Scenario(beside(mixed, back_up_and_restore), [3], "night backup"),
