@@ -4,6 +4,7 @@
 //! the package. Every method that waits lets go of the interpreter's lock, and gives way to Ctrl-C.
 //! `_native.pyi` has the types, and a test holds the two together.
 
+mod baseline;
 mod connection;
 mod errors;
 mod files;
@@ -18,12 +19,13 @@ mod worker;
 mod _native {
     #[pymodule_export]
     use crate::{
+        baseline::Baseline,
         connection::Connection,
         files::{Reader, Transaction, Writer},
         job::{Follower, Job, LargeValue, Needs, constant_id},
         local_files::{LocalSource, LocalTarget, refuse_url},
         mail::{Delivery, Mailbox},
-        worker::{Worker, empty_folder, hash_of_none},
+        worker::{Worker, hash_of_none},
     };
 
     #[pymodule_export]

@@ -13,7 +13,6 @@ use pyo3::types::PyBytes;
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
 use std::process;
 use tablestack_protocol::growing::{ConstantId, ValueName};
 use tablestack_protocol::interpreter::{
@@ -34,7 +33,30 @@ pub struct Worker {
 /// A task's id, attempt and slots; its call; the size of each of its reads; and its values, if they have come with it.
 type Task<'py> = (String, u32, u32, Bound<'py, PyBytes>, Vec<u64>, Option<Vec<Bound<'py, PyBytes>>>);
 
+#[derive(FromPyObject)]
+enum Returned<'py> {
+    Bytes(Bound<'py, PyBytes>),
+    /// So many bytes are in the file that was asked for.
+    InFile(u64),
+}
+
 impl Worker {
+    fn tell_end(
+        &mut self,
+        error: Option<String>,
+        value: Returned<'_>,
+        sequel: Sequel,
+        handles_sigterm: bool,
+    ) -> io::Result<()> {
+        let (bytes, size, is_in_file) = match &value {
+            Returned::Bytes(bytes) => (bytes.as_bytes(), bytes.as_bytes().len() as u64, false),
+            Returned::InFile(size) => (&[][..], *size, true),
+        };
+        let usage = self.meter.lap();
+        self.tell(&ToWorker::End { error, size, is_in_file, sequel, handles_sigterm, usage })?;
+        self.pour(bytes)
+    }
+
     fn tell(&mut self, message: &ToWorker) -> io::Result<()> {
         if self.owed > 0 {
             // The worker would take this message for the file's bytes. An exception might be caught, or ignored.
@@ -229,32 +251,27 @@ impl Worker {
         Ok(self.tell(&ToWorker::Spawn(needs.task(id, what, after)?))?)
     }
 
+    /// Returns whether a file for the task's value has come through the hatch.
+    fn ask_for_file(&mut self, python: Python<'_>) -> io::Result<bool> {
+        self.tell(&ToWorker::AskForFile)?;
+        Ok(matches!(python.detach(|| self.hear())?, ToInterpreter::File(_)))
+    }
+
     fn end(
         &mut self,
         error: Option<String>,
-        value: &[u8],
+        value: Returned<'_>,
         is_spent: bool,
         handles_sigterm: bool,
     ) -> io::Result<()> {
-        let sequel = if is_spent { Sequel::IsSpent } else { Sequel::Stays };
-        let usage = self.meter.lap();
-        self.tell(&ToWorker::End { error, size: value.len() as u64, sequel, handles_sigterm, usage })?;
-        self.pour(value)
+        self.tell_end(error, value, if is_spent { Sequel::IsSpent } else { Sequel::Stays }, handles_sigterm)
     }
 
     /// The caller must exit next. Its keeper then judges it like any program.
-    fn end_by_exit(&mut self, error: Option<String>, value: &[u8]) -> io::Result<()> {
-        let (size, usage) = (value.len() as u64, self.meter.lap());
-        self.tell(&ToWorker::End { error, size, sequel: Sequel::Exits, handles_sigterm: false, usage })?;
-        self.pour(value)?;
+    fn end_by_exit(&mut self, error: Option<String>, value: Returned<'_>) -> io::Result<()> {
+        self.tell_end(error, value, Sequel::Exits, false)?;
         self.writer.flush()
     }
-}
-
-/// Returns whether the folder is empty now.
-#[pyfunction]
-pub fn empty_folder(folder: PathBuf) -> bool {
-    tablestack_sandbox::empty_folder(&folder)
 }
 
 /// The address of a function for `tp_hash`, which gives what `None` has from Python 3.12 on.

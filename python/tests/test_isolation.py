@@ -77,7 +77,7 @@ def test_a_function_is_sent_as_it_is_now(executor, monkeypatch):
 
 def test_jobs_share_no_interpreter_and_few_stay_idle(lone, executor):
     def tamper():
-        sys.modules["tablestack.pickling"].dump_value = lambda _: b"I666\n."
+        sys.modules["tablestack.pickling"].dump_value = lambda *_: b"I666\n."
 
     with lone.executor() as hers:
         hers.submit(tamper).result()
@@ -382,7 +382,7 @@ def test_a_running_function_cannot_read_a_credential_that_is_issued_beside_it(lo
 
 def test_a_submitter_cannot_make_up_the_results_of_an_admins_open_job(lone, executor):
     def tamper():
-        sys.modules["tablestack.pickling"].dump_value = lambda _: b"I666\n."
+        sys.modules["tablestack.pickling"].dump_value = lambda *_: b"I666\n."
 
     issue = [lone.program, "--cluster", lone.access_file, "credentials", "issue", "submitter", "alice"]
     subprocess.run(issue, check=True, capture_output=True)

@@ -1,10 +1,11 @@
-//! Files in memory, which a worker fills once and its interpreters map. They have no names, and are never on a disk.
+//! Files in memory, which a worker or an interpreter fills once, and interpreters map. They have no names, and are never on a disk.
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
+use rustix::buffer::spare_capacity;
 use std::fs::File;
 use std::io::{self, IoSlice, Write};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
@@ -30,10 +31,25 @@ impl MemoryFile for Anonymous {
         spawn_blocking(move || (&*file).write_all(&bytes)).await?
     }
 
-    fn seal(&self) -> io::Result<()> {
+    fn seal(&self) -> io::Result<u64> {
         let size = SealFlag::F_SEAL_GROW | SealFlag::F_SEAL_SHRINK;
         fcntl(&*self.0, FcntlArg::F_ADD_SEALS(size | SealFlag::F_SEAL_WRITE | SealFlag::F_SEAL_SEAL))?;
-        Ok(())
+        Ok(self.0.metadata()?.len())
+    }
+
+    async fn read(&self, offset: u64, len: usize) -> io::Result<Bytes> {
+        let (file, mut bytes) = (self.0.clone(), Vec::with_capacity(len));
+        spawn_blocking(move || {
+            while bytes.len() < len {
+                let at = offset + bytes.len() as u64;
+                if rustix::io::pread(&*file, spare_capacity(&mut bytes), at)? == 0 {
+                    return Err(io::ErrorKind::UnexpectedEof.into());
+                }
+            }
+            bytes.truncate(len);
+            Ok(bytes.into())
+        })
+        .await?
     }
 
     fn descriptor(&self) -> BorrowedFd<'_> {

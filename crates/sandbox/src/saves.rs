@@ -1,7 +1,9 @@
 //! The worker's side of [settling](tablestack_client::settling). It never touches a mount that has not called.
 
 use async_trait::async_trait;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{getsockopt, sockopt};
+use std::os::fd::AsFd;
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener};
 use std::{fs, io, mem};
@@ -27,6 +29,10 @@ impl Callers {
     }
 
     fn accept(&self, lines: &mut Vec<UnixStream>) -> io::Result<()> {
+        // An `accept` that finds nobody still makes a socket, which takes ten times as long as this.
+        if poll(&mut [PollFd::new(self.listener.as_fd(), PollFlags::POLLIN)], PollTimeout::ZERO) == Ok(0) {
+            return Ok(());
+        }
         loop {
             let line = match self.listener.accept() {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(()),

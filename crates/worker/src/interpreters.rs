@@ -27,12 +27,14 @@ use tablestack_protocol::programs::Command;
 use tablestack_protocol::resources::Usage;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 /// How long an interpreter that has hung up is given to exit.
 const LAST_BREATH: Duration = Duration::from_secs(10);
 /// How long an interpreter may take to exit, together with the wait for the processes that it leaves.
 const LONGEST_EXIT: Duration = LEFTOVER_WAIT.saturating_mul(2);
+/// A look at the secrets costs more than an empty call. For so long, one serves all the tasks that had arrived before it.
+const SURVEY_LASTS: Duration = Duration::from_millis(10);
 /// How many interpreters may be idle, for each that may run. Jobs that share a worker then keep theirs warm.
 const IDLE_FOR_EACH: usize = 2;
 /// So many may be idle in any case.
@@ -69,6 +71,7 @@ type Owner = (Job, u32, Vec<(String, String)>);
 pub(crate) struct Interpreter {
     owner: Owner,
     secrets: Box<dyn Secrets>,
+    surveyed_at: Instant,
     pub saves: Arc<dyn Saves>,
     line: BufReader<Box<dyn Duplex>>,
     pub hatch: Box<dyn Hatch>,
@@ -103,14 +106,18 @@ impl Interpreters {
         sandboxes: &dyn Sandboxes,
         attempt: &Attempt,
         task: &ToInterpreter,
+        arrived_at: Instant,
     ) -> Result<Interpreter, AttemptError> {
         let task = frame(task);
         let job = (attempt.assignment.job, attempt.assignment.values.as_ref().map(|access| access.key));
         let owner = (job, attempt.assignment.slots, attempt.grants());
         let must_be_fresh = attempt.assignment.attempt > 1 && attempt.assignment.needs.amounts.memory_mb > 0;
         while !must_be_fresh && let Some(mut interpreter) = self.take_idle(&owner) {
-            if interpreter.secrets.have_changed() {
-                continue;
+            if interpreter.surveyed_at <= arrived_at || interpreter.surveyed_at.elapsed() > SURVEY_LASTS {
+                interpreter.surveyed_at = Instant::now();
+                if interpreter.secrets.have_changed() {
+                    continue;
+                }
             }
             attempt.watch_program(interpreter.watchdog.clone())?;
             interpreter.printout.clear();
@@ -156,12 +163,14 @@ impl Interpreters {
         let argv = [program, "-m", "tablestack.interpreter"].map(String::from).into();
         let mut env = vec![(SLOTS_VARIABLE.into(), owner.1.to_string())];
         env.extend_from_slice(&owner.2);
+        let surveyed_at = Instant::now();
         let Resident { line, hatch, printout, ended, watchdog, secrets, saves } =
             sandboxes.start_resident(Command { argv, env, ..Command::default() }).await?;
         let line = BufReader::new(line);
         let mut interpreter = Interpreter {
             owner,
             secrets,
+            surveyed_at,
             saves,
             line,
             hatch,

@@ -16,8 +16,8 @@ use tokio::time::Instant;
 /// After this long a turn goes back to whoever has waited longest.
 const SLICE: Duration = Duration::from_secs(1);
 
-/// A job, the slots that its task takes, and that task's place in the order of arrival.
-type Place = (JobId, u32, u64);
+/// A job, the slots that its task takes, whether that task may wait behind others, and its place in the order of arrival.
+type Place = (JobId, u32, bool, u64);
 
 pub(crate) struct Relay {
     turns: Turns,
@@ -46,9 +46,10 @@ impl Relay {
         Relay { turns: Turns::new(at_a_time), arrivals: AtomicU64::new(0), waiting: Mutex::default() }
     }
 
-    pub async fn take(&self, job: JobId, slots: u32) -> Turn {
+    /// A task that `takes_large` values goes ahead of its job's others, while those values are still on the shelf.
+    pub async fn take(&self, job: JobId, slots: u32, takes_large: bool) -> Turn {
         let (pass, passed) = oneshot::channel();
-        let waiter = Waiter(self, (job, slots, self.arrivals.fetch_add(1, Ordering::Relaxed)));
+        let waiter = Waiter(self, (job, slots, !takes_large, self.arrivals.fetch_add(1, Ordering::Relaxed)));
         self.waiting().insert(waiter.1, pass);
         tokio::select! {
             biased;
@@ -60,8 +61,10 @@ impl Relay {
     /// Gives a turn to the next such task of its job, if there is one and the slice has not ended.
     pub fn pass_on(&self, turn: Turn) {
         let (Turn { job, slots, since, .. }, mut waiting) = (&turn, self.waiting());
-        let next =
-            waiting.range((*job, *slots, 0)..=(*job, *slots, u64::MAX)).next().map(|(&place, _)| place);
+        let next = waiting
+            .range((*job, *slots, false, 0)..=(*job, *slots, true, u64::MAX))
+            .next()
+            .map(|(&place, _)| place);
         if let Some(pass) = next.filter(|_| since.elapsed() < SLICE).and_then(|place| waiting.remove(&place))
         {
             let _ = pass.send(turn);
@@ -82,7 +85,7 @@ mod tests {
     async fn a_jobs_tasks_follow_one_another_until_their_slice_ends() {
         let (relay, order) = (Relay::new(NonZeroU32::MIN), Mutex::new(Vec::new()));
         let run = async |job| {
-            let turn = relay.take(JobId(job), 1).await;
+            let turn = relay.take(JobId(job), 1, false).await;
             order.lock().unwrap().push(job);
             tokio::time::sleep(SLICE * 2 / 5).await;
             relay.pass_on(turn);
@@ -90,5 +93,18 @@ mod tests {
         join_all([1, 2, 1, 2, 1, 2, 1, 2].map(run)).await;
         assert_eq!(*order.lock().unwrap(), [1, 1, 1, 2, 2, 2, 1, 2]);
         assert!(relay.waiting().is_empty());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_task_that_takes_large_values_goes_first_but_not_for_ever() {
+        let (relay, order) = (Relay::new(NonZeroU32::MIN), Mutex::new(Vec::new()));
+        let run = async |number| {
+            let turn = relay.take(JobId(1), 1, number >= 2).await;
+            order.lock().unwrap().push(number);
+            tokio::time::sleep(SLICE * 2 / 5).await;
+            relay.pass_on(turn);
+        };
+        join_all([0, 1, 2, 3, 4].map(run)).await;
+        assert_eq!(*order.lock().unwrap(), [0, 2, 3, 1, 4]);
     }
 }

@@ -76,8 +76,9 @@ impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Duplex for T {}
 #[async_trait]
 pub trait MemoryFile: Send + Sync {
     async fn append(&self, bytes: Bytes) -> io::Result<()>;
-    /// Nobody can change it after this.
-    fn seal(&self) -> io::Result<()>;
+    /// Nobody can change it after this. Returns its size.
+    fn seal(&self) -> io::Result<u64>;
+    async fn read(&self, offset: u64, len: usize) -> io::Result<Bytes>;
     fn descriptor(&self) -> BorrowedFd<'_>;
 }
 

@@ -81,8 +81,12 @@ mod tests {
             Ok(())
         }
 
-        fn seal(&self) -> io::Result<()> {
-            Ok(())
+        fn seal(&self) -> io::Result<u64> {
+            Ok(0)
+        }
+
+        async fn read(&self, _: u64, _: usize) -> io::Result<bytes::Bytes> {
+            unreachable!("nobody reads it")
         }
 
         fn descriptor(&self) -> std::os::fd::BorrowedFd<'_> {

@@ -6,6 +6,7 @@ The last number counts them. Any other value is a plain pickle.
 
 from __future__ import annotations
 
+import functools
 import io
 import mmap
 import os
@@ -13,6 +14,8 @@ import pickle
 import socket
 import struct
 import weakref
+from collections.abc import Callable
+from typing import IO
 
 # A smaller array stays in its pickle.
 _LEAST_BYTES = 64 << 10
@@ -31,10 +34,14 @@ def goes_apart(buffer: pickle.PickleBuffer) -> bool:
 
 
 class Packer:
-    """Makes one value's bytes."""
+    """Makes one value's bytes. `open_file` may give a file for those of a large one, which spares them three copies."""
 
-    def __init__(self) -> None:
-        self._file, self._bounds = io.BytesIO(), list[int]()
+    def __init__(self, open_file: Callable[[], IO[bytes] | None]) -> None:
+        self._open_file, self._bounds = open_file, list[int]()
+
+    @functools.cached_property
+    def _file(self) -> IO[bytes]:
+        return self._open_file() or io.BytesIO()
 
     def keeps_in_pickle(self, buffer: pickle.PickleBuffer) -> bool:
         """A pickler's `buffer_callback`."""
@@ -42,16 +49,28 @@ class Packer:
             self._add(buffer.raw())
         return not is_apart
 
-    def finish(self, pickled: bytes) -> bytes:
-        if not self._bounds:
+    def finish(self, pickled: bytes) -> bytes | int:
+        """The value, or its size if it is in the file."""
+        if self._bounds:
+            self._add(pickled)
+            pickled = struct.pack(f"<{len(self._bounds) + 1}Q", *self._bounds, len(self._bounds))
+        elif len(pickled) <= _LEAST_BYTES or isinstance(self._file, io.BytesIO):
             return pickled
-        self._add(pickled)
-        self._file.write(struct.pack(f"<{len(self._bounds) + 1}Q", *self._bounds, len(self._bounds)))
-        return self._file.getvalue()
+        with self._file as file:
+            file.write(pickled)
+            return file.getvalue() if isinstance(file, io.BytesIO) else file.tell()
 
     def _add(self, data: bytes | memoryview) -> None:
         self._file.write(_MARK * (_ALIGNMENT - self._file.tell() % _ALIGNMENT))
         self._bounds += (start := self._file.tell()), start + self._file.write(data)
+
+
+def receive(hatch: socket.socket) -> list[int]:
+    """The descriptor that the worker has sent, unless this process may open no more."""
+    given = socket.recv_fds(hatch, 1, 1)[1]
+    for descriptor in given:
+        os.set_inheritable(descriptor, False)
+    return given
 
 
 class SharedFile:
@@ -60,8 +79,7 @@ class SharedFile:
     _descriptor = -1
 
     def __init__(self, hatch: socket.socket, size: int) -> None:
-        (self._descriptor,), self._size = socket.recv_fds(hatch, 1, 1)[1], size
-        os.set_inheritable(self._descriptor, False)
+        (self._descriptor,), self._size = receive(hatch), size
 
     def __del__(self) -> None:
         if self._descriptor >= 0:

@@ -62,6 +62,8 @@ class ExitHooks:
         own_code.packages.add(_package(getattr(inner, "__module__", None)))
 
     def are_due(self) -> bool:
+        if not self._hooks and not self._finalizers:
+            return False
         return bool(self._due_finalizers()) or any(hook.library in own_code.packages for hook in self._hooks)
 
     def _due_finalizers(self) -> list[Any]:
@@ -91,8 +93,10 @@ def flush_logging() -> None:
     """The part of the hook of `logging` that saves anything, and that the next task does not notice."""
     for reference in getattr(sys.modules.get("logging"), "_handlerList", [])[::-1]:
         if handler := reference():
-            with contextlib.suppress(OSError, ValueError):
+            try:
                 handler.flush()
+            except (OSError, ValueError):
+                continue
 
 
 def _package(module: object) -> str:

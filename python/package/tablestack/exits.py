@@ -132,6 +132,8 @@ def forget(file: Any) -> None:
 
 def open_files(cluster: str | None = None) -> list[Any]:
     """The files that are being written to one cluster, or to any."""
+    if not _writers:
+        return []
     alive = [reference() for reference, its in _writers.copy().values() if cluster in (None, its)]
     return [file for file in alive if file is not None and not file.closed]
 

@@ -11,15 +11,28 @@ import gc
 import io
 import os
 import pickle
+import resource
 import select
 import socket
 import sys
 import time
 import traceback
 from collections.abc import Callable
-from typing import Any
+from typing import IO, Any
 
-from . import _native, client, exit_hooks, exits, forks, leftovers, own_modules, pickling, randomness, task
+from . import (
+    _native,
+    buffers,
+    client,
+    exit_hooks,
+    exits,
+    forks,
+    leftovers,
+    own_modules,
+    pickling,
+    randomness,
+    task,
+)
 from .errors import Error
 from .hashes import settle_hash_of_none
 from .loading import Loader, read_row
@@ -30,6 +43,8 @@ _SUMMARY_CHARACTERS = 1000
 _TRACEBACK_CHARACTERS = 6000
 # How much longer tasks run than it takes to look through all objects for garbage, at the least.
 _WORK_PER_SWEEP = 20
+# The time between two tasks counts for so much of that.
+_IDLE_SHARE = 0.1
 # A finalizer may leave new garbage.
 _COLLECTIONS = 8
 
@@ -68,27 +83,21 @@ class _Log:
 
     def __init__(self, pipes: list[int]) -> None:
         self._pipes = pipes
-        self._stats = [os.fstat(pipe) for pipe in self._pipes]
         self._nowhere = [os.open(os.devnull, os.O_WRONLY)] * 2
         self._flush_c = _flusher_of_c()
         self._texts: tuple[Any, ...] = ()
 
     def flush(self) -> None:
         """A task may have replaced the streams, or had them buffer. What they hold belongs in its log."""
-        streams: tuple[Any, ...] = (*self._texts, sys.stdout, sys.stderr, sys.__stdout__, sys.__stderr__)
+        streams: tuple[Any, ...] = (*self._texts, sys.__stdout__, sys.__stderr__)
+        if (sys.stdout, sys.stderr) != self._texts:
+            streams = sys.stdout, sys.stderr, *streams
         for stream in streams:
             try:
                 stream.flush()
             except Exception:
                 continue
         self._flush_c()
-
-    def is_displaced(self) -> bool:
-        """Whether a task has closed descriptor 1 or 2, or given it to a file. It may keep that for a later task."""
-        try:
-            return not all(os.path.samestat(os.fstat(n), stat) for n, stat in enumerate(self._stats, 1))
-        except OSError:
-            return True
 
     def open(self) -> None:
         self._lead_to(self._pipes)
@@ -123,7 +132,7 @@ class _Garbage:
     """
 
     def __init__(self) -> None:
-        self._swept_at = self._sweep_takes = 0.0
+        self._worked = self._swept_at = self._sweep_takes = 0.0
 
     def collect(self) -> None:
         for _ in range(_COLLECTIONS):
@@ -131,13 +140,14 @@ class _Garbage:
                 break
 
     def put_away(self, task_took: float, log: _Log) -> None:
+        self._worked += task_took
         began = time.monotonic()
-        if began - self._swept_at >= _WORK_PER_SWEEP * self._sweep_takes:
+        if max(self._worked, _IDLE_SHARE * (began - self._swept_at)) >= _WORK_PER_SWEEP * self._sweep_takes:
             # Nobody can tell whose objects print in a sweep.
             log.close()
             gc.unfreeze()
             self.collect()
-            self._swept_at = time.monotonic()
+            self._worked, self._swept_at = 0.0, time.monotonic()
             self._sweep_takes = self._swept_at - began
         if task_took < _WORK_PER_SWEEP * self._sweep_takes:
             gc.freeze()
@@ -162,13 +172,13 @@ def _account_of(error: BaseException) -> tuple[str, bytes]:
 
 class _Interpreter:
     def __init__(self, worker: _native.Worker, log: _Log, hatch: socket.socket) -> None:
-        self._worker, self._log, self._process = worker, log, os.getpid()
+        self._worker, self._log, self._hatch, self._process = worker, log, hatch, os.getpid()
         self._loader = Loader(worker, hatch)
         self._surroundings, self._generators = leftovers.Surroundings(), randomness.Residents()
-        self._processes, self._hooks = leftovers.Processes(), exit_hooks.ExitHooks()
-        self._threads = leftovers.Threads()
-        # It takes all the descriptors that are open by now for the interpreter's own.
-        self._garbage, self._outputs = _Garbage(), Outputs()
+        self._threads, self._hooks = leftovers.Threads(), exit_hooks.ExitHooks()
+        # These take all the descriptors that are open by now for the interpreter's own.
+        self._baseline = _native.Baseline(os.environ["TMPDIR"])
+        self._garbage, self._outputs = _Garbage(), Outputs(self._baseline)
         self._is_spent = self._kills_leftovers = False
         # The task's function and arguments, until its open files have been found.
         self._in_use: object = None
@@ -177,20 +187,21 @@ class _Interpreter:
         while (next_task := self._worker.next()) is not None:
             began = time.monotonic()
             error, value = self._run(next_task)
-            if error is not None and self._surroundings.has_lost_folder():
+            if error is not None and self._baseline.has_lost_folder():
                 # The keeper sees the same when the interpreter has ended, and another worker then tries the task.
                 sys.exit(f"its folder has gone: {error}")
-            has_processes = self._processes.need_the_keeper()
+            has_processes = self._baseline.needs_the_keeper()
             waits = error is None and not self._kills_leftovers
             if (has_processes and waits) or self._outputs.need_an_exit:
                 return self._end_by_exit(error, value, waits)
-            self._is_spent = self._is_spent or has_processes or self._log.is_displaced()
+            self._is_spent = self._is_spent or has_processes or self._baseline.is_log_displaced()
             self._garbage.put_away(time.monotonic() - began, self._log)
             self._log.open()
-            is_spent = self._is_spent or leftovers.has_thread_or_alarm() or not self._surroundings.restore()
+            is_spent = self._is_spent or leftovers.has_thread_or_alarm()
+            is_spent = is_spent or not (self._surroundings.are_unchanged() and self._baseline.restore())
             self._worker.end(error, value, is_spent, self._surroundings.has_handled_sigterm)
 
-    def _end_by_exit(self, error: str | None, value: bytes, waits: bool) -> None:
+    def _end_by_exit(self, error: str | None, value: bytes | int, waits: bool) -> None:
         """A program's exit flushes all its writers, and stops the helpers of libraries such as `multiprocessing`.
 
         The task is done only after that, and after the keeper has waited for the other processes or killed them.
@@ -202,7 +213,7 @@ class _Interpreter:
 
     def _run(
         self, next_task: tuple[str, int, int, bytes, list[int], list[bytes] | None]
-    ) -> tuple[str | None, bytes]:
+    ) -> tuple[str | None, bytes | int]:
         """Returns the task's error, if any, and its value."""
         error: str | None = None
         try:
@@ -225,7 +236,7 @@ class _Interpreter:
 
     def _call(
         self, id: str, attempt: int, slots: int, pickled: bytes, sizes: list[int], values: list[bytes] | None
-    ) -> bytes:
+    ) -> bytes | int:
         worker, call = self._worker, read_row(pickled)
         self._kills_leftovers = call.kills_leftovers
         forget_classes()
@@ -239,7 +250,7 @@ class _Interpreter:
         del load
         self._hooks.adopt_package_of(function)
         self._threads.watch()
-        value = pickling.dump_value(function(*args, **kwargs))
+        value = pickling.dump_value(function(*args, **kwargs), self._file_for_result)
         if not call.kills_leftovers and leftovers.must_be_joined() and os.getpid() == self._process:
             self._is_spent = True
             self._threads.watch()
@@ -247,6 +258,17 @@ class _Interpreter:
         self._threads.require_none_died()
         task.require_no_forked_use()
         return value
+
+    def _file_for_result(self) -> IO[bytes] | None:
+        """A file in the worker's memory, if it has one to give, and this process can fill it."""
+        if (
+            os.getpid() != self._process
+            or resource.getrlimit(resource.RLIMIT_FSIZE)[0] != resource.RLIM_INFINITY
+        ):
+            return None
+        with task.lock:
+            given = buffers.receive(self._hatch) if self._worker.ask_for_file() else []
+        return open(given[0], "wb") if given else None
 
     def _run_exit_hooks(self) -> None:
         if self._hooks.are_due():

@@ -7,10 +7,8 @@ from __future__ import annotations
 
 import _thread
 import atexit
-import contextlib
 import functools
 import os
-import resource
 import signal
 import sys
 import tempfile
@@ -25,19 +23,19 @@ from .errors import Error
 
 # How long the threads and processes that a function leaves may go on.
 SECONDS = _native.LEFTOVER_SECONDS
-_LIMITS = [value for name, value in vars(resource).items() if name.startswith("RLIMIT_")]
+_TIMERS = signal.ITIMER_REAL, signal.ITIMER_VIRTUAL, signal.ITIMER_PROF
+_NO_TIMERS = [(0.0, 0.0)] * len(_TIMERS)
 
 
 def _has_threads_to_join() -> bool:
-    main = threading.main_thread()
     return threading.active_count() > 1 and any(
-        not it.daemon and it is not main for it in threading.enumerate()
+        not it.daemon and it is not threading.main_thread() for it in threading.enumerate()
     )
 
 
 def _has_processes_to_join() -> bool:
     module = sys.modules.get("multiprocessing.process")
-    return module is not None and any(not it.daemon for it in module.active_children())
+    return bool(module and module._children and any(not it.daemon for it in module.active_children()))
 
 
 def must_be_joined() -> bool:
@@ -109,38 +107,7 @@ class Threads:
 def has_thread_or_alarm() -> bool:
     """Either would act in the next task, and in its name."""
     has_threads = threading.active_count() > 1 or _thread._count() > 0
-    return has_threads or signal.getitimer(signal.ITIMER_REAL)[0] > 0
-
-
-class Processes:
-    """The processes that were started here. Orphans go to the keeper, which leads the session."""
-
-    def __init__(self) -> None:
-        self._keeper = "/proc/{0}/task/{0}".format(os.getsid(0))
-        self._reaped, self._children = b"", -1
-        with contextlib.suppress(OSError):
-            self._children = os.open(f"{self._keeper}/children", os.O_RDONLY)
-            self._reaped = self._faults_of_reaped()
-
-    def _faults_of_reaped(self) -> bytes:
-        """The page faults of all the children that the keeper has reaped. Every process has some."""
-        with open(f"{self._keeper}/../../stat", "rb", 0) as status:
-            return status.read().rpartition(b")")[2].split()[8]
-
-    def need_the_keeper(self) -> bool:
-        """Whether one may still run, or has ended as an orphan. Only the keeper knows if that one crashed."""
-        try:
-            os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT)
-            return True
-        except ChildProcessError:
-            pass
-        try:
-            if len(os.pread(self._children, 64, 0).split()) > 1:
-                return True
-            has_had_children = resource.getrusage(resource.RUSAGE_CHILDREN).ru_minflt > 0
-            return has_had_children and self._faults_of_reaped() != self._reaped
-        except OSError:
-            return True
+    return has_threads or [*map(signal.getitimer, _TIMERS)] != _NO_TIMERS
 
 
 def _is_importing() -> bool:
@@ -148,20 +115,11 @@ def _is_importing() -> bool:
     return any(frame.f_code.co_name == "_find_and_load" for frame, _ in traceback.walk_stack(sys._getframe()))
 
 
-def _settings() -> tuple[object, ...]:
-    blocked, niceness = signal.pthread_sigmask(signal.SIG_BLOCK, ()), os.getpriority(os.PRIO_PROCESS, 0)
-    timers = [signal.getitimer(it) for it in (signal.ITIMER_VIRTUAL, signal.ITIMER_PROF)]
-    return blocked, niceness, timers, os.sched_getaffinity(0), [*map(resource.getrlimit, _LIMITS)]
-
-
 class Surroundings:
-    """The folder, `TMPDIR`, environment, umask and other settings with which the worker started this interpreter."""
+    """The environment and the signal handlers with which the worker started this interpreter."""
 
     def __init__(self) -> None:
-        self._folder, self._temporary = os.getcwd(), os.environ["TMPDIR"]
-        self._look = self._look_of_folders()
-        os.umask(umask := os.umask(0))
-        self._umask = umask
+        self._temporary = os.environ["TMPDIR"]
         # Each variable's value as the next task should find it, and the variables that now differ.
         self._expected: dict[bytes, bytes | None] = dict(os.environb)
         self._changed: set[bytes] = set()
@@ -169,7 +127,6 @@ class Surroundings:
         os.putenv, os.unsetenv = self._noting(os.putenv), self._noting(os.unsetenv)
         # Whether a task here has set a handler for SIGTERM, even one that it took back before it returned.
         self.has_handled_sigterm = False
-        self._settings = _settings()
         # The handler that the next task should find, for each signal that has been given one.
         self._handlers: dict[int, object] = {}
         set_handler = signal.signal
@@ -196,29 +153,8 @@ class Surroundings:
         noted.__module__, noted.__qualname__ = "os", change.__name__
         return noted
 
-    def _look_of_folders(self) -> list[tuple[int, ...]]:
-        """The mode, inode and device of each."""
-        return [os.lstat(self._folder)[:3], os.lstat(self._temporary)[:3]]
-
-    def has_lost_folder(self) -> bool:
-        return not os.path.exists(self._folder)
-
-    def restore(self) -> bool:
-        """Returns whether the next task would find them as the first did.
-
-        A module may remember that it has set a variable, or made a file in `TMPDIR`. So those are never undone.
-        """
-        os.umask(self._umask)
-        if _settings() != self._settings or any(
-            signal.getsignal(n) != it for n, it in self._handlers.items()
-        ):
+    def are_unchanged(self) -> bool:
+        """A module may remember that it has set a variable, so that is never undone."""
+        if self._handlers and any(signal.getsignal(n) != it for n, it in self._handlers.items()):
             return False
-        if tempfile.tempdir not in (None, self._temporary):
-            return False
-        try:
-            if self._changed or self._look_of_folders() != self._look or os.listdir(self._temporary):
-                return False
-            os.chdir(self._folder)
-        except OSError:
-            return False
-        return _native.empty_folder(self._folder)
+        return not self._changed and tempfile.tempdir in (None, self._temporary)

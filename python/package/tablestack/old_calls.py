@@ -8,7 +8,7 @@ from typing import Any, NamedTuple
 
 from . import randomness
 from .buffers import Source
-from .unpickling import Loaded, Parts, holding_values, unpickler_of_function
+from .unpickling import Loaded, Parts, drop_values, hold_values, unpickler_of_function
 
 # The code and globals that the arguments being loaded refer to.
 _state: list[Any] = []
@@ -54,20 +54,21 @@ def load_call(
     file.go_to(references, 0)
     shared = unpickler.load() if references else []
     try:
-        with holding_values(call.used, values, spaces):
-            if state:
-                file.go_to(state, 0)
-                _labels[:] = call.state_labels
-                _state[:] = _branched(unpickler.load(), unpickler.load())
-            unpickler = _unpickler_with(shared, file)
-            _labels[:] = call.argument_labels
-            file.go_to(arguments, 0)
-            if not call.is_in_pieces:
-                return loaded, *unpickler.load()
-            found = []
-            while file.tell() < len(arguments):
-                found.append(unpickler.load())
+        hold_values(call.used, values, spaces)
+        if state:
+            file.go_to(state, 0)
+            _labels[:] = call.state_labels
+            _state[:] = _branched(unpickler.load(), unpickler.load())
+        unpickler = _unpickler_with(shared, file)
+        _labels[:] = call.argument_labels
+        file.go_to(arguments, 0)
+        if not call.is_in_pieces:
+            return loaded, *unpickler.load()
+        found = []
+        while file.tell() < len(arguments):
+            found.append(unpickler.load())
     finally:
+        drop_values()
         _state.clear()
     found.sort(key=lambda argument: argument[0])
     named = {name: value for _, name, value in found if name is not None}

@@ -17,16 +17,16 @@ import sys
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from . import exits, own_code, wrappers
+from . import _native, exits, own_code, wrappers
 
-_STANDARD = (0, 1, 2)
 _BUFFERS = (io.BufferedWriter, io.BufferedRandom)
 # A flush leaves nothing in these. They are told by `id`, since a class may have no hash.
 _PLAIN = frozenset(map(id, [io.TextIOWrapper, *_BUFFERS, io.FileIO]))
 
 
 class Outputs:
-    def __init__(self) -> None:
+    def __init__(self, baseline: _native.Baseline) -> None:
+        self._baseline = baseline
         self._own = {name for name in os.listdir("/proc/self/fd") if int(name) > 2 and _is_open(int(name))}
         self._folder = os.path.join(os.getcwd(), "")
         # The namespace and name of each lone file, by its descriptor.
@@ -39,6 +39,10 @@ class Outputs:
     def flush(self, drop_garbage: Callable[[], None]) -> None:
         """Calls `drop_garbage` while no file can be finalized before its wrapper. Sets `need_an_exit`."""
         self.need_an_exit = True
+        if self._baseline.has_same_descriptors() and not (self._lone or exits.open_files() or _shelves()):
+            drop_garbage()
+            self.need_an_exit = False
+            return
         try:
             self._owners = wrappers.distant_owners(exits.open_files())
             is_open = bool(self._unaccounted() or _shelves())
@@ -89,9 +93,7 @@ class Outputs:
         return [file for file in raw if not file.closed and file.fileno() in descriptors] + _shelves()
 
     def _descriptors(self) -> set[int]:
-        # From Linux 6.2 on, this size is the number of open descriptors. It spares most tasks the listing.
-        has_no_more = os.stat("/proc/self/fd").st_size == len(self._own) + 3 and all(map(_is_open, _STANDARD))
-        numbers = _STANDARD if has_no_more else map(int, set(os.listdir("/proc/self/fd")) - self._own)
+        numbers = map(int, set(os.listdir("/proc/self/fd")) - self._own)
         return {number for number in numbers if self._is_output(number)}
 
     def _is_output(self, descriptor: int) -> bool:

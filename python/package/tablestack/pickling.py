@@ -16,7 +16,7 @@ import sys
 from collections.abc import Callable
 from dataclasses import dataclass
 from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
-from typing import Any
+from typing import IO, Any
 
 import cloudpickle
 
@@ -189,13 +189,14 @@ def dump_plain(arguments: object) -> Part:
     return file.take(), [], []
 
 
-def dump_value(value: object) -> bytes:
+def dump_value(value: object, open_file: Callable[[], IO[bytes] | None] = lambda: None) -> bytes | int:
+    """See `buffers.Packer`."""
     if value is None:
         return b""
+    packer = buffers.Packer(open_file)
     if type(value) in PLAIN:
-        return pickle.dumps(value, _PROTOCOL)
-    file, packer = io.BytesIO(), buffers.Packer()
-    _Pickler(file, None, packer.keeps_in_pickle).dump(value)
+        return packer.finish(pickle.dumps(value, _PROTOCOL))
+    _Pickler(file := io.BytesIO(), None, packer.keeps_in_pickle).dump(value)
     return packer.finish(file.getvalue())
 
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import inspect
 import io
@@ -25,6 +24,7 @@ if TYPE_CHECKING:
 VERSION = bytes(sys.version_info[:2])
 # The function with which cloudpickle fills in a class that has travelled by value.
 _FILL_CLASS = "_class_setstate"
+_FILLS_CLASS = _FILL_CLASS.encode()
 _MAKE_FUNCTION = "_make_function"
 # Unrelated values of these types can be one object.
 _INTERNED = frozenset({int, float, str, bytes, bool, tuple, type(None)})
@@ -50,13 +50,14 @@ def load_call(
     loaded = _load_part(unpickler, call.function_labels)
     _function_memo.append(_Memo(unpickler))
     try:
-        with holding_values(call.used, values, spaces):
-            file.go_to(arguments, 0)
-            if call.is_apart:
-                unpickler = pickle.Unpickler(file, buffers=arrays)
-            return loaded, *_load_part(unpickler, call.argument_labels)
+        hold_values(call.used, values, spaces)
+        file.go_to(arguments, 0)
+        if call.is_apart:
+            unpickler = pickle.Unpickler(file, buffers=arrays)
+        return loaded, *_load_part(unpickler, call.argument_labels)
     finally:
         _function_memo.clear()
+        drop_values()
 
 
 class _Memo:
@@ -110,19 +111,17 @@ def unpickler_of_function(
     return _SharingUnpickler(file, arrays, spaces, is_value=False)
 
 
-@contextlib.contextmanager
-def holding_values(
-    used: Sequence[str], values: list[buffers.Source], spaces: dict[object, Any]
-) -> Iterator[None]:
-    try:
-        if values:
-            _values.update(enumerate(load_value(value, spaces) for value in values))
-            # The rows of formats 11 and 12 name them by id.
-            _values.update(zip(used, list(_values.values())))
-            values.clear()
-        yield
-    finally:
-        _values.clear()
+def hold_values(used: Sequence[str], values: list[buffers.Source], spaces: dict[object, Any]) -> None:
+    """The caller must `drop_values` once the arguments are loaded."""
+    if values:
+        loaded = [load_value(value, spaces) for value in values]
+        _values.update(enumerate(loaded))
+        # The rows of formats 11 and 12 name them by id.
+        _values.update(zip(used, loaded))
+        values.clear()
+
+
+drop_values = _values.clear
 
 
 def _value_of(task: str | int) -> Any:
@@ -198,8 +197,10 @@ class _ValueUnpickler(_SharingUnpickler):
 def load_value(source: buffers.Source | None, spaces: dict[object, Any] | None = None) -> Any:
     if not source:
         return None
+    if type(source) is bytes and source[0] and _FILLS_CLASS not in source:
+        return pickle.loads(source)
     pickled, arrays = buffers.unpack(source)
-    if _FILL_CLASS.encode() not in pickled:
+    if _FILLS_CLASS not in pickled:
         return pickle.loads(pickled, buffers=arrays)
     with _making_classes:
         return _ValueUnpickler(pickled, arrays, {} if spaces is None else spaces).load()

@@ -22,9 +22,11 @@ from . import own_code, reach
 
 def with_wrappers(files: list[Any]) -> list[Any]:
     """The files and the Python objects that are wrapped around them, outermost first."""
+    if not files:
+        return []
     wrappers = collections.defaultdict(list)
     dying = set(map(id, _being_finalized()))
-    for item in self_closing(gc.get_objects()) if files else ():
+    for item in self_closing(gc.get_objects()):
         for part in parts(item) if id(item) not in dying else ():
             wrappers[id(part)].append(item)
     return list(reach.holders_first(files, wrappers))

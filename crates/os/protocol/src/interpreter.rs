@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Raise this whenever these messages change.
-pub const INTERPRETER_VERSION: u32 = 8;
+pub const INTERPRETER_VERSION: u32 = 9;
 /// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
 pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
 
@@ -83,7 +83,7 @@ pub enum ToInterpreter {
     },
     /// So many bytes follow.
     Bytes(u64),
-    /// A sealed file of so many bytes has been sent through the hatch.
+    /// A file of so many bytes has been sent through the hatch. It is sealed, unless it is [for the result](ToWorker::AskForFile).
     File(u64),
 }
 
@@ -125,10 +125,11 @@ pub enum ToWorker {
         size: u64,
     },
     Spawn(NamedTask),
-    /// The task has ended, and `size` bytes of its value follow.
+    /// The task has ended, and `size` bytes of its value follow, unless they are in the file that it has asked for.
     End {
         error: Option<String>,
         size: u64,
+        is_in_file: bool,
         sequel: Sequel,
         /// If so, the function may have returned early because its machine is stopping.
         handles_sigterm: bool,
@@ -137,6 +138,8 @@ pub enum ToWorker {
     /// Is answered with the bytes of a [`Looked`].
     Look(Path, Look),
     MakeDirectory(Path),
+    /// Is answered with an empty file for the task's value, or with no bytes.
+    AskForFile,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -30,16 +30,18 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
         return Err(AttemptError::Blamed(Blame::Unclear, "its worker cannot run Python".into()));
     };
     let (values, (preface, call)) = (Values { interpreters, sandboxes: &**sandboxes }, Preface::split(call));
+    let arrived_at = Instant::now();
     let early = match preface.takes.is_empty() {
         true => None,
         false => Box::pin(values.fetch_early(attempt, &preface.takes)).await?,
     };
     let Assignment { job, id, attempt: number, slots, inputs, .. } = &attempt.assignment;
-    let turn = Box::pin(attempt.await_turn(interpreters.turns.take(*job, *slots))).await;
+    let takes_large = early.is_none() && !preface.takes.is_empty();
+    let turn = Box::pin(attempt.await_turn(interpreters.turns.take(*job, *slots, takes_large))).await;
     let sizes = inputs.iter().map(|input| input.content.size()).collect();
     let task =
         ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes, values: early };
-    let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task).await?;
+    let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task, arrived_at).await?;
     attempt.follow(interpreter.printout.clone());
     attempt.begin_work();
     attempt.write_while_working();
@@ -73,18 +75,19 @@ async fn serve<'a>(
     limit: Option<Duration>,
 ) -> Result<(Option<String>, Returned<'a>, Sequel), AttemptError> {
     let (began, mut waited, mut mapped) = (Instant::now(), Duration::ZERO, Vec::new());
+    let mut file = None;
     loop {
         let heard = match limit {
             Some(limit) => Box::pin(hear_within(interpreter, limit, began + waited)).await,
             None => interpreter.hear().await,
         };
         match heard {
-            Ok(ToWorker::End { error, size, sequel, handles_sigterm, usage }) => {
+            Ok(ToWorker::End { error, size, is_in_file, sequel, handles_sigterm, usage }) => {
                 attempt.note_usage(usage);
                 interpreter.last_values = mapped;
                 let mut must_go = sequel == Sequel::Stays && may_hold_on(&attempt.assignment.needs, usage);
                 let (has_raised, wait) = (error.is_some(), signal_wait(began.elapsed(), handles_sigterm));
-                let returned = values.take(attempt, interpreter, size).await?;
+                let returned = values.take(attempt, interpreter, size, file.filter(|_| is_in_file)).await?;
                 let mut settled = match sequel {
                     Sequel::Exits => match Box::pin(interpreter.await_exit()).await {
                         Err(AttemptError::Failed(_)) if has_raised => Ok(()),
@@ -103,6 +106,7 @@ async fn serve<'a>(
                 keep_log(attempt, interpreter, has_raised || settled.is_err());
                 return settled.map(|()| (error, returned, if must_go { Sequel::IsSpent } else { sequel }));
             }
+            Ok(ToWorker::AskForFile) => file = Box::pin(values.lend_file(attempt, interpreter)).await?,
             Ok(ToWorker::Get(names)) => {
                 let asked_at = Instant::now();
                 Box::pin(values.send(attempt, interpreter, &mut mapped, &names)).await?;

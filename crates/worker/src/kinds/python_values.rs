@@ -8,13 +8,13 @@ use crate::shelf::Place;
 use blake3::{Hash, Hasher};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
-use futures::{Stream, StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt};
 use std::io;
 use std::sync::Arc;
 use tablestack_client::content::batch_len;
 use tablestack_client::growing::Value;
 use tablestack_protocol::content::Striped;
-use tablestack_protocol::encrypted::Encrypted;
+use tablestack_protocol::encrypted::{ContentKey, Encrypted};
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::growing::ValueName;
 use tablestack_protocol::interpreter::{ToInterpreter, frame};
@@ -24,6 +24,8 @@ use tokio::sync::SemaphorePermit;
 
 /// How many of one task's values are mapped. Each takes a descriptor here and in the interpreter. The others are poured.
 const MAPPED: usize = 16;
+/// How many blocks of a result are copied out of its file at a time.
+const READ_AHEAD: usize = 2;
 
 #[derive(Clone, Copy)]
 pub struct Values<'a> {
@@ -36,9 +38,15 @@ pub enum Returned<'a> {
     /// It is saved later, while the interpreter runs the next task.
     Held {
         size: u64,
-        blocks: Vec<Bytes>,
+        source: Source,
         _room: Option<SemaphorePermit<'a>>,
     },
+}
+
+pub enum Source {
+    Blocks(Vec<Bytes>),
+    /// It is sealed.
+    File(Box<dyn MemoryFile>),
 }
 
 impl<'a> Values<'a> {
@@ -89,7 +97,7 @@ impl<'a> Values<'a> {
             let place = self.interpreters.shelf.place(attempt.assignment.job, value.key, size);
             let fill = async || {
                 let file = self.sandboxes.memory_file().map_err(|_| None)?;
-                copying_into(&*file, fetch()).try_for_each(async |_| Ok(())).await?;
+                fetch().try_for_each(|bytes| file.append(bytes).map_err(lacks_memory)).await?;
                 file.seal().map_err(|error| Some(lacks_memory(error)))?;
                 Ok::<_, Option<AttemptError>>(file)
             };
@@ -106,13 +114,31 @@ impl<'a> Values<'a> {
         pour(interpreter, size, fetch()).await
     }
 
-    /// Reads the value that follows an interpreter's last message.
+    /// Gives the interpreter a file for its value. A task with a memory limit gets none, since the file would go on
+    /// counting against that limit after the task.
+    pub async fn lend_file(
+        self,
+        attempt: &Attempt,
+        interpreter: &mut Interpreter,
+    ) -> Result<Option<Box<dyn MemoryFile>>, AttemptError> {
+        let file =
+            self.sandboxes.memory_file().ok().filter(|_| attempt.assignment.needs.amounts.memory_mb == 0);
+        let file = file.filter(|file| interpreter.hatch.pass(&**file).is_ok());
+        let answer = if file.is_some() { ToInterpreter::File(0) } else { ToInterpreter::Bytes(0) };
+        interpreter.pour(&frame(&answer)).await.map(|()| file)
+    }
+
+    /// Takes the value from `file`, or else from behind the interpreter's last message.
     pub async fn take(
         self,
         attempt: &mut Attempt,
         interpreter: &mut Interpreter,
         size: u64,
+        file: Option<Box<dyn MemoryFile>>,
     ) -> Result<Returned<'a>, AttemptError> {
+        if file.as_ref().is_some_and(|file| file.seal().ok() != Some(size)) {
+            return Err(AttemptError::Failed("the function has tampered with the file of its value".into()));
+        }
         let room = match size <= MAX_BLOB_CONTENT_BYTES as u64 {
             true => Some(None),
             false => u32::try_from(size)
@@ -120,54 +146,60 @@ impl<'a> Values<'a> {
                 .and_then(|size| self.interpreters.unsaved.try_acquire_many(size).ok())
                 .map(Some),
         };
-        let blocks = blocks(interpreter, size);
-        match room {
-            Some(_room) => Ok(Returned::Held { size, blocks: blocks.try_collect().await?, _room }),
-            None => Box::pin(self.save(attempt, size, blocks)).await.map(Returned::Saved),
-        }
+        let (source, _room) = match (file, room) {
+            (Some(file), Some(room)) => (Source::File(file), room),
+            (None, Some(room)) => (Source::Blocks(blocks(interpreter, size).try_collect().await?), room),
+            (Some(file), None) => {
+                return Box::pin(self.save_file(attempt, size, file)).await.map(Returned::Saved);
+            }
+            (None, None) => {
+                let saved = Box::pin(save(attempt, size, blocks(interpreter, size))).await;
+                return saved.map(|(hash, _)| Returned::Saved(hash));
+            }
+        };
+        Ok(Returned::Held { size, source, _room })
     }
 
     /// Returns the value's hash.
     pub async fn finish(self, attempt: &mut Attempt, returned: Returned<'_>) -> Result<Hash, AttemptError> {
-        match returned {
-            Returned::Saved(hash) => Ok(hash),
-            Returned::Held { size, blocks, _room } => {
-                attempt.write_no_more_while_working();
-                self.save(attempt, size, stream::iter(blocks).map(Ok).boxed()).await
-            }
+        let (size, source, _room) = match returned {
+            Returned::Saved(hash) => return Ok(hash),
+            Returned::Held { size, source, _room } => (size, source, _room),
+        };
+        attempt.write_no_more_while_working();
+        match source {
+            Source::Blocks(blocks) => Ok(save(attempt, size, stream::iter(blocks).map(Ok).boxed()).await?.0),
+            Source::File(file) => Box::pin(self.save_file(attempt, size, file)).await,
         }
     }
 
-    /// A large value also goes on the shelf, since the task that takes it may run here.
-    async fn save(
+    /// The file also goes on the shelf, since the task that takes the value may run here.
+    async fn save_file(
         self,
         attempt: &mut Attempt,
         size: u64,
-        blocks: BoxStream<'_, Result<Bytes, AttemptError>>,
+        file: Box<dyn MemoryFile>,
     ) -> Result<Hash, AttemptError> {
-        let (shelf, mut hasher) = (&self.interpreters.shelf, Hasher::new());
-        let is_kept = size > MAX_BLOB_CONTENT_BYTES as u64 && shelf.welcomes(size);
-        let file = is_kept.then(|| self.sandboxes.memory_file().ok()).flatten();
-        let mut blocks = blocks.inspect_ok(|bytes| _ = hasher.update(bytes)).boxed();
-        if let Some(file) = &file {
-            blocks = copying_into(&**file, blocks);
-        }
-        let key = attempt.return_value(size, blocks).await?;
-        if let Some((key, file)) = key.zip(file).filter(|(_, file)| file.seal().is_ok()) {
+        let read = |offset: u64| file.read(offset, (size - offset).min(BLOCK_BYTES as u64) as usize);
+        let blocks = stream::iter((0..size).step_by(BLOCK_BYTES)).map(read).buffered(READ_AHEAD);
+        let (hash, key) = save(attempt, size, blocks.map_err(lacks_memory).boxed()).await?;
+        let shelf = &self.interpreters.shelf;
+        if let Some(key) = key.filter(|_| size > MAX_BLOB_CONTENT_BYTES as u64 && shelf.welcomes(size)) {
             let _ = shelf.place(attempt.assignment.job, key, size).file.set(file);
         }
-        Ok(hasher.finalize())
+        Ok(hash)
     }
 }
 
-fn copying_into<'a>(
-    file: &'a dyn MemoryFile,
-    blocks: BoxStream<'a, Result<Bytes, AttemptError>>,
-) -> BoxStream<'a, Result<Bytes, AttemptError>> {
-    let copy = move |bytes: Bytes| async move {
-        file.append(bytes.clone()).await.map(|()| bytes).map_err(lacks_memory)
-    };
-    blocks.and_then(copy).boxed()
+/// Returns the value's hash, and its key if it is stored out of line.
+async fn save(
+    attempt: &mut Attempt,
+    size: u64,
+    blocks: BoxStream<'_, Result<Bytes, AttemptError>>,
+) -> Result<(Hash, Option<ContentKey>), AttemptError> {
+    let mut hasher = Hasher::new();
+    let key = attempt.return_value(size, blocks.inspect_ok(|bytes| _ = hasher.update(bytes)).boxed()).await?;
+    Ok((hasher.finalize(), key))
 }
 
 fn lacks_memory(error: io::Error) -> AttemptError {
