@@ -43,7 +43,7 @@ class Plan:
         self.events = self.draw_faults(random.Random(args.seed)) if has_faults else []
 
     def place(self, role: Literal["store", "holder", "worker"], number: int) -> Node:
-        """Machine 0 is the clients'. The others are dealt to the zones, and a zone's nodes to its machines."""
+        """Machine 0 is the clients', and each store has one to itself. The others are dealt to the zones."""
         args = self.args
         turn, zone = divmod(number - 1, args.zones)
         port = FIRST_PORT + number + (role != "store") * 100
@@ -55,8 +55,8 @@ class Plan:
                 0,
                 f"127.{1 + (role != 'store')}.{number // 250}.{number % 250 + 1}:{port}",
             )
-        machines = range(1 + zone, len(args.machines), args.zones)
-        machine = machines[(turn if role == "store" else -1 - turn) % len(machines)]
+        machines = range(1 + args.stores + zone, len(args.machines), args.zones)
+        machine = number if role == "store" else machines[turn % len(machines)]
         return Node(role, number, zone, machine, f"{args.machines[machine]}:{port}")
 
     def draw_faults(self, draw: random.Random) -> list[Event]:

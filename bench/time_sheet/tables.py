@@ -1,6 +1,7 @@
 """The sheet, in Markdown, from the machines' samples and the cluster's answers."""
 
 import math
+import re
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
@@ -43,12 +44,12 @@ def quantile(values: Iterable[float], share: float) -> float:
 
 
 def ends(answers: dict[str, Any], machines: list[Machine]) -> dict[str, dict[str, float]]:
-    """When each machine finished each phase. A worker's name begins with its machine's and a dash."""
+    """When each machine finished each phase. A worker's name begins with its machine's."""
     ran: dict[str, float] = defaultdict(float)
     recorded: dict[str, float] = defaultdict(float)
     leaders = {it["partition_id"]: it["leader"] for it in answers["leaders"]}
     for it in answers["workers"]:
-        machine = it["worker"].partition("-")[0]
+        machine = re.split("[/.]", it["worker"])[0]
         ran[machine] = max(ran[machine], it["last"])
     for it in answers["partitions"]:
         leader = leaders[it["partition_id"]]
@@ -84,10 +85,11 @@ def sheet(answers: dict[str, Any], machines: list[Machine]) -> Iterator[str]:
     held = sum(it["held"] for it in answers["workers"]) / answers["slots"] / (ended - began)
     whole = [it.between(began - 1, ended + 1) for it in machines]
     sent, read = sum(it["sent"] for it in whole), sum(it["large_read_bytes"] for it in jobs)
+    packets = sum(it["packets"] for it in whole) / tasks
     local = sum(it["local_read_bytes"] for it in jobs) / max(read, 1)
     yield (
         f"{tasks:,} tasks and {written / 1e9:.0f} GB took {ended - began:.1f} s, or {tasks / (ended - began):,.0f} tasks a second. "
-        f"Tasks held {held:.0%} of the slots' time. The machines sent {sent / tasks / 1000:.1f} kB a task, "
+        f"Tasks held {held:.0%} of the slots' time. The machines sent {sent / tasks / 1000:.1f} kB and {packets:.2f} packets a task, "
         f"or {sent / written:.2f} for each byte written, and read {local:.0%} of large inputs locally."
     )
     phases = ends(answers, machines)
