@@ -23,7 +23,9 @@ impl ClusterMap {
             groups.push(self.next_group(&groups, &mut uses));
         }
         for (&PartitionId(id), partition) in &mut self.partitions {
-            let (round, group) = (usize::from(id) / groups.len(), usize::from(id) % groups.len());
+            // The map partition has little to do, so it takes no turn from a work partition.
+            let turn = usize::from(id.checked_sub(1).unwrap_or(self.hashed_partitions));
+            let (round, group) = (turn / groups.len(), turn % groups.len());
             partition.replicas.clone_from(&groups[group]);
             partition.replicas.rotate_left(round % copies);
         }

@@ -27,6 +27,7 @@ pub mod histogram;
 pub mod history;
 pub mod holders;
 pub mod ids;
+mod leaders;
 pub mod limits;
 pub mod membership;
 pub mod placement;

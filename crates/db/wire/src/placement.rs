@@ -29,7 +29,7 @@ pub const REBUILDS_AT_A_STORE: usize = 8;
 
 /// Each sort of partition is balanced by itself.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Sort {
+pub(crate) enum Sort {
     /// It fills cores and memory.
     InUse,
     /// It fills disks.
@@ -38,7 +38,7 @@ enum Sort {
 }
 
 impl Sort {
-    fn of(id: PartitionId, partition: &Partition, most_in_use: usize) -> Sort {
+    pub(crate) fn of(id: PartitionId, partition: &Partition, most_in_use: usize) -> Sort {
         match partition.kind {
             PartitionKind::Bulk => Sort::Bulk,
             _ if usize::from(id.0) > most_in_use => Sort::Spare,
@@ -125,7 +125,9 @@ impl ClusterMap {
             self.partitions.entry(id).and_modify(|partition| partition.resizing = Some(planned));
         }
         if is_calm {
-            while self.balance_leaders() {}
+            let even_out =
+                if self.format().has::<14>() { Self::level_leaders } else { Self::balance_leaders };
+            while even_out(self) {}
             while self.balance_transferees() {}
         }
     }
@@ -175,7 +177,7 @@ impl ClusterMap {
             && staying.iter().all(|node| self.is_up(*node) && !partition.excused.contains_key(node))
     }
 
-    /// Changes each partition's preferred leader, where another of its voters leads at least two partitions fewer.
+    /// Before format 14: changes each partition's preferred leader, where another of its voters leads at least two partitions fewer.
     fn balance_leaders(&mut self) -> bool {
         let (mut leads, in_use) = (Tally::new(), self.most_in_use());
         for (&id, partition) in &self.partitions {
@@ -232,7 +234,7 @@ impl ClusterMap {
         self.takes_replicas(node) && !partition.too_full.contains(&node)
     }
 
-    fn takes_replicas(&self, node: NodeId) -> bool {
+    pub(crate) fn takes_replicas(&self, node: NodeId) -> bool {
         self.is_up(node) && self.stores[&node].state == StoreState::Active
     }
 }
@@ -249,7 +251,7 @@ impl Partition {
     }
 
     /// Its replicas, once the move or resize that is under way has ended.
-    fn destination(&self) -> Vec<NodeId> {
+    pub(crate) fn destination(&self) -> Vec<NodeId> {
         let Some(Move { from, to, .. }) = self.moving else {
             return self.stores().filter(|node| !self.change().1.contains(node)).collect();
         };

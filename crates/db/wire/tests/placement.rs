@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use tablestack_wire::cluster::{ClusterMap, Health, PartitionKind, Store, StoreState};
 use tablestack_wire::membership::MoveReport;
 use tablestack_wire::placement::{MOVES_AT_A_STORE, REBUILDS_AT_A_STORE};
-use tablestack_wire::{Format, NodeId};
+use tablestack_wire::{Format, NodeId, PartitionId};
 
 /// Each store is written as its zone and its host, a letter each.
 fn bootstrap(places: &str, work: u16) -> ClusterMap {
@@ -352,5 +352,26 @@ fn a_dead_store_is_rebuilt_from_many_at_once_and_a_drain_is_not() {
         (edit(&mut map, 1).health, edit(&mut map, 1).state) = (health, StoreState::Draining);
         map.plan();
         assert_eq!(map.held_by(NodeId(6)).count(), at_once);
+    }
+}
+
+#[test]
+fn the_stores_of_a_new_cluster_lead_equally_many_work_partitions() {
+    for (count, zones, copies) in
+        (3..=32).flat_map(|n| [(n, 1, 3), (n, n, 3), (n, 3, 3), (n, 5, 3), (n, 5, 5)])
+    {
+        let place = |n: u32| Store::new(NodeId(n), &format!("host{n}:1"), &format!("zone{}", n % zones));
+        let in_use = (2 * count as u16).max(16);
+        let stores = (1..=count).map(place).collect();
+        let mut map = ClusterMap::bootstrap_with_spares(stores, copies, (in_use, 64 - in_use), 0);
+        map.group_replicas();
+        map.raise(Format::CURRENT);
+        settle(&mut map);
+        let leads = |node: &NodeId| {
+            (1..=in_use).filter(|&id| map.partitions[&PartitionId(id)].replicas[0] == *node).count()
+        };
+        let counts = Vec::from_iter(map.stores.keys().map(leads));
+        let gap = counts.iter().max().unwrap() - counts.iter().min().unwrap();
+        assert!(gap <= 1, "{count} stores in {zones} zones, {copies} copies: {counts:?}");
     }
 }
