@@ -120,6 +120,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Checkpoints](checkpoints.md) | Only changed pages are written | reasoning |
 | [One log for a store](one-log.md) | One writer, one log and one file of blobs: a third of the writers' CPU, and fewer bytes | rivals |
 | [Sixteen stores again](sixteen-stores-again.md) | The beat and the single log save an eighth of the CPU there, and gain no clear rate | measured |
+| [Where the time goes](where-the-time-goes.md) | The main job at full size, beside the least time of its machines | measured |
 | [Spare log files](spare-log-files.md) | A busy log writes over its old files: 5 to 23% faster, on a noisy host | rivals |
 | [Uploads](upload-throttle.md) | A worker sends only what the stores take: from 187 to 263 MB/s. *Replaced by holders* | measured |
 | [Bytes across many stores](bytes-across-stores.md) | One connection to a follower was the limit. From 185 to 290 MB/s a store. *Replaced by holders* | rivals |
@@ -152,6 +153,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Laggards](laggards.md) | A replica that cannot keep up gets a delta from its own base, or a checkpoint | measured |
 | [Without partition 0](without-partition-0.md) | A work partition relays a submitter's pins, and clients rest during an outage | measured |
 | [The number of replicas](number-of-replicas.md) | It changes by joint consensus, and a new cluster's stores form groups | a model and the simulator |
+| [Even leaders](even-leaders.md) | Leaderships pass along alternating paths | rivals |
 | [Stripes](stripes.md) | One whole copy and a parity stripe. It is still a patch | a model and the simulator |
 | [The bad night](bad-night.md) | One script for one machine or many, and what its first runs showed | measured |
 

@@ -5,3 +5,105 @@
 1. At its full 40 million tasks on 2,000 workers, how far is the rate run from the least time of its machines? Are they busy, waiting, or held up by a tail?
 2. The same for the true bytes, before and after stripes.
 3. Does the bad night hold on a thousand nodes, at four fifths of their capacity? What breaks first?
+
+**Method.** [`bench/time-sheet`](../bench/README.md#time-sheet) reads Linux's counters on every machine each second, and asks SQL for the tasks' times. Each table is one run, with three replicas, fsync, TLS and the operator's query.
+The machines are virtual, with 4 cores each. Their network is a tunnel that runs on those cores, and is nearly all of *others' CPU*. With plain TCP among sixteen, each sent and received 440 MB/s (260 to 600) for 2.4 cores.
+A disk wrote a burst of 2 GB at 2.6 GB/s or more. Their processors differ by up to two to one. A task's times are from two partitions.
+
+| run | build | took | the limit | times the limit | the machines mostly |
+| --- | --- | --- | --- | --- | --- |
+| the rate run, full size | `ddf19c2d` | 125 s | 34 s | 3.6 | computed and sent |
+| | `b7b1f2df` | 141 s | 34 s | 4.1 | computed and sent |
+| the true bytes, 1/160 of the night | `b7b1f2df` | 55 s | 19 s | 2.9 | sent |
+
+## The rate run at `b7b1f2df`
+
+Sixteen stores, sixteen machines with 2,000 workers of 64 slots, and four submitters. It was verified.
+
+**The limit is 34 s**: 40 million sleeps of 110 ms on 128,000 slots. The stores must send at least 3.5 kB a task, for two copies, the mail and the reads, which takes their links 20 s.
+Their 64 cores need 19 s, for a floor of 11 µs a task and 19 µs of tunnel. The disks need 3 s.
+
+40,000,000 tasks and 30 GB took 141.5 s, or 282,701 tasks a second. Tasks held 25% of the slots' time. The machines sent 7.1 kB a task, or 9.42 for each byte written, and read 0% of large inputs locally.
+
+| seconds until | half of the machines | 90% | the last | which was |
+| --- | --- | --- | --- | --- |
+| submitting | 125.9 | 137.9 | 137.9 | node33 |
+| running | 141.0 | 141.4 | 141.5 | node19 |
+| recording | 141.0 | 141.4 | 141.5 | store-8 |
+
+| a task's ms | mean | median | p99 |
+| --- | --- | --- | --- |
+| ready to leased | 14 | 0 | 286 |
+| leased to started | 40 | 29 | 180 |
+| started to ended | 111 | 111 | 200 |
+| ended to recorded | 57 | 31 | 389 |
+
+| machines, to the 90% | computing | our system calls | others' CPU | stolen | idle for the disk | idle | least idle | disk busy | MB/s sent: mean; most | received | written |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 with store | 24% | 15% | 29% | 7% | 2% | 23% | 16% | 25% | 98; 137 | 104; 108 | 95; 99 |
+| 16 with worker | 14% | 3% | 12% | 7% | 0% | 65% | 39% | 0% | 23; 26 | 21; 24 | 0; 1 |
+| 4 with submitter | 7% | 2% | 4% | 3% | 0% | 83% | 78% | 1% | 16; 16 | 0; 0 | 0; 0 |
+
+| µs a task | running | waiting for a core |
+| --- | --- | --- |
+| store/replicas | 50.4 | 62.6 |
+| worker/workers | 37.2 | 8.8 |
+| store/writer | 13.4 | 17.9 |
+| store/sockets | 12.9 | 31.9 |
+| store/deltas | 6.7 | 7.1 |
+| submitter/tablestack | 4.2 | 1.5 |
+| store/saver | 3.8 | 3.7 |
+
+**There is no tail.** The last machine ended 0.1 s after the 90%, since it had one of the last job's last tasks. The stores' machines were busy for three quarters of the time, and their threads waited for a core longer than they ran.
+So each must get less to do. Two fifths of their busy time is the tunnel: they send 5.5 kB a task and write 5.4, for 1.1 kB of files and mail.
+
+**`ddf19c2d` was faster**, at 321,000 a second on the same machines and files. That run was not verified. Its stores were idle for 17% of the time, and a task took 161 ms from its end to its record. Two causes are ours:
+
+- One store led three partitions and another one, since [the map partition counted as a leadership](even-leaders.md). The first sent 138 MB/s, and the second 51.
+- [The limit on unfinished tasks](pacing-by-delay.md) may give up 8% of the rate.
+
+## The true bytes at `b7b1f2df`
+
+Three stores, and 29 machines with a holder and a worker of 64 slots. It was verified. This is before stripes.
+
+**The limit is 19 s**: 1.25 bytes for each byte written, over 29 links. With three copies it is 30 s. The slots need 15 s, and the cores 17.
+
+250,000 tasks and 193 GB took 55.0 s, or 4,547 tasks a second. Tasks held 87% of the slots' time. The machines sent 2015.8 kB and 58.19 packets a task, or 2.61 for each byte written, and read 50% of large inputs locally.
+
+| seconds until | half of the machines | 90% | the last | which was |
+| --- | --- | --- | --- | --- |
+| submitting | 0.7 | 0.7 | 0.7 | node32 |
+| running | 53.1 | 54.3 | 55.0 | node20 |
+| recording | 54.2 | 55.0 | 55.0 | store-1 |
+
+| a task's ms | mean | median | p99 |
+| --- | --- | --- | --- |
+| ready to leased | 2053 | 211 | 37264 |
+| leased to started | 102 | 53 | 402 |
+| started to ended | 345 | 280 | 1340 |
+| ended to recorded | 28 | 23 | 99 |
+
+| machines, to the 90% | computing | our system calls | others' CPU | stolen | idle for the disk | idle | least idle | disk busy | MB/s sent: mean; most | received | written |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 with store | 19% | 10% | 23% | 4% | 3% | 40% | 37% | 33% | 14; 15 | 17; 19 | 30; 32 |
+| 29 with holder and worker | 13% | 15% | 36% | 12% | 6% | 19% | 18% | 50% | 325; 387 | 323; 408 | 390; 479 |
+| 1 with submitter | 0% | 0% | 3% | 5% | 0% | 92% | 92% | 0% | 1; 1 | 0; 0 | 0; 0 |
+
+| µs a task | running | waiting for a core |
+| --- | --- | --- |
+| holder/sockets | 4202.3 | 17731.9 |
+| worker/workers | 2602.5 | 2330.8 |
+| store/replicas | 517.3 | 383.7 |
+| store/writer | 124.8 | 107.8 |
+| store/sockets | 81.4 | 133.9 |
+
+The tail is 0.7 s. The machines sent at three quarters of their links' speed, so they must send less. A task also kept its slot while it sent, for 234 ms beyond its sleep, and the slots were 87% full.
+The machines with the most stolen time ran half as many tasks as the others, and ended with them.
+
+## A thousand nodes at `b7b1f2df`
+
+The bad night's scene `capacity` ran 800,000 tasks of 75 kB on 1,000 workers and 1,000 holders, with nine stores and five replicas. It is not verified.
+
+- **With the stores on the same 35 machines as all other nodes, it collapsed.** Each store then competed with 58 processes for four cores. 982 workers were taken for lost, 138,000 tasks ran again, and 24 failed with "6 workers died while they ran it". The script now gives each store a machine.
+- With the other nodes on 26 machines it made 12,600 tasks a second. Those were 92% busy, and a holder's threads waited 79 times as long for a core as they ran. A task cost 46 packets, and 4.55 bytes were sent for each byte written.
+  34,600 tasks were given back because a holder was "silent", and 678 were lost with 72 starved workers. So a machine that is only busy still causes reruns.

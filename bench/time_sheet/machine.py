@@ -55,7 +55,10 @@ def sample(interface: str, disk: str) -> Sample:
     return {
         "at": time.time(),
         "cores": os.cpu_count(),
-        **{state: int(ticks) * TICK for state, ticks in zip(CPU_STATES, words(Path("/proc/stat"))[1:], strict=False)},
+        **{
+            state: int(ticks) * TICK
+            for state, ticks in zip(CPU_STATES, words(Path("/proc/stat"))[1:], strict=False)
+        },
         "sent": int((link / "tx_bytes").read_text()),
         "packets": int((link / "tx_packets").read_text()),
         "received": int((link / "rx_bytes").read_text()),

@@ -25,7 +25,9 @@ percentile_cont(0.99) within group (order by ms) as p99 from (select 1000 * ({la
 
 def ask(access: str) -> dict[str, Any]:
     def sql(query: str) -> list[dict[str, Any]]:
-        return json.loads(run(TABLESTACK, "--cluster", access, "--timeout=600", "sql", "--format=json", query))
+        return json.loads(
+            run(TABLESTACK, "--cluster", access, "--timeout=600", "sql", "--format=json", query)
+        )
 
     last = f"count(*) as tasks, max({seconds('finished_at')}) as last"
     return {

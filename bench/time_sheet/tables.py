@@ -24,7 +24,9 @@ class Machine:
     def between(self, first: float, last: float) -> dict[str, float]:
         """By how much each count grew. A process that began meanwhile counts from nothing."""
         inside = [it for it in self.samples if first <= it["at"] <= last]
-        grown = {key: max(it.get(key, 0) for it in inside) - inside[0].get(key, 0) for key in set().union(*inside)}
+        grown = {
+            key: max(it.get(key, 0) for it in inside) - inside[0].get(key, 0) for key in set().union(*inside)
+        }
         return defaultdict(float, grown, core_seconds=grown["at"] * inside[0]["cores"])
 
     def submitted_at(self) -> float:
@@ -96,7 +98,11 @@ def sheet(answers: dict[str, Any], machines: list[Machine]) -> Iterator[str]:
     yield table(
         ["seconds until", "half of the machines", "90%", "the last", "which was"],
         *(
-            [phase, *(f"{quantile(at.values(), it) - began:.1f}" for it in (0.5, 0.9, 1)), max(at, key=at.__getitem__)]
+            [
+                phase,
+                *(f"{quantile(at.values(), it) - began:.1f}" for it in (0.5, 0.9, 1)),
+                max(at, key=at.__getitem__),
+            ]
             for phase, at in phases.items()
         ),
     )
@@ -113,8 +119,15 @@ def sheet(answers: dict[str, Any], machines: list[Machine]) -> Iterator[str]:
     total: Counter[str] = Counter()
     for counts in whole:
         total.update(counts)
-    threads = [key.removesuffix(" ran") for key, ns in total.most_common() if key.endswith(" ran") and ns > 500 * tasks]
+    threads = [
+        key.removesuffix(" ran")
+        for key, ns in total.most_common()
+        if key.endswith(" ran") and ns > 500 * tasks
+    ]
     yield table(
         ["µs a task", "running", "waiting for a core"],
-        *([it, *(f"{total[f'{it} {state}'] / tasks / 1000:.1f}" for state in ("ran", "queued"))] for it in threads),
+        *(
+            [it, *(f"{total[f'{it} {state}'] / tasks / 1000:.1f}" for state in ("ran", "queued"))]
+            for it in threads
+        ),
     )
