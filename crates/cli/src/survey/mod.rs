@@ -32,7 +32,7 @@ use tablestack_protocol::repair::Consent;
 use tablestack_protocol::{NodeId, PartitionId, Stamp, codec};
 
 /// A store that has not answered by now counts as unreachable.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Serialize)]
 pub struct Survey {

@@ -28,12 +28,7 @@ impl RollCall {
         let mut rows = list(client, PartitionId::MAP).await?;
         rows.retain(|(_, row)| row.state == StoreState::Active && row.health != cluster::Health::Dead);
         let call = async |(holder, row): (HolderId, Holder)| {
-            let site = Site {
-                holder,
-                address: row.address.clone(),
-                machine: row.machine.clone(),
-                health: row.health,
-            };
+            let site = site_of(holder, &row);
             match row.health {
                 cluster::Health::Up => (client.call_roll(&site, PATIENCE.min(client.timeout())).await, row),
                 _ => (None, row),
@@ -81,6 +76,10 @@ impl Survey {
         let lacks_replicas = self.map.partitions.values().any(|it| self.map.lacks_copies(it));
         self.health = if lacks_replicas { Health::Degraded } else { self.volumes.health() };
     }
+}
+
+pub fn site_of(holder: HolderId, row: &Holder) -> Site {
+    Site { holder, address: row.address.clone(), machine: row.machine.clone(), health: row.health }
 }
 
 /// A number that changes as long as any of these holders checks or fetches bytes.

@@ -182,6 +182,33 @@ fn a_holder_that_was_drained_while_it_was_down_brings_a_lost_block_back() {
 }
 
 #[test]
+fn a_drain_does_not_take_the_word_of_a_holders_last_run_that_it_has_nothing() {
+    let (cluster, bytes) = with_file(&["--holders=4", SCRUB_OFTEN]);
+    let away = cluster.copies_of(&bytes).remove(0);
+    cluster.kill(&[&away]);
+    cluster.run(&["node", "drain", &away]).ok();
+    let others = Vec::from_iter(cluster.copies_of(&bytes).into_iter().filter(|holder| *holder != away));
+    others.iter().for_each(|holder| cluster.pause(holder));
+    others.iter().for_each(|holder| cluster.rot(holder, &bytes));
+    others.iter().for_each(|holder| cluster.resume(holder));
+    eventually("all have given up", || {
+        others.iter().all(|it| cluster.log(it).contains("no holder has them"))
+    });
+    cluster.await_health();
+
+    // Another folder is another seat, so this process is kept waiting until partition 0 has missed the last.
+    cluster.copy_folder(&away, "moved");
+    fs::remove_dir_all(cluster.path(&away)).unwrap();
+    fs::rename(cluster.path("moved"), cluster.path(&away)).unwrap();
+    let _back = start_by_hand(&cluster, &away);
+    eventually("it listens", || {
+        std::net::TcpStream::connect(("127.0.0.1", cluster.node(&away).ports[0])).is_ok()
+    });
+    cluster.run(&["node", "drain", &away]).ok();
+    assert!(others.iter().all(|it| cluster.copies_of(&bytes).contains(it)));
+}
+
+#[test]
 fn rot_is_mended_in_a_volume_that_its_writer_keeps_open() {
     for scrub in [SCRUB_OFTEN, SCRUB_NEVER] {
         let cluster = Cluster::start(&["--partitions=1", "--workers=0", scrub]);

@@ -313,7 +313,16 @@ impl Driver {
 
     /// Whether a holder has checked its disk since it started, or `None` if it answers neither this client nor a store.
     pub async fn call_roll(&self, site: &Site, patience: Duration) -> Option<bool> {
-        let block = self.block_at(site, Place::nowhere(PartitionId::MAP, Place::ROLL_CALL));
+        self.is_denied(site, Place::ROLL_CALL, patience).await
+    }
+
+    /// Whether a holder that is being drained has no file left that an owner could want, or `None` likewise.
+    pub async fn is_spent(&self, site: &Site, patience: Duration) -> Option<bool> {
+        self.is_denied(site, Place::LAST_CALL, patience).await
+    }
+
+    async fn is_denied(&self, site: &Site, lock: u64, patience: Duration) -> Option<bool> {
+        let block = self.block_at(site, Place::nowhere(PartitionId::MAP, lock));
         match timeout(patience, self.ask_one(&block, site.holder)).await {
             Ok(Err(Miss::NotThere)) => Some(true),
             Ok(Err(Miss::Mending)) => Some(false),

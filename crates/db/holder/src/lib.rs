@@ -15,12 +15,14 @@
 //! - `peers` fetches a file's blocks, or makes them from other parts of a stripe.
 //! - `holder` has all the state, and `requests` answers writers and readers.
 //! - `review` asks the owners what to free. `mend` fetches what is missing, and `scrub` looks for rot.
+//! - `leaving` says whether a drained holder may be erased.
 //! - `run` sends the heartbeats, and drives the other loops. `tenure` says whether this process may act.
 
 mod chores;
 mod disk;
 mod held;
 mod holder;
+mod leaving;
 mod mend;
 mod peers;
 mod ranges;

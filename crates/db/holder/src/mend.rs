@@ -80,13 +80,17 @@ impl Holder {
         let occupied = self.occupied(volume).await?;
         let here = Vec::from_iter(listing.blocks.iter().copied().filter(|&span| !is_absent(span, &occupied)));
         for spans in here.chunks(FETCHED_TOGETHER) {
-            let fetches = spans.iter().map(|&span| peers.fetch(driver, span));
+            let fetches = spans.iter().map(|&span| peers.fetch(driver, span).inspect_ok(|it| self.count(it)));
             if join_all(fetches).await.iter().any(Result::is_err) {
                 return Ok(false);
             }
         }
         held.state.lock().shown_at = Some(listing.revision);
         Ok(matches!(self.look_up(driver, volume).await?, Standing::Elsewhere))
+    }
+
+    fn count(&self, fetched: &Bytes) {
+        self.fetched_bytes.fetch_add(fetched.len() as u64, Ordering::Relaxed);
     }
 
     /// A copy that nobody can fetch must not take the place of one that can be.
@@ -156,9 +160,7 @@ impl Holder {
 
         let (wanted, mut denied) = (filling.missing.clone(), BTreeSet::new());
         for spans in wanted.chunks(FETCHED_TOGETHER) {
-            let count =
-                |bytes: &Bytes| _ = self.fetched_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-            let fetches = spans.iter().map(|&span| peers.fetch(driver, span).inspect_ok(count));
+            let fetches = spans.iter().map(|&span| peers.fetch(driver, span).inspect_ok(|it| self.count(it)));
             let mut blocks = Vec::new();
             for (&span, fetched) in spans.iter().zip(join_all(fetches).await) {
                 match fetched {

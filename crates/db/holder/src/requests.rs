@@ -75,7 +75,7 @@ impl Holder {
     }
 
     /// A cluster's partitions never change.
-    fn may_own(&self, owner: PartitionId) -> bool {
+    pub(crate) fn may_own(&self, owner: PartitionId) -> bool {
         owner != PartitionId::MAP
             && self.driver.lock().as_ref().is_none_or(|it| it.map().partitions.contains_key(&owner))
     }
@@ -93,6 +93,7 @@ impl Holder {
 
     async fn get(&self, volume: VolumeId, span: Span) -> Answer {
         ensure(volume.lock != Place::ROLL_CALL || self.unchecked_bytes() == 0, Refusal::Mending)?;
+        ensure(volume.lock != Place::LAST_CALL || self.is_spent().await.unwrap_or(false), Refusal::Mending)?;
         ensure(self.held(volume).is_some(), Refusal::NoBytes)?;
         self.read_block(volume, span).await?.ok_or_else(|| {
             // Only the owner knows whether these bytes should be here.

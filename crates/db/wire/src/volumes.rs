@@ -240,6 +240,8 @@ impl Place {
     pub const ROLL_CALL: u64 = 2;
     /// Another, which a holder denies at any time.
     pub const PING: u64 = 4;
+    /// Another, which a draining holder denies only once it has no file that an owner could still want.
+    pub const LAST_CALL: u64 = 6;
 
     /// A block of such a volume.
     pub fn nowhere(owner: PartitionId, lock: u64) -> Place {

@@ -2,8 +2,8 @@
 
 use super::waiting::await_volumes;
 use crate::bootstrap::store_number;
-use crate::survey::Survey;
-use crate::survey::roll_call::{list, progress_of, protection};
+use crate::survey::roll_call::{list, progress_of, protection, site_of};
+use crate::survey::{PATIENCE, Survey};
 use crate::{Exit, Global};
 use std::time::Duration;
 use tablestack_client::Client;
@@ -42,6 +42,30 @@ pub enum Until {
 }
 
 impl Until {
+    /// How many volumes are still to leave a holder.
+    async fn left_on(self, client: &Client, id: HolderId, row: Option<&Holder>) -> anyhow::Result<u64> {
+        let is_up = row.is_some_and(|row| row.health == Health::Up);
+        let ask_owners = async || {
+            let owners = protection(client, Some(id)).await?;
+            let left = owners.iter().map(|it| self.left(it, is_up, client.map().format())).sum::<u64>();
+            anyhow::Ok((left, owners.iter().all(|it| it.unsettled == 0)))
+        };
+        match (ask_owners().await?, row) {
+            // A volume that lacks a copy may need a holder that it does not name.
+            ((0, false), Some(row)) if self == Until::Empty => {
+                match client
+                    .is_spent(&site_of(id, row), client.timeout().min(PATIENCE))
+                    .await
+                    .unwrap_or(!is_up)
+                {
+                    true => Ok(ask_owners().await?.0),
+                    false => Ok(1),
+                }
+            }
+            ((left, _), _) => Ok(left),
+        }
+    }
+
     /// How many of one owner's volumes are still to leave a holder.
     fn left(self, owner: &Protection, is_up: bool, format: Format) -> u64 {
         // Before format 13 the owner counts a volume with a lost block as held for ever.
@@ -116,10 +140,8 @@ impl Named {
         let count = async || {
             let (all, mut left) = (list(client, PartitionId::MAP).await?, 0);
             for id in ids.clone() {
-                let is_up = all.iter().any(|(other, row)| *other == id && row.health == Health::Up);
-                for it in protection(client, Some(id)).await? {
-                    left += until.left(&it, is_up, client.map().format());
-                }
+                let row = all.iter().find(|(other, _)| *other == id).map(|(_, row)| row);
+                left += until.left_on(client, id, row).await?;
             }
             Ok((left, progress_of(&all)))
         };

@@ -241,6 +241,10 @@ impl Volumes {
                 // An open volume has moved only if the rows have gone back in time since.
                 (None, Finding::Offer) if takes_offers && (is_closed || policy.format.has::<13>()) => {
                     volume.add(part, volumes.new_holding(holder));
+                    // The piece may complete a lost block, and no holder has asked for it.
+                    for holding in volume.holdings.iter_mut().filter(|it| part.is_some() && !it.is_whole) {
+                        *holding = volumes.new_holding(holding.holder);
+                    }
                 }
                 (None, Finding::Found) if wants_lost_blocks => {
                     // No holder has asked the finder, so no report of a loss stands.

@@ -15,7 +15,7 @@ use tablestack_protocol::cluster::StoreState;
 use tablestack_protocol::content::checksum;
 use tablestack_protocol::frames::{Ask, BlockAt, Request};
 use tablestack_protocol::holders::{GetProtection, SetHolderState};
-use tablestack_protocol::volumes::{Secret, VolumeId};
+use tablestack_protocol::volumes::{GetSites, Secret, VolumeId};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_sim_core::checks::await_protection;
 use tablestack_sim_core::world::Endpoint;
@@ -120,6 +120,53 @@ fn a_lost_block_names_its_file_harms_no_neighbour_and_is_whole_again_when_a_disk
         await_protection(sim).await;
         read(&client, "/late").await.unwrap();
     });
+}
+
+/// The drained holder is away while `harm` loses a block. It may be erased once it says so, and the owner agrees.
+pub(super) async fn lose_a_block_behind(sim: &Sim, client: &Client, away: Endpoint, harm: impl FnOnce()) {
+    let cut = links(&[away], &super::stores(sim));
+    let holder = sim.world().holder(away).id();
+    let site = client.read(WORK, GetSites { holders: vec![holder] }).await.unwrap().remove(0);
+    let protection = async || client.read(WORK, GetProtection { holder: Some(holder) }).await.unwrap();
+    sim.world().network.cut(&cut);
+    set_state(sim, client, away, StoreState::Draining).await;
+    sleep(REVIEWS).await;
+    assert_eq!(protection().await.held, 0);
+    harm();
+    sleep(2 * REVIEWS).await;
+    assert_eq!((protection().await.held, protection().await.with_lost_blocks), (0, 1));
+    assert_ne!(client.is_spent(&site, REVIEWS).await, Some(true));
+
+    sim.world().network.mend(&cut);
+    let began = sim.now();
+    while client.is_spent(&site, REVIEWS).await != Some(true) || protection().await.held > 0 {
+        assert!(sim.now() - began < 4 * REVIEWS, "the drain never ends");
+        sleep(Duration::from_millis(1)).await;
+    }
+    sim.world().replace_holder(away);
+}
+
+#[test]
+fn a_drained_holder_that_returns_is_not_spent_until_its_last_copy_is_taken_or_found_bad() {
+    for is_intact in [true, false] {
+        tell_with(with_holders(3, 4), async |sim, client| {
+            sleep(REVIEWS).await;
+            write(&client, "/early").await;
+            let away = in_use(sim)[0];
+            let early = sim.world().volumes(away).clone();
+            write(&client, "/late").await;
+            await_protection(sim).await;
+            let harm = || {
+                for place in in_use(sim).into_iter().filter(|&it| it != away || !is_intact) {
+                    sim.world().roll_back_holder(place, early.clone());
+                    sim.world().restart_holder(place);
+                }
+            };
+            lose_a_block_behind(sim, &client, away, harm).await;
+            read(&client, "/early").await.unwrap();
+            assert_eq!(read(&client, "/late").await.is_ok(), is_intact);
+        });
+    }
 }
 
 #[test]

@@ -278,3 +278,23 @@ fn pieces_that_moved_in_the_time_that_an_unsafe_recovery_loses_are_found_without
         await_protection(sim).await;
     });
 }
+
+#[test]
+fn a_drained_holder_that_returns_with_the_missing_piece_is_needed_until_the_block_is_whole() {
+    tell_with(with_holders(3, HOLDERS), async |sim, client| {
+        sleep(Duration::from_secs(5)).await;
+        write(&client, 2).await.unwrap();
+        await_protection(sim).await;
+        let parts = lineup(sim);
+        // Its successor goes too, so three of the five pieces are left.
+        let harm = || {
+            for place in (1..=HOLDERS).map(Endpoint::Holder).filter(|it| !parts[2..].contains(it)) {
+                let empty = sim.world().volumes(Endpoint::Store(NodeId(1))).clone();
+                sim.world().roll_back_holder(place, empty);
+                sim.world().restart_holder(place);
+            }
+        };
+        super::holders::lose_a_block_behind(sim, &client, parts[2], harm).await;
+        read(&client, 2).await.unwrap();
+    });
+}
