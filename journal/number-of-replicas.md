@@ -21,7 +21,17 @@
 
 **Checks.** The model has every state of one to three and back, with three terms. Three to five and back has every state with one term, and only the nearest with two. `resizing.rs` kills zones and empties disks at nine moments of each partition's change. The simulator's `--resizes` does it under load, also with `--zones`.
 
-**What remains.** The first store of a grown cluster is a majority of its first configuration. Started from a copy of its folder from that time, it can serve alone until it hears from the others, like [any retired majority](retired-stores.md).
+**The first store's old folder** is a majority of its own configuration. While the others were down it served an old file, though only one disk of three was old.
+Its machine can tell: a store that stops being a partition's only replica leaves that map in `FOLDER.grown`, beside its folder. A folder from before then starts only with a map from another store, at least as new.
+
+| option | verdict |
+| --- | --- |
+| refuse to start, as [after a removal](bugs/older-folder-revives-a-removed-store.md) | An old disk beside two sound ones would need an operator |
+| start from the map in the mark | If the whole cluster was being restored, the store would delete the replicas that have moved away since |
+| **wait for another store's map** | chosen. A restore deletes the mark, as the log says |
+
+**What remains** is an image of the whole disk, which takes the mark back too. That store, and a client that lists only it, then hold the same bytes and hear the same messages as after a power cut in a cluster that never grew, where it must serve.
+So [no rule can tell](retired-stores.md#which-clients-can-be-misled). `GROWN=1` has the script of `retired-stores-revive` show it.
 
 ## Few pairs
 

@@ -12,6 +12,7 @@
 //! store-1/, holder-1/, worker-1/, ...        each process's data
 //! store-1.bootstrapped, ...                  the receipts of the bootstrap
 //! store-1.revocations, ...                   the revocations that each store has heard of
+//! store-1.grown                              the map with which the first store stopped being alone
 //! store-1.removed, ...                       the marks of the stores that have been removed
 //! logs/                                      each process's output
 //! ```

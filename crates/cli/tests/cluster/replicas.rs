@@ -1,7 +1,10 @@
 //! `replicas set`.
 
+use crate::driving::Background;
 use crate::harness::*;
 use serde_json::json;
+use std::fs;
+use std::process::Stdio;
 
 /// The different numbers of replicas that partitions have, and of copies that volumes have.
 fn counts(cluster: &Cluster) -> [String; 2] {
@@ -49,4 +52,54 @@ fn replicas_and_copies_of_large_files_rise_and_fall_apart() {
         assert!(cluster.run(&["fs", "get", "/large", "-"]).ok().stdout == large);
     }
     cluster.run(&["replicas", "set", "0"]).fails(2, "0");
+}
+
+/// `/file` is `new`, and all stores are down. The first has a folder from when it was alone, in which `/file` is `old`.
+fn grown_with_the_first_folder_put_back() -> Cluster {
+    let cluster = Cluster::start(&["--stores=1", "--partitions=2", "--workers=0", "--replica-threads=1"]);
+    cluster.put("/file", b"old");
+    cluster.down().ok();
+    cluster.copy_folder("store-1", "store-1.copy");
+    fs::copy(cluster.path("access.toml"), cluster.path("first.toml")).unwrap();
+    cluster.up_with(&["--add-stores=2"]).ok();
+    cluster.run(&["replicas", "set", "3"]).ok();
+    cluster.run_with_input(&["fs", "put", "--force", "-", "/file"], b"new").ok();
+    cluster.down().ok();
+    cluster.go_back_to_copy("store-1");
+    cluster
+}
+
+#[test]
+fn a_first_store_on_a_folder_from_when_it_was_alone_waits_for_the_others_and_catches_up() {
+    let cluster = grown_with_the_first_folder_put_back();
+    let read =
+        || cluster.run(&["fs", "get", "/file", "-", "--timeout=1", "--cluster", &cluster.path("first.toml")]);
+    let log = fs::File::create(cluster.path("logs/first.log")).unwrap();
+    let _first = Background::start(cluster.store_on(1, "store-1").stderr(log));
+    eventually("it waits", || {
+        let outcome = read();
+        assert_eq!(outcome.code, Some(3), "it has served: {}", outcome.text());
+        cluster.log("first").contains("store-1.grown")
+    });
+    let _others = [2, 3].map(|node| {
+        let (config, data) = (cluster.path("store.toml"), cluster.path(&format!("store-{node}")));
+        let mut command = cluster.command(&["store", "--config", &config, "--data", &data]);
+        let address = format!("127.0.0.1:{}", cluster.node(&format!("store-{node}")).ports[0]);
+        Background::start(
+            command
+                .args(["--join", &address, "--replica-threads=1", "--disk-reserve=16M"])
+                .stderr(Stdio::null()),
+        )
+    });
+    cluster.await_health();
+    assert_eq!(read().ok().text(), "new");
+}
+
+#[test]
+fn a_backup_from_when_the_first_store_was_alone_serves_once_the_mark_is_deleted() {
+    let cluster = grown_with_the_first_folder_put_back();
+    fs::remove_file(cluster.path("store-1.grown")).unwrap();
+    let _first = cluster.start_store_on(1, "store-1");
+    let read = cluster.run(&["fs", "get", "/file", "-", "--cluster", &cluster.path("first.toml")]);
+    assert_eq!(read.ok().text(), "old");
 }

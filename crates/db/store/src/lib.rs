@@ -25,6 +25,7 @@ mod damage;
 #[doc(hidden)]
 pub mod disk;
 mod error;
+mod growth;
 mod holder;
 mod holder_process;
 mod instruments;

@@ -5,7 +5,7 @@
 use crate::disk::{Folder, Layout, tolerate};
 use crate::error::{Result, StoreError};
 use crate::node::{Input, Maps, Node, Peers};
-use crate::{Settings, removal, revocations, staging};
+use crate::{Settings, growth, removal, revocations, staging};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -152,6 +152,7 @@ pub fn keep_maps(node: &Arc<Node>) -> Result<()> {
         map.format().agree();
         let is_restored = staging::prepare_switch(&node.settings.data, &node.maps.kept(), &map)?;
         node.folder.write_map(&map, node.settings.node)?;
+        growth::mark(&node.settings, &node.maps.kept(), &map);
         if is_restored {
             return Err(StoreError::Restored);
         }

@@ -5,8 +5,8 @@ use crate::error::{Result, StoreError};
 use crate::membership::{self, claim, patiently};
 use crate::node::Node;
 use crate::{
-    Instruments, QUERY_THREADS, Queries, Settings, damage, holder, pressure, replica_thread, revocations,
-    sockets, staging, starvation, tidy, unsafe_recovery,
+    Instruments, QUERY_THREADS, Queries, Settings, damage, growth, holder, pressure, replica_thread,
+    revocations, sockets, staging, starvation, tidy, unsafe_recovery,
 };
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -56,13 +56,20 @@ pub fn serve(
     }
     let folder = patiently(|| Folder::lock(&settings.data))?;
     let layout = claim(&folder, &settings)?;
-    let map = membership::load(&folder, &settings)?;
-    staging::switch(&settings.data, &map)?;
-    gate.revoke(&revocations::keep(&settings, &map)?.revoked);
+    let load = || -> Result<ClusterMap> {
+        let map = membership::load(&folder, &settings)?;
+        staging::switch(&settings.data, &map)?;
+        gate.revoke(&revocations::keep(&settings, &map)?.revoked);
+        Ok(map)
+    };
+    let mut map = load()?;
     gate.revoke(&settings.revoked);
-    let address = address(&settings, &map)?;
     // Sockets are a third of a store's work. More threads than that takes would only wake each other.
     let runtime = socket_threads(settings.replica_threads.div_ceil(2).max(2))?;
+    if runtime.block_on(growth::catch_up(&settings, &folder, &map, &gate))? {
+        map = load()?;
+    }
+    let address = address(&settings, &map)?;
     let terminate =
         runtime.block_on(async { signal(SignalKind::terminate()) }).map_err(StoreError::NoSignals)?;
     runtime.block_on(membership::learn_revocations(&settings, &map, &gate))?;
