@@ -27,7 +27,7 @@ use tablestack_protocol::content::{Content, IsLive, NewContent};
 use tablestack_protocol::mail::{
     self, Body, ConsumeMail, Inbox, MailMisuse, MailRefusal, Message, Receive, RemoveMailbox, SendMail,
 };
-use tablestack_protocol::{Name, PartitionId, Refusal, limits, refusals};
+use tablestack_protocol::{Misuse, Name, PartitionId, Refusal, limits, refusals};
 
 refusals! {
     /// A receiver is told this before any message is given up. The same client's next delivery gives them up.
@@ -141,7 +141,15 @@ impl Mailbox {
     pub async fn commit(&self, Step { version, consume, state, keeps_state, sends }: Step) -> Result<u64> {
         let (mailbox, consume) = (self.name.clone(), consume as u32);
         if keeps_state && sends.is_empty() && self.client.map().format().has::<13>() {
-            return self.client.call(self.home(), ConsumeMail { mailbox, version, consume }).await;
+            match self
+                .client
+                .call(self.home(), ConsumeMail { mailbox: mailbox.clone(), version, consume })
+                .await
+            {
+                // Its home has yet to log the raise.
+                Err(error) if error.is(Misuse::NoSuchProcedure) => {}
+                answer => return answer,
+            }
         }
         limits::STATE.check(state.len())?;
         sends.iter().try_for_each(|(_, body)| limits::MESSAGE.check(body.len()))?;

@@ -30,6 +30,7 @@ mod priorities;
 mod proofs;
 mod puppet;
 mod queues;
+mod raises;
 mod references;
 mod removals;
 mod repairs;

@@ -30,6 +30,8 @@ impl Run<Scheduler> for RelayPins {
 
 impl Run<Scheduler> for CloseRelay {
     fn run(self, scheduler: &mut Scheduler, Context { txn, .. }: Context) -> Result<u32, Refusal> {
+        // Its caller has seen the raise on the map partition, and this one has yet to log it.
+        ensure(txn.format().has::<14>(), Refusal::Busy)?;
         let relay = scheduler.relay(txn, self.job)?;
         scheduler.relays.insert(self.job, Relay { is_closed: true, ..relay });
         Ok(relay.forwarded_below)
