@@ -10,9 +10,10 @@ use rand::rngs::SmallRng;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::Client;
+use tablestack_engine::Database;
 use tablestack_protocol::admin::{AddStore, SetReplicas, SetStoreState};
 use tablestack_protocol::cluster::{ClusterMap, Store, StoreState};
-use tablestack_protocol::{NodeId, PartitionId};
+use tablestack_protocol::{HolderId, NodeId, PartitionId};
 use tablestack_replica::Config;
 use tablestack_sim_core::chance::{a_while, pick};
 use tablestack_sim_core::zones::zone_of;
@@ -60,8 +61,7 @@ pub async fn operate(sim: &Arc<Sim>) {
         let (node, store) = pick(random, &map.members().collect::<Vec<_>>());
         // Whatever is refused or times out is simply not done.
         let set = async |state| {
-            // With several copies the operator does not wait for the volumes, and none may be lost all the same.
-            let accepts_loss = sim.scenario.replicas > 1;
+            let accepts_loss = may_force_out(sim, node);
             client.call(PartitionId::MAP, SetStoreState { store: node, state, accepts_loss }).await.is_ok()
         };
         let (what, done) = match (random.random_range(0..4), store.state) {
@@ -81,6 +81,20 @@ pub async fn operate(sim: &Arc<Sim>) {
             tracing::info!(target: "fault", store = %node, "{what}");
         }
     }
+}
+
+/// With several copies the operator does not wait for the volumes, and none may be lost all the same. But a volume may have
+/// been saved with only a majority of its copies, and to give one of those up is to accept a loss.
+pub(crate) fn may_force_out(sim: &Sim, node: NodeId) -> bool {
+    let (holder, world) = (HolderId::of_store(node), sim.world());
+    let can_spare = |database: &Database| {
+        let mut named = database.volumes.volumes.iter().map(|(_, it)| it).filter(|it| it.names(holder));
+        named.all(|volume| {
+            let others = volume.holdings.iter().filter(|it| it.holder != holder && it.is_whole);
+            !volume.is_striped() && others.count() > database.copies() / 2
+        })
+    };
+    sim.setup.replicas > 1 && world.databases().all(can_spare)
 }
 
 fn is_needed_in_zone(map: &ClusterMap, node: NodeId) -> bool {

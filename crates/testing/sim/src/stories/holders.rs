@@ -11,10 +11,11 @@ use std::time::Duration;
 use tablestack_client::files::{Unreadable, WriteOptions};
 use tablestack_client::submit::{Pace, submit};
 use tablestack_client::{Client, Result};
+use tablestack_protocol::admin::SetStoreState;
 use tablestack_protocol::cluster::StoreState;
 use tablestack_protocol::content::checksum;
 use tablestack_protocol::frames::{Ask, BlockAt, Request};
-use tablestack_protocol::holders::{GetProtection, SetHolderState};
+use tablestack_protocol::holders::{GetProtection, HolderRefusal, SetHolderState};
 use tablestack_protocol::volumes::{GetSites, Secret, VolumeId};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_sim_core::checks::await_protection;
@@ -315,5 +316,45 @@ fn a_workers_first_files_of_middle_size_go_to_separate_holders() {
             assert_eq!(in_use(sim), Vec::from_iter((1..=holders).map(Endpoint::Holder)));
             assert_eq!(client.files().read(&path("/middle")).await.unwrap().len(), 49_152);
         });
+    }
+}
+
+#[test]
+fn a_volume_that_was_saved_on_two_stores_loses_one_only_if_the_operator_accepts_that() {
+    for accepts_loss in [false, true] {
+        tell_with(
+            |scenario| Scenario { stores: 4, ..with_holders(3, 0)(scenario) },
+            async |sim, client| {
+                let (store, full) = (NodeId(2), [3, 4].map(|node| Endpoint::Store(NodeId(node))));
+                full.iter().for_each(|&place| sim.world().holder(place).is_full = true);
+                sleep(REVIEWS).await;
+                write(&client, "/file").await;
+                assert_eq!(in_use(sim).len(), 2);
+                assert!(!crate::operator::may_force_out(sim, store));
+                let set = async |state| {
+                    client.call(PartitionId::MAP, SetStoreState { store, state, accepts_loss }).await
+                };
+                set(StoreState::Draining).await.unwrap();
+                sleep(2 * REVIEWS).await;
+                if accepts_loss {
+                    // The check of copies would rightly find only one.
+                    sim.world().replicas.begin_again();
+                }
+                match set(StoreState::Removed).await {
+                    Ok(_) => assert!(accepts_loss),
+                    Err(error) => {
+                        assert!(
+                            !accepts_loss && matches!(error.named(), Some(HolderRefusal::StillNeeded(_))),
+                            "{error}"
+                        )
+                    }
+                }
+                read(&client, "/file").await.unwrap();
+                full.iter().for_each(|&place| sim.world().holder(place).is_full = false);
+                sleep(2 * REVIEWS).await;
+                assert_eq!(in_use(sim).into_iter().filter(|&it| it != Endpoint::Store(store)).count(), 3);
+                read(&client, "/file").await.unwrap();
+            },
+        );
     }
 }
