@@ -58,7 +58,5 @@ The test `emptied_logs` has both loads, and fails without the change. It is a lo
 
 ## What is left
 
-These are from reading, and no run has shown them.
-
-- Linux reads its size only after it has taken a page. A reader that is preempted in between, for as long as the mount takes to drop that page and announce a larger size, would see padding.
-- A mount that is not root cannot reach a map whose descriptors have all been closed. If a lock shows that map a shorter version, it gets `SIGBUS`.
+- Linux reads its size only after it has taken a page. A reader that is preempted in between [sees padding](bugs/open/preempted-reader-may-see-padding.md).
+- From reading: a mount that is not root cannot reach a map whose descriptors have all been closed. If a lock shows that map a shorter version, it gets `SIGBUS`.

@@ -1,6 +1,6 @@
 # retired-stores-revive
 
-Stores that you have removed may not know it, for example if they boot from old disk images. While the current stores are unreachable, a client with an outdated access file can write to the removed ones, and those writes are lost. Erase removed stores' disks and images, and keep access files current.
+Stores that you have removed may not know it, for example if they boot from old disk images. While the current stores are unreachable, a client with an outdated access file can write to the removed ones, and those writes are lost. So can the first store of a grown cluster, from a disk image older than `replicas set`. Erase such disks and images, and keep access files current.
 
 **Who found it.** A model that tested removed stores.
 
