@@ -16,6 +16,7 @@ from record import NO_ROOM
 
 ACCOUNTS, OPENING_BALANCE, TOKENS, LEAVES = 6, 100, 4, 4
 REASSIGN_S = 10 + 1  # The promise, and a second for the function's interpreter to start.
+LATE_S = 2  # A save that an outage has put off undoes nothing that began this long after its caller gave up.
 STALL_S = 8
 GIVING_UP = ("Unavailable", "OutcomeUnknown", f"OSError: [Errno {errno.EBUSY}]")
 ROOM_S = 10  # For a store to find that its disk has room again.
@@ -406,6 +407,35 @@ class Judge:
                 if self.demand(writers, "register", f"nobody wrote that to {path}", op) and len(writers) == 1:
                     if writers[0].res == "ok" or not hasattr(op, "is_copy"):
                         reads[writers[0].id].append(op)
+        self.zones(puts, reads)
+
+    def overwrites(self) -> None:
+        """An overwrite empties the file and then fills it. It is refused only if the other mount has filled it meanwhile."""
+        writes, reads = {op.id: op for op in self.all["overwrite"]}, defaultdict(list)
+
+        def overlapping(op):
+            ends = lambda it: it.t1 if it.res in ("ok", "refused") else math.inf
+            return [it for it in writes.values() if it is not op and it.t0 < op.t1 and op.t0 < ends(it)]
+
+        def may_be_empty(read):
+            """One without an answer may have left the file empty, until a later one has filled it."""
+            filled = max((it.t0 for it in self.ok["overwrite"] if it.t1 < read.t0), default=None)
+            return filled is None or any(it.t1 + LATE_S > filled for it in overlapping(read))
+
+        for op in self.all["overwrite"]:
+            if op.res == "refused":
+                has_rival = any(it.mount != op.mount and it.res != "refused" for it in overlapping(op))
+                self.demand(has_rival, "register", "an overwrite was refused for no rival", op)
+        for op in self.all["reread"]:
+            if op.res == "refused":
+                self.demand(may_be_empty(op), "register", "a file that nobody was changing was not read", op)
+            elif op.res == "ok" and op.value is None:
+                self.demand(may_be_empty(op), "register", "the file was empty, and nobody had emptied it", op)
+            elif op.res == "ok" and self.demand(op.value in writes, "register", "nobody wrote that", op):
+                reads[op.value].append(op)
+        self.zones(writes, reads)
+
+    def zones(self, puts, reads):
         for its in group(puts.values(), lambda op: op.key).values():
             forward, backward = [], []
             for put in its:
@@ -515,6 +545,7 @@ class Judge:
 
     def mounts(self):
         self.appends("append", "journal", "append")
+        self.overwrites()
         for op in self.ok["rmdir"]:
             self.demand(op.made == op.exists != op.removed, "rmdir", "not exactly one has won", op)
 

@@ -152,6 +152,11 @@ LIES = [
     ("look", "a stale look", lambda it: it.again_later("look")),
     ("look", "letters that do not fit the state", lambda it: it.change("look", letters=["lie"])),
     ("register", "a stale read", lambda it: it.again_later("get")),
+    (
+        "register",
+        "a stale read of an overwritten file",
+        lambda it: it.again_later("reread", lambda op: op.value),
+    ),
     ("register", "damaged bytes", lambda it: it.change("get", value="damaged")),
     ("rename", "two renames of one name both win", lambda it: it.add(it.take("mv"), id="lie")),
     ("rename", "a stale listing", lambda it: it.again_later("ls", lambda op: op.tokens)),

@@ -586,6 +586,24 @@ class Load:
         else:
             self.call("get", read, number, key=key, mount=number)
 
+    def overwriter(self, number: int) -> None:
+        """A file that both mounts overwrite in place, and that is therefore empty now and then."""
+        id, path = self.recorder.new_id(), self.mounted(number, "/overwritten")
+
+        def write() -> None:
+            with open(path, "wb") as file:
+                file.write(pack(id, self.random.choice([10, 10, 90_000, 2_300_000])))
+
+        def read() -> dict[str, str | None]:
+            with open(path, "rb") as file:
+                data = file.read()
+            return dict(value=unpack(data) if data else None)
+
+        if self.random.random() < 0.4:
+            self.call("overwrite", write, number, id, key=0, mount=number)
+        else:
+            self.call("reread", read, number, key=0, mount=number)
+
     def appender(self, number):
         """Some lines are longer than a page, at whose end Linux splits a write."""
         id = self.recorder.new_id()
@@ -633,7 +651,11 @@ class Load:
     def use_mounts(self):
         """In a process that starts no other, since a child would save each open file when it closes its copy."""
         self.repeat(
-            [(action, 0.3, number) for action in (self.mount_user, self.appender) for number in range(2)]
+            [
+                (it, 0.3, number)
+                for it in (self.mount_user, self.overwriter, self.appender)
+                for number in range(2)
+            ]
             + [(self.remover, 0.5)]
         )
 

@@ -338,6 +338,27 @@ fn a_rewrite_yields_only_to_a_rival_that_may_have_landed_meanwhile() {
 }
 
 #[test]
+fn a_refused_rewrite_has_emptied_the_file_and_then_found_another_machines_bytes() {
+    // The file has 9. The rewrite of 1 is refused, and a rival's change of 2 lies within it.
+    let refused = |how, seen: &[u64]| {
+        let rewrite = change(How::Replace, 1, Answer::Refused(Reason::FileChanged));
+        let mut scenario = honest().with("save", rewrite).lasting("save", 3).without("edit");
+        let began = scenario.event("save").began;
+        let what = change(How::Append, 9, Answer::Done(vec![]));
+        scenario.0.push(("more", Event { began: began - 2, ended: began - 1, what }));
+        scenario.with("append", change(how, 2, Answer::Done(vec![]))).with("open", open(seen))
+    };
+    for how in [How::Replace, How::RenameOver, How::Append] {
+        assert_eq!(refused(how, &[2]).broken_promises(), []);
+        // It has wiped the rival's bytes, and so had no reason to yield.
+        refused(how, &[]).breaks(Promise::SavesAreSeen);
+        refused(how, &[1]).breaks(Promise::SavesAreSeen);
+    }
+    // It has not emptied the file.
+    refused(How::Append, &[9, 2]).breaks(Promise::SavesAreSeen);
+}
+
+#[test]
 fn a_rewrite_wipes_no_append_that_has_followed_its_truncation() {
     // The first look finds the file emptied and appended to, and the second finds only the rewrite.
     let slow = || honest().lasting("save", 5).with("edit", open(&[2])).with("open", open(&[1]));

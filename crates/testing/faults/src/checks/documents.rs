@@ -39,8 +39,12 @@ enum Claim {
         paragraph: u64,
         is_answered: bool,
     },
-    /// A refused rewrite may not have taken its first step, which has no effect if it comes after this.
-    Withdrawn(u64),
+    /// The second step, refused because the file has another machine's bytes. Only if a rival has replaced the file can the
+    /// first step have been refused instead, which then comes after this, and has no effect.
+    Withdrawn {
+        paragraph: u64,
+        may_be_first: bool,
+    },
     /// Also an edit without an answer, of which it is not known what it had read.
     Appended(u64),
     /// It was changed in place, so nobody else may have saved it since it was read.
@@ -69,7 +73,7 @@ pub fn check(record: &[Event], findings: &mut Findings) {
                 );
             }
             let is_confirmed_change = change.is_some() && matches!(answer, Answer::Done(_));
-            for claim in claims(*door, *change, answer) {
+            for claim in claims(*door, *change, answer, was_replaced(event, &events)) {
                 let step = Step { claim, began: event.began, ended: event.ended, is_confirmed_change };
                 history.push(operation(event, *answer != Answer::Unknown, step));
             }
@@ -80,7 +84,7 @@ pub fn check(record: &[Event], findings: &mut Findings) {
     }
 }
 
-fn claims(door: Door, change: Option<Change>, answer: &Answer<Vec<u64>>) -> Vec<Claim> {
+fn claims(door: Door, change: Option<Change>, answer: &Answer<Vec<u64>>, was_replaced: bool) -> Vec<Claim> {
     let Some(Change { paragraph, .. }) = change.filter(|it| it.how == How::Replace && door != Door::Fsspec)
     else {
         return Vec::from_iter(claim(change, answer));
@@ -88,7 +92,7 @@ fn claims(door: Door, change: Option<Change>, answer: &Answer<Vec<u64>>) -> Vec<
     let second = match answer {
         Answer::Done(_) => Claim::Filled { paragraph, is_answered: true },
         Answer::Unknown => Claim::Filled { paragraph, is_answered: false },
-        Answer::Refused(Reason::FileChanged) => Claim::Withdrawn(paragraph),
+        Answer::Refused(Reason::FileChanged) => Claim::Withdrawn { paragraph, may_be_first: was_replaced },
         _ => return Vec::new(),
     };
     vec![Claim::Emptied(paragraph), second]
@@ -127,27 +131,39 @@ fn undone_by<'a>(event: &Event, all: &[&'a Event]) -> Option<&'a Event> {
     })
 }
 
-/// Whether the documents allow this call to fail as it did, if it did.
-fn is_excused(event: &Event, all: &[&Event]) -> bool {
-    let What::Document { door, change, answer, .. } = &event.what else { return true };
-    let mut rivals = all.iter().filter_map(|other| match &other.what {
-        What::Document { change: Some(rival), answer, .. }
-            if Some(*rival) != *change
+/// The other changes that overlap a call, each with its door and whether it may have landed.
+fn rivals<'a>(event: &'a Event, all: &'a [&Event]) -> impl Iterator<Item = (How, Door, bool)> + 'a {
+    all.iter().filter_map(move |&other| match &other.what {
+        What::Document { change: Some(rival), door, answer, .. }
+            if !std::ptr::eq(other, event)
                 && other.began < event.ended
                 && (other.ended > event.began || *answer == Answer::Unknown) =>
         {
-            Some((rival.how, matches!(answer, Answer::Done(_) | Answer::Unknown)))
+            Some((rival.how, *door, matches!(answer, Answer::Done(_) | Answer::Unknown)))
         }
         _ => None,
-    });
+    })
+}
+
+/// Whether another file may have taken the name during a call.
+fn was_replaced(event: &Event, all: &[&Event]) -> bool {
+    rivals(event, all).any(|(how, door, may_have_landed)| {
+        may_have_landed && (how == How::RenameOver || door == Door::Fsspec)
+    })
+}
+
+/// Whether the documents allow this call to fail as it did, if it did. The search for an order says more of a rewrite.
+fn is_excused(event: &Event, all: &[&Event]) -> bool {
+    let What::Document { door, change, answer, .. } = &event.what else { return true };
+    let mut rivals = rivals(event, all);
     match (answer, change.map(|change| change.how)) {
         (Answer::Done(_), _) | (Answer::Refused(Reason::NotFound), None) => true,
         (Answer::Refused(Reason::FileChanged), None | Some(How::Edit)) => rivals.next().is_some(),
         (Answer::Refused(Reason::FileChanged), Some(How::Replace)) if *door != Door::Fsspec => {
-            rivals.any(|(_, may_have_landed)| may_have_landed)
+            rivals.any(|(.., may_have_landed)| may_have_landed)
         }
         (Answer::Refused(Reason::FileChanged), Some(How::Replace | How::Append)) => {
-            rivals.any(|(how, _)| how == How::RenameOver)
+            rivals.any(|(how, ..)| how == How::RenameOver)
         }
         (Answer::Unavailable | Answer::Unknown, _) => {
             *door == Door::ImpatientMount || event.length() >= PATIENCE
@@ -176,9 +192,7 @@ impl Model for Document {
         match step.claim {
             Claim::Holds(ref seen) => holds = *seen == paragraphs,
             Claim::Replaced(paragraph) => paragraphs = vec![paragraph],
-            Claim::Emptied(paragraph) | Claim::Withdrawn(paragraph) if begun.contains(&paragraph) => {
-                begun.remove(&paragraph);
-            }
+            Claim::Emptied(paragraph) if begun.contains(&paragraph) => _ = begun.remove(&paragraph),
             Claim::Emptied(paragraph) => {
                 begun.insert(paragraph);
                 // Without an answer, this step may come at any time. If it comes too late, it must do nothing.
@@ -186,7 +200,11 @@ impl Model for Document {
                     paragraphs.clear();
                 }
             }
-            Claim::Withdrawn(paragraph) => _ = begun.insert(paragraph),
+            Claim::Withdrawn { paragraph, may_be_first } => {
+                let has_emptied = begun.remove(&paragraph);
+                begun.extend((!has_emptied).then_some(paragraph));
+                holds = !paragraphs.is_empty() && (has_emptied || may_be_first);
+            }
             Claim::Filled { paragraph, is_answered } => {
                 let has_emptied = begun.remove(&paragraph);
                 holds = has_emptied && (paragraphs.is_empty() || !is_answered);

@@ -155,7 +155,15 @@ impl Replicas {
     fn compare(&mut self, node: NodeId, index: u64, database: &Database) {
         // Until its first entry, a database's header names whatever format its process had agreed to.
         if database.header().term == 0 && database.format() != self.first_format {
-            return;
+            let new = || Database::new(database.application(), database.here(), database.map().clone());
+            let is_new = fingerprint(database) == fingerprint(&database.format().during(new));
+            ensure!(
+                AGREEMENT,
+                is_new,
+                "store {node} has rows before partition {}'s first entry",
+                database.here()
+            );
+            return self.compare(node, index, &self.first_format.during(new));
         }
         let (partition, fingerprint) = (database.here(), fingerprint(database));
         match self.fingerprints.entry((partition, index)) {
