@@ -13,7 +13,7 @@ const SHOWN: usize = 20;
 pub fn queries(job: &Job) -> [String; 5] {
     let (submitted_at, job) = (output::timestamp(job.submitted_at), quote(&job.name));
     let worst = format!(
-        "from stragglers where job = {job} order by run_ms - usual_ms desc, task limit {MOST_STRAGGLERS}"
+        "from stragglers where job = {job} order by has_peers desc, run_ms - usual_ms desc, task limit {MOST_STRAGGLERS}"
     );
     let sum = |from: &str, to: &str| format!("coalesce(sum(date_part('epoch', {to} - {from})), 0) * 1000");
     [
@@ -25,7 +25,7 @@ pub fn queries(job: &Job) -> [String; 5] {
         ),
         format!(
             "select worker, count(*) as stragglers, sum(run_ms - usual_ms) as excess_ms from stragglers\n\
-             where job = {job} group by worker order by excess_ms desc"
+             where job = {job} and has_peers and step not like '%>export' group by worker order by excess_ms desc"
         ),
         format!(
             "select count(*) as done,\n  {} as tasks_ms,\n  {} as slots_ms,\n  {} as inputs_ms,\n  {} as work_ms,\n  {} as commit_ms\n\
@@ -76,7 +76,11 @@ pub async fn run(job: &Job, global: &Global) -> anyhow::Result<()> {
         ["position", "task", "state", "worker", retries, slots, inputs, work, commit],
         &longest,
     )?;
-    section("Stragglers", ["task", "state", "worker", "attempt", "run_ms", "usual_ms"], &stragglers)?;
+    section(
+        "Stragglers",
+        ["task", "state", "worker", "attempt", "run_ms", "usual_ms", "has_peers"],
+        &stragglers,
+    )?;
     section("Stragglers by worker", ["worker", "stragglers", "excess_ms"], &workers)?;
     let failed = Vec::from_iter(attempts.into_iter().filter(|attempt| attempt["outcome"] != "done"));
     section("Stragglers' other attempts", ["task", "attempt", "worker", "outcome", "error"], &failed)

@@ -28,8 +28,10 @@ struct Slice {
 type Slices = BTreeMap<Option<Name>, Vec<Slice>>;
 
 pub fn queries(job: &Job) -> [String; 3] {
-    let job = quote(&job.name);
-    let span = |from, to| format!("date_part('epoch', {from}) as since, date_part('epoch', {to}) as until");
+    let (submitted_at, job) = (job.submitted_at.0, quote(&job.name));
+    // One store turns all the rows into text, and whole numbers cost it the least.
+    let micros = |time| format!("(date_part('epoch', {time}) * 1e6::float8)::bigint - {submitted_at}");
+    let span = |from, to| format!("{} as since, {} as until", micros(from), micros(to));
     [
         format!(
             "select id, worker, state, {}\nfrom tasks where job = {job} and state in ('done', 'running')",
@@ -47,10 +49,7 @@ pub fn queries(job: &Job) -> [String; 3] {
 }
 
 pub async fn run(job: &Job, global: &Global) -> anyhow::Result<()> {
-    let micros = |cell: &Option<String>| {
-        let seconds: f64 = cell.as_ref()?.parse().ok()?;
-        Some(((seconds * 1e6).round() as u64).saturating_sub(job.submitted_at.0))
-    };
+    let micros = |cell: &Option<String>| Some(cell.as_ref()?.parse::<i64>().ok()?.max(0) as u64);
     let queries = queries(job);
     let slices = inquiry::fold(global, &queries, |slices: &mut Slices, query, _, cells| {
         if let [Some(task), Some(worker), Some(outcome), since, until] = &cells[..]

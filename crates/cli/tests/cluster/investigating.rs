@@ -234,3 +234,20 @@ fn a_bad_input_and_a_slow_worker_are_found_in_a_job_that_has_had_failovers() {
     let done = query(&cluster, "select sum(tasks_done) as done from history");
     assert_eq!(done[0]["done"], 11 * groups);
 }
+
+#[test]
+fn a_step_that_is_just_long_is_blamed_on_no_worker() {
+    let cluster = Cluster::start(&["--partitions=2", "--workers=2", "--slots=32"]);
+    let sim = |id: String, after: &[&str], ms| json!({"id": id, "after": after, "sim": {"sleep_ms": ms}});
+    let aligns = (0..40).map(|n| sim(format!("align-{n}"), &[], 1));
+    let sorts = (0..6).map(|n| sim(format!("sort-{n}"), &[], 600_000));
+    cluster.with_job("submit", "night", aligns.chain(sorts).chain([sim("index".into(), &[], 600_000)])).ok();
+    let explain = || cluster.run(&["job", "explain", "night", "--json"]).ok().json();
+    let long = "select id from tasks where state = 'running' and started_at < now() - interval '2 s'";
+    eventually("the long tasks have run for a while", || query(&cluster, long).len() == 7);
+    eventually("the index stands out", || explain()["stragglers"] != json!([]));
+    let explained = explain();
+    assert_eq!(texts(explained["stragglers"].as_array().unwrap(), "task"), ["index"]);
+    assert_eq!(explained["stragglers"][0]["has_peers"], false);
+    assert_eq!(explained["slow_workers"], json!([]));
+}

@@ -18,7 +18,7 @@ export const queries = (name) => ({
   timeline: `select *, count(*) over () as tasks from critical_path where job = ${quote(name)}
 order by finished_at - ready_at desc limit ${MAX_ROWS}`,
   stragglers: `select *, count(*) over () as tasks from stragglers where job = ${quote(name)}
-order by run_ms - usual_ms desc limit ${MAX_ROWS}`,
+order by has_peers desc, run_ms - usual_ms desc limit ${MAX_ROWS}`,
   retries: `select task, attempt, worker, outcome, error, started_at, finished_at, count(*) over () as attempts
 from attempts where job = ${quote(name)} and outcome <> 'done' order by finished_at - started_at desc limit ${MAX_ROWS}`,
 });
@@ -29,8 +29,8 @@ const cell = (text) => make("td.name", { title: text }, text);
 
 export function draw([path, stragglers, retries], { name, began, until }, note) {
   drawTimeline(path, stragglers, retries, began, until, cut(path, path[0]?.tasks, "task") + note);
-  const straggler = ({ task, worker, attempt, run_ms, usual_ms }) =>
-    make("tr", cell(task), cell(worker), make("td", whole(attempt)), make("td.bad", brief(run_ms / 1000)), make("td.quiet", brief(usual_ms / 1000)));
+  const straggler = ({ task, worker, attempt, run_ms, usual_ms, has_peers }) =>
+    make("tr", cell(task), cell(worker), make("td", whole(attempt)), make("td.bad", brief(run_ms / 1000)), make("td.quiet", brief(usual_ms / 1000), !has_peers && " in other steps"));
   const all = make("p.quiet", "All of them: ", command("job explain", name));
   panels.stragglers.show(cut(stragglers, stragglers[0]?.tasks, "task") + note,
     stragglers.length ? [make("table", heading("task", "worker", "attempt", "took", "usually"), stragglers.map(straggler)), all] : empty("No task took far longer than its like."));

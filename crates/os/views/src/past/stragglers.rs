@@ -12,20 +12,20 @@ use tablestack_engine::Database;
 use tablestack_protocol::histogram::Histogram;
 use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{JobId, Name, TaskNumber, Time, WorkerId};
-use tablestack_scheduler::{Part, Task};
+use tablestack_scheduler::{AttemptOutcome, Part, Task};
 use tablestack_sql::view::Wanted;
 use tablestack_sql::{Allowance, LongQuestion, Result, view};
 
 const FACTOR: u32 = 4;
 const LEAST_EXCESS: Duration = Duration::from_secs(1);
-/// A step with fewer done tasks is compared with the whole job.
+/// A step with fewer done or running tasks is compared with the whole job.
 const LEAST_PEERS: u64 = 5;
 const MOST_STEPS: usize = 4096;
 const MOST_STRAGGLERS: usize = 10_000;
 
 view! {
-    /// One row for each task with an attempt that has taken four times the median of its step, and a second more. A step with
-    /// under five done tasks is compared with its whole job. Each job has its worst 10,000.
+    /// One row for each task with an attempt that has taken four times the median of its step, and a second more. A running task
+    /// counts toward the median, but cannot lower it. Interrupted attempts are left out. Each job has its worst 10,000.
     STRAGGLERS = "stragglers", gathered(rows) |row: (Name, Straggler)| {
         /// The job's name.
         job: Text = &row.0,
@@ -47,6 +47,9 @@ view! {
         run_ms: Real = milliseconds(row.1.longest.took),
         /// The median with which it is compared, to a sixteenth.
         usual_ms: Real = milliseconds(row.1.usual),
+        /// False if its step has under five tasks, and it is compared with a job whose other steps are larger. It may then just
+        /// have had more to do.
+        has_peers: Boolean = row.1.has_peers,
     }
 }
 
@@ -58,6 +61,7 @@ pub struct Straggler {
     longest: Run,
     worker: Option<Name>,
     usual: Duration,
+    has_peers: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,7 +75,7 @@ struct Run {
 async fn rows(wanted: &Wanted) -> Result<Vec<(Name, Straggler)>> {
     let mut rows = Vec::new();
     for job in jobs::wanted_jobs(wanted).await? {
-        let (mut steps, mut all) = (Steps::default(), Histogram::default());
+        let (mut steps, mut all) = (Steps::default(), Times::default());
         wanted
             .snapshot
             .ask_work_partitions(StepTimes(job.id))
@@ -79,12 +83,11 @@ async fn rows(wanted: &Wanted) -> Result<Vec<(Name, Straggler)>> {
             .into_iter()
             .for_each(|(_, it)| steps.extend(it.0));
         steps.0.values().for_each(|times| all.add(times));
-        if all == Histogram::default() {
-            continue;
-        }
-        steps.0.retain(|_, times| times.buckets().map(|(_, count)| count).sum::<u64>() >= LEAST_PEERS);
-        let medians = steps.0.into_iter().map(|(step, times)| (step, times.quantile(0.5))).collect();
-        let question = Beyond { job: job.id, medians, otherwise: all.quantile(0.5) };
+        let Some(otherwise) = all.median() else { continue };
+        steps.0.retain(|step, times| times.count() >= LEAST_PEERS && !step.is_empty());
+        let are_steps_small = 2 * steps.0.values().map(Times::count).sum::<u64>() < all.count();
+        let medians = steps.0.into_iter().map(|(step, times)| (step, times.median())).collect();
+        let question = Beyond { job: job.id, medians, otherwise, are_steps_small };
         let mut worst = Worst::default();
         wanted
             .snapshot
@@ -107,6 +110,7 @@ fn longest_run(part: &Part, number: TaskNumber, task: &Task, now: Time) -> Optio
     let is_plain = task.attempts <= 1 && task.state == TaskState::Done;
     let ended = (!is_plain && task.attempts > 0).then(|| attempts(part, number)).into_iter().flatten();
     let last = last_run(task, now);
+    let ended = ended.filter(|(_, it)| it.outcome != AttemptOutcome::Interrupted);
     let runs =
         ended.filter(|(attempt, _)| last.is_none_or(|last| last.attempt != *attempt)).map(|(attempt, it)| {
             Run {
@@ -119,19 +123,43 @@ fn longest_run(part: &Part, number: TaskNumber, task: &Task, now: Time) -> Optio
     runs.chain(last).max()
 }
 
-/// The times of each step's done tasks. Those of steps beyond the limit lie under the empty name.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Steps(BTreeMap<String, Histogram>);
+pub struct Times {
+    done: Histogram,
+    running: Histogram,
+}
+
+impl Times {
+    fn add(&mut self, other: &Times) {
+        self.done.add(&other.done);
+        self.running.add(&other.running);
+    }
+
+    fn count(&self) -> u64 {
+        self.done.buckets().chain(self.running.buckets()).map(|(_, count)| count).sum()
+    }
+
+    /// The quickest tasks are done first, so theirs alone would be too low.
+    fn median(&self) -> Option<Duration> {
+        let mut both = self.done.clone();
+        both.add(&self.running);
+        (self.done != Histogram::default()).then(|| self.done.quantile(0.5).max(both.quantile(0.5)))
+    }
+}
+
+/// The times of each step's tasks. Those of steps beyond the limit lie under the empty name.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Steps(BTreeMap<String, Times>);
 
 impl Steps {
-    fn of(&mut self, step: String) -> &mut Histogram {
+    fn of(&mut self, step: String) -> &mut Times {
         let has_room = self.0.len() < MOST_STEPS || self.0.contains_key(&step);
         self.0.entry(if has_room { step } else { String::new() }).or_default()
     }
 }
 
-impl Extend<(String, Histogram)> for Steps {
-    fn extend<I: IntoIterator<Item = (String, Histogram)>>(&mut self, steps: I) {
+impl Extend<(String, Times)> for Steps {
+    fn extend<I: IntoIterator<Item = (String, Times)>>(&mut self, steps: I) {
         steps.into_iter().for_each(|(step, times)| self.of(step).add(&times));
     }
 }
@@ -152,8 +180,10 @@ impl LongQuestion for StepTimes {
                 .get(&self.0)
                 .into_iter()
                 .flat_map(|it| it.tasks.iter_portion(portion));
-            for (_, task) in tasks.filter(|(_, task)| task.state == TaskState::Done) {
-                last_run(task, snapshot.now()).inspect(|run| steps.of(step_of(&task.id)).record(run.took));
+            for (_, task) in tasks.filter(|(_, task)| task.state == TaskState::Done || task.is_leased()) {
+                let Some(run) = last_run(task, snapshot.now()) else { continue };
+                let Times { done, running } = steps.of(step_of(&task.id));
+                if task.is_leased() { running } else { done }.record(run.took);
             }
             Vec::from_iter(steps.0)
         })
@@ -174,8 +204,10 @@ impl Extend<Straggler> for Worst {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Beyond {
     job: JobId,
-    medians: BTreeMap<String, Duration>,
+    /// A step with no done task has none, and is not judged.
+    medians: BTreeMap<String, Option<Duration>>,
     otherwise: Duration,
+    are_steps_small: bool,
 }
 
 impl LongQuestion for Beyond {
@@ -188,7 +220,8 @@ impl LongQuestion for Beyond {
             let straggler = |(number, task): (_, &Task)| {
                 let longest =
                     longest_run(part, number, task, snapshot.now()).filter(|run| run.took >= LEAST_EXCESS)?;
-                let usual = self.medians.get(&step_of(&task.id)).copied().unwrap_or(self.otherwise);
+                let own = self.medians.get(&step_of(&task.id)).copied();
+                let usual = own.unwrap_or(Some(self.otherwise))?;
                 (longest.took >= (usual * FACTOR).max(usual + LEAST_EXCESS)).then(|| Straggler {
                     id: task.id.clone(),
                     state: part.state_of(task),
@@ -196,6 +229,7 @@ impl LongQuestion for Beyond {
                     longest,
                     worker: name_of(part, longest.worker),
                     usual,
+                    has_peers: own.is_some() || self.are_steps_small,
                 })
             };
             let mut worst = Worst::default();
