@@ -39,7 +39,10 @@ pub async fn run(Args { path, downstream, depth, sql }: Args, global: &Global) -
     if rows.is_empty() {
         let verb = if downstream { "read" } else { "written" };
         ensure!(!known.is_empty(), "{path}: no such file, and no task is recorded to have {verb} it");
-        output::remark(format!("no program or function is recorded to have {verb} this version of {path}"));
+        output::remark(format!(
+            "no program or function is recorded to have {verb} this version of {path}; for earlier ones, ask \
+             `select distinct version from lineage where path = {origin}`"
+        ));
     }
     match global.json {
         true => output::json(&rows),

@@ -36,9 +36,9 @@ impl Version {
         text.parse().map_or_else(|_| Version::Outside(text.into()), |inode| Version::File(Inode(inode)))
     }
 
-    /// The key of an outside object in the index.
+    /// The key of an outside object in the index. All versions of a URL have the same.
     pub(crate) fn hash_of(text: &str) -> u64 {
-        stable_hash(text)
+        stable_hash(text.rsplit_once('#').map_or(text, |(url, _)| url))
     }
 }
 

@@ -19,7 +19,7 @@ pub struct Lineage {
     /// An index of the records by the versions that they have read.
     #[table(name = "lineage_reads", key(version, record))]
     pub(crate) reads: Tree<(Inode, Inode), ()>,
-    /// An index of the records by the hashes of the outside objects' versions that they have read or written.
+    /// An index of the records by the hashes of the URLs that they have read or written.
     #[table(name = "lineage_outside", key(hash, record))]
     pub(crate) outside: Tree<(u64, Inode), ()>,
     /// The records that have no output left, and of which no reader is known.

@@ -174,7 +174,7 @@ impl LongQuestion for Touching {
     }
 }
 
-/// The versions that were recorded under a path or a URL, or an outside version by its own text. No index serves this.
+/// The versions that were recorded under a path or a URL, or an outside version by its own text. No index has paths.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct VersionsAt(Name);
 
@@ -184,13 +184,25 @@ impl LongQuestion for VersionsAt {
 
     fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
         let outside = Version::Outside(self.0.clone());
-        allowance.collect(snapshot, |snapshot, portion| {
-            let lineage = &snapshot.os().lineage;
-            let accesses =
-                lineage.records.window(portion).iter().flat_map(|(number, _)| lineage.accesses(*number));
+        let versions = |snapshot: &Database, numbers: &mut dyn Iterator<Item = Inode>| {
+            let accesses = numbers.flat_map(|number| snapshot.os().lineage.accesses(number));
             let versions =
                 accesses.filter(|it| it.path == self.0 || it.version == outside).map(|it| it.version);
             Vec::from_iter(BTreeSet::from_iter(versions))
+        };
+        if self.0.starts_with('/') {
+            return allowance.collect(snapshot, |snapshot, portion| {
+                versions(snapshot, &mut snapshot.os().lineage.records.window(portion).iter().map(|it| it.0))
+            });
+        }
+        let either = [&outside, &Version::outside(&self.0, "")];
+        let numbers = either.into_iter().flat_map(|it| snapshot.os().lineage.candidates(it, false));
+        let numbers = Vec::from_iter(BTreeSet::from_iter(numbers));
+        if numbers.len() <= FEW_RECORDS {
+            return Ok(BTreeSet::from_iter(versions(snapshot, &mut numbers.into_iter())));
+        }
+        allowance.collect(snapshot, |snapshot, portion| {
+            versions(snapshot, &mut numbers[portion.of(numbers.len())].iter().copied())
         })
     }
 }
