@@ -32,7 +32,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
         cluster = LocalCluster::up(&folder, &args.shape, global.timeout)?;
         cluster.await_holders(&mut [], global.timeout)?;
     }
-    // There is no link if the observer's file has been deleted, which is no reason to fail.
+    // There is no link if the observer has been revoked or its file deleted, which is no reason to fail.
     let (access, link) = (cluster.access_file(), cluster.dashboard().ok());
     if global.json {
         return output::json(

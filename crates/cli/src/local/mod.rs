@@ -118,8 +118,11 @@ impl LocalCluster {
 
     /// A link that signs in to the dashboard as the cluster's first observer. The stores need not answer yet.
     pub fn dashboard(&self) -> anyhow::Result<String> {
-        let gate = Gate::new(&StoreFile::load(&self.folder.join(STORE_FILE))?.access);
-        let observer = Access::load(&self.folder.join(OBSERVER_FILE))?.credential()?;
+        let access = StoreFile::load(&self.folder.join(STORE_FILE))?.access;
+        let (gate, observer) =
+            (Gate::new(&access), Access::load(&self.folder.join(OBSERVER_FILE))?.credential()?);
+        let revoked = crate::revoked::read(&self.folder, &access.cluster)?;
+        anyhow::ensure!(!revoked.contains(&observer), "the observer has been revoked");
         let mut urls = self.nodes.iter().filter_map(|node| node.http.as_ref());
         // The initial stores may have been removed since.
         Ok(tablestack_web::link(urls.next_back().context("there is no store")?, &gate.password(observer)))

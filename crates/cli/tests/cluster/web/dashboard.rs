@@ -174,6 +174,7 @@ fn a_page_whose_observer_is_revoked_is_emptied() {
     let cluster = Cluster::unstarted();
     let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
     browse(&cluster, &said, "be_revoked");
+    assert!(!cluster.up_with(&[]).ok().stderr.contains("sign-in"));
 }
 
 /// Runs a function of `browser.py`, having signed in by the link that `up` has `said`.
