@@ -7,20 +7,27 @@
 //!
 //! A backup uploads a new generation, replaces `current` if that is as it was at the start, and then deletes the
 //! generations that were there at the start. So the bucket has the earlier backup, whole, until it has the later one.
+//!
+//! A command that breaks off leaves its [`Staging`] folder, and the same command goes on from there. A backup then brings
+//! that folder up to date, and sends the files that its generation lacks. It keeps that generation only while `current`
+//! is unchanged, since another backup that has finished may be deleting it.
 
+use crate::output;
 use crate::remote::Remote;
 use anyhow::{Context, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use std::fs::{self, File};
+use std::collections::BTreeSet;
+use std::fs::{self, DirBuilder, File};
 use std::io::{Read, Write};
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
 use tablestack_backup::Progress;
+use tablestack_net::private;
 use tablestack_outside::{Listing, Object, Origin, Outside};
 use tablestack_protocol::Time;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::outside::Url;
-use tempfile::TempDir;
 use walkdir::WalkDir;
 
 const CURRENT: &str = "current";
@@ -40,10 +47,64 @@ pub struct Earlier {
     objects: Vec<Object>,
 }
 
-pub fn staging_folder() -> anyhow::Result<TempDir> {
-    let mut builder = tempfile::Builder::new();
-    builder.prefix("tablestack-backup-").permissions(std::os::unix::fs::PermissionsExt::from_mode(0o700));
-    builder.tempdir().context("cannot make a folder for the backup in $TMPDIR")
+/// A private folder in `$TMPDIR`, which is locked for as long as this lives.
+pub struct Staging {
+    top: PathBuf,
+    _lock: File,
+}
+
+impl Staging {
+    pub fn open(verb: &str, url: &Url) -> anyhow::Result<Staging> {
+        let (user, hash) = (rustix::process::geteuid().as_raw(), blake3::hash(url.as_str().as_bytes()));
+        let top = std::env::temp_dir().join(format!("tablestack-{verb}-{user}-{}", &hash.to_hex()[..16]));
+        let open = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(&top)?;
+            let found = top.symlink_metadata()?;
+            ensure!(found.is_dir() && found.uid() == user && found.mode() & 0o077 == 0, "it is not private");
+            let lock = File::open(&top)?;
+            lock.try_lock().with_context(|| format!("another {verb} of {url} is using it"))?;
+            Ok(lock)
+        };
+        let _lock = open().with_context(|| format!("cannot use {}", top.display()))?;
+        Ok(Staging { top, _lock })
+    }
+
+    /// The backup's own folder.
+    pub fn folder(&self) -> PathBuf {
+        self.top.join("backup")
+    }
+
+    /// What was noted under this name before, or else `new`.
+    fn recall(&self, name: &str, new: String) -> anyhow::Result<String> {
+        let path = self.top.join(blake3::hash(name.as_bytes()).to_string());
+        if !path.exists() {
+            private::write(&path, new.as_bytes())?;
+        }
+        Ok(fs::read_to_string(path)?)
+    }
+
+    /// Empties the folder, unless it was last used for this `purpose`.
+    pub fn dedicate(&self, purpose: &str) -> anyhow::Result<()> {
+        let path = self.top.join("purpose");
+        if fs::read(&path).is_ok_and(|it| it == purpose.as_bytes()) {
+            return Ok(());
+        }
+        if self.folder().exists() {
+            fs::remove_dir_all(self.folder())?;
+        }
+        Ok(private::write(&path, purpose.as_bytes())?)
+    }
+
+    /// Removes the folder if the command has succeeded, or has put nothing there.
+    pub fn conclude<T>(self, outcome: anyhow::Result<T>) -> anyhow::Result<T> {
+        if outcome.is_err() && self.folder().exists() {
+            let top = self.top.display();
+            output::remark(format!("{top} has what was copied. The same command goes on from there."));
+        } else {
+            fs::remove_dir_all(&self.top).with_context(|| format!("cannot remove {}", self.top.display()))?;
+        }
+        outcome
+    }
 }
 
 impl Remote {
@@ -88,14 +149,15 @@ impl Remote {
     /// Unless the new backup `is_whole`, the earlier generations stay: they may have what the cluster has lost since.
     pub async fn upload_backup(
         &self,
-        folder: &Path,
+        staging: &Staging,
         cluster: u64,
         earlier: Earlier,
         is_whole: bool,
         progress: &dyn Progress,
     ) -> anyhow::Result<()> {
-        let generation = format!("{GENERATION}{:016x}", rand::random::<u64>());
-        let mut files = Vec::new();
+        let new = format!("{GENERATION}{:016x}", rand::random::<u64>());
+        let generation = staging.recall(earlier.version.as_deref().unwrap_or_default(), new)?;
+        let (folder, mut files) = (&staging.folder(), Vec::new());
         for entry in WalkDir::new(folder) {
             let entry = entry?;
             if entry.file_type().is_file() {
@@ -105,8 +167,10 @@ impl Remote {
             }
         }
         progress.begin("uploading", Some(files.iter().map(|(size, ..)| size).sum()));
-        let upload_one = async |(size, path, url): &(u64, std::path::PathBuf, Url)| {
-            self.persist(async || self.upload(url, File::open(path)?, *size, &generation, None).await)
+        let upload_one = async |(size, path, url): &(u64, PathBuf, Url)| {
+            let tag = hash_of(path).await?;
+            let over = async || anyhow::Ok(self.reach.find(url).await?.map(|found| found.object.version));
+            self.persist(async || self.upload(url, File::open(path)?, *size, &tag, over().await?).await)
                 .await?;
             progress.advance(*size);
             anyhow::Ok(())
@@ -119,7 +183,8 @@ impl Remote {
             self.upload(&url, &bytes[..], size, &generation, earlier.version.clone()).await
         })
         .await?;
-        for object in earlier.objects.iter().filter(|_| is_whole) {
+        let needed = BTreeSet::from_iter(files.iter().map(|(.., url)| url));
+        for object in earlier.objects.iter().filter(|it| is_whole && !needed.contains(&it.url)) {
             self.persist(async || Ok(self.reach.delete(&object.url).await?)).await?;
         }
         Ok(())
@@ -133,7 +198,7 @@ impl Remote {
         tag: &str,
         over: Option<String>,
     ) -> anyhow::Result<()> {
-        let origin = Origin { size, tag: tag.into(), time: Time(0) };
+        let origin = Origin { size, tag: tag.into(), time: Time(0), unlike: None };
         match self.reach.find(url).await? {
             // The answer to an earlier try was lost.
             Some(found) if found.is_copy_of(&origin) => return Ok(()),
@@ -153,25 +218,35 @@ impl Remote {
     }
 
     /// The backup's own checksums show whether a file is missing or damaged.
-    pub async fn download_backup(&self, progress: &dyn Progress) -> anyhow::Result<TempDir> {
+    pub async fn download_backup(&self, staging: &Staging, progress: &dyn Progress) -> anyhow::Result<()> {
         let (current, _) =
             self.current().await?.with_context(|| format!("{} has no finished backup", self.url))?;
-        let (top, folder) = (self.join(&current.generation)?, staging_folder()?);
+        let (top, folder) = (self.join(&current.generation)?, staging.folder());
         let objects = self.objects(&top).await?;
+        let versions = Vec::from_iter(objects.iter().map(|it| (&it.url, &it.version)));
+        staging.dedicate(&serde_json::to_string(&versions)?)?;
         progress.begin("downloading", Some(objects.iter().map(|it| it.size).sum()));
         let download_one = async |object: &Object| {
-            let path = folder.path().join(top.suffix_of(&object.url).context("S3 has listed a stranger")?);
+            let path = folder.join(top.suffix_of(&object.url).context("S3 has listed a stranger")?);
             let download = async || {
+                if path.metadata().is_ok_and(|it| it.len() == object.size) {
+                    return Ok(());
+                }
                 path.parent().map(fs::create_dir_all).transpose()?;
                 let (mut file, mut pieces) = (File::create(&path)?, self.reach.read(object));
                 while let Some(piece) = pieces.try_next().await? {
                     file.write_all(&piece).with_context(|| format!("cannot write {}", path.display()))?;
                 }
-                Ok(())
+                Ok(file.sync_data()?)
             };
             self.persist(download).await.map(|()| progress.advance(object.size))
         };
-        stream::iter(&objects).map(download_one).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
-        Ok(folder)
+        stream::iter(&objects).map(download_one).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
+}
+
+async fn hash_of(path: &Path) -> anyhow::Result<String> {
+    let file = File::open(path)?;
+    let hash = move || anyhow::Ok(blake3::Hasher::new().update_reader(file)?.finalize().to_string());
+    tokio::task::spawn_blocking(hash).await?
 }

@@ -9,12 +9,12 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, linkat};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, linkat, statx};
 use rustix::io::Errno;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -48,7 +48,16 @@ impl Disk {
     fn reach(&self, path: &Path) -> io::Result<File> {
         let file = File::from(rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?);
         match self.holds(&fs::read_link(handle(&file))?) {
-            true => Ok(file),
+            true => {
+                // Such a descriptor does not make NFS ask its server for the file's times.
+                let _ = statx(
+                    &file,
+                    "",
+                    AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC,
+                    StatxFlags::BASIC_STATS,
+                );
+                Ok(file)
+            }
             false => Err(io::Error::other("a link leads out of its worker's --outside prefixes")),
         }
     }
@@ -70,13 +79,24 @@ impl Disk {
         }
     }
 
+    /// NFS trusts its cache of names for up to a minute, and would miss what another machine has just exported. Asking for a
+    /// folder's times ends that trust, if they have changed. A failure shows again in the look that follows.
+    fn refresh_folders_above(&self, url: &Url) {
+        let is_reached = |folder: &&Path| self.prefixes.iter().any(|prefix| folder.starts_with(prefix));
+        for folder in Vec::from_iter(path_of(url).ancestors().skip(1).filter(is_reached)).into_iter().rev() {
+            let _ = statx(CWD, folder, AtFlags::STATX_FORCE_SYNC, StatxFlags::BASIC_STATS);
+        }
+    }
+
     pub fn find(&self, url: Url) -> Result<Option<Found>> {
+        self.refresh_folders_above(&url);
         let Some((_, metadata)) = self.look(&url)? else { return Ok(None) };
         Ok(Some(Found { object: describe(url, &metadata)?, tag: None }))
     }
 
     /// It stops when it has more than `limit` names.
     pub fn list(&self, top: Url, limit: usize) -> Result<Option<Listing>> {
+        self.refresh_folders_above(&top);
         let (mut listing, mut unlisted) = (Listing::default(), vec![top.clone()]);
         while let Some(folder) = unlisted.pop() {
             let Some((opened, _)) = self.look(&folder)? else {
@@ -127,6 +147,12 @@ impl Disk {
             offsets.map(read).buffered(WINDOW)
         };
         async { blocking(open).await }.map_ok(blocks).try_flatten_stream()
+    }
+
+    pub fn provide_folder(&self, url: &Url) -> Result<()> {
+        // The look tells whether the disk is there.
+        self.look(url)?;
+        self.make_folder(path_of(url)).map(drop).map_err(|error| explain(url, error))
     }
 
     fn make_folder(&self, path: &Path) -> io::Result<File> {
@@ -221,11 +247,13 @@ impl Draft {
         let _ = self.folder.lock();
         let now = match target.metadata() {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
-            metadata => Some(version(&metadata?)),
+            metadata => Some(metadata?),
         };
-        if now != over {
+        if now.as_ref().map(version) != over {
             return Ok(None);
         }
+        // A private file stays private. Not every disk has modes.
+        let _ = now.map(|now| self.file.set_permissions(Permissions::from_mode(now.mode() & 0o777)));
         if !self.path.exists() {
             linkat(CWD, handle(&self.file), CWD, &self.path, AtFlags::SYMLINK_FOLLOW)?;
         }
@@ -251,9 +279,11 @@ fn path_of(url: &Url) -> &Path {
     Path::new(if let Place::File(path) = url.place() { path } else { "" })
 }
 
-/// The time of the last change of status is part of it, since `cp -p` and `touch` can keep the other.
+/// The time of the last change of status is part of it, since `cp -p` and `touch` can keep the other. So is the inode,
+/// since files that were made together have the same times, and a link or a moved folder may lead to either.
 fn version(it: &Metadata) -> String {
-    format!("{} {}.{:09} {}.{:09}", it.size(), it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec())
+    let times = format!("{}.{:09} {}.{:09}", it.mtime(), it.mtime_nsec(), it.ctime(), it.ctime_nsec());
+    format!("{} {} {times}", it.ino(), it.size())
 }
 
 fn describe(url: Url, metadata: &Metadata) -> Result<Object> {

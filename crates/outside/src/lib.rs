@@ -89,6 +89,14 @@ impl Outside for Reach {
         }
     }
 
+    async fn make_folder(&self, url: &Url) -> Result<()> {
+        let disk = self.disk.clone();
+        match self.admit(url)? {
+            (_, true) => Ok(()),
+            (url, false) => blocking(move || disk.provide_folder(&url)).await,
+        }
+    }
+
     async fn upload(&self, url: &Url, origin: &Origin) -> Result<Box<dyn Upload>> {
         let (buckets, disk, origin) = (self.buckets.clone(), self.disk.clone(), origin.clone());
         Ok(match self.admit(url)? {

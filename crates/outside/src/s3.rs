@@ -173,12 +173,12 @@ impl Buckets {
     pub async fn upload(self: Arc<Self>, url: Url, origin: Origin) -> Result<Parts> {
         let (store, key, _) = self.locate(&url)?;
         let (store, attributes) = (store.clone(), Attributes::from_iter([(TAG, origin.tag)]));
-        let mut id = None;
-        if origin.size > PART_BYTES {
+        let (mut id, part_bytes) = (None, part_bytes(origin.size, origin.unlike.as_deref()));
+        if part_bytes.is_some() {
             let options = PutMultipartOptions { attributes: attributes.clone(), ..Default::default() };
             id = Some(store.create_multipart_opts(&key, options).await.map_err(|it| explain(&url, &it))?);
         }
-        let part_bytes = PART_BYTES.max(origin.size.div_ceil(MOST_PARTS)) as usize;
+        let part_bytes = part_bytes.unwrap_or(PART_BYTES) as usize;
         let (filling, sending, sent) = Default::default();
         Ok(Parts {
             buckets: self,
@@ -193,6 +193,18 @@ impl Buckets {
             sending,
             sent,
         })
+    }
+}
+
+/// `None` if the object is sent whole. An ETag is a hash of the bytes, and ends in the number of parts if there were any.
+/// So only another number makes sure of another ETag than `unlike`.
+fn part_bytes(size: u64, unlike: Option<&str>) -> Option<u64> {
+    let parts_of = |e_tag: &str| e_tag.trim_matches('"').rsplit_once('-')?.1.parse::<u64>().ok();
+    let usual = (size > PART_BYTES).then(|| PART_BYTES.max(size.div_ceil(MOST_PARTS)));
+    match usual.map(|bytes| size.div_ceil(bytes)) {
+        parts if unlike.map(parts_of) != Some(parts) => usual,
+        None => Some(PART_BYTES),
+        Some(parts) => Some(size.div_ceil(parts - 1)),
     }
 }
 
@@ -215,7 +227,7 @@ impl Parts {
     /// Sends what has been filled, and waits until at most `in_flight` parts are on their way.
     async fn send(&mut self, in_flight: usize) -> Result<()> {
         let Some(id) = self.id.clone() else { return Ok(()) };
-        if mem::take(&mut self.filled) > 0 {
+        if mem::take(&mut self.filled) > 0 || self.sent.is_empty() && self.sending.is_empty() {
             let (store, key, url) = (self.store.clone(), self.key.clone(), self.url.clone());
             let (index, part) = (self.sent.len() + self.sending.len(), self.filling.drain(..).collect());
             let put =

@@ -4,6 +4,7 @@ import subprocess
 from pathlib import Path
 
 from conftest import PROGRAM, Cluster, eventually
+from test_tasks import Delayer
 
 SCALER = Path(__file__).parents[3] / "deploy/scale-workers"
 
@@ -48,6 +49,34 @@ def test_a_cluster_is_restored_from_a_bucket(bare, s3, bucket, tmp_path):
         assert new("fs", "get", "/large", "-") == large and new("fs", "get", "/later", "-") == "later"
     finally:
         new.down()
+
+
+def test_a_backup_that_broke_off_sends_only_the_rest(bare, s3, bucket, tmp_path):
+    bare("fs", "put", "-", "/large", data=(large := os.urandom(10 * 2**20).hex()).encode())
+    (staging := tmp_path / "staging").mkdir()
+    delayer, usual = Delayer(s3), os.environ | {"TMPDIR": str(staging)}
+    delayer.held = rb"PUT \S*/current "
+    delayed = usual | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{delayer.server_address[1]}"}
+    with subprocess.Popen(bare.command("backup", bucket.url), env=delayed) as backup:
+        assert delayer.holds.wait(120)
+        assert "another backup" in bare("backup", bucket.url, env=usual, code=1)
+        backup.kill()
+    assert "no finished backup" in bare("restore", "--check", bucket.url, code=1, env=usual)
+    bare("fs", "put", "-", "/later", data=b"later")
+    delayer.held, delayer.sent_bytes = rb"$^", 0
+    bare("backup", bucket.url, env=delayed)
+    assert delayer.sent_bytes < 2**21 and not any(staging.iterdir())
+
+    assert "goes on from there" in bare("restore", bucket.url, code=1, env=usual)
+    new = Cluster(tmp_path / "new", "--workers=0", "--stores=1")
+    try:
+        delayer.answers.clear()
+        new("restore", bucket.url, env=delayed)
+        assert delayer.answers.count(b"HTTP/1.1 206") == 1 and not any(staging.iterdir())
+        assert new("fs", "get", "/large", "-") == large and new("fs", "get", "/later", "-") == "later"
+    finally:
+        new.down()
+        delayer.shutdown()
 
 
 def test_an_idle_worker_exits_but_not_a_busy_one(bare):

@@ -67,7 +67,7 @@ def test_a_changed_object_reruns_exactly_its_dependants(cluster, place):
     assert programs_run() == ["all", "b", "b2"]
     assert [place.get(it) for it in ("a2", "b2", "all")] == [b"21\n", b"65\n", b"12\n56\n"]
     place.put("all", b"spoilt")
-    assert programs_run() == []
+    assert programs_run() == ["all"]
     assert place.get("all") == b"12\n56\n"
 
 
@@ -240,6 +240,8 @@ class Delayer(socketserver.ThreadingTCPServer):
 
     daemon_threads = True
     cuts_bodies = False
+    held = rb"(PUT /[^? ]* |POST \S*uploadId)"
+    sent_bytes = 0
 
     def __init__(self, s3):
         super().__init__(("127.0.0.1", 0), None)
@@ -257,17 +259,18 @@ class Delayer(socketserver.ThreadingTCPServer):
                     return client.sendall(data[:1000])
                 if ready is server:
                     self.answers.append(data[:12])
-                elif re.match(rb"(PUT /[^? ]* |POST \S*uploadId)", data):
+                elif re.match(self.held, data):
                     self.holds.set()
                     self.released.wait()
+                self.sent_bytes += len(data) * (ready is client)
                 (client if ready is server else server).sendall(data)
 
 
 @pytest.mark.parametrize("size", [1, LARGE])
-@pytest.mark.parametrize("is_there", [False, True])
-def test_a_delayed_export_does_not_replace_a_later_jobs_object(bare, s3, bucket, size, is_there):
-    if is_there:
-        bucket.put("out", b"first")
+@pytest.mark.parametrize("first", [None, b"first", b"new\n"])
+def test_a_delayed_export_does_not_replace_a_later_jobs_object(bare, s3, bucket, size, first):
+    if first:
+        bucket.put("out", first)
     delayer, outputs, flags = Delayer(s3), {"out": bucket / "out"}, ("--slots=1", "--outside=s3://lab")
     delayed = os.environ | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{delayer.server_address[1]}"}
     workers = [subprocess.Popen(bare.command("worker", "--name=delayed", *flags), env=delayed)]

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use std::fmt;
 use tablestack_protocol::Time;
+use tablestack_protocol::files::Node;
+use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::outside::Url;
 
 pub type Result<T> = std::result::Result<T, OutsideError>;
@@ -25,7 +27,7 @@ pub enum OutsideError {
 pub struct Object {
     pub url: Url,
     pub size: u64,
-    /// An ETag, or a file's size and times. It changes whenever the bytes do.
+    /// An ETag, or a file's inode, size and times. It changes whenever the bytes do.
     pub version: String,
     pub time: Time,
 }
@@ -42,10 +44,12 @@ pub struct Found {
 #[derive(Clone, Debug)]
 pub struct Origin {
     pub size: u64,
-    /// Origins with the same tag have the same bytes. An object keeps it.
+    /// An object keeps it. One whose tag begins with this has the same bytes.
     pub tag: String,
     /// A file keeps this instead.
     pub time: Time,
+    /// A version that the upload must not be given, though it may have that version's bytes.
+    pub unlike: Option<String>,
 }
 
 /// All that a folder holds, at any depth.
@@ -63,6 +67,8 @@ pub trait Outside: Send + Sync {
     async fn list(&self, folder: &Url, limit: usize) -> Result<Option<Listing>>;
     /// The bytes of just this version, in at least one piece. Each is at most a block.
     fn read(&self, object: &Object) -> BoxStream<'static, Result<Bytes>>;
+    /// S3 has no folders, so there it does nothing.
+    async fn make_folder(&self, url: &Url) -> Result<()>;
     async fn upload(&self, url: &Url, origin: &Origin) -> Result<Box<dyn Upload>>;
 }
 
@@ -76,11 +82,18 @@ pub trait Upload: Send {
     async fn publish(self: Box<Self>, over: Option<String>) -> Result<String>;
 }
 
+impl Object {
+    /// Whether this is the version for which `copy` is the receipt.
+    pub fn has_receipt(&self, copy: &Node) -> bool {
+        copy.exported() == Some(stable_hash(&self.version))
+    }
+}
+
 impl Found {
     pub fn is_copy_of(&self, origin: &Origin) -> bool {
         let is_file = matches!(self.object.url.place(), tablestack_protocol::outside::Place::File(_));
-        let is_marked =
-            if is_file { self.object.time == origin.time } else { self.tag.as_ref() == Some(&origin.tag) };
+        let is_tagged = self.tag.as_ref().is_some_and(|tag| tag.starts_with(&origin.tag));
+        let is_marked = if is_file { self.object.time == origin.time } else { is_tagged };
         is_marked && self.object.size == origin.size
     }
 }

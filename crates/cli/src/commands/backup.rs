@@ -1,6 +1,6 @@
 //! `tablestack backup`
 
-use crate::bucket_backups::staging_folder;
+use crate::bucket_backups::Staging;
 use crate::remote::{Remote, url_of};
 use crate::{Exit, Global, OrExit, block_on, output};
 use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
@@ -43,17 +43,17 @@ fn back_up_to_bucket(remote: &Remote, global: &Global) -> anyhow::Result<Taken> 
         let cluster = global.client().await?.map().history().map_or(0, |history| history.bootstrap);
         Ok((cluster, remote.earlier_backup(cluster).await?))
     })?;
-    let folder = staging_folder()?;
-    let taken =
-        on_cluster(global, |cluster, bar| tablestack_backup::back_up(cluster, folder.path(), false, bar))?;
-    block_on(remote.upload_backup(
-        folder.path(),
-        cluster,
-        earlier,
-        taken.contents.lost_values == 0,
-        &Bar::new(),
-    ))?;
-    Ok(taken)
+    let staging = Staging::open("backup", &remote.url)?;
+    let take = || {
+        staging.dedicate(&cluster.to_string())?;
+        let taken = on_cluster(global, |cluster, bar| {
+            tablestack_backup::back_up(cluster, &staging.folder(), true, bar)
+        })?;
+        let is_whole = taken.contents.lost_values == 0;
+        block_on(remote.upload_backup(&staging, cluster, earlier, is_whole, &Bar::new())).map(|()| taken)
+    };
+    let taken = take();
+    staging.conclude(taken)
 }
 
 pub(super) fn on_cluster<T>(

@@ -88,6 +88,18 @@ enum Verb {
         #[arg(long, short = 'p')]
         existing_ok: bool,
     },
+    /// Copy a file within the cluster. The copy shares its bytes, and takes no room
+    Cp {
+        #[arg(value_parser = Path::of_any_length)]
+        from: Path,
+        to: Path,
+        /// Replace a file of that name, atomically
+        #[arg(long, short)]
+        force: bool,
+        /// Copy a directory's contents into the directory TO. Files are replaced, and nothing is deleted
+        #[arg(long, short)]
+        recursive: bool,
+    },
     /// Move a file or directory, atomically, and make the missing parents of its new path
     Mv {
         #[arg(value_parser = Path::of_any_length)]
@@ -173,6 +185,15 @@ async fn run_verb(args: Args, client: &Client, global: &Global) -> anyhow::Resul
         Verb::Lineage(args) => super::fs_lineage::run(args, global).await,
         Verb::Stat { path } => Description::new(path.to_string(), &files.stat(&path).await?).print(global),
         Verb::Mkdir { path, existing_ok } => Ok(files.make_directory(&path, existing_ok).await?),
+        Verb::Cp { from, to, force, recursive } => {
+            let node = files.stat(&from).await?;
+            if node.is_directory() {
+                ensure!(recursive, "{}; --recursive copies it", FileError::IsADirectory(from.to_string()));
+                return trees::copy(client, &from, node.inode, &to).await?.report(global);
+            }
+            let copied = files.copy(&from, node, &to, force).await;
+            explain_put(copied.map(|()| 0), force, || format!("cannot read {from}"))
+        }
         Verb::Mv { from, to, force } => Ok(files.rename(&from, &to, force).await?),
         Verb::Rm { path, recursive } => match files.delete(&path, recursive).await {
             Err(error) if matches!(error.named(), Some(FileError::IsADirectory(_))) => {

@@ -1,11 +1,13 @@
 //! `tablestack restore`
 
 use super::backup::{Bar, on_cluster, report};
+use crate::bucket_backups::Staging;
 use crate::remote::{Remote, url_of};
 use crate::survey::{Health, Survey};
 use crate::{Global, block_on, revoked};
 use std::path::PathBuf;
 use std::time::Duration;
+use tablestack_backup::Error;
 use tokio::time::{sleep, timeout};
 
 /// Put a backup into a running cluster that is new and empty. It may have any number of stores, and needs as many
@@ -19,12 +21,20 @@ pub struct Args {
     pub check: bool,
 }
 
-pub fn run(mut args: Args, global: &Global) -> anyhow::Result<()> {
-    let download = |url| block_on(async { Remote::new(url, global)?.download_backup(&Bar::new()).await });
-    let downloaded = url_of(&args.dir)?.map(download).transpose()?;
-    if let Some(folder) = &downloaded {
-        args.dir = folder.path().into();
+pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
+    let Some(url) = url_of(&args.dir)? else { return from_folder(args, global) };
+    let staging = Staging::open("restore", &url)?;
+    let download = async { Remote::new(url, global)?.download_backup(&staging, &Bar::new()).await };
+    let outcome =
+        block_on(download).and_then(|()| from_folder(Args { dir: staging.folder(), ..args }, global));
+    // The damage may be the local folder's, so the next try fetches all again.
+    if outcome.as_ref().is_err_and(|it| matches!(it.downcast_ref(), Some(Error::Damaged { .. }))) {
+        staging.dedicate("")?;
     }
+    staging.conclude(outcome)
+}
+
+fn from_folder(args: Args, global: &Global) -> anyhow::Result<()> {
     if args.check {
         let contents = tablestack_backup::check(&args.dir, &Bar::new())?;
         return report(global, "Found no damage in", &contents, None);

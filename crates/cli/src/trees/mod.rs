@@ -12,7 +12,9 @@ mod get;
 mod put;
 mod stored;
 mod tally;
+mod within;
 
 pub use bucket::Transfer;
 pub use get::get;
 pub use put::put;
+pub use within::copy;

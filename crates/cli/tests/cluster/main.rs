@@ -7,6 +7,7 @@ mod bootstrap;
 mod catching_up;
 mod clocks;
 mod copies;
+mod copying;
 mod damage;
 mod driving;
 mod evicting;

@@ -20,9 +20,13 @@ pub use write::WriteOptions;
 
 use crate::{Client, Error, Result};
 use bytes::Bytes;
+use futures::TryStreamExt;
+use std::io;
 use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
+use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
 use tablestack_protocol::{Inode, PartitionId, Path, ids, path};
+use tokio_util::io::StreamReader;
 
 /// How many blocks of one file are in flight at a time.
 const WINDOW: usize = 16;
@@ -57,6 +61,28 @@ impl Files<'_> {
     pub async fn rename(self, from: &Path, to: &Path, replace: bool) -> Result<()> {
         let rename = FileOp::Rename { from: from.clone(), to: to.clone(), replace };
         self.run(self.near(to).await, rename, Bytes::new()).await.map(drop)
+    }
+
+    /// Copies a file, which was last seen as `node`. The copy shares its bytes, unless they are stored as in format 11,
+    /// the cluster is being upgraded, or the file is replaced meanwhile.
+    pub async fn copy(self, from: &Path, node: Node, to: &Path, replace: bool) -> Result<()> {
+        let owner = match node.into_bytes(from.as_str()).map_err(Error::refused)? {
+            Content::Empty => Some(self.near(to).await),
+            Content::Small { partition, .. } => Some(partition),
+            Content::Large(striped) => striped.hint.as_ref().and(striped.stripes.first().copied()),
+        };
+        let can_share = self.0.recent_map().await.format().has::<14>();
+        if let Some(owner) = owner.filter(|_| can_share) {
+            let copy = FileOp::Copy { from: from.clone(), to: to.clone(), replace };
+            match self.run(owner, copy, Bytes::new()).await {
+                Err(error) if matches!(error.named(), Some(FileError::Changed(_))) => {}
+                outcome => return outcome.map(drop),
+            }
+        }
+        let file = self.open(from).await?;
+        let source = Box::pin(file.stream(0..u64::MAX).map_err(io::Error::other));
+        let options = WriteOptions { replace, expected_size: Some(file.size()) };
+        self.write(to, StreamReader::new(source), options).await.map(drop)
     }
 
     /// Deletes a file, or with `recursive` a directory and all that it holds, atomically.

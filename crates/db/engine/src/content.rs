@@ -32,7 +32,7 @@ pub struct Storage {
     pub unlinked: Tree<UploadId, Time>,
     /// The serial number of the partition's latest upload.
     pub(crate) uploads_begun: u64,
-    /// The uploads to which several rows refer. Only an unsafe recovery leaves such rows.
+    /// The uploads to which several rows refer, after a copy or an unsafe recovery.
     #[since(12)]
     #[table(key(upload), value(references))]
     pub(crate) shared_uploads: Tree<UploadId, u32>,

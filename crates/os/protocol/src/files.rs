@@ -212,6 +212,11 @@ impl Node {
         if let Mark::Sealed(sealed) = &self.mark { Some(sealed) } else { None }
     }
 
+    /// See [`Imprint::exported`].
+    pub fn exported(&self) -> Option<u64> {
+        self.sealed()?.imprint.exported
+    }
+
     /// The latest job whose output a job that reuses has replaced by this one.
     pub fn displaced(&self) -> Option<JobId> {
         match &self.mark {
@@ -613,7 +618,8 @@ pub enum FileOp<C = NewContent> {
     InDirectory(Inode),
     /// Fails from this time on. A holder of [locks](crate::locks) gives the time at which its lease expires.
     Before(Time),
-    /// Marks a file or directory as a program's output. Only a task may.
+    /// Marks a file or directory as a program's output. Only a task may. If the imprint says that the file has been
+    /// [exported](Imprint::exported), an empty version takes its place.
     Seal { path: Path, imprint: Box<Imprint> },
     /// Has an output of this task deleted once its job's readers are done. Only a task may.
     Temporary { path: Path },
@@ -645,6 +651,14 @@ pub enum FileOp<C = NewContent> {
         #[serde(deserialize_with = "any_length")]
         path: Path,
         sight: Sight,
+    },
+    /// Like `Write`, with the bytes of the file `from`, which the two then share. Only the partition that owns those bytes
+    /// can, and any other says that `from` has changed. It needs format 14.
+    Copy {
+        #[serde(deserialize_with = "any_length")]
+        from: Path,
+        to: Path,
+        replace: bool,
     },
 }
 
@@ -709,7 +723,7 @@ impl<C> FileOp<C> {
             | FileOp::Extend { path, .. }
             | FileOp::MakeDirectory { path, .. }
             | FileOp::MakeSpecial { path, .. } => Some(path),
-            FileOp::Rename { to, .. } => Some(to),
+            FileOp::Rename { to, .. } | FileOp::Copy { to, .. } => Some(to),
             _ => None,
         }
     }
@@ -717,7 +731,7 @@ impl<C> FileOp<C> {
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
         let (first, second) = match self {
             FileOp::Peek { .. } | FileOp::InDirectory(_) | FileOp::Before(_) => (None, None),
-            FileOp::Rename { from, to, .. } => (Some(from), Some(to)),
+            FileOp::Rename { from, to, .. } | FileOp::Copy { from, to, .. } => (Some(from), Some(to)),
             FileOp::Write { path, .. }
             | FileOp::MakeDirectory { path, .. }
             | FileOp::Delete { path, .. }
@@ -750,6 +764,7 @@ impl<C> FileOp<C> {
             }
             FileOp::MakeDirectory { path, existing_ok } => FileOp::MakeDirectory { path, existing_ok },
             FileOp::Rename { from, to, replace } => FileOp::Rename { from, to, replace },
+            FileOp::Copy { from, to, replace } => FileOp::Copy { from, to, replace },
             FileOp::Delete { path, recursive } => FileOp::Delete { path, recursive },
             FileOp::Stat { path } => FileOp::Stat { path },
             FileOp::Peek { directory, name } => FileOp::Peek { directory, name },

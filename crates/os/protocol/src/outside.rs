@@ -1,6 +1,6 @@
 //! Data outside the cluster: objects in S3, and files on disks that the workers share. See `docs/outside.md`.
 
-use crate::{Name, Path};
+use crate::{Inode, Name, Path};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -43,6 +43,8 @@ pub struct OutsideAccess {
     pub wrote: bool,
     pub url: Url,
     pub version: String,
+    /// The [copy](Url::copy) that was read instead, since it had yet to be exported.
+    pub copy: Option<Inode>,
 }
 
 impl OutsideAccess {
@@ -98,12 +100,18 @@ impl Url {
         format!("{REACH}{self}/").into()
     }
 
-    fn parent(&self) -> Url {
+    /// The top is its own parent.
+    pub fn parent(&self) -> Url {
         match self.0.rsplit_once('/') {
             Some((parent, _)) if !self.is_top() => Url(parent.into()),
             _ => self.clone(),
         }
     }
+}
+
+/// Whether `path` lies among the [copies](Url::copy).
+pub fn is_copy(path: &Path) -> bool {
+    path.as_str().strip_prefix(COPIES).is_some_and(|rest| rest.starts_with('/'))
 }
 
 fn copy_of(url: &str) -> Result<Path, String> {
@@ -152,7 +160,7 @@ impl Transfers {
     pub fn labels(&self) -> impl Iterator<Item = Name> {
         let folder =
             |(name, url): &(String, Url)| if name.ends_with('/') { url.clone() } else { url.parent() };
-        let mut folders: BTreeSet<_> = self.inputs.iter().map(folder).collect();
+        let mut folders: BTreeSet<_> = self.inputs.iter().chain(&self.outputs).map(folder).collect();
         folders.extend(self.exports.iter().map(Url::parent));
         while folders.len() > FOLDERS && !folders.iter().all(Url::is_top) {
             let depth = |url: &Url| if url.is_top() { 0 } else { url.0.matches('/').count() };

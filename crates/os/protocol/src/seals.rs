@@ -53,6 +53,9 @@ pub struct Imprint {
     /// How many files the program's input folders held, without those of its own job.
     #[serde(with = "Since::<14>")]
     pub folder_files: Option<u32>,
+    /// A hash of the version outside the cluster that has this file's bytes. The file is then an empty *receipt*.
+    #[serde(with = "Since::<14>")]
+    pub exported: Option<u64>,
 }
 
 /// The [mark](crate::files::Mark) of a program's output.

@@ -11,11 +11,11 @@ use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
 use std::mem;
 use std::time::Duration;
-use tablestack_protocol::Path;
 use tablestack_protocol::exchange::Outcome;
-use tablestack_protocol::outside::{Transfers, Url};
+use tablestack_protocol::outside::{Transfers, Url, is_copy};
 use tablestack_protocol::programs::{Command, Program, is_local_name};
 use tablestack_protocol::seals::Imprint;
+use tablestack_protocol::{JobId, Path};
 
 const SIGKILL: u8 = 9;
 /// How much of the last line of standard error an error quotes.
@@ -62,7 +62,7 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
         let is_consumed = deletes.iter().any(|it| *it == path || it.contains(&path) || path.contains(it));
         folders.push(InputFolder::list(attempt, name, path, is_consumed).await?);
     }
-    let old_outputs = OldOutputs::find(attempt, &outputs).await?;
+    let old_outputs = OldOutputs::find(attempt, &outputs, &outside.outputs).await?;
     let remnants = Remnants::new(&attempt.assignment, &old_outputs, maker);
     let mut inputs = program_inputs::files(attempt, inputs);
     inputs.extend(imports::pin(attempt, outside.inputs).await?);
@@ -99,7 +99,7 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
             folder.require_unchanged(attempt.client()).await?;
         }
     }
-    let products = result?;
+    let (products, rival) = result?;
     let sealed = recipe.conclude(&attempt.assignment.id, &products);
     let imprint = Imprint {
         seal: sealed.seal,
@@ -109,14 +109,18 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
         executable: None,
         first_displaced: None,
         folder_files: Some(folders.iter().map(|folder| folder.count_files(job)).sum()),
+        exported: None,
     };
     for product in &products {
-        let first_displaced = old_outputs.first_writer(&product.path);
-        product.seal(attempt, Imprint { first_displaced, ..imprint }).await?;
+        let first_displaced =
+            if is_copy(&product.path) { rival } else { old_outputs.first_writer(&product.path) };
+        let displaced = imprint.displaced.filter(|_| !is_copy(&product.path));
+        product.seal(attempt, Imprint { first_displaced, displaced, ..imprint }).await?;
     }
     Ok(Outcome::Sealed(sealed.into()))
 }
 
+/// Also returns what [`exports::clear_copies`] does.
 async fn run_in_sandbox(
     attempt: &mut Attempt,
     command: Command,
@@ -124,20 +128,20 @@ async fn run_in_sandbox(
     folders: &[InputFolder],
     outputs: Vec<(String, Path)>,
     exported: &[(String, Url)],
-) -> Result<Vec<Product>, AttemptError> {
+) -> Result<(Vec<Product>, Option<JobId>), AttemptError> {
     let host = attempt.host();
     let _turn = attempt.await_turn(host.programs.take(attempt.assignment.slots)).await;
     let mut sandbox = attempt.open_sandbox().await?;
     program_inputs::give(attempt, &mut *sandbox, inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;
-    exports::clear_copies(attempt, exported).await?;
+    let rival = exports::clear_copies(attempt, exported).await?;
     let products = program_outputs::save(attempt, &mut *sandbox, outputs).await?;
     attempt.vacate();
     // The later a folder is looked at, the less can arrive unseen.
     for folder in folders {
         folder.expect_with_arrivals(attempt).await?;
     }
-    Ok(products)
+    Ok((products, rival))
 }
 
 async fn execute(

@@ -4,42 +4,84 @@
 //! task of its own then exports that copy: it notes the version at the URL, uploads, checks that the copy is still the
 //! same, and publishes only over the version that it noted. A later job that publishes after the check has changed that
 //! version, so no export replaces a later job's object, however long it was paused.
+//!
+//! The export's commit frees the copy's bytes. It leaves an empty *receipt*, which has the program's seal and the version
+//! that was published.
 
 use super::derived::hasher_of;
 use super::imports::{Setback, find_copy, outside_of};
-use super::input_folders::list_within;
+use super::input_folders::{Tree, list_within};
 use crate::attempt::{Attempt, AttemptError};
 use crate::outside::{Origin, OutsideError};
 use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeSet;
 use std::pin::pin;
-use tablestack_protocol::Inode;
 use tablestack_protocol::capture::Captured;
 use tablestack_protocol::exchange::Outcome;
-use tablestack_protocol::files::{FileOp, Node};
+use tablestack_protocol::files::{FileError, FileOp, Node};
+use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::outside::{OutsideAccess, Url};
-use tablestack_protocol::seals::{Seal, SealedResult};
+use tablestack_protocol::seals::{Imprint, Seal, SealedResult};
+use tablestack_protocol::{Inode, JobId};
 
 /// How many files are exported at a time.
 const WINDOW: usize = 4;
+/// How many objects are compared with their receipts at a time.
+const LOOKS: usize = 16;
 
-/// Has the commit delete the copies that earlier jobs have left. A job that reuses replaces them as any other output.
-pub async fn clear_copies(attempt: &mut Attempt, outputs: &[(String, Url)]) -> Result<(), AttemptError> {
-    let job = attempt.assignment.job;
-    for (_, url) in if attempt.assignment.reuses { &[] } else { outputs } {
-        let Some(node) = find_copy(attempt, url).await? else { continue };
-        let mut latest = node.last_job();
-        if node.is_directory() {
-            let tree = list_within(attempt.client(), &url.copy(), node.inode).await?;
-            latest = tree.values().map(Node::last_job).fold(latest, Option::max);
+/// Has the commit delete what earlier jobs have left in the way of the new copies. Returns the first of those jobs whose
+/// export may still be on its way.
+pub async fn clear_copies(
+    attempt: &mut Attempt,
+    outputs: &[(String, Url)],
+) -> Result<Option<JobId>, AttemptError> {
+    let (job, mut cleared, mut rivals) = (attempt.assignment.job, BTreeSet::new(), BTreeSet::new());
+    for (_, url) in outputs {
+        let Some((url, node)) = in_the_way(attempt, url.clone()).await? else { continue };
+        if !cleared.insert(node.inode) {
+            continue;
         }
+        let within = match node.is_directory() {
+            true => list_within(attempt.client(), &url.copy(), node.inode).await?,
+            false => Tree::new(),
+        };
+        let nodes = || within.values().chain([&node]);
+        let latest = nodes().filter_map(Node::last_job).max();
         if latest >= Some(job) {
             let who = if latest == Some(job) { "another task of this job" } else { "a later job" };
             return Err(AttemptError::Failed(format!("{who} has made {url}")));
         }
+        let unexported = nodes().filter(|it| !it.is_directory() && it.exported().is_none());
+        rivals.extend(unexported.filter_map(Node::first_job));
         attempt.add_step(FileOp::Expect { path: url.copy(), inode: node.inode }).await?;
         attempt.delete(url.copy()).await?;
     }
-    Ok(())
+    Ok(rivals.pop_first())
+}
+
+/// The copy of `url`, or a file that has the place of a folder above it.
+async fn in_the_way(attempt: &Attempt, mut url: Url) -> Result<Option<(Url, Node)>, AttemptError> {
+    loop {
+        match attempt.look_up(url.copy()).await {
+            Err(error) if matches!(error.named(), Some(FileError::NotADirectory(_))) && !url.is_top() => {
+                url = url.parent()
+            }
+            node => return Ok(node?.map(|node| (url, node))),
+        }
+    }
+}
+
+/// Whether each receipt in the copy of `url` is for the version that is there now.
+pub async fn is_untouched(attempt: &Attempt, url: &Url, copy: &Tree) -> Result<bool, Setback> {
+    let outside = outside_of(attempt)?;
+    let receipts = copy.iter().filter(|(_, node)| node.exported().is_some());
+    let receipts = receipts.filter_map(|(suffix, node)| Some((url.join(suffix).ok()?, node.clone())));
+    let look = |(url, node): (Url, Node)| {
+        let outside = outside.clone();
+        async move { outside.find(&url).await.map(|found| found.is_some_and(|it| it.object.has_receipt(&node))) }
+    };
+    let looks = stream::iter(Vec::from_iter(receipts)).map(look).buffer_unordered(LOOKS);
+    Ok(looks.try_all(async |is_same| is_same).await?)
 }
 
 pub async fn run(attempt: &mut Attempt, urls: Vec<Url>) -> Result<Outcome, AttemptError> {
@@ -48,17 +90,20 @@ pub async fn run(attempt: &mut Attempt, urls: Vec<Url>) -> Result<Outcome, Attem
         Ok(files) => files,
         Err(setback) => return Err(setback.settle(attempt).await),
     };
-    let (exported, all) = (files.iter().filter(|it| it.is_new).count(), files.len());
-    for Exported { url, inode, version, .. } in files {
-        attempt.add_step(FileOp::Expect { path: url.copy(), inode }).await?;
-        attempt.note_access(OutsideAccess { wrote: true, url, version }).await?;
+    let (exported, is_reused) = (files.len(), attempt.assignment.reuses && files.is_empty());
+    for Exported { url, inode, .. } in &files {
+        attempt.add_step(FileOp::Expect { path: url.copy(), inode: *inode }).await?;
+    }
+    for Exported { url, imprint, version, .. } in files {
+        let imprint = Box::new(Imprint { exported: Some(stable_hash(&version)), ..imprint });
+        attempt.add_step(FileOp::Seal { path: url.copy(), imprint }).await?;
+        attempt.note_access(OutsideAccess { wrote: true, url, version, copy: None }).await?;
     }
     let captured = |text: String| Captured { size: text.len() as u64, kept: text.into() };
-    let note = format!("tablestack: exported {exported} of {all} files; any others were there already\n");
+    let note = format!("tablestack: exported {exported} files; any others had been exported already\n");
     attempt.keep_log(0, captured(String::new()), captured(note));
     let hasher = hasher_of(&attempt.assignment.id);
     let seal = attempt.assignment.lineage.as_deref().copied().unwrap_or_default().plus(Seal::of(&hasher));
-    let is_reused = attempt.assignment.reuses && exported == 0;
     Ok(Outcome::Sealed(Box::new(SealedResult { result: hasher.finalize().into(), seal, is_reused })))
 }
 
@@ -66,9 +111,8 @@ struct Exported {
     url: Url,
     /// The copy's.
     inode: Inode,
+    imprint: Imprint,
     version: String,
-    /// False if the URL had these bytes already.
-    is_new: bool,
 }
 
 async fn export_all(attempt: &Attempt, urls: Vec<Url>) -> Result<Vec<Exported>, Setback> {
@@ -80,6 +124,7 @@ async fn export_all(attempt: &Attempt, urls: Vec<Url>) -> Result<Vec<Exported>, 
             files.push((url, node));
             continue;
         }
+        outside_of(attempt)?.make_folder(&url).await?;
         for (suffix, node) in list_within(attempt.client(), &url.copy(), node.inode).await? {
             if !node.is_directory() {
                 let unfit = |why| AttemptError::Failed(format!("cannot export {suffix:?} to {url}: {why}"));
@@ -87,21 +132,27 @@ async fn export_all(attempt: &Attempt, urls: Vec<Url>) -> Result<Vec<Exported>, 
             }
         }
     }
+    files.retain(|(_, node)| node.exported().is_none());
     let exports = stream::iter(files).map(|(url, node)| export(attempt, url, node)).buffer_unordered(WINDOW);
     exports.try_collect().await
 }
 
 async fn export(attempt: &Attempt, url: Url, node: Node) -> Result<Exported, Setback> {
-    let outside = outside_of(attempt)?;
-    let (Some(content), Some(hash)) = (node.content.clone(), node.sealed().and_then(|it| it.imprint.hash))
+    let (outside, imprint) = (outside_of(attempt)?, node.sealed().map(|it| it.imprint));
+    let (Some(content), Some(imprint @ Imprint { hash: Some(hash), .. })) = (node.content.clone(), imprint)
     else {
         return Err(AttemptError::Failed(format!("{} is not as its program left it", url.copy())).into());
     };
-    let tag = blake3::Hash::from(hash).to_string();
-    let origin = Origin { size: content.size(), tag, time: node.created_at };
     let before = outside.find(&url).await?;
-    if let Some(found) = before.as_ref().filter(|found| found.is_copy_of(&origin)) {
-        return Ok(Exported { url, inode: node.inode, version: found.object.version.clone(), is_new: false });
+    let over = before.as_ref().map(|found| found.object.version.clone());
+    let tag = blake3::Hash::from(hash).to_string();
+    let mut origin = Origin { size: content.size(), tag, time: node.created_at, unlike: None };
+    // An earlier job's export may be about to publish over this version, so that must go even if it has the right bytes.
+    if imprint.first_displaced.is_some() {
+        origin = Origin { tag: format!("{}-{}.", origin.tag, node.inode.0), unlike: over.clone(), ..origin };
+    }
+    if let Some(found) = before.filter(|found| found.is_copy_of(&origin)) {
+        return Ok(Exported { url, inode: node.inode, imprint, version: found.object.version });
     }
     let mut upload = outside.upload(&url, &origin).await?;
     let file = attempt.client().files().open_without_path(content);
@@ -113,10 +164,9 @@ async fn export(attempt: &Attempt, url: Url, node: Node) -> Result<Exported, Set
             Err(error) => break Err(AttemptError::of_reading(error, &url)),
         }
     };
-    if find_copy(attempt, &url).await?.is_none_or(|now| now.content.is_none() || now.inode != node.inode) {
+    if find_copy(attempt, &url).await?.is_none_or(|now| now.inode != node.inode) {
         return Err(OutsideError::Changed(url).into());
     }
     read?;
-    let version = upload.publish(before.map(|found| found.object.version)).await?;
-    Ok(Exported { url, inode: node.inode, version, is_new: true })
+    Ok(Exported { url, inode: node.inode, imprint, version: upload.publish(over).await? })
 }

@@ -1,9 +1,10 @@
 //! A program's inputs from outside the cluster.
 //!
 //! Each is pinned to the version that the attempt finds first, which the recipe and the cache of inputs then know it by.
-//! What the task's own job has committed for a URL is read from the cluster, since its export may be still to come.
+//! What the task's own job has committed for a URL is read from the cluster until it has been exported. Such an output is
+//! known by its hash, so that the recipe is the same before the export and after it.
 
-use super::input_folders::{Tree, list_within, path_within};
+use super::input_folders::{Tree, list_within};
 use super::program_inputs::{Input, Item};
 use crate::attempt::{Attempt, AttemptError};
 use crate::outside::{Object, Outside, OutsideError};
@@ -12,9 +13,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
+use tablestack_protocol::Inode;
 use tablestack_protocol::capture::Capture;
 use tablestack_protocol::exchange::{self, Blame};
-use tablestack_protocol::files::{FileError, FileOp, Node};
+use tablestack_protocol::files::{FileError, Node};
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::outside::{OutsideAccess, Url};
 
@@ -91,51 +93,76 @@ pub async fn find_copy(attempt: &Attempt, url: &Url) -> Result<Option<Node>, Att
     }
 }
 
+/// A program's output that an item is.
+#[derive(Clone)]
+pub struct Made {
+    pub url: Url,
+    /// That of its copy.
+    pub inode: Inode,
+    pub hash: [u8; 32],
+}
+
 pub async fn pin(attempt: &mut Attempt, inputs: Vec<(String, Url)>) -> Result<Vec<Input>, AttemptError> {
     let pinned = stream::iter(inputs).map(|(name, url)| pin_one(attempt, name, url));
-    let pinned: Vec<_> = match pinned.buffered(WINDOW).try_collect().await {
+    let inputs: Vec<_> = match pinned.buffered(WINDOW).try_collect().await {
         Ok(pinned) => pinned,
         Err(setback) => return Err(setback.settle(attempt).await),
     };
-    let mut inputs = Vec::new();
-    for (input, checks) in pinned {
-        for check in checks {
-            attempt.add_step(check).await?;
-        }
-        for Object { url, version, .. } in input.items.iter().filter_map(|item| item.object.as_deref()) {
-            attempt
-                .note_access(OutsideAccess { wrote: false, url: url.clone(), version: version.clone() })
-                .await?;
-        }
-        inputs.push(input);
+    for Item { object, made, .. } in inputs.iter().flat_map(|input| &input.items) {
+        let (url, version, copy) = match (object, made) {
+            (Some(object), _) => (object.url.clone(), object.version.clone(), None),
+            (None, Some(made)) => (made.url.clone(), String::new(), Some(made.inode)),
+            (None, None) => continue,
+        };
+        attempt.note_access(OutsideAccess { wrote: false, url, version, copy }).await?;
     }
     Ok(inputs)
 }
 
-/// The input, and the steps by which the commit checks the copies in it.
-async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<(Input, Vec<FileOp>), Setback> {
-    let mut checks = Vec::new();
-    let outside = outside_of(attempt)?;
-    let folder = |suffix| Item { suffix, file: None, time: None, object: None };
-    let of_object =
-        |suffix, it: Object| Item { time: Some(it.time), object: Some(Box::new(it)), ..folder(suffix) };
-    let is_current = |node: &Node| node.last_job() >= Some(attempt.assignment.job);
-    let mut of_copy = |suffix: String, node: Node| {
-        let content = node.content.clone().filter(|_| is_current(&node))?;
-        checks.push(FileOp::Expect { path: path_within(&url.copy(), &suffix).ok()?, inode: node.inode });
-        let file = Some(exchange::Input { content, bytes: None });
-        Some(Item { file, time: Some(node.created_at), ..folder(suffix) })
+/// Has the task begin again if a copy among its `inputs` has gone. Its export frees its bytes, even while they are read.
+pub async fn require_copies(attempt: &Attempt, inputs: &[Input]) -> Result<(), AttemptError> {
+    let copies = inputs.iter().flat_map(|input| &input.items).filter(|item| item.object.is_none());
+    for Made { url, inode, .. } in Vec::from_iter(copies.filter_map(|item| item.made.as_deref())) {
+        if find_copy(attempt, url).await?.is_none_or(|now| now.inode != *inode) {
+            return Err(AttemptError::Hindered(format!(
+                "{url} was exported or replaced while it was fetched"
+            )));
+        }
+    }
+    Ok(())
+}
+
+async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<Input, Setback> {
+    let (outside, job) = (outside_of(attempt)?, attempt.assignment.job);
+    let folder = |suffix| Item { suffix, file: None, time: None, object: None, made: None };
+    let made = |suffix: &str, node: &Node| {
+        let hash = node.sealed()?.imprint.hash?;
+        Some(Box::new(Made { url: url.join(suffix).ok()?, inode: node.inode, hash }))
     };
-    let missing = |what| OutsideError::Failed(format!("`inputs` has {name:?}: there is no {what} {url}"));
+    let of_object = |suffix: String, object: Object, copy: Option<&Node>| {
+        let made = copy.filter(|copy| object.has_receipt(copy)).and_then(|copy| made(&suffix, copy));
+        Item { time: Some(object.time), object: Some(Box::new(object)), made, ..folder(suffix) }
+    };
+    // A later job's copy counts only if it may have taken the place of this job's, which then never reaches the URL.
+    let is_current = |node: &Node| node.last_job() >= Some(job) && node.first_job() <= Some(job);
+    let of_copy = |suffix: &str, node: &Node| {
+        let content = node.content.clone().filter(|_| is_current(node) && node.exported().is_none())?;
+        let (file, made) = (Some(exchange::Input { content, bytes: None }), Some(made(suffix, node)?));
+        Some(Item { file, made, time: Some(node.created_at), ..folder(suffix.into()) })
+    };
+    let missing = |what: &str, url: &str| {
+        OutsideError::Failed(format!("`inputs` has {name:?}: there is no {what} {url}"))
+    };
     let copy = find_copy(attempt, &url).await?;
     if !name.ends_with('/') {
-        let item = match copy.and_then(|node| of_copy(String::new(), node)) {
+        let item = match copy.as_ref().and_then(|node| of_copy("", node)) {
             Some(item) => item,
             None => {
-                of_object(String::new(), outside.find(&url).await?.ok_or_else(|| missing("file"))?.object)
+                let found = outside.find(&url).await?.ok_or_else(|| missing("file", url.as_str()))?;
+                of_object(String::new(), found.object, copy.as_ref())
             }
         };
-        return Ok((Input { name, items: vec![item] }, checks));
+        return Ok(Input { name, items: vec![item] });
     }
     let mut copies = Tree::new();
     if let Some(top) = copy.filter(Node::is_directory) {
@@ -146,20 +173,34 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<(Input, Ve
     let is_output = |node: &Node| node.is_directory() && node.sealed().is_some() && is_current(node);
     let outputs =
         BTreeSet::from_iter(copies.iter().filter(|(_, it)| is_output(it)).map(|(it, _)| it.clone()));
-    let is_shown = |Item { suffix, .. }: &Item| {
-        !suffix.match_indices('/').any(|(end, _)| outputs.contains(&suffix[..=end]))
+    let is_in_output = |suffix: &str| {
+        outputs.contains("") || suffix.match_indices('/').any(|(end, _)| outputs.contains(&suffix[..=end]))
     };
-    let listing = if outputs.contains("") { None } else { outside.list(&url, FOLDER_ITEMS).await? };
+    let mut awaited = BTreeSet::from_iter(
+        copies
+            .iter()
+            .filter(|(it, node)| node.exported().is_some() && is_in_output(it))
+            .map(|it| it.0.clone()),
+    );
+    let is_all_here = outputs.contains("") && awaited.is_empty();
+    let listing = if is_all_here { None } else { outside.list(&url, FOLDER_ITEMS).await? };
     let is_listed = listing.is_some();
     let (listing, suffix) =
         (listing.unwrap_or_default(), |it: &Url| url.suffix_of(it).unwrap_or("").to_owned());
     let folders = listing.folders.iter().filter(|it| **it != url).map(|it| folder(suffix(it) + "/"));
-    let objects = listing.objects.into_iter().map(|it| of_object(suffix(&it.url), it));
+    let objects = listing
+        .objects
+        .into_iter()
+        .map(|it| of_object(suffix(&it.url), it.clone(), copies.get(&suffix(&it.url))));
+    let is_shown = |Item { suffix, .. }: &Item| awaited.remove(suffix) || !is_in_output(suffix);
     let mut items = Vec::from_iter(folders.chain(objects).filter(is_shown));
+    if let Some(suffix) = awaited.first() {
+        return Err(missing("file", &format!("{url}/{suffix}")).into());
+    }
     items.extend(outputs.iter().cloned().map(folder));
-    items.extend(copies.into_iter().filter_map(|(suffix, node)| of_copy(suffix, node)));
+    items.extend(copies.iter().filter_map(|(suffix, node)| of_copy(suffix, node)));
     if items.is_empty() && !is_listed {
-        return Err(missing("folder").into());
+        return Err(missing("folder", url.as_str()).into());
     }
     items.push(folder(String::new()));
     // Of two items with one suffix, the later stays.
@@ -169,7 +210,7 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<(Input, Ve
     for pair in suffixes.windows(2).filter(|pair| pair[0].ends_with('/') && pair[1].starts_with(&pair[0])) {
         items.remove(&pair[0]);
     }
-    Ok((Input { name, items: items.into_values().collect() }, checks))
+    Ok(Input { name, items: items.into_values().collect() })
 }
 
 /// Writes the objects among the `inputs` into the sandbox.

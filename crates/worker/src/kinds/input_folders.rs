@@ -77,6 +77,7 @@ impl InputFolder {
                 file: content.map(|content| exchange::Input { content, bytes: None }),
                 time,
                 object: None,
+                made: None,
             }
         };
         let shown = self.tree.iter().filter(|(suffix, _)| !hidden.contains(suffix.as_str()));

@@ -1,6 +1,6 @@
 //! Putting a program's inputs into its folder. Large ones are fetched only if their machine lacks them.
 
-use super::imports;
+use super::imports::{self, Made};
 use crate::attempt::{Attempt, AttemptError};
 use crate::outside::Object;
 use crate::sandbox::{InputPiece, LARGE_INPUTS, LargeInput, Sandbox};
@@ -34,6 +34,7 @@ pub struct Item {
     pub time: Option<Time>,
     /// Takes the place of `file`, if the bytes are outside the cluster.
     pub object: Option<Box<Object>>,
+    pub made: Option<Box<Made>>,
 }
 
 impl Input {
@@ -46,7 +47,11 @@ impl Input {
     /// Content never changes, and its address is never used again, even after a restore.
     pub fn version(&self) -> [u8; 32] {
         let mut version = blake3::Hasher::new();
-        for Item { suffix, file, time, object } in &self.items {
+        for Item { suffix, file, time, object, made } in &self.items {
+            if let Some(made) = made {
+                version.update(&codec::encode(&(suffix, &made.url, made.hash)));
+                continue;
+            }
             // An object that is uploaded again with the same ETag has not changed, though its time has.
             if let Some(object) = object {
                 version.update(&codec::encode(&(suffix, &object.url, object.size, &object.version)));
@@ -57,8 +62,9 @@ impl Input {
         version.finalize().into()
     }
 
-    pub fn contents(&self) -> impl Iterator<Item = &Content> {
-        self.items.iter().filter_map(|item| Some(&item.file.as_ref()?.content))
+    /// Each comes with its file's time, if that is known.
+    pub fn contents(&self) -> impl Iterator<Item = (&Content, Option<Time>)> {
+        self.items.iter().filter_map(|item| Some((&item.file.as_ref()?.content, item.time)))
     }
 
     fn as_large(&self) -> LargeInput {
@@ -73,7 +79,8 @@ pub fn files(attempt: &mut Attempt, names: Vec<String>) -> Vec<Input> {
         _ => Default::default(),
     };
     let input = |(name, file)| {
-        let item = Item { suffix: String::new(), file: Some(file), time: times.next(), object: None };
+        let item =
+            Item { suffix: String::new(), file: Some(file), time: times.next(), object: None, made: None };
         Input { name, items: vec![item] }
     };
     names.into_iter().zip(mem::take(&mut attempt.assignment.inputs)).map(input).collect()
@@ -83,6 +90,18 @@ pub async fn give(
     attempt: &mut Attempt,
     sandbox: &mut dyn Sandbox,
     mut inputs: Vec<Input>,
+) -> Result<(), AttemptError> {
+    let placed = place(attempt, sandbox, &mut inputs).await;
+    if matches!(placed, Err(AttemptError::Failed(_))) {
+        imports::require_copies(attempt, &inputs).await?;
+    }
+    placed
+}
+
+async fn place(
+    attempt: &mut Attempt,
+    sandbox: &mut dyn Sandbox,
+    inputs: &mut [Input],
 ) -> Result<(), AttemptError> {
     let cost_if_large = |input: &Input| Some(input.bytes(ITEM_COST)).filter(|&cost| cost >= LARGE_COST);
     inputs.sort_by_cached_key(|input| Reverse(cost_if_large(input)));

@@ -3,6 +3,8 @@
 //! The attempt then commits like any other. The commit checks that the inputs and the outputs are still the versions
 //! that were compared, and marks the outputs as this job's, so that no earlier job replaces them.
 
+use super::exports;
+use super::imports::find_copy;
 use super::input_folders::{InputFolder, Tree, expect_tree, list_within, path_within};
 use super::recipe::{Product, Recipe};
 use crate::attempt::{Attempt, AttemptError};
@@ -12,9 +14,10 @@ use tablestack_client::Error;
 use tablestack_protocol::capture::Captured;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::outside::Url;
 use tablestack_protocol::path::ancestors;
 use tablestack_protocol::seals::{Imprint, SealedResult};
-use tablestack_protocol::{Format, JobId, Path, codec};
+use tablestack_protocol::{Format, JobId, Path, Time, codec};
 
 /// How many outputs are looked up at a time.
 const WINDOW: usize = 64;
@@ -34,14 +37,23 @@ pub struct OldOutput {
     path: Path,
     /// The output, and all that it holds. A folder is listed under a watch.
     pub tree: Tree,
+    /// Where it goes, if it is the copy of an output outside the cluster.
+    url: Option<Url>,
 }
 
 impl OldOutputs {
-    pub async fn find(attempt: &Attempt, outputs: &[(String, Path)]) -> Result<OldOutputs, AttemptError> {
+    /// `exported` has the URLs of those `outputs` that go outside.
+    pub async fn find(
+        attempt: &Attempt,
+        outputs: &[(String, Path)],
+        exported: &[(String, Url)],
+    ) -> Result<OldOutputs, AttemptError> {
         if !attempt.assignment.reuses || outputs.is_empty() {
             return Ok(OldOutputs::default());
         }
-        let lookups = stream::iter(outputs.to_vec()).map(|(name, path)| OldOutput::find(attempt, name, path));
+        let mut urls = BTreeMap::from_iter(exported.iter().cloned());
+        let lookups = stream::iter(outputs.to_vec())
+            .map(|(name, path)| OldOutput::find(attempt, urls.remove(&name), name, path));
         let found: Vec<_> = lookups.buffered(WINDOW).try_collect().await?;
         let are_all_there = found.iter().all(Option::is_some);
         let found = Vec::from_iter(found.into_iter().flatten());
@@ -54,9 +66,14 @@ impl OldOutputs {
         self.found.iter().filter(|old| old.top().sealed().is_some())
     }
 
-    /// The latest job that has made or reused one of them.
+    /// Those that a program replaces under the rules of reuse. It [clears](exports::clear_copies) the others as in any job.
+    fn inside(&self) -> impl Iterator<Item = &OldOutput> {
+        self.found.iter().filter(|old| old.url.is_none())
+    }
+
+    /// The latest job that has made or reused one of those.
     pub fn last_job(&self) -> Option<JobId> {
-        self.found.iter().filter_map(|old| old.top().last_job()).max()
+        self.inside().filter_map(|old| old.top().last_job()).max()
     }
 
     /// The old node at `path`, or else the old folder in which `path` lies.
@@ -93,10 +110,20 @@ impl OldOutputs {
         };
         let found = fitting(&recipe.run_by(present), None).or_else(|| fitting(recipe, trusted));
         let Some((sealed, executable)) = found else { return Ok(None) };
+        for OldOutput { url, tree, .. } in &self.found {
+            let Some(url) = url else { continue };
+            match exports::is_untouched(attempt, url, tree).await {
+                Ok(true) => {}
+                Ok(false) => return Ok(None),
+                Err(setback) => return Err(setback.settle(attempt).await),
+            }
+        }
         for folder in folders {
             folder.expect(attempt).await?;
         }
-        self.expect(attempt).await?;
+        for OldOutput { path, tree, .. } in &self.found {
+            expect_tree(attempt, path, tree).await?;
+        }
         let displaced = imprints().find_map(|it| it?.displaced);
         // Format 12 has no field for the executable that is trusted, so the seal must cover it from now on.
         let seal = match Format::agreed().has::<13>() {
@@ -113,6 +140,7 @@ impl OldOutputs {
                 executable,
                 first_displaced,
                 folder_files: None,
+                exported: self.node_at(&product.path).and_then(Node::exported),
             };
             product.seal(attempt, imprint).await?;
         }
@@ -124,7 +152,7 @@ impl OldOutputs {
 
     fn products(&self) -> Option<Vec<Product>> {
         let mut products = Vec::new();
-        for OldOutput { name, path, tree } in self.are_all_there.then_some(&self.found)? {
+        for OldOutput { name, path, tree, .. } in self.are_all_there.then_some(&self.found)? {
             for (suffix, node) in tree {
                 let (path, hash) = (path_within(path, suffix).ok()?, node.sealed()?.imprint.hash);
                 let is_in_folder = !suffix.is_empty();
@@ -134,10 +162,10 @@ impl OldOutputs {
         Some(products)
     }
 
-    /// Lets the commit reuse or replace these versions, and no others. A rival that makes an output meanwhile has this
+    /// Lets the commit replace these versions, and no others. A rival that makes an output meanwhile has this
     /// task look again, and perhaps reuse that.
     pub async fn expect(&self, attempt: &mut Attempt) -> Result<(), AttemptError> {
-        for OldOutput { path, tree, .. } in &self.found {
+        for OldOutput { path, tree, .. } in Vec::from_iter(self.inside()) {
             expect_tree(attempt, path, tree).await?;
         }
         Ok(())
@@ -147,14 +175,19 @@ impl OldOutputs {
     pub fn require_stale<'a>(
         &self,
         job: JobId,
-        inputs: impl Iterator<Item = &'a Content>,
+        inputs: impl Iterator<Item = (&'a Content, Option<Time>)>,
     ) -> Result<(), AttemptError> {
         if self.found.is_empty() {
             return Ok(());
         }
-        let inputs: HashSet<_> = inputs.filter(|content| content.size() > 0).map(codec::encode).collect();
-        for old @ OldOutput { name, path, tree } in &self.found {
-            let (node, mut contents) = (old.top(), tree.values().filter_map(|node| node.content.as_ref()));
+        let inputs: HashSet<_> = inputs.filter(|it| it.0.size() > 0).map(|it| codec::encode(&it)).collect();
+        // A copy of a file shares its content, but has a time of its own.
+        let is_input = |node: &Node| {
+            let has = |content, time: Option<Time>| inputs.contains(&codec::encode(&(content, time)));
+            node.content.as_ref().is_some_and(|it| has(it, None) || has(it, Some(node.created_at)))
+        };
+        for old @ OldOutput { name, path, tree, .. } in self.inside() {
+            let node = old.top();
             let why = match node.last_job() {
                 Some(other) if other == job => "another task of this job has made it",
                 Some(other) if other > job => "a later job has made it differently",
@@ -162,7 +195,7 @@ impl OldOutputs {
                     "a file and a folder cannot replace each other"
                 }
                 _ if !node.is_stale_for(job) => "it is a folder that was no program's output",
-                _ if contents.any(|content| inputs.contains(&codec::encode(content))) => "the task reads it",
+                _ if tree.values().any(is_input) => "the task reads it",
                 _ if tree.values().any(|node| node.last_job() >= Some(job)) => {
                     "it holds an output of this job or a later one"
                 }
@@ -188,8 +221,16 @@ fn blame(error: Error) -> AttemptError {
 }
 
 impl OldOutput {
-    async fn find(attempt: &Attempt, name: String, path: Path) -> Result<Option<OldOutput>, AttemptError> {
-        let node = attempt.look_up(path.clone()).await.map_err(blame)?;
+    async fn find(
+        attempt: &Attempt,
+        url: Option<Url>,
+        name: String,
+        path: Path,
+    ) -> Result<Option<OldOutput>, AttemptError> {
+        let node = match &url {
+            Some(url) => find_copy(attempt, url).await?,
+            None => attempt.look_up(path.clone()).await.map_err(blame)?,
+        };
         let Some(mut node) = node else { return Ok(None) };
         let mut tree = Tree::new();
         if node.is_directory() && node.sealed().is_some() {
@@ -198,7 +239,7 @@ impl OldOutput {
             tree = list_within(&attempt.client().hasty(), &path, node.inode).await?;
         }
         tree.insert(String::new(), node);
-        Ok(Some(OldOutput { name, path, tree }))
+        Ok(Some(OldOutput { name, path, tree, url }))
     }
 
     pub fn top(&self) -> &Node {

@@ -1,6 +1,7 @@
 //! Taking and dropping references to values that are [stored out of line](crate::content).
 
 use super::{Adoption, SystemMessage, Txn};
+use crate::System;
 use crate::repair::ROWS_A_STEP;
 use std::borrow::Borrow;
 use std::collections::BTreeSet;
@@ -11,7 +12,34 @@ use tablestack_wire::planted::Bug;
 use tablestack_wire::volumes::{Hint, Placed, VolumeMisuse};
 use tablestack_wire::{Misuse, PartitionId, Refusal, UploadId, ensure};
 
+impl System {
+    /// Whether this partition counts the references to `content`, and can [add one](Txn::share).
+    pub fn can_share(&self, content: &Content) -> bool {
+        let is_whole_here = match content {
+            Content::Empty => true,
+            Content::Small { partition, extent } => {
+                *partition == self.here() && self.content.extent_at(extent.address) == Some(*extent)
+            }
+            Content::Large(striped) => {
+                striped.stripes == [self.here()] && !self.content.lost_uploads.contains(&striped.upload)
+            }
+        };
+        is_whole_here && !self.repair.is_under_way() && self.format().has::<14>()
+    }
+}
+
 impl Txn {
+    /// Takes another reference to content that a row has, and that [can be shared](System::can_share).
+    pub fn share(&mut self, content: &Content) {
+        match content {
+            Content::Empty => {}
+            Content::Small { extent, .. } => self.system.content.refer(*extent),
+            Content::Large(it) => {
+                *self.system.content.shared_uploads.get_or_insert_with(&it.upload, || 1) += 1
+            }
+        }
+    }
+
     /// Takes one reference for each content that `convert` passes to the [`Adoption`], or none at all.
     pub fn adopt<T>(
         &mut self,

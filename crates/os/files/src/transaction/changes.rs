@@ -7,6 +7,7 @@ use hashbrown::HashTable;
 use smallvec::SmallVec;
 use tablestack_engine::{Extension, OrBroken, Txn};
 use tablestack_protocol::Inode;
+use tablestack_protocol::content::Content;
 use tablestack_protocol::files::Node;
 
 /// A file takes 2, with its bytes, and a directory takes this.
@@ -20,6 +21,8 @@ pub(crate) struct Changes {
     pub(super) prepared_for: Option<TxnTimestamp>,
     pub(super) deleted: Vec<Node>,
     pub(super) extensions: Vec<Extension>,
+    /// Each gains a reference.
+    pub(super) shared: Vec<Content>,
     pub(super) inodes_made: u64,
     pub(super) directories_made: SmallVec<[Inode; 2]>,
     pub(super) loans_used: SmallVec<[Key; 2]>,
@@ -130,6 +133,7 @@ impl Files {
             self.names.use_loan(key, txn.ticks());
         }
         changes.extensions.into_iter().for_each(|extension| txn.extend(extension));
+        changes.shared.iter().for_each(|content| txn.share(content));
         changes.deleted.into_iter().for_each(|node| destroy(txn, node));
         Applied { answers: changes.answers, remote, read_set: changes.read_set }
     }

@@ -2,6 +2,7 @@
 
 use crate::puppet::{DONE, Puppet};
 use crate::scenario::{Scenario, write};
+use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::{FileOp, Node, Transact, VersionId};
 use tablestack_protocol::seals::{Imprint, Seal};
@@ -19,6 +20,20 @@ fn path(text: &str) -> Path {
     text.parse().unwrap()
 }
 
+fn imprint(job: JobId) -> Imprint {
+    let (hash, maker, displaced, executable, first_displaced, folder_files, exported) = Default::default();
+    Imprint {
+        seal: Seal::only_in(job),
+        hash,
+        maker,
+        displaced,
+        executable,
+        first_displaced,
+        folder_files,
+        exported,
+    }
+}
+
 impl Folder {
     /// The first job has made the output folder `/d`, with `/d/sub/old`.
     fn made() -> Folder {
@@ -33,15 +48,7 @@ impl Folder {
         let tasks = vec![NewTask { number: 0, id: "make".into(), slots: 1, spec: Spec::default() }];
         self.scenario.call(HERE, Submit { job, reuses: true, chunk: 0, tasks, edges: Vec::new() }).unwrap();
         let expect = |node| FileOp::ExpectVersion { path: path("/d"), version: VersionId::of(node) };
-        let imprint = Box::new(Imprint {
-            seal: Seal::only_in(job),
-            hash: None,
-            maker: None,
-            displaced: None,
-            executable: None,
-            first_displaced: None,
-            folder_files: None,
-        });
+        let imprint = Box::new(imprint(job));
         let steps = [
             FileOp::MakeDirectory { path: path("/d"), existing_ok: false },
             write(file, false),
@@ -93,4 +100,24 @@ fn a_folder_that_the_worker_never_listed_stays() {
     folder.run(write("/d/sub/notes", false));
     folder.commit(JobId(2), None, "/d/new");
     assert!(folder.has("/d/sub/notes") && !folder.has("/d/new"));
+}
+
+#[test]
+fn a_receipt_is_a_new_version_that_stays_the_later_jobs() {
+    let mut folder = Folder::made();
+    let (scenario, worker) = (&mut folder.scenario, &mut folder.worker);
+    for (job, exported) in [(5, None), (4, Some(7))].map(|(job, it)| (JobId(job), it)) {
+        let tasks = vec![NewTask { number: 0, id: "seal".into(), slots: 1, spec: Spec::default() }];
+        scenario.call(HERE, Submit { job, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+        let seal = FileOp::Seal {
+            path: path("/d/sub/old"),
+            imprint: Box::new(Imprint { exported, ..imprint(job) }),
+        };
+        let lease = worker.leases(scenario).remove(0);
+        worker.report(scenario, &lease, 0, Effects { files: vec![seal], ..Effects::default() }, DONE);
+    }
+    let receipt = folder.run(FileOp::Stat { path: path("/d/sub/old") }).unwrap();
+    assert_eq!((receipt.exported(), receipt.last_job()), (Some(7), Some(JobId(5))));
+    assert_eq!(receipt.content, Some(Content::Empty));
+    assert_ne!(receipt.inode, receipt.first_version());
 }

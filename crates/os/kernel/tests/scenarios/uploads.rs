@@ -206,3 +206,25 @@ fn an_extension_keeps_the_whole_blocks_and_frees_the_short_one() {
     farm.delete("file");
     farm.scenario.assert_empty();
 }
+
+#[test]
+fn a_copy_shares_blocks_until_its_last_name_goes_and_is_never_extended() {
+    let mut farm = Farm::of(3);
+    let volume = farm.open();
+    let block = |number, len| placed(volume, number * BLOCK, len);
+    farm.link("file", content([block(0, BLOCK), block(1, 5)])).unwrap();
+    let path = |name: &str| format!("/{name}").parse().unwrap();
+    let copy = |from, to| FileOp::Copy { from: path(from), to: path(to), replace: true };
+    let extend = |number| FileOp::Extend { path: path("file"), content: content([block(number, 6)]) };
+    let mut run = |ops: Vec<FileOp>| farm.scenario.call(OWNER, Transact { ops }).map(drop);
+    let refused = Err(FileError::NotExtensible("/file".into()).into());
+    assert_eq!(run(vec![copy("file", "one"), extend(2)]), refused);
+    assert_eq!(run(vec![extend(3), copy("file", "one")]), Err(FileError::Changed("/file".into()).into()));
+    run(vec![copy("file", "one"), copy("one", "two"), copy("two", "two")]).unwrap();
+    assert_eq!(run(vec![extend(4)]), refused);
+    for name in ["file", "two", "one"] {
+        assert_eq!(farm.blocks(), 2);
+        farm.delete(name);
+    }
+    farm.scenario.assert_empty();
+}

@@ -41,10 +41,10 @@ impl PartMut<'_> {
             path: path.into(),
             version: Version::File(*inode),
         };
-        let outside = effects.outside.iter().map(|OutsideAccess { wrote, url, version }| Access {
+        let outside = effects.outside.iter().map(|OutsideAccess { wrote, url, version, copy }| Access {
             wrote: *wrote,
             path: url.to_string(),
-            version: Version::Outside(format!("{url}#{version}").into()),
+            version: copy.map_or_else(|| Version::outside(url.as_str(), version), Version::File),
         });
         let accesses =
             Vec::from_iter(declared.map(read).chain(accesses_of(touches, &effects.files)).chain(outside));
@@ -67,7 +67,7 @@ fn accesses_of(touches: Vec<Touch>, ops: &[FileOp<Content>]) -> impl Iterator<It
     // A program that reuses looks at its old outputs before it replaces them. They are no inputs of it.
     let has_seen = touches.iter().any(|touch| touch.how == Touched::Seen);
     let outputs = BTreeSet::from_iter(ops.iter().take_while(|_| has_seen).filter_map(|op| match op {
-        FileOp::Seal { path, .. } => Some(path.as_str()),
+        FileOp::Seal { path, imprint } if imprint.exported.is_none() => Some(path.as_str()),
         _ => None,
     }));
     let moves = touches.iter().filter(|touch| touch.how == Touched::Moved);

@@ -19,6 +19,7 @@ use std::time::Duration;
 use tablestack_client::content::Blob;
 use tablestack_client::files::{Unreadable, WriteOptions};
 use tablestack_client::{Client, Error, Result};
+use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp, Transact};
 use tablestack_protocol::limits::{BLOCK_BYTES, MAX_BLOB_CONTENT_BYTES};
 use tablestack_protocol::{PartitionId, Refusal};
@@ -87,7 +88,14 @@ async fn contend(sim: &Arc<Sim>, history: &History) {
             1..6 => promptly(sim, look(client, &arena, draw_path(random))).await,
             _ => promptly(sim, change(sim, client, &arena, random, history)).await,
         };
+        let found =
+            if let Some(Seen::Found { path, item: Some(_) }) = &seen { Some(path.clone()) } else { None };
         seen.into_iter().for_each(|seen| history.add(&arena, began, seen));
+        if let Some(from) = found {
+            let (began, to) = (history.next_moment(), draw_path(random));
+            let seen = promptly(sim, copy(client, &arena, from, to, random.random())).await;
+            seen.into_iter().for_each(|seen| history.add(&arena, began, seen));
+        }
     }
 }
 
@@ -133,6 +141,26 @@ async fn change(
         let partition = PartitionId(random.random_range(1..=sim.scenario.work_partitions));
         client.call_with(partition, Transact { ops }, blob.into_bytes()).await.map(drop)
     };
+    conclude(changes, answer)
+}
+
+/// The library is not used, since it falls back on a read and a write, which are no single step.
+async fn copy(client: &Client, arena: &str, from: String, to: String, replace: bool) -> Option<Seen> {
+    let owner = match client.files().stat(&path(&format!("{arena}{from}"))).await.ok()?.content? {
+        Content::Small { partition, .. } => partition,
+        Content::Large(striped) if striped.hint.is_some() => striped.stripes[0],
+        _ => return None,
+    };
+    client.map().format().has::<14>().then_some(())?;
+    let change = Change::Copy { from, to, replace };
+    let ops = vec![as_op(arena, &change, &mut Blob::default())];
+    match client.call(owner, Transact { ops }).await {
+        Err(error) if matches!(error.named(), Some(FileError::Changed(_))) => None,
+        answer => conclude(vec![change], answer.map(|_| count("files: copies that share their bytes"))),
+    }
+}
+
+fn conclude(changes: Vec<Change>, answer: Result<()>) -> Option<Seen> {
     let succeeded = match answer {
         Ok(()) => Some(true),
         Err(error) if error.named::<FileError>().is_some() => Some(false),
@@ -155,6 +183,7 @@ async fn by_library(client: &Client, arena: &str, change: &Change, size: usize) 
         Change::MakeDirectory { path, existing_ok } => files.make_directory(&full(path), *existing_ok).await,
         Change::Rename { from, to, replace } => files.rename(&full(from), &full(to), *replace).await,
         Change::Delete { path, recursive } => files.delete(&full(path), *recursive).await,
+        Change::Copy { .. } => unreachable!("`copy` makes these"),
     }
 }
 
@@ -168,6 +197,7 @@ fn as_op(arena: &str, change: &Change, blob: &mut Blob) -> FileOp {
             FileOp::MakeDirectory { path: full(path), existing_ok }
         }
         Change::Rename { from, to, replace } => FileOp::Rename { from: full(from), to: full(to), replace },
+        Change::Copy { from, to, replace } => FileOp::Copy { from: full(from), to: full(to), replace },
         Change::Delete { path, recursive } => FileOp::Delete { path: full(path), recursive },
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Item {
     Directory,
-    /// Every write has a tag of its own, which its bytes show.
+    /// Every write has a tag of its own, which its bytes show. A copy has its source's.
     File(u32),
 }
 
@@ -20,6 +20,7 @@ pub enum Change {
     MakeDirectory { path: String, existing_ok: bool },
     Rename { from: String, to: String, replace: bool },
     Delete { path: String, recursive: bool },
+    Copy { from: String, to: String, replace: bool },
 }
 
 #[derive(Clone, Debug)]
@@ -90,6 +91,10 @@ impl Tree {
                     moved.into_iter().map(|(path, item)| (format!("{to}{}", &path[from.len()..]), item)),
                 );
                 Some(())
+            }
+            Change::Copy { from, to, replace } => {
+                let item = *self.0.get(from).filter(|item| **item != Item::Directory)?;
+                self.put(to, item, *replace)
             }
             Change::Delete { path, recursive } => {
                 (*self.0.get(path)? != Item::Directory || *recursive).then(|| drop(self.take(path)))

@@ -1,5 +1,6 @@
 //! Planning a transaction: working out its changes, without making them.
 
+mod copies;
 mod listings;
 mod mounts;
 mod paths;
@@ -247,6 +248,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             FileOp::Write { path, content, replace } => plan.write(path, content, *replace),
             FileOp::MakeDirectory { path, existing_ok } => plan.make_directory(path, *existing_ok),
             FileOp::Rename { from, to, replace } => plan.rename(from, to, *replace),
+            FileOp::Copy { from, to, replace } => plan.copy(from, to, *replace),
             FileOp::Delete { path, recursive } => plan.delete(path, *recursive),
             FileOp::Expect { path, inode } => plan.expect(path, *inode),
             FileOp::ExpectFile { path, first, until, unedited_since } => {

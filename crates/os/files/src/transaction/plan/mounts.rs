@@ -37,6 +37,7 @@ impl<'p> Plan<'_, 'p> {
     pub(super) fn extend(&mut self, path: &'p Path, tail: &Content) -> Result<(), Halt> {
         let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
         let extended = node.content.as_ref().and_then(|head| self.system.plan_extension(head, tail));
+        let extended = extended.filter(|_| self.changes.shared.is_empty());
         let (content, extension) = extended.ok_or_else(|| FileError::NotExtensible(path.to_string()))?;
         // Like any write, this ends the watches on the way to the file.
         self.locate(path.as_str(), (Need::Create, Need::Write))?;

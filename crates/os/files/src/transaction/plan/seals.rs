@@ -1,9 +1,12 @@
 //! What only a task does to its outputs: sealing them, and replacing stale ones.
 
 use super::{Found, Halt, Plan};
+use crate::commits::Touched;
 use crate::tables::{Key, Need};
 use std::collections::BTreeSet;
+use std::mem;
 use tablestack_engine::OrBroken;
+use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{Mark, Node};
 use tablestack_protocol::seals::{Imprint, Sealed};
 use tablestack_protocol::{Inode, JobId, Path};
@@ -37,9 +40,19 @@ impl<'p> Plan<'_, 'p> {
 
     pub(super) fn seal(&mut self, path: &'p Path, imprint: Imprint) -> Result<(), Halt> {
         let Some((job, _)) = self.writer.or_broken("only a task seals") else { return Ok(()) };
-        let (key, Found { node, .. }) = self.existing_or_temporary(path.as_str(), Need::Write)?;
+        let (key, Found { mut node, .. }) = self.existing_or_temporary(path.as_str(), Need::Write)?;
         // A later job that reuses a temporary output takes it over, as if it had replaced it by the same bytes.
         node.require_not_temporary(path.as_str(), node.temporary_of().filter(|&owner| owner <= job))?;
+        if imprint.exported.is_some()
+            && node.exported().is_none()
+            && node.sealed().is_some()
+            && !node.is_directory()
+        {
+            let receipt = Node { inode: self.new_inode(), content: Some(Content::Empty), ..node.clone() };
+            self.touch(Touched::Written, path, &receipt);
+            self.note_name(&key);
+            self.changes.deleted.push(mem::replace(&mut node, receipt));
+        }
         let job = node.sealed().map_or(job, |earlier| earlier.job.max(job));
         let (first, lead_micros) = (node.first_version(), node.lead_micros());
         let unix = node.unix().cloned().map(Box::new);

@@ -1,0 +1,41 @@
+//! `fs cp --recursive`. No bytes move, so there is nothing to gain by comparing files first.
+
+use super::stored::{self, DIRECTORIES_AT_ONCE};
+use super::tally::Tally;
+use futures::{StreamExt, TryStreamExt, stream};
+use tablestack_client::Client;
+use tablestack_protocol::content::Content;
+use tablestack_protocol::files::Node;
+use tablestack_protocol::{Inode, Path};
+
+const FILES_AT_ONCE: usize = 64;
+
+pub async fn copy(client: &Client, from: &Path, inode: Inode, to: &Path) -> anyhow::Result<Tally> {
+    let (tally, files) = (Tally::new(), client.files());
+    let on_gone = |path: &Path, error| tally.failed(path.as_str().as_ref(), error);
+    let listed = stored::list(client, (from.clone(), inode), |_| true, on_gone).await?;
+    let size = |node: &Node| node.content.as_ref().map_or(0, Content::size);
+    tally.bar.set_length(listed.iter().map(|(_, node)| size(node)).sum());
+    files.make_directory(to, true).await?;
+    let copy_one = async |(path, node): (Path, Node)| {
+        let suffix = path.as_str()[from.as_str().len()..].trim_start_matches('/');
+        let target = format!("{}/{suffix}", to.as_str().trim_end_matches('/')).parse::<Path>()?;
+        let bytes = size(&node);
+        let copied = match node.is_directory() {
+            true => files.make_directory(&target, true).await,
+            false => files.copy(&path, node, &target, true).await.map(|()| tally.copied(bytes)),
+        };
+        tally.bar.inc(bytes);
+        match copied {
+            Err(error) if error.is_unavailable() => return Err(error.into()),
+            Err(error) => tally.failed(path.as_str().as_ref(), error),
+            Ok(()) => {}
+        }
+        anyhow::Ok(())
+    };
+    let (directories, others): (Vec<_>, _) = listed.into_iter().partition(|(_, node)| node.is_directory());
+    for (nodes, at_once) in [(directories, DIRECTORIES_AT_ONCE), (others, FILES_AT_ONCE)] {
+        stream::iter(nodes).map(copy_one).buffer_unordered(at_once).try_collect::<()>().await?;
+    }
+    Ok(tally)
+}
