@@ -19,9 +19,18 @@ The path follows dependencies only. A task that waited for a slot shows that wai
 
 As SQL, this joins all tasks with their steps' medians, and joins run on the coordinator. So the view takes two passes on the stores: histograms by step, and then the tasks beyond the threshold. It judges a task by its longest attempt, since a task that hung and then passed has a short last one.
 
+A tester found it blaming the wrong workers in three ways:
+
+| case | now |
+| --- | --- |
+| One `index` of 3 s among aligns of 20 ms | It is still listed, after the others and with `has_peers` false, and counts against no worker |
+| Six sorts were all running, and none was done, so all were compared with the aligns | Running tasks count toward their step's median, and a step with no done task is not judged |
+| S3 was down, and the exports waited | Interrupted attempts are left out, and exports count against no worker |
+
 ## Figures
 
-A night of two million `sim` tasks, in a debug build on an overloaded machine: `critical_path` takes 0.3 s, `stragglers` 1.0 s, all of `job explain` 9 s and `job timeline` 38 s. The last two spend their time in `date_part` and in sending rows as text. Summing the intervals first took a third less in a trial, and selecting timestamps in place of epochs 40% less; neither is done yet.
+A night of two million `sim` tasks, in a debug build on an overloaded machine: `critical_path` takes 0.3 s, `stragglers` 1.0 s, all of `job explain` 9 s and `job timeline` 38 s.
+A release build, at a load of 180 on 32 cores, took 1.9 s to explain a `dependent` job of two million, and 7.9 s for its timeline. One store turns all rows into text, so the type matters. The timeline's query took 7.4 s with floats, 4.7 s with timestamps, 3.6 and 4.4 s with whole microseconds, which it now uses, and 1.5 s with no times at all.
 
 In that night, only 3 of the path's 14 tasks were `certain`, since a busy partition records many tasks in each entry. The times still add up, but such a task may not be a true prerequisite of the next. Making it exact needs the sender's number in `Satisfied`, and five bytes in each task's row, which has that much padding.
 

@@ -23,7 +23,7 @@ For the other direction:
 | a row at the version's maker | a message for each input from elsewhere, and an entry at its receiver | one partition, and the messages in transit |
 | **a row at the reader** | one insertion for each input, and no message | one lookup on every partition for each level |
 
-Queries are rare and commits are not, so the row stays at the reader. No index has paths, since it would be as large as the records. A deleted path is found by a scan.
+Queries are rare and commits are not, so the row stays at the reader. No index has paths, since it would be as large as the records. A deleted path is found by a scan. Outside objects are indexed by their URL alone, so that a URL needs none.
 
 DataFusion's recursive queries join whole tables, and push no keys into the recursive term. So the views `ancestors` and `descendants` do the walk by index, and the recursive query remains as the form that users can change.
 
@@ -63,5 +63,5 @@ The simulator runs no programs or functions, so it makes no records. The kernel'
 ## Not built
 
 - A function's arguments and values. `define_named` has the ids of the tasks that a function comes after, so a value could be recorded as a version.
-- An outside object keeps no record alive, since nobody tells the cluster of its deletion.
+- Nobody tells the cluster of an outside object's deletion. An export's record stays as long as [its receipt](outside.md#receipts).
 - A test that runs a real Python function. Its reads, and an output that it renames, were checked once with the commands.
