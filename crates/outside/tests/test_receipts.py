@@ -133,7 +133,9 @@ def test_a_reader_that_began_before_the_export_runs_once_and_has_its_lineage(bar
         assert bucket / "a#1" in [row["path"] for row in json.loads(bare("fs", "lineage", "--json", path))]
     tainted = json.loads(bare("fs", "lineage", "--json", "--downstream", bucket / "a#1"))
     assert {result, "/later", bucket / "mid"} <= {row["path"] for row in tainted if row["access"] == "wrote"}
-    assert bare.sql("select count(*) from sys.lineage_orphans o join lineage l using (record) where task = 'w>export'") == [["0"]]
+    assert bare.sql(
+        "select count(*) from sys.lineage_orphans o join lineage l using (record) where task = 'w>export'"
+    ) == [["0"]]
 
 
 def test_an_outage_is_blamed_on_no_worker(cluster, s3, bucket):
