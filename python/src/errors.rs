@@ -10,6 +10,7 @@ use tablestack_client::{Error as ClientError, jobs};
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::jobs::JobRefusal;
 use tablestack_protocol::mail::MailRefusal;
+use tablestack_protocol::teams::Bar;
 use tablestack_protocol::{Path, Refusal};
 
 import_exception!(tablestack.errors, Error);
@@ -67,6 +68,13 @@ fn errno(refusal: &Refusal) -> Option<Errno> {
             Unreadable::Damaged(_) => Errno::EIO,
         });
     }
+    if let Some(bar) = refusal.bar() {
+        return Some(match bar {
+            Bar::Closed { .. } | Bar::Job => Errno::EACCES,
+            Bar::Full { .. } => Errno::EDQUOT,
+            Bar::NoTicket => Errno::ESTALE,
+        });
+    }
     Some(match refusal.named()? {
         FileError::NotFound(_) => Errno::ENOENT,
         FileError::Exists(_) => Errno::EEXIST,
@@ -78,6 +86,8 @@ fn errno(refusal: &Refusal) -> Option<Errno> {
         FileError::IntoItself { .. } | FileError::Root => Errno::EINVAL,
         FileError::Changed(_) => Errno::ESTALE,
         FileError::Temporary { .. } => Errno::EPERM,
+        FileError::Closed(_) => Errno::EACCES,
+        FileError::IntoTeams { .. } => Errno::EXDEV,
     })
 }
 

@@ -30,7 +30,9 @@ mod remote;
 pub mod report;
 mod results;
 mod revoked;
+mod spreading;
 pub mod survey;
+mod team_bytes;
 mod trees;
 pub mod usage;
 

@@ -1,6 +1,7 @@
 //! Joins a store, its SQL service and its HTTP port, none of which starts another.
 
 use crate::catalog::CATALOG;
+use crate::team_bytes;
 use futures::future::BoxFuture;
 use std::io;
 use std::net::TcpListener;
@@ -58,6 +59,7 @@ impl Queries for Service {
 
     fn watch(&self, instruments: Instruments) -> io::Result<()> {
         let (access, gate, sessions) = (self.access.clone(), self.gate.clone(), self.sql.sessions());
+        team_bytes::count_in_background(access.clone(), sessions.clone(), instruments.clone())?;
         tablestack_web::start(
             tablestack_web::Settings { access, gate, sessions, instruments },
             self.http.try_clone()?,

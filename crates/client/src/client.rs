@@ -9,6 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_protocol::Name;
 use tablestack_protocol::roles::Credential;
+use tablestack_protocol::teams::Party;
 use tokio::sync::mpsc;
 
 /// A [`Driver`] that also knows the operating system's services. Clones share their connections.
@@ -47,6 +48,11 @@ impl Client {
     /// See [`Driver::with_timeout`].
     pub fn with_timeout(&self, timeout: Duration) -> Client {
         Client { driver: self.driver.with_timeout(timeout), ..self.clone() }
+    }
+
+    /// See [`Driver::acting_for`].
+    pub fn acting_for(&self, party: Party) -> Client {
+        Client { driver: self.driver.acting_for(party), ..self.clone() }
     }
 
     /// See [`Driver::hasty`].

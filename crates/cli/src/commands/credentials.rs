@@ -3,25 +3,17 @@
 use crate::bootstrap::{STORE_FILE, StoreFile};
 use crate::global::ACCESS_FILE;
 use crate::issuer::{self, Issuer};
-use crate::survey::roll_call;
+use crate::spreading::{silent_holders, unaware_stores};
 use crate::{Exit, Global, OrExit, block_on, output, revoked};
 use futures::future::join_all;
 use serde_json::json;
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
-use tablestack_client::Client;
 use tablestack_net::{Access, Connector, Credential, Role};
 use tablestack_protocol::admin::Revoke;
-use tablestack_protocol::cluster::{ClusterMap, GetMap, Health, StoreState};
-use tablestack_protocol::limits::{SILENT_TICKS, TICK};
+use tablestack_protocol::cluster::{ClusterMap, GetMap};
 use tablestack_protocol::steering::{JoinTeam, SteeringMisuse};
 use tablestack_protocol::{Name, PartitionId};
-
-/// How long a store is given to hear of a revocation, before the operator is told that it has not.
-const SPREADS_WITHIN: Duration = Duration::from_secs(5);
-const HOLDERS_FOLLOW_WITHIN: Duration = Duration::from_secs(2);
-const POLL: Duration = Duration::from_millis(20);
 
 /// Issue, list and revoke credentials
 ///
@@ -124,7 +116,8 @@ fn issue(folder: &Path, role: Role, name: &str, team: Option<Name>, global: &Glo
 async fn join(join: JoinTeam, global: &Global) -> anyhow::Result<()> {
     let client = global.client().await?;
     client.require_format_14()?;
-    Ok(client.call(PartitionId::MAP, join).await?)
+    client.call(PartitionId::MAP, join).await?;
+    super::team::await_rights(&client, false).await
 }
 
 async fn list(folder: &Path, global: &Global) -> anyhow::Result<()> {
@@ -176,11 +169,8 @@ async fn revoke(folder: &Path, credential: Credential, global: &Global) -> anyho
     if let Err(error) = revoked::add(folder, &access.cluster, credential) {
         tracing::warn!("{error:#}; if you restore a backup from before now, revoke it again");
     }
-    let heard = join_all(map.members().map(|(_, store)| hears(&client, &store.address, credential))).await;
-    let unaware =
-        map.members().zip(heard).filter(|(_, heard)| !heard).map(|((_, store), _)| store.name.as_str());
-    let silent = silent_holders(&client).await?;
-    let unaware: Vec<_> = unaware.chain(silent.iter().map(Name::as_str)).collect();
+    let mut unaware = unaware_stores(&client, &map, |it| it.revoked.contains(&credential)).await;
+    unaware.extend(silent_holders(&client).await?);
     if !unaware.is_empty() {
         tracing::warn!("{} will refuse it only once back in touch with the others", unaware.join(", "));
     }
@@ -204,30 +194,6 @@ async fn require_unused(
         }
     }
     Ok(())
-}
-
-/// The separate holders that have not been heard since now. Any other has been told that the map has changed.
-async fn silent_holders(client: &Client) -> anyhow::Result<Vec<Name>> {
-    let separate = async || {
-        let all = roll_call::list(client, PartitionId::MAP).await?.into_iter();
-        let separate = all.filter(|(id, holder)| id.store().is_none() && holder.state != StoreState::Removed);
-        anyhow::Ok(Vec::from_iter(separate.map(|(_, holder)| holder)))
-    };
-    if separate().await?.iter().any(|holder| holder.health == Health::Up) {
-        tokio::time::sleep(TICK * SILENT_TICKS as u32 + HOLDERS_FOLLOW_WITHIN).await;
-    }
-    Ok(separate().await?.into_iter().filter(|it| it.health != Health::Up).map(|it| it.name).collect())
-}
-
-async fn hears(client: &Client, address: &str, credential: Credential) -> bool {
-    let started = Instant::now();
-    while started.elapsed() < SPREADS_WITHIN {
-        if client.status(address).await.is_ok_and(|status| status.map.revoked.contains(&credential)) {
-            return true;
-        }
-        tokio::time::sleep(POLL).await;
-    }
-    false
 }
 
 fn name(text: &str) -> Result<String, &'static str> {

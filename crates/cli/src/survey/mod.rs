@@ -462,7 +462,7 @@ async fn ask(connector: &Connector, address: &str) -> anyhow::Result<StoreStatus
             let status: StoreStatus = codec::decode(&answer?)?;
             status.ailment.map_or(Ok(status), |ailment| Err(ailment.into()))
         }
-        Tell::Push(_) | Tell::Progress { .. } => anyhow::bail!("it answered with something else"),
+        _ => anyhow::bail!("it answered with something else"),
     }
 }
 

@@ -16,7 +16,7 @@ use tablestack_protocol::{Inode, Path, Refusal, Time};
 pub(super) const DIRECTORIES_AT_ONCE: usize = 32;
 
 /// All that is below a directory, parents first. Only directories that pass `is_wanted` are looked into.
-/// `on_gone` hears of each that is deleted or replaced meanwhile.
+/// `on_gone` hears of each that is closed, or is deleted or replaced meanwhile.
 pub(super) async fn list(
     client: &Client,
     root: (Path, Inode),
@@ -33,7 +33,7 @@ pub(super) async fn list(
         let mut listings = directories.map(list_one).buffer_unordered(DIRECTORIES_AT_ONCE);
         while let Some((directory, entries)) = listings.next().await {
             let entries = match entries {
-                Err(error) if error.named::<FileError>().is_some() => {
+                Err(error) if error.named::<FileError>().is_some() || error.bar().is_some() => {
                     on_gone(&directory, error);
                     continue;
                 }
@@ -79,7 +79,7 @@ impl<'a> Stored<'a> {
         let mut fetched = match client.fetch_scattered(&Vec::from_iter(batch.iter().filter_map(place))).await
         {
             // Reading them one by one will tell which is damaged or gone.
-            Err(Error::Refused(Refusal::NoBytes)) => Vec::new().into_iter(),
+            Err(Error::Refused(Refusal::NoBytes | Refusal::Barred(_))) => Vec::new().into_iter(),
             fetched => fetched?.into_iter(),
         };
         let stored = |item| Stored { client, item, fetched: place(item).and_then(|_| fetched.next()) };

@@ -52,7 +52,7 @@ fn a_team_has_members_and_keeps_to_its_ceilings() {
     cluster.run(&["team", "set", "a b"]).fails(2, "letters");
     cluster.run(&["team", "set", "vision", "--weight=2", "--priority", "-1"]).ok();
     cluster.run(&["team", "set", "vision", "--slots=3"]).ok();
-    let listed = json!([{"team": "vision", "weight": 2, "max_slots": 3, "max_priority": -1, "members": 1}]);
+    let listed = json!([{"team": "vision", "weight": 2, "max_slots": 3, "max_priority": -1, "max_bytes": null, "directory": null, "members": 1}]);
     assert_eq!(run_as(&cluster, "bob", &["team", "list", "--json"]).ok().json(), listed);
 
     let line = |id| format!("{}\n", json!({"id": format!("t{id}"), "sim": {"sleep_ms": FOR_EVER}}));

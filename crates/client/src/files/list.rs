@@ -5,12 +5,13 @@
 //! those that came or went meanwhile. A directory that is deleted loses its names a few at a time, so a listing by
 //! path fails if that has begun.
 
-use super::Files;
+use super::{Files, closed_directory};
 use crate::{Client, Error, Result};
 use futures::future::try_join_all;
 use futures::{Stream, TryStreamExt, stream};
 use tablestack_protocol::files::{FileError, FileOp, List, Node, Transact};
 use tablestack_protocol::limits::PAGE_ROWS;
+use tablestack_protocol::teams::Bar;
 use tablestack_protocol::{Inode, Name, PartitionId, Path};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -122,7 +123,8 @@ impl Merge<'_> {
     async fn refill(&mut self) -> Result<Vec<PartitionId>> {
         let low =
             self.cursors.iter_mut().filter(|cursor| cursor.more && cursor.entries.len() < PAGE_ROWS / 2);
-        let spreads = try_join_all(low.map(|cursor| cursor.advance(self.client, self.directory))).await?;
+        let advances = low.map(|cursor| cursor.advance(self.client, self.directory, self.path.as_ref()));
+        let spreads = try_join_all(advances).await?;
         Ok(spreads.into_iter().flatten().next().unwrap_or_default())
     }
 }
@@ -132,19 +134,39 @@ impl Cursor {
         Cursor { partition, after, more: true, is_vouched_for: false, entries: Vec::new() }
     }
 
-    async fn advance(&mut self, client: &Client, directory: Inode) -> Result<Option<Vec<PartitionId>>> {
+    async fn advance(
+        &mut self,
+        client: &Client,
+        directory: Inode,
+        path: Option<&Path>,
+    ) -> Result<Option<Vec<PartitionId>>> {
         let list = List { directory, after: self.after.clone(), limit: PAGE_ROWS as u32 };
-        let page = client.read(self.partition, list).await?;
+        let (files, partition) = (client.files(), self.partition);
+        let mut page = files.with_ticket(path, || client.read(partition, list.clone())).await?;
         self.more = page.more;
         self.after = page.names.last().map(|(name, _)| name.clone()).or(self.after.take());
 
-        let on_loan = page.names.iter().filter(|(_, node)| node.is_none());
-        let ops: Vec<_> = on_loan.map(|(name, _)| FileOp::Peek { directory, name: name.clone() }).collect();
-        self.is_vouched_for = !page.is_gone && ops.is_empty();
-        let peeked = if ops.is_empty() {
-            Vec::new()
-        } else {
-            client.call(self.partition, Transact { ops }).await.map_err(Error::harmless)?
+        let peeked = loop {
+            let on_loan = page.names.iter().filter(|(_, node)| node.is_none());
+            let ops: Vec<_> =
+                on_loan.map(|(name, _)| FileOp::Peek { directory, name: name.clone() }).collect();
+            self.is_vouched_for = !page.is_gone && ops.is_empty();
+            if ops.is_empty() {
+                break Vec::new();
+            }
+            let peek = || client.call(partition, Transact { ops: ops.clone() });
+            let error = match files.with_ticket(path, peek).await {
+                Ok(peeked) => break peeked,
+                Err(error) => error.harmless(),
+            };
+            let is_closed = |name: &Name| {
+                directory == Inode::ROOT
+                    && matches!(error.bar(), Some(Bar::Closed { directory, .. }) if directory == name)
+            };
+            match page.names.iter_mut().find(|(name, node)| node.is_none() && is_closed(name)) {
+                Some((name, node)) => *node = Some(closed_directory(name)),
+                None => return Err(error),
+            }
         };
         let mut peeked = peeked.into_iter();
         let entry =

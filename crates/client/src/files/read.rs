@@ -5,7 +5,7 @@ use super::{Files, WINDOW};
 use crate::content::Blocks;
 use crate::{Client, Error, Result};
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use std::ops::Range;
 use std::time::Duration;
 use tablestack_protocol::content::Content;
@@ -114,10 +114,14 @@ impl File {
     /// file that is gone from its path may only have been moved.
     async fn block_or_why_not(&self, block: u64) -> Result<Bytes> {
         let started = Instant::now();
-        match (self.block(block).await, &self.path) {
+        let read = self.client.files().with_ticket(self.path.as_ref(), || self.block(block).boxed()).await;
+        match (read, &self.path) {
             (Err(Error::Refused(Refusal::NoBytes)), Some(path)) => {
                 self.require_unchanged(path, started).await?;
                 Err(Error::refused(Unreadable::Damaged(path.clone())))
+            }
+            (Err(error), Some(path)) if error.named::<FileError>().is_some() => {
+                Err(Error::refused(Unreadable::Changed(path.clone())))
             }
             (outcome, _) => outcome,
         }

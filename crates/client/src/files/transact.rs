@@ -31,7 +31,7 @@ impl Files<'_> {
 
     /// Like [`transact`](Files::transact), and returns all that they read.
     pub async fn transact_for_all(self, near: &Path, ops: Vec<FileOp>) -> Result<Vec<Option<Node>>> {
-        self.0.call(self.near(near).await, Transact { ops }).await
+        self.run_near(self.near(near).await, near, ops, Bytes::new()).await
     }
 
     /// The same on the partition that is to have the names in a `directory`, for a transaction that makes it.
@@ -94,7 +94,8 @@ impl Files<'_> {
 impl Staged {
     /// Runs a transaction that writes this content, once. Returns the last node that it read.
     pub async fn link(self, ops: impl FnOnce(NewContent) -> Vec<FileOp>) -> Result<Option<Node>> {
-        let transact = Transact { ops: ops(self.content) };
-        Ok(self.client.call_with(self.partition, transact, self.blob).await?.pop().flatten())
+        let ops = ops(self.content);
+        let near = ops.iter().find_map(FileOp::new_path).cloned().unwrap_or_else(Path::root);
+        Ok(self.client.files().run_near(self.partition, &near, ops, self.blob).await?.pop().flatten())
     }
 }

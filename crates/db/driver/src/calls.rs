@@ -86,8 +86,9 @@ impl Driver {
         let class = Class::of(&call, envelope.blob.len());
         let answer = if C::IDEMPOTENT {
             let ask = envelope.around(partition, self.invocation(None, &call));
+            let mut errand = Errand::new(self, partition).of_class(class).reaching(|it| call.reach(it));
             drop(call);
-            Errand::new(self, partition).of_class(class).run(ask).await
+            errand.run(ask).await
         } else {
             self.send_with_id(partition, class, call, envelope, |_| {}).await
         };
@@ -169,7 +170,8 @@ impl Driver {
     ) -> Result<Bytes> {
         let is_sure =
             class == Class::Lookup || partition == PartitionId::MAP || catch_up_with_epoch(self).await;
-        let (mut errand, mut has_expired) = (Errand::new(self, partition).of_class(class), false);
+        let mut errand = Errand::new(self, partition).of_class(class).reaching(|it| call.reach(it));
+        let mut has_expired = false;
         errand.is_unsure = !is_sure;
         loop {
             let id = if errand.is_unsure { self.new_call_id().unsure() } else { self.new_call_id() };
@@ -239,7 +241,8 @@ impl Driver {
     /// A linearizable read: the leader answers only after it has confirmed that it still leads.
     pub async fn read<R: Read>(&self, partition: PartitionId, read: R) -> Result<R::Output> {
         let ask = Ask::Read { partition, read: self.invocation(None, &read), wait_ms: 0 };
-        self.take_answer::<R>(partition, Errand::new(self, partition).run(ask).await)
+        let mut errand = Errand::new(self, partition).reaching(|it| read.reach(it));
+        self.take_answer::<R>(partition, errand.run(ask).await)
     }
 
     /// Repeats a read until it is no longer refused with `NotYet`, for as long as the partition answers.
@@ -248,7 +251,8 @@ impl Driver {
         let ask = Ask::Read { partition, read: self.invocation(None, &read), wait_ms };
         loop {
             let asked_at = Instant::now();
-            match Errand::new(self, partition).run(ask.clone()).await {
+            let mut errand = Errand::new(self, partition).reaching(|it| read.reach(it));
+            match errand.run(ask.clone()).await {
                 // A leader with no room for another waiting read answers at once.
                 Err(Error::Refused(Refusal::NotYet)) => sleep_until(asked_at + LONG_POLL / 10).await,
                 answer => return self.take_answer::<R>(partition, answer),

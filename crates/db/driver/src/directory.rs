@@ -5,6 +5,7 @@
 use crate::sightings::Sightings;
 use crate::sites::Sites;
 use crate::vacancies::Vacancies;
+use crate::wallet::Wallet;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,6 +30,7 @@ pub(crate) struct Directory {
     pub sightings: Sightings,
     pub sites: Sites,
     pub vacancies: Vacancies,
+    pub wallet: Wallet,
     hints: BTreeMap<PartitionId, Hint>,
     surveyed: BTreeMap<NodeId, Instant>,
     outsider_asked: Option<Instant>,

@@ -25,6 +25,7 @@ use tablestack_wire::cluster::{ClusterMap, StoreStatus};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::procedure::CallId;
 use tablestack_wire::roles::Role;
+use tablestack_wire::teams::Party;
 use tablestack_wire::{Format, Name, NodeId, PartitionId, Stamp, codec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -60,6 +61,7 @@ pub struct Driver {
     shelves: Arc<Shelves>,
     timeout: Duration,
     is_hasty: bool,
+    pub(crate) acts_for: Option<Party>,
 }
 
 struct Shared {
@@ -96,6 +98,7 @@ impl Driver {
             shelves: Arc::default(),
             timeout: options.timeout,
             is_hasty: false,
+            acts_for: None,
         }
     }
 
@@ -137,6 +140,11 @@ impl Driver {
     /// as usual through a failover, and for stores that are slow, stall or are out of reach.
     pub fn hasty(&self) -> Driver {
         Driver { is_hasty: true, ..self.clone() }
+    }
+
+    /// A clone to which the stores refuse the paths that are closed to this party.
+    pub fn acting_for(&self, party: Party) -> Driver {
+        Driver { acts_for: Some(party), ..self.clone() }
     }
 
     /// Whether a request that has been tried in vain `since` should end before its timeout.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 use tablestack_wire::codec::DecodeError;
 use tablestack_wire::refusal::Reason;
+use tablestack_wire::teams::Bar;
 use tablestack_wire::{Name, PartitionId, Refusal};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -92,6 +93,11 @@ impl Error {
     pub fn named<R: Reason>(&self) -> Option<R> {
         let Error::Refused(refusal) = self else { return None };
         refusal.named()
+    }
+
+    /// How teams' directories have kept the request out, if they have.
+    pub fn bar(&self) -> Option<&Bar> {
+        if let Error::Refused(refusal) = self { refusal.bar() } else { None }
     }
 
     /// Whether the request was refused for this reason.

@@ -17,7 +17,8 @@ use tablestack_wire::cluster::GetMap;
 use tablestack_wire::content::{Extent, has_checksum};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::limits::MAX_BLOB_CONTENT_BYTES;
-use tablestack_wire::{NodeId, PartitionId, Refusal, codec};
+use tablestack_wire::teams::Bar;
+use tablestack_wire::{NodeId, PartitionId, Refusal, codec, ensure};
 use tokio::time::{Instant, sleep, timeout};
 
 /// Saved bytes are on a majority. After this many rounds in which a majority lacks them, it is better to ask
@@ -46,6 +47,7 @@ impl Driver {
                 Ok(bytes) => return Ok(bytes),
                 Err(misses) => misses,
             };
+            ensure(!misses.lacks_ticket, Bar::NoTicket)?;
             // Only the first round's progress counts, or other fetches could keep one that always fails alive.
             let timed_from = *timed_from.get_or_insert(misses.moved_at.unwrap_or(started));
             let Some(cause) = misses.trouble else {

@@ -70,6 +70,7 @@ pub(crate) enum Miss {
     /// The source cannot tell yet whether it will have them.
     Mending,
     Trouble(String),
+    NoTicket,
 }
 
 /// What all the sources said, when none gave the bytes.
@@ -77,6 +78,8 @@ pub(crate) struct Misses<S> {
     /// The sources that do not have the bytes.
     pub deniers: Vec<S>,
     pub is_mending: bool,
+    /// The client lacks a ticket, so no further source was asked.
+    pub lacks_ticket: bool,
     /// The last trouble of any other source.
     pub trouble: Option<String>,
     /// When a request was last seen to move.
@@ -90,7 +93,13 @@ impl Driver {
         mut sources: Vec<W::Source>,
     ) -> Result<W::Found, Misses<W::Source>> {
         let head_start = HEAD_START + transfer_time(wanted.size());
-        let mut misses = Misses { deniers: Vec::new(), is_mending: false, trouble: None, moved_at: None };
+        let mut misses = Misses {
+            deniers: Vec::new(),
+            is_mending: false,
+            lacks_ticket: false,
+            trouble: None,
+            moved_at: None,
+        };
         let (mut turn, mut answers) = (0, FuturesUnordered::new());
         let (mut awaited, mut detour_at) = (BTreeMap::new(), None);
         loop {
@@ -137,6 +146,7 @@ impl Driver {
                     return Ok(bytes);
                 }
                 Err(Miss::NotThere) => misses.deniers.push(source),
+                Err(Miss::NoTicket) => return Err(Misses { lacks_ticket: true, ..misses }),
                 Err(Miss::Mending) => {
                     (misses.is_mending, misses.trouble) = (true, Some(Refusal::Mending.to_string()));
                 }
@@ -170,6 +180,7 @@ impl Driver {
                 .ok_or_else(|| Miss::Trouble(format!("{} sent damaged bytes", route.address))),
             Ok(Err(Refusal::NoBytes)) => Err(Miss::NotThere),
             Ok(Err(Refusal::Mending)) => Err(Miss::Mending),
+            Ok(Err(Refusal::Barred(_))) => Err(Miss::NoTicket),
             Ok(Err(refusal)) => Err(Miss::Trouble(refusal.to_string())),
             Err(Unanswered::Silent(cause) | Unanswered::Broken(cause)) => Err(Miss::Trouble(cause)),
         }
@@ -186,7 +197,8 @@ impl Driver {
     ) -> Result<Answer, Unanswered> {
         let (began, place) = (Instant::now(), link.line.end());
         let mut since = began;
-        let mut answer = pin!(link.ask_after(Stamp::default(), ask, bytes));
+        let shown = link.shown_for_bytes(&ask);
+        let mut answer = pin!(link.ask_after(Stamp::default(), ask, shown, bytes));
         loop {
             match timeout_at((since + patience).min(Instant::now() + PROBE_AFTER), &mut answer).await {
                 Ok(Ok(answer)) => return Ok(answer),

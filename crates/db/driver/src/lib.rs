@@ -22,6 +22,8 @@ mod sightings;
 mod sites;
 mod vacancies;
 
+mod wallet;
+
 mod directory;
 mod room;
 mod shelf;

@@ -18,6 +18,7 @@ use std::time::Duration;
 use tablestack_wire::cluster::{History, StoreStatus};
 use tablestack_wire::frames::{Ask, Request, Response, SURVEY_ID, Tell};
 use tablestack_wire::procedure::Answer;
+use tablestack_wire::tickets::Shown;
 use tablestack_wire::{Refusal, Stamp, codec};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -129,18 +130,29 @@ impl Link {
 
     /// Sends one request, and waits for its answer for as long as the link lasts.
     pub async fn ask(&self, ask: Ask) -> Result<Answer, Broken> {
-        self.ask_in_line(Stamp::default(), ask, 0).await
+        let shown = self.shown_for_bytes(&ask);
+        self.ask_in_line(Stamp::default(), ask, shown, 0).await
+    }
+
+    pub fn shown_for_bytes(&self, ask: &Ask) -> Shown {
+        lock(&self.ears.directory).wallet.show(None, |reach| ask.reach(reach))
     }
 
     /// Like [`ask`](Link::ask), for a call that must come after `stamp`, or a request that takes `bytes` of the
     /// [window](crate::line).
-    pub async fn ask_after(self: &Arc<Link>, stamp: Stamp, ask: Ask, bytes: usize) -> Result<Answer, Broken> {
+    pub async fn ask_after(
+        self: &Arc<Link>,
+        stamp: Stamp,
+        ask: Ask,
+        shown: Shown,
+        bytes: usize,
+    ) -> Result<Answer, Broken> {
         if bytes == 0 {
-            return self.ask_in_line(stamp, ask, 0).await;
+            return self.ask_in_line(stamp, ask, shown, 0).await;
         }
         // A caller may stop polling, as a reader does that has read ahead. It must not keep the window from others.
         let link = self.clone();
-        let mut asking = Box::pin(async move { link.ask_in_line(stamp, ask, bytes).await });
+        let mut asking = Box::pin(async move { link.ask_in_line(stamp, ask, shown, bytes).await });
         // It joins the line at once, since the caller has just noted its place there.
         match asking.as_mut().now_or_never() {
             Some(answer) => answer,
@@ -148,7 +160,13 @@ impl Link {
         }
     }
 
-    async fn ask_in_line(&self, stamp: Stamp, ask: Ask, bytes: usize) -> Result<Answer, Broken> {
+    async fn ask_in_line(
+        &self,
+        stamp: Stamp,
+        ask: Ask,
+        shown: Shown,
+        bytes: usize,
+    ) -> Result<Answer, Broken> {
         let standing = self.line.join(bytes).await;
         let closed = || Broken {
             cause: "the runtime has ended".into(),
@@ -159,7 +177,8 @@ impl Link {
         let (answer, answered) = oneshot::channel();
         // A store ignores a call that many with higher ids have overtaken, so an id is given only once
         // the request has its place in the queue.
-        let room = self.requests.reserve().await;
+        let show = (shown != Shown::default()).then_some(Ask::Show(shown));
+        let room = self.requests.reserve_many(1 + usize::from(show.is_some())).await;
         let _waiter = {
             let mut state = lock(&self.state);
             if let Some(broken) = &state.broken {
@@ -169,7 +188,8 @@ impl Link {
             state.last_id += 1;
             let id = state.last_id;
             state.waiting.insert(id, answer);
-            room.send(Request { id, stamp, ask });
+            room.zip(show.into_iter().chain([ask]))
+                .for_each(|(room, ask)| room.send(Request { id, stamp, ask }));
             Waiter { id, state: &self.state }
         };
         let answer = answered.await.map_err(|_| lock(&self.state).broken.clone().unwrap_or_else(closed))?;
@@ -280,7 +300,11 @@ impl Carrier {
         (state.heard_at, state.surveyed_at) = (Some(now), None);
         match tell {
             Tell::Progress { is_slow } => self.line.note_progress(is_slow),
-            Tell::Push(_) | Tell::Answer { id: SURVEY_ID, .. } if self.is_holder => {}
+            Tell::Push(_) | Tell::Tickets(_) | Tell::Answer { id: SURVEY_ID, .. } if self.is_holder => {}
+            Tell::Tickets(tickets) => {
+                let wallet = &mut lock(&self.ears.directory).wallet;
+                tickets.into_iter().for_each(|(label, ticket)| wallet.keep(label, ticket));
+            }
             Tell::Push(news) => self.ears.push(Push::News(news)),
             Tell::Answer { id: SURVEY_ID, answer } => {
                 if let Some(status) = answer.ok().and_then(|bytes| codec::decode::<StoreStatus>(&bytes).ok())

@@ -23,6 +23,7 @@ use tablestack_wire::cluster::GetEpoch;
 use tablestack_wire::cost::Class;
 use tablestack_wire::frames::{Ask, Wait};
 use tablestack_wire::procedure::{Answer, Invocation};
+use tablestack_wire::tickets::{Reaches, Shown};
 use tablestack_wire::{NodeId, PartitionId, Refusal, Stamp, Time, codec, limits};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -52,6 +53,7 @@ pub(crate) struct Errand<'a> {
     /// Whether it holds times by this client's clock. Its caller is then told if that clock is set back.
     pub is_dated: bool,
     is_vital: bool,
+    shown: Shown,
     /// When the first try began, or last made progress.
     started: Instant,
     backoff: Backoff,
@@ -80,6 +82,7 @@ impl<'a> Errand<'a> {
             is_unsure: false,
             is_dated: false,
             is_vital: false,
+            shown: Shown::default(),
             started: Instant::now(),
             backoff: Backoff::default(),
             in_doubt: false,
@@ -90,6 +93,12 @@ impl<'a> Errand<'a> {
 
     pub fn of_class(self, class: Class) -> Errand<'a> {
         Errand { is_growth: class == Class::Growth, is_vital: class == Class::Vital, ..self }
+    }
+
+    /// Has each try show the tickets for what the request reaches for.
+    pub fn reaching(self, request: impl FnOnce(Reaches)) -> Errand<'a> {
+        let shown = self.driver.directory().wallet.show(self.driver.acts_for.clone(), request);
+        Errand { shown, ..self }
     }
 
     pub async fn run(&mut self, mut ask: Ask) -> Result<Bytes> {
@@ -165,7 +174,7 @@ impl<'a> Errand<'a> {
                             continue;
                         }
                         Refusal::Full(_) if self.in_doubt || !self.out_of_time() => {}
-                        Refusal::Forgotten | Refusal::TooLarge(_) if self.in_doubt => {
+                        Refusal::Forgotten | Refusal::TooLarge(_) | Refusal::Barred(_) if self.in_doubt => {
                             return Err(self.give_up(refusal.to_string()));
                         }
                         _ => return Err(refusal.into()),
@@ -260,7 +269,7 @@ impl<'a> Errand<'a> {
         // After a first try the store may be a guess, whose silence is no sign that it holds the request.
         let overdue = if self.backoff.has_paused() { OVERDUE } else { held + OVERDUE };
         let (mut check_at, mut lost_at) = (sent_at + overdue, sent_at + held + lost);
-        let mut first = pin!(link.ask_after(self.stamp, ask.clone(), 0));
+        let mut first = pin!(link.ask_after(self.stamp, ask.clone(), self.shown.clone(), 0));
         let mut repeat = Either::Left(future::pending());
         loop {
             let answer = future::select(&mut first, &mut repeat).map(|either| either.factor_first().0);
@@ -296,7 +305,8 @@ impl<'a> Errand<'a> {
                     return Try::Silent;
                 }
                 self.in_doubt |= matches!(ask, Ask::Call { .. });
-                repeat = Either::Right(Box::pin(link.ask_after(self.stamp, ask.clone(), 0)));
+                repeat =
+                    Either::Right(Box::pin(link.ask_after(self.stamp, ask.clone(), self.shown.clone(), 0)));
                 lost += lost.min(LOST_GROWTH);
                 lost_at = now + held + lost;
             }
@@ -369,9 +379,7 @@ fn patience(ask: &Ask, is_growth: bool) -> (Duration, Duration) {
             (Duration::ZERO, lost + transfer_time(size(ask)))
         }
         Ask::Read { wait_ms, .. } => (Duration::from_millis((*wait_ms).into()), LOST),
-        Ask::Fetch { .. } | Ask::Status { .. } | Ask::Confirm { .. } | Ask::Put { .. } | Ask::Get { .. } => {
-            (Duration::ZERO, LOST)
-        }
+        _ => (Duration::ZERO, LOST),
     }
 }
 

@@ -14,6 +14,7 @@ use tablestack_wire::content::has_checksum;
 use tablestack_wire::frames::Ask;
 use tablestack_wire::limits::BLOCK_BYTES;
 use tablestack_wire::stripes::{Cut, STRIPE_COPIES};
+use tablestack_wire::teams::Bar;
 use tablestack_wire::volumes::{GetSites, Located, Part, Place, Site, Span};
 use tablestack_wire::{HolderId, PartitionId, Refusal, ensure};
 use tokio::sync::Notify;
@@ -363,6 +364,7 @@ impl Driver {
         self.ask_one(&block, site.holder).await.map_err(|miss| match miss {
             Miss::NotThere => Refusal::NoBytes.into(),
             Miss::Mending => out_of_reach(Refusal::Mending.to_string()),
+            Miss::NoTicket => Refusal::from(Bar::NoTicket).into(),
             Miss::Trouble(cause) => out_of_reach(cause),
         })
     }

@@ -4,7 +4,7 @@
 //! [`Database`](crate::Database), and pay one virtual call for each call or partition message.
 
 use crate::builtin::Builtin;
-use crate::service::{Decode, Ran, Weigh};
+use crate::service::{Decode, Ran, Scope, Weigh};
 use crate::streams::RawMessage;
 use crate::upgrade::{Predecessor, Upgrade};
 use crate::{NextCalls, NextMessages, Occasion, Recall, Sender, Service, Stored, System, Txn, invariant};
@@ -13,12 +13,14 @@ use std::any::Any;
 use std::fmt;
 use std::marker::PhantomData;
 use tablestack_tables::{AnyTables, Tables};
+use tablestack_wire::builtin::AwaitAnswer;
 use tablestack_wire::cluster::Alert;
 use tablestack_wire::cost::{Arrival, Cost};
 use tablestack_wire::frames::Ask;
-use tablestack_wire::procedure::{Answer, Invocation, Opened, ProcedureId, ServiceId, Signature};
+use tablestack_wire::procedure::{Answer, Invocation, Opened, Procedure, ProcedureId, ServiceId, Signature};
 use tablestack_wire::roles::Role;
-use tablestack_wire::{Misuse, Refusal, ensure};
+use tablestack_wire::tickets::{Gives, Reach, Reaches};
+use tablestack_wire::{Misuse, Refusal, codec, ensure};
 
 pub struct Application {
     name: &'static str,
@@ -28,6 +30,7 @@ pub struct Application {
     pub(crate) services: Vec<Box<dyn Hosted>>,
     procedures: Vec<Listed>,
     pub(crate) predecessor: Option<Predecessor>,
+    is_denial: fn(&Refusal) -> bool,
 }
 
 /// A call or a read of some service.
@@ -37,6 +40,7 @@ pub struct Listed {
     pub is_call: bool,
     pub is_idempotent: bool,
     weigh: Weigh,
+    scope: Scope,
     /// A read has none.
     pub(crate) decode: Option<Decode>,
 }
@@ -74,6 +78,12 @@ impl<T: Tables + Clone + Default + Send + Sync + 'static> Builder<T> {
         self
     }
 
+    /// Says which of the services' own refusals are for lack of a right.
+    pub fn denying(mut self, is_denial: fn(&Refusal) -> bool) -> Builder<T> {
+        self.application.is_denial = is_denial;
+        self
+    }
+
     pub fn build(self) -> Application {
         self.application
     }
@@ -82,11 +92,11 @@ impl<T: Tables + Clone + Default + Send + Sync + 'static> Builder<T> {
 impl Listed {
     fn new<S: Service>(stored: &Stored<S>) -> Option<Listed> {
         match *stored {
-            Stored::Call { signature, is_idempotent, weigh, decode, .. } => {
-                Some(Listed { signature, is_call: true, is_idempotent, weigh, decode: Some(decode) })
+            Stored::Call { signature, is_idempotent, weigh, scope, decode, .. } => {
+                Some(Listed { signature, is_call: true, is_idempotent, weigh, scope, decode: Some(decode) })
             }
-            Stored::Read { signature, weigh, .. } => {
-                Some(Listed { signature, is_call: false, is_idempotent: true, weigh, decode: None })
+            Stored::Read { signature, weigh, scope, .. } => {
+                Some(Listed { signature, is_call: false, is_idempotent: true, weigh, scope, decode: None })
             }
             Stored::Message { .. } => None,
         }
@@ -108,6 +118,7 @@ impl Application {
             services: Vec::new(),
             procedures: Vec::new(),
             predecessor: None,
+            is_denial: |_| false,
         };
         // `Builtin` has no size, so nothing is leaked.
         Builder { application, tables: PhantomData }
@@ -136,8 +147,36 @@ impl Application {
             Ask::Call { invocation, blob, proof, .. } => weigh(invocation, true, blob.len(), &proof[..]),
             Ask::Read { read, .. } => weigh(read, false, 0, &[]),
             Ask::Fetch { .. } | Ask::Status { .. } | Ask::Confirm { .. } => Ok(Cost::default()),
-            Ask::Put { .. } | Ask::Get { .. } => Err(Misuse::NotForLeader.into()),
+            Ask::Put { .. } | Ask::Get { .. } | Ask::Show(_) => Err(Misuse::NotForLeader.into()),
         }
+    }
+
+    /// Tells what a call or a read reaches for, and returns its procedure. It must have been [weighed](Self::weigh).
+    pub fn reach(&self, ask: &Ask, reach: Reaches) -> Result<Option<&Listed>, Refusal> {
+        let (Ask::Call { invocation, .. } | Ask::Read { read: invocation, .. }) = ask else {
+            return Ok(None);
+        };
+        let call = Opened::new(&invocation.0)?;
+        let listed = self.procedure(call.procedure, matches!(ask, Ask::Call { .. }))?;
+        call.id.into_iter().for_each(|id| reach(Reach::AnswerFrom(id.at)));
+        call.format.during(|| (listed.scope.reach)(call.arguments, reach))?;
+        Ok(Some(listed))
+    }
+
+    /// Tells the numbers in a procedure's answer. One that cannot be decoded has none.
+    pub fn hand_out(&self, procedure: &Listed, answer: &[u8], give: Gives) {
+        if procedure.signature.id != AwaitAnswer::SIGNATURE.id {
+            _ = (procedure.scope.hand_out)(answer, give);
+        } else if let Ok(Ok(answer)) = codec::decode::<Answer>(answer)
+            && let Some(parked) = self.procedures.iter().find(|listed| listed.scope.parks)
+        {
+            self.hand_out(parked, &answer, give);
+        }
+    }
+
+    /// Whether a request was refused for lack of a right.
+    pub fn is_denial(&self, refusal: &Refusal) -> bool {
+        matches!(refusal, Refusal::Forbidden { .. } | Refusal::Barred(_)) || (self.is_denial)(refusal)
     }
 
     pub(crate) fn procedure(&self, id: ProcedureId, is_call: bool) -> Result<&Listed, Misuse> {
@@ -228,7 +267,7 @@ impl<T: 'static, S: Service> Hosted for Host<T, S> {
             if let Stored::Read { signature, prepare, .. } = stored
                 && signature.id == read.procedure
             {
-                let (answer, find) = (read.format.during(|| prepare(read.arguments))?, self.find);
+                let (answer, find) = (read.format.during(|| prepare(read))?, self.find);
                 return Ok(Box::new(move |tables, system| {
                     answer(find(tables.downcast_ref().expect(OWN_TABLES)), system)
                 }));

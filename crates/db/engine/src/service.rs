@@ -6,10 +6,13 @@ use bytes::Bytes;
 use std::any::Any;
 use std::iter::Take;
 use tablestack_wire::cluster::Alert;
+use tablestack_wire::codec::DecodeError;
 use tablestack_wire::content::Content;
 use tablestack_wire::cost::{Arrival, Class, Cost};
-use tablestack_wire::procedure::{Answer, Call, Read, ServiceId, Signature};
+use tablestack_wire::procedure::{Answer, Call, Opened, Read, ServiceId, Signature};
 use tablestack_wire::repair::Phase;
+use tablestack_wire::roles::Credential;
+use tablestack_wire::tickets::{Gives, Reaches};
 use tablestack_wire::{Format, Misuse, Refusal, codec};
 
 /// A struct of tables implements this. Only the first three items are required.
@@ -113,6 +116,11 @@ pub trait Run<S: Service>: Call + 'static {
 /// The body of a read. One that refuses with [`Refusal::NotYet`] is tried again as the partition changes.
 pub trait Query<S: Service>: Read {
     fn answer(&self, service: &S, system: &System) -> Result<Self::Output, Refusal>;
+
+    /// What a [signed](Read::SIGNED) read tells this caller.
+    fn answer_to(&self, _: Credential, service: &S, system: &System) -> Result<Self::Output, Refusal> {
+        self.answer(service, system)
+    }
 }
 
 /// What a service does with a partition message.
@@ -122,15 +130,38 @@ pub trait Handle<S: Service>: Message {
 
 /// A line in a service's list of procedures.
 pub enum Stored<S: Service> {
-    Call { signature: Signature, is_idempotent: bool, weigh: Weigh, decode: Decode, run: RunDecoded<S> },
-    Read { signature: Signature, weigh: Weigh, prepare: Prepare<S> },
-    Message { number: u8, handle: for<'a> fn(&'a mut S, S::Context<'a>, Sender, RawMessage) },
+    Call {
+        signature: Signature,
+        is_idempotent: bool,
+        weigh: Weigh,
+        scope: Scope,
+        decode: Decode,
+        run: RunDecoded<S>,
+    },
+    Read {
+        signature: Signature,
+        weigh: Weigh,
+        scope: Scope,
+        prepare: Prepare<S>,
+    },
+    Message {
+        number: u8,
+        handle: for<'a> fn(&'a mut S, S::Context<'a>, Sender, RawMessage),
+    },
 }
 
 pub(crate) type Weigh = fn(&Arrival) -> Result<Cost, Refusal>;
 pub(crate) type Decode = fn(&[u8]) -> Decoded;
 type RunDecoded<S> = for<'a> fn(&'a mut S, <S as Service>::Context<'a>, Box<dyn Any>) -> Ran;
-type Prepare<S> = fn(&[u8]) -> Result<Box<dyn Fn(&S, &System) -> Answer + Send>, Refusal>;
+type Prepare<S> = fn(&Opened) -> Result<Box<dyn Fn(&S, &System) -> Answer + Send>, Refusal>;
+
+/// A procedure's `reach` and `hand_out`, for encoded arguments and answers.
+#[derive(Clone, Copy)]
+pub struct Scope {
+    pub(crate) reach: fn(&[u8], Reaches) -> Result<(), DecodeError>,
+    pub(crate) hand_out: fn(&[u8], Gives) -> Result<(), DecodeError>,
+    pub(crate) parks: bool,
+}
 
 /// A call's answer, and whether the call was a lookup.
 pub(crate) type Ran = (Answer, bool);
@@ -154,6 +185,11 @@ impl<S: Service> Stored<S> {
             signature: C::SIGNATURE,
             is_idempotent: C::IDEMPOTENT,
             weigh,
+            scope: Scope {
+                reach: |arguments, reach| codec::decode(arguments).map(|call: C| call.reach(reach)),
+                hand_out: |answer, give| codec::decode(answer).map(|output| C::hand_out(&output, give)),
+                parks: C::PARKS,
+            },
             decode: |arguments| Ok(Box::new(codec::decode::<C>(arguments)?)),
             run: run_decoded::<S, C>,
         }
@@ -161,11 +197,21 @@ impl<S: Service> Stored<S> {
 
     pub const fn read<R: Query<S>>() -> Stored<S> {
         assert!(R::SIGNATURE.id.service.0 == S::ID.0, "the read was declared for another service");
-        let prepare: Prepare<S> = |arguments| {
+        let prepare: Prepare<S> = |&Opened { arguments, caller, .. }| {
             let read: R = codec::decode(arguments)?;
-            Ok(Box::new(move |service, system| Ok(codec::encode(&read.answer(service, system)?))))
+            Ok(Box::new(move |service, system| {
+                Ok(codec::encode(&match caller {
+                    Some(caller) => read.answer_to(caller, service, system)?,
+                    None => read.answer(service, system)?,
+                }))
+            }))
         };
-        Stored::Read { signature: R::SIGNATURE, weigh: Cost::of_read::<R>, prepare }
+        let scope = Scope {
+            reach: |arguments, reach| codec::decode(arguments).map(|read: R| read.reach(reach)),
+            hand_out: |answer, give| codec::decode(answer).map(|output| R::hand_out(&output, give)),
+            parks: false,
+        };
+        Stored::Read { signature: R::SIGNATURE, weigh: Cost::of_read::<R>, scope, prepare }
     }
 
     pub const fn message<M: Handle<S>>() -> Stored<S> {

@@ -24,10 +24,12 @@ impl Weighed {
         weighed.signed(Credential { role, number: 0 })
     }
 
-    /// Signs the request, if it is a call that needs that.
+    /// Signs the request, if it needs that.
     pub fn signed(mut self, caller: Credential) -> Weighed {
-        if let (Ask::Call { invocation, .. }, Ok(Cost { needs_signing: true, .. })) =
-            (&mut self.request.ask, &self.cost)
+        if let (
+            Ask::Call { invocation, .. } | Ask::Read { read: invocation, .. },
+            Ok(Cost { needs_signing: true, .. }),
+        ) = (&mut self.request.ask, &self.cost)
         {
             match invocation.signed(caller) {
                 Ok(signed) => *invocation = signed,

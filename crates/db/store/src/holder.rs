@@ -66,6 +66,8 @@ pub async fn run(node: Arc<Node>) -> Result<()> {
             _ => sleep(RETRY).await,
         }
     };
+    let (denials, teller) = (node.denials.clone(), driver.clone());
+    tokio::spawn(async move { denials.keep_telling(teller).await });
     Err(explain(node.holding.holder.run(driver).await, &node.settings.data))
 }
 

@@ -10,17 +10,18 @@ use crate::disk::{Folder, VolumeFiles, atomic_file};
 use crate::error::{At, Result, StoreError};
 use crate::holder::{RETRY, connect, explain, seat};
 use crate::membership::patiently;
-use crate::node::Holding;
+use crate::node::{Holding, Maps};
 use crate::process::{end_on_panic, end_sockets, listen, socket_threads};
 use crate::sockets;
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 use tablestack_driver::network::Network;
 use tablestack_driver::{Driver, Error};
 use tablestack_holder::{Holder, Settings, Stop};
 use tablestack_net::{Acceptor, Access, Connector, Gate, Role, private};
-use tablestack_wire::cluster::GetMap;
+use tablestack_wire::cluster::{ClusterMap, GetMap};
 use tablestack_wire::holders::{HolderRefusal, Identity};
 use tablestack_wire::{Name, PartitionId};
 use tokio::net::TcpListener;
@@ -100,6 +101,7 @@ async fn hold(settings: &HolderSettings, listener: TcpListener) -> Result<()> {
     // Nobody is let in before the holder knows which credentials are revoked.
     let (driver, bootstrap) = find_cluster(&connector).await?;
     gate.revoke(&driver.map().revoked);
+    let maps = Arc::new(Maps::new(ClusterMap::clone(&driver.map())));
     let key = match kept {
         Some(kept) if kept.bootstrap == bootstrap => kept.key,
         Some(_) => return Err(StoreError::Superseded(data.clone())),
@@ -122,10 +124,15 @@ async fn hold(settings: &HolderSettings, listener: TcpListener) -> Result<()> {
     };
     tracing::info!(name = %own.name, id = %own.identity.holder(), address = settings.address, "listening");
     let holding = Holding::open(VolumeFiles::open(data)?, data, own).await?;
-    tokio::spawn(sockets::accept_for_holder(holding.clone(), listener, Acceptor::new(access, gate.clone())?));
+    tokio::spawn(sockets::accept_for_holder(
+        holding.clone(),
+        maps.clone(),
+        listener,
+        Acceptor::new(access, gate.clone())?,
+    ));
     let stop = tokio::select! {
         stop = holding.holder.run(driver.clone()) => stop,
-        never = follow_revocations(&holding.holder, &driver, &gate) => match never {},
+        never = follow_map(&holding.holder, &driver, &gate, &maps) => match never {},
     };
     if let Stop::Refused(refusal) = &stop {
         match refusal.named() {
@@ -173,13 +180,15 @@ async fn find_cluster(connector: &Connector) -> Result<(Driver, u64)> {
     }
 }
 
-async fn follow_revocations(holder: &Holder, driver: &Driver, gate: &Gate) -> std::convert::Infallible {
+/// The map says who is revoked, and who needs tickets.
+async fn follow_map(holder: &Holder, driver: &Driver, gate: &Gate, maps: &Maps) -> std::convert::Infallible {
     let (mut versions, mut known) = (holder.map_versions(), 0);
     loop {
         let latest = versions.wait_for(|&version| version > known).await.map_or(known, |version| *version);
         match driver.read(PartitionId::MAP, GetMap).await {
             Ok(map) => {
                 gate.revoke(&map.revoked);
+                maps.keep(map.into());
                 known = latest;
             }
             Err(_) => sleep(RETRY).await,

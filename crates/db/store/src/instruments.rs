@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 use tablestack_engine::Database;
 use tablestack_replica::ReplicaThread;
+use tablestack_wire::PartitionId;
 use tablestack_wire::Time;
 use tablestack_wire::cluster::{ClusterMap, ReplicaRole, ReplicaStatus};
 use tablestack_wire::histogram::Histogram;
@@ -20,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 /// it.
 const ANSWERS_WITHIN: Duration = Duration::from_secs(3);
 
+#[derive(Clone)]
 pub struct Instruments(pub(crate) Arc<Node>);
 
 /// `T` is what the reader has looked up in the tables of each partition that this store leads.
@@ -72,6 +74,13 @@ type Look<T> = fn(&Database) -> T;
 type ReplicaThreadReadings<T> = (Histogram, u64, u64, Vec<ReplicaReadings<T>>);
 
 impl Instruments {
+    /// The store's map, if it has just led the map partition.
+    pub fn map_if_leading(&self) -> Option<Arc<ClusterMap>> {
+        let report = self.0.replica_threads[self.0.replica_thread_of(PartitionId::MAP)].report.lock();
+        let leads = |it: &ReplicaStatus| it.partition == PartitionId::MAP && it.role == ReplicaRole::Leader;
+        report.replicas.iter().any(leads).then(|| self.0.maps.kept())
+    }
+
     pub async fn read<T: Default + Send + 'static>(&self, look: Look<T>) -> Readings<T> {
         let (node, deadline) = (&self.0, Instant::now() + ANSWERS_WITHIN);
         let mut readings = Readings {

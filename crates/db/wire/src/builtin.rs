@@ -1,5 +1,6 @@
 //! The database's own procedures, which every application has.
 
+use crate::audit::NoteEvents;
 use crate::backup::{
     CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, Pinned, Plan, PlanRestore,
     UnpinBytes,
@@ -17,6 +18,7 @@ use crate::limits::{HOLDER_NAME, REVIEW_FILES, VOLUME_LIST};
 use crate::membership::TendMap;
 use crate::procedure::{Answer, Call, CallId, Read, ServiceId};
 use crate::streams::{Deliver, Trim};
+use crate::tickets::{Gives, Reach, Reaches, Subject};
 use crate::volumes::{
     GetSites, LocateBlocks, Located, NoteBlocks, OpenVolume, OpenedVolume, Site, TouchVolumes, VolumeId,
 };
@@ -65,6 +67,7 @@ procedures! {
     45: CommitRestore -> (), needs Administer to "restore a backup";
     46: LocatePlace -> Located, needs Administer to "take a backup";
     47: RaiseFormat -> (), needs Administer to "upgrade the cluster";
+    60: NoteEvents -> (), needs Replicate to "act as a store";
 }
 
 macro_rules! vital_and_idempotent {
@@ -99,8 +102,22 @@ impl Call for PlanRestore {
     const SIGNED: bool = true;
 }
 
+impl Call for NoteEvents {
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        VOLUME_LIST.with_max(NoteEvents::MOST).check(self.0.len()).map(|()| Tally::rows(self.0.len()))
+    }
+}
+
 impl Call for BeginUpload {
     const IDEMPOTENT: bool = true;
+
+    fn hand_out(upload: &UploadId, give: Gives) {
+        give("", Subject::Upload(*upload));
+    }
 }
 
 impl Call for TouchUploads {
@@ -140,6 +157,10 @@ impl Call for TouchVolumes {
 
 impl Call for NoteBlocks {
     const IDEMPOTENT: bool = true;
+
+    fn reach(&self, reach: Reaches) {
+        reach(Reach::Number(Subject::Upload(self.upload)));
+    }
 
     fn tally(&self) -> Result<Tally, Refusal> {
         tally_list(self.blocks.len())
@@ -196,10 +217,27 @@ impl Read for Review {
     }
 }
 
-impl Read for AwaitAnswer {}
-impl Read for GetMap {}
+impl Read for AwaitAnswer {
+    fn reach(&self, reach: Reaches) {
+        reach(Reach::AnswerFrom(self.id.at));
+    }
+}
+
+impl Read for GetMap {
+    const SIGNED: bool = true;
+}
+
+impl Read for LocateBlocks {
+    fn reach(&self, reach: Reaches) {
+        reach(Reach::Number(Subject::Upload(self.upload)));
+    }
+
+    fn hand_out(located: &Located, give: Gives) {
+        located.blocks.iter().for_each(|&(_, place)| give("", Subject::block(place)));
+    }
+}
+
 impl Read for GetEpoch {}
-impl Read for LocateBlocks {}
 impl Read for ListHolders {}
 impl Read for GetProtection {}
 impl Read for IsLive {}

@@ -4,7 +4,7 @@
 //! disk. That copy is also the Raft configuration of the store's replicas: no log has one of its own.
 
 use crate::repair::{Consent, Progress};
-use crate::roles::Credential;
+use crate::roles::{Credential, Role};
 use crate::teams::Teams;
 use crate::{Format, Name, NodeId, PartitionId, Since, Time, ids};
 use serde::{Deserialize, Serialize};
@@ -367,6 +367,12 @@ impl ClusterMap {
     /// A copy for somebody who has version `known`: an empty one, unless this is newer.
     pub fn news_since(&self, known: u64) -> ClusterMap {
         if self.version > known { self.clone() } else { ClusterMap::default() }
+    }
+
+    /// The map as a caller in this role may have it.
+    pub fn shown_to(mut self, role: Role) -> ClusterMap {
+        self.teams.key.take_if(|_| role == Role::Submitter);
+        self
     }
 
     /// The stores that have not been removed.

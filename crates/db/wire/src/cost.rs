@@ -80,7 +80,7 @@ impl Cost {
         arrival.role.require_for(R::SIGNATURE)?;
         limits::ARGUMENTS.check(arrival.bytes)?;
         let read: R = decode_at_most(arrival.call.arguments, MAX_REQUEST_VALUES)?;
-        Ok(Cost { weight: read.weigh()?, ..Cost::default() })
+        Ok(Cost { weight: read.weigh()?, needs_signing: R::SIGNED, ..Cost::default() })
     }
 }
 

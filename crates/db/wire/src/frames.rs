@@ -2,7 +2,8 @@
 
 use crate::content::Extent;
 use crate::procedure::{Answer, Invocation};
-use crate::volumes::{Secret, VolumeId};
+use crate::tickets::{Label, Reach, Reaches, Shown, Subject, Ticket};
+use crate::volumes::{Place, Secret, Span, VolumeId};
 use crate::{HolderId, PartitionId, Since, Stamp};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -55,6 +56,30 @@ pub enum Ask {
         #[serde(with = "Since::<14>")]
         piece: Option<(u8, u8)>,
     },
+    /// It goes with the next request on the connection, and is not answered. It is since format 14.
+    Show(Shown),
+}
+
+impl Ask {
+    /// The bytes that it reaches for. What a call or a read reaches for is known only to its procedure.
+    pub fn reach(&self, reach: Reaches) {
+        match *self {
+            Ask::Fetch { partition, ref extents } => {
+                extents.iter().for_each(|&extent| reach(Reach::Number(Subject::Extent(partition, extent))))
+            }
+            Ask::Get { volume, .. }
+                if volume.serial == 0 && matches!(volume.lock, Place::ROLL_CALL | Place::PING) => {}
+            Ask::Get { volume, offset, len, checksum, .. } => {
+                reach(Reach::Number(Subject::block(Place { volume, span: Span { offset, len, checksum } })))
+            }
+            Ask::Call { .. }
+            | Ask::Read { .. }
+            | Ask::Status { .. }
+            | Ask::Confirm { .. }
+            | Ask::Put { .. }
+            | Ask::Show(_) => {}
+        }
+    }
 }
 
 /// How long a leader may hold a call back, so that it shares an entry with others.
@@ -98,4 +123,6 @@ pub enum Tell {
         /// Whether one frame alone has taken long.
         is_slow: bool,
     },
+    /// The [tickets](crate::tickets) for the answer that follows. It is since format 14.
+    Tickets(Vec<(Label, Ticket)>),
 }

@@ -10,9 +10,10 @@
 //! - [`codec`] encodes values, [`streams`] carries them between partitions, [`repair`] names the phases of an unsafe
 //!   recovery, and [`cluster`] is the map.
 //! - [`refusal`] says why a request is refused, and [`limits`] when.
-//! - [`content`], [`volumes`], [`holders`], [`backup`], [`membership`], [`placement`] and [`procedure`] are what requests are made of.
+//! - [`content`], [`volumes`], [`holders`], [`backup`], [`membership`], [`placement`], [`tickets`], [`audit`] and [`procedure`] are what requests are made of.
 //! - [`cost`] weighs a request, [`builtin`] has the database's own procedures, and [`frames`] carries them all.
 
+pub mod audit;
 pub mod backup;
 pub mod builtin;
 pub mod cluster;
@@ -42,6 +43,7 @@ pub mod shared;
 pub mod streams;
 pub mod stripes;
 pub mod teams;
+pub mod tickets;
 pub mod time;
 pub mod volumes;
 

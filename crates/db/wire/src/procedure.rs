@@ -6,6 +6,7 @@
 
 use crate::codec::{self, DecodeError};
 use crate::roles::{Credential, Right, Role};
+use crate::tickets::{Gives, Reaches};
 use crate::{Format, Limit, Misuse, Refusal, Time, limits};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -114,6 +115,14 @@ pub trait Call: Procedure {
     const LOOKUP_RIGHT: Right = Self::SIGNATURE.right;
     /// Whether its body asks who the caller is. The store then [signs](Invocation::signed) the call.
     const SIGNED: bool = false;
+    /// Whether it can be [parked](Refusal::Parked). Only one call of an application can.
+    const PARKS: bool = false;
+
+    /// Tells the paths that it names, and the numbers for which a submitter needs [tickets](crate::tickets).
+    fn reach(&self, _: Reaches) {}
+
+    /// Tells the numbers in its answer, for which its caller gets tickets.
+    fn hand_out(_: &Self::Output, _: Gives) {}
 
     fn class(&self) -> Class {
         Class::Growth
@@ -138,6 +147,15 @@ pub trait Call: Procedure {
 
 /// A procedure that only reads.
 pub trait Read: Procedure {
+    /// See [`Call::SIGNED`].
+    const SIGNED: bool = false;
+
+    /// Tells the paths that it names, and the numbers for which a submitter needs [tickets](crate::tickets).
+    fn reach(&self, _: Reaches) {}
+
+    /// Tells the numbers in its answer, for which its caller gets tickets.
+    fn hand_out(_: &Self::Output, _: Gives) {}
+
     /// Holds its names and lists to their limits. Returns the bytes that it holds while it waits, if those are many.
     fn weigh(&self) -> Result<usize, Refusal> {
         Ok(0)

@@ -6,6 +6,7 @@
 use crate::cluster::{Alert, PartitionKind};
 use crate::codec::{self, DecodeError};
 use crate::roles::{Credential, Right, Role};
+use crate::teams::Bar;
 use crate::{Name, NodeId, PartitionId, Time};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -81,6 +82,9 @@ pub enum Refusal {
     Restoring,
     #[error("the cluster has been upgraded to format {0}; run a release of that format")]
     Outdated(crate::Format),
+    /// This try was not acted on, but an earlier one may have been. It is since format 14.
+    #[error("{0}")]
+    Barred(Box<Bar>),
 }
 
 /// An enum of reasons to refuse. [`refusals!`](crate::refusals) implements this.
@@ -113,11 +117,21 @@ impl<R: Reason> From<R> for Refusal {
     }
 }
 
+impl From<Bar> for Refusal {
+    fn from(bar: Bar) -> Refusal {
+        Refusal::Barred(bar.into())
+    }
+}
+
 impl Refusal {
     /// The reason, if it is one of the enum `R`.
     pub fn named<R: Reason>(&self) -> Option<R> {
         let (Refusal::Malformed(named) | Refusal::Declined(named)) = self else { return None };
         (named.name == R::NAME).then(|| codec::decode(&named.encoded).ok())?
+    }
+
+    pub fn bar(&self) -> Option<&Bar> {
+        if let Refusal::Barred(bar) = self { Some(bar) } else { None }
     }
 
     pub fn is<R: Reason + PartialEq>(&self, reason: R) -> bool {
@@ -190,6 +204,8 @@ refusals! {
         ContentsOverlap,
         #[error("content that is larger than a block must be uploaded")]
         ContentBeyondBlock,
+        #[error("the ids of a connection's requests must rise")]
+        RepeatedId,
     }
 }
 

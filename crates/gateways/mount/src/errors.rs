@@ -6,6 +6,7 @@ use tablestack_client::files::Unreadable;
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::locks::LockRefusal;
 use tablestack_protocol::refusal::Reason;
+use tablestack_protocol::teams::Bar;
 use tablestack_protocol::{Path, Refusal};
 
 pub type Result<T> = std::result::Result<T, Failure>;
@@ -49,6 +50,11 @@ impl Failure {
         error.named()
     }
 
+    /// Whether the path lies in another team's directory.
+    pub fn is_closed(&self) -> bool {
+        matches!(self, Failure::Cluster(error) if matches!(error.bar(), Some(Bar::Closed { .. })))
+    }
+
     pub fn is<R: Reason + PartialEq>(&self, reason: R) -> bool {
         matches!(self, Failure::Cluster(error) if error.is(reason))
     }
@@ -83,6 +89,11 @@ impl Failure {
         tracing::warn!("{error}");
         match error {
             Error::Refused(Refusal::Full(_)) => Errno::ENOSPC,
+            Error::Refused(Refusal::Barred(bar)) => match *bar {
+                Bar::Full { .. } => Errno::EDQUOT,
+                Bar::NoTicket => Errno::ESTALE,
+                Bar::Closed { .. } | Bar::Job => Errno::EACCES,
+            },
             Error::Refused(Refusal::TooLarge(_)) => Errno::EFBIG,
             Error::Refused(Refusal::Forbidden { .. }) | Error::Rejected(_) => Errno::EACCES,
             error if has_changed_while_read(&error) => Errno::ESTALE,
@@ -113,6 +124,8 @@ fn of_file(error: &FileError) -> Errno {
         FileError::NotEmpty(_) => Errno::ENOTEMPTY,
         FileError::TooLate | FileError::NotAnOutput(_) | FileError::NotExtensible(_) => Errno::EIO,
         FileError::Special { .. } => Errno::EINVAL,
+        FileError::Closed(_) => Errno::EACCES,
+        FileError::IntoTeams { .. } => Errno::EXDEV,
     }
 }
 

@@ -97,6 +97,9 @@ impl Volume {
         let found = match ask(vec![FileOp::Stat { path: parent }, peek.clone()]).await.map_err(Failure::from)
         {
             Err(failure) if failure.is_stale() => ask(vec![peek]).await?,
+            Err(failure) if failure.is_closed() && directory == Inode::ROOT => {
+                return Ok(tablestack_client::files::closed_directory(&place.name));
+            }
             found => found?,
         };
         if let [Some(parent), _] = &found[..]

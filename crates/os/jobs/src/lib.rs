@@ -33,7 +33,7 @@ use tablestack_protocol::jobs::{
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::JOBS;
 use tablestack_protocol::repair::Phase;
-use tablestack_protocol::steering::{JoinTeam, SetTeam, SteerJob};
+use tablestack_protocol::steering::{JoinTeam, NoteBytes, SetTeam, SteerJob};
 use tablestack_protocol::{Refusal, ensure};
 
 const JOBS_IN_ALERTS: usize = 16;
@@ -57,6 +57,7 @@ impl Service for Jobs {
         Stored::call::<SteerJob>(),
         Stored::call::<SetTeam>(),
         Stored::call::<JoinTeam>(),
+        Stored::call::<NoteBytes>(),
         Stored::read::<GetJob>(),
         Stored::read::<ListJobs>(),
         Stored::message::<Progressed>(),

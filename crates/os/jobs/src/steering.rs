@@ -7,11 +7,11 @@ use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
 use tablestack_protocol::jobs::{JobRefusal, JobState};
 use tablestack_protocol::roles::Role;
 use tablestack_protocol::steering::{
-    Change, JoinTeam, MAX_MEMBERS, MAX_TEAMS, MAX_WEIGHT, PRIORITIES, SetTeam, SteerJob, Steering,
+    Change, JoinTeam, MAX_MEMBERS, MAX_TEAMS, MAX_WEIGHT, NoteBytes, PRIORITIES, SetTeam, SteerJob, Steering,
     SteeringMisuse, SteeringRefusal,
 };
-use tablestack_protocol::teams::Team;
-use tablestack_protocol::{Name, Refusal, ensure};
+use tablestack_protocol::teams::{Directory, Team, Teams, TicketKey};
+use tablestack_protocol::{Name, Refusal, Time, ensure};
 
 impl Run<Jobs> for SteerJob {
     fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<u32, Refusal> {
@@ -45,21 +45,78 @@ impl Run<Jobs> for SetTeam {
     fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<Team, Refusal> {
         let mut map = map_for_teams(txn)?;
         let team = map.teams.rows.entry(self.name.clone()).or_default();
+        let has_more_room = self.max_bytes.is_some_and(|new| new.is_none() || new > team.max_bytes);
         *team = Team {
             weight: self.weight.unwrap_or(team.weight),
             max_slots: self.max_slots.unwrap_or(team.max_slots),
             max_priority: self.max_priority.unwrap_or(team.max_priority),
+            max_bytes: self.max_bytes.unwrap_or(team.max_bytes),
         };
         let team = *team;
         ensure((1..=MAX_WEIGHT).contains(&team.weight), SteeringMisuse::Weight)?;
         ensure(team.max_priority.is_none_or(|it| PRIORITIES.contains(&it)), SteeringMisuse::Priority)?;
+        match self.directory {
+            Some(Some((name, key))) => close(&mut map.teams, &self.name, name, key, txn.now())?,
+            Some(None) => map.teams.directories.retain(|_, it| it.team != self.name),
+            None => {}
+        }
+        let own = map.teams.directories.iter_mut().find(|(_, it)| it.team == self.name);
+        let directory = own.map(|(name, directory)| {
+            directory.is_full &= !has_more_room;
+            format!("/{name}")
+        });
         jobs.commit_teams(txn, map)?;
 
-        let [slots, priority] = [team.max_slots.map(i64::from), team.max_priority.map(i64::from)]
-            .map(|ceiling| ceiling.map_or("none".into(), |it| it.to_string()));
-        let what = format!("set to weight {}, slots {slots}, priority {priority}", team.weight);
+        let ceilings = [
+            team.max_slots.map(i128::from),
+            team.max_priority.map(i128::from),
+            team.max_bytes.map(i128::from),
+        ];
+        let [slots, priority, bytes] = ceilings.map(|it| it.map_or("none".into(), |it| it.to_string()));
+        let (weight, directory) = (team.weight, directory.unwrap_or("none".into()));
+        let what = format!(
+            "set to weight {weight}, slots {slots}, priority {priority}, bytes {bytes}, directory {directory}"
+        );
         log_command(txn, "team_changed", &self.name, &what);
         Ok(team)
+    }
+}
+
+/// A team that has a directory gets no other, since that would open the first without a word.
+fn close(
+    teams: &mut Teams,
+    team: &Name,
+    name: Name,
+    key: TicketKey,
+    now: Time,
+) -> Result<(), SteeringRefusal> {
+    match teams.directories.iter().find(|(other, it)| (**other == name) != (it.team == *team)) {
+        Some((other, it)) => {
+            Err(SteeringRefusal::HasDirectory { team: it.team.clone(), directory: other.clone() })
+        }
+        None if teams.directories.contains_key(&name) => Ok(()),
+        None => {
+            teams.directories.insert(name, Directory { team: team.clone(), is_full: false });
+            teams.key.get_or_insert(key);
+            teams.closed_at = now.max(Time(teams.closed_at.0.saturating_add(1)));
+            Ok(())
+        }
+    }
+}
+
+impl Run<Jobs> for NoteBytes {
+    fn run(self, _: &mut Jobs, txn: &mut Txn) -> Result<(), Refusal> {
+        let mut map = map_for_teams(txn)?;
+        for (name, bytes) in self.0 {
+            let now_full = map.teams.ceiling_of(&name).is_some_and(|most| bytes >= most);
+            let Some(Directory { team, is_full }) = map.teams.directories.get_mut(&name) else { continue };
+            if std::mem::replace(is_full, now_full) != now_full {
+                let kind = if now_full { "team_full" } else { "team_has_room" };
+                txn.log_event(kind, team.clone(), format!("/{name} has {bytes} bytes"));
+            }
+        }
+        txn.commit_map(map);
+        Ok(())
     }
 }
 

@@ -17,6 +17,8 @@ use tablestack_jobs::Jobs;
 use tablestack_lineage::Lineage;
 use tablestack_locks::Locks;
 use tablestack_mail::Mail;
+use tablestack_protocol::jobs::JobRefusal;
+use tablestack_protocol::steering::SteeringRefusal;
 use tablestack_scheduler::{Context, Scheduler};
 use tablestack_tables::Tables;
 
@@ -63,6 +65,10 @@ pub static OS: LazyLock<Application> = LazyLock::new(|| {
             |os| &os.lineage,
             |Os { lineage, jobs, .. }, txn| (lineage, tablestack_lineage::Context { txn, jobs }),
         )
+        .denying(|refusal| {
+            matches!(refusal.named(), Some(JobRefusal::NotYours(_)))
+                || matches!(refusal.named(), Some(SteeringRefusal::AboveCeiling { .. }))
+        })
         .upgrading()
         .build()
 });

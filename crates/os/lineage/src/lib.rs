@@ -64,7 +64,7 @@ impl Handle<Lineage> for LineageMessage {
         match self {
             Self::Keeps(job) => {
                 if let Some(row) = jobs.rows.get(&job) {
-                    lineage.keep_name(job, &row.job.name, from.partition);
+                    lineage.keep_name(&row.job, from.partition);
                 }
             }
             Self::Forgot(job) => lineage.release_name(job, from.partition),

@@ -3,6 +3,8 @@
 use crate::accesses::{self, Access, Sheet, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use tablestack_protocol::jobs::Job;
+use tablestack_protocol::teams::Party;
 use tablestack_protocol::{Inode, JobId, Name, PartitionId, Time};
 use tablestack_tables::{Row, Tables, Tree};
 
@@ -63,6 +65,8 @@ pub struct Record {
 pub(crate) struct KeptName {
     /// The job's name.
     name: Name,
+    /// Whose rights it had.
+    party: Party,
     /// The partitions that have records of it.
     keepers: BTreeSet<PartitionId>,
 }
@@ -95,8 +99,8 @@ impl Lineage {
     }
 
     /// On partition 0. A job's first record may not have been reported yet, but then the job is still listed.
-    pub fn job_name(&self, job: JobId) -> Option<&Name> {
-        self.names.get(&job).map(|kept| &kept.name)
+    pub fn job(&self, job: JobId) -> Option<(Name, Party)> {
+        self.names.get(&job).map(|kept| (kept.name.clone(), kept.party.clone()))
     }
 
     /// The jobs that have records here.
@@ -104,9 +108,13 @@ impl Lineage {
         self.counts.iter().map(|&(job, _)| job)
     }
 
-    pub(crate) fn keep_name(&mut self, job: JobId, name: &Name, keeper: PartitionId) {
-        let new = || KeptName { name: name.clone(), keepers: BTreeSet::new() };
-        self.names.get_or_insert_with(&job, new).keepers.insert(keeper);
+    pub(crate) fn keep_name(&mut self, job: &Job, keeper: PartitionId) {
+        let new = || KeptName {
+            name: job.name.clone(),
+            party: job.owner.party(&job.steering),
+            keepers: BTreeSet::new(),
+        };
+        self.names.get_or_insert_with(&job.id, new).keepers.insert(keeper);
     }
 
     pub(crate) fn release_name(&mut self, job: JobId, keeper: PartitionId) {

@@ -23,6 +23,7 @@ use crate::outside::OutsideAccess;
 use crate::programs::Log;
 use crate::resources::{Amounts, Needs, Usage};
 use crate::seals::{Seal, SealedResult};
+use crate::steering::JobRights;
 use crate::tasks::{TaskRefs, Work};
 use crate::{Format, JobId, LeaseId, Name, PartitionId, Path, SessionId, Since, TaskNumber, Time, WorkerId};
 use bytes::Bytes;
@@ -263,6 +264,8 @@ pub struct Assignment {
     /// See [`GivePaths`](crate::remnants::GivePaths).
     #[serde(with = "Since::<14>")]
     pub given: Box<[Path]>,
+    #[serde(with = "Since::<14>")]
+    pub rights: Option<Box<JobRights>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

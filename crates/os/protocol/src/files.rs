@@ -850,6 +850,12 @@ refusals! {
              add to it or move a folder of it; work on a copy, or remove it"
         )]
         Temporary { path: String, job: JobId },
+        /// A function is told this in place of a [`Bar`](crate::teams::Bar).
+        #[error("{0}")]
+        Closed(String),
+        /// Whoever has seen the directory could go on using it by its inode.
+        #[error("{from}: a directory cannot be moved into team {team}'s from outside; copy it, or move its files")]
+        IntoTeams { from: String, team: Name },
     }
 }
 

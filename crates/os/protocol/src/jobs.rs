@@ -9,8 +9,9 @@
 //! until the forwarded pins have arrived. So a pin that the relay has taken is sure to be the first for its block.
 
 use crate::histogram::Histogram;
-use crate::roles::{Credential, Right};
+use crate::roles::{Credential, Right, Role};
 use crate::steering::Steering;
+use crate::teams::Party;
 use crate::{JobId, Name, PartitionId, Refusal, Since, Time, ensure};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -239,6 +240,11 @@ impl Job {
 pub struct Owner(pub Option<Credential>);
 
 impl Owner {
+    /// The rights of the job's tasks. One without an owner has those of a submitter without a team.
+    pub fn party(self, steering: &Steering) -> Party {
+        Party::new(self.0.map_or(Role::Submitter, |owner| owner.role), steering.team.clone())
+    }
+
     /// Refuses a `caller` who may not change the job. One without an owner is open to all.
     pub fn admit(self, caller: Option<Credential>) -> Result<(), Refusal> {
         let (Some(owner), Some(caller)) = (self.0, caller) else { return Ok(()) };

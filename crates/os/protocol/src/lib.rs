@@ -33,6 +33,7 @@ pub mod path;
 pub mod planted;
 pub mod procedures;
 pub mod programs;
+mod reach;
 pub mod remnants;
 pub mod resources;
 pub mod seals;
@@ -47,7 +48,7 @@ pub use ids::{Inode, JobId, LeaseId, SessionId, TaskNumber, TaskRef, WorkerId};
 pub use path::Path;
 pub use tablestack_wire::{
     Clock, Epoch, FORMAT_VERSION, Format, HolderId, Limit, Misuse, Name, NodeId, PartitionId, Refusal, Since,
-    Stamp, Time, UploadId, backup, builtin, cluster, codec, content, cost, ensure, excuses, frames,
+    Stamp, Time, UploadId, audit, backup, builtin, cluster, codec, content, cost, ensure, excuses, frames,
     histogram, holders, membership, placement, procedure, refusal, refusals, repair, roles, streams, teams,
-    volumes,
+    tickets, volumes,
 };

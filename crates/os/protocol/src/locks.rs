@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
 use tablestack_wire::refusals;
 
+/// A mount that takes its turn to change a file locks the file's inode with this bit, which no real inode has.
+pub const OF_A_TURN: u64 = 1 << 47;
+
 /// One mount's lease on its locks on one file.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, Row)]
 pub struct LockLeaseId {

@@ -1,9 +1,10 @@
 //! Steering a running job, and the teams that share a cluster. The calls about a whole job or a team go to the map partition.
 //! All of this is since format 14.
 
+use crate::outside::COPIES;
 use crate::roles::Credential;
-use crate::teams::Team;
-use crate::{JobId, Name};
+use crate::teams::{Party, Team, TicketKey};
+use crate::{JobId, Name, Path};
 use serde::{Deserialize, Serialize};
 use tablestack_wire::refusals;
 
@@ -75,6 +76,21 @@ pub struct SetTeam {
     pub weight: Option<u32>,
     pub max_slots: Option<Option<u32>>,
     pub max_priority: Option<Option<i8>>,
+    pub max_bytes: Option<Option<u64>>,
+    /// A name in the root. The key is drawn at random, and the cluster takes it if it has none yet.
+    pub directory: Option<Option<(Name, TicketKey)>>,
+}
+
+/// Tells how many bytes have been counted in some teams' directories, by the directories' names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteBytes(pub Vec<(Name, u64)>);
+
+/// What a worker must know of a job's team, once any team has a directory.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct JobRights {
+    pub party: Party,
+    /// The team's own.
+    pub directory: Option<Name>,
 }
 
 /// Puts a submitter's credential into a team for good, and makes the team if it is new.
@@ -90,6 +106,12 @@ pub fn check_team_name(name: &str) -> Result<(), SteeringMisuse> {
     is_good.then_some(()).ok_or(SteeringMisuse::TeamName)
 }
 
+pub fn check_directory(name: &str) -> Result<(), SteeringMisuse> {
+    let path = format!("/{name}");
+    let is_good = !name.is_empty() && !name.contains('/') && Path::check(&path).is_ok() && path != COPIES;
+    is_good.then_some(()).ok_or(SteeringMisuse::Directory)
+}
+
 refusals! {
     pub enum SteeringRefusal as Declined {
         #[error("this needs a newer format; run `tablestack upgrade`")]
@@ -98,6 +120,8 @@ refusals! {
         AboveCeiling { team: Name, ceiling: i8 },
         #[error("the credential belongs to team {0}; issue another")]
         HasTeam(Name),
+        #[error("/{directory} belongs to team {team}; `team set {team} --directory none` opens it to all")]
+        HasDirectory { team: Name, directory: Name },
     }
 }
 
@@ -113,5 +137,7 @@ refusals! {
         TooMany,
         #[error("only a submitter's credential can belong to a team")]
         NotASubmitter,
+        #[error("a team's directory is a name in the root, such as /vision, and not {COPIES}")]
+        Directory,
     }
 }

@@ -89,7 +89,7 @@ struct Row {
 }
 
 async fn gather(wanted: &Wanted) -> Result<Vec<Row>> {
-    let mut jobs = wanted_jobs(wanted).await?;
+    let mut jobs = named_jobs(wanted).await?;
     if wanted.any_of(&["tasks", "expected_tasks"]) {
         for new in arriving::of(wanted, &jobs).await?.tasks {
             let position = jobs.binary_search_by_key(&new.job, |job| job.id);
@@ -110,8 +110,17 @@ async fn gather(wanted: &Wanted) -> Result<Vec<Row>> {
 }
 
 /// The job that `job` must be, or else all jobs in the order of their numbers. They are without their progress.
-pub async fn wanted_jobs(wanted: &Wanted) -> Result<Vec<Job>> {
+async fn named_jobs(wanted: &Wanted) -> Result<Vec<Job>> {
     wanted.snapshot.ask(PartitionId::MAP, JobsNamed(wanted.keys.text("job").map(Name::new))).await
+}
+
+/// Those of them whose tasks the caller may see.
+pub async fn wanted_jobs(wanted: &Wanted) -> Result<Vec<Job>> {
+    let mut jobs = named_jobs(wanted).await?;
+    if let Some(viewer) = wanted.viewer().await? {
+        jobs.retain(|job| viewer.sees_work_of(&job.owner.party(&job.steering)));
+    }
+    Ok(jobs)
 }
 
 /// The names of all jobs that have not been removed.

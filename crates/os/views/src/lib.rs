@@ -3,7 +3,7 @@
 //! To add one, [declare](tablestack_sql::view!) it in its service's module, and list it here with its questions.
 //!
 //! The modules, from the bottom up: `services` opens a snapshot, `arriving` finds the tasks that are in transit, and then
-//! `jobs`, `teams`, `scheduler`, `mail`, `files` and `cluster` have the views of one service each. `past` reads across them.
+//! `jobs`, `scheduler`, `mail`, `files` and `cluster` have the views of one service each. `past` and `teams` read across them.
 
 mod arriving;
 mod cluster;
@@ -62,6 +62,7 @@ pub fn catalog() -> Catalog {
         .question::<contents::LostBlobs>()
         .question::<namespace::Entry>()
         .question::<namespace::Borrowed>()
+        .question::<namespace::BytesOf>()
         .question::<namespace::Subdirectories>()
         .question::<Sent<namespace::NodesOf>>()
         .view(&lineage::LINEAGE)

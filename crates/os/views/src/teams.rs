@@ -1,5 +1,6 @@
 //! Teams, with what they use.
 
+use crate::files::namespace::bytes_within;
 use crate::services::Services;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -18,10 +19,16 @@ view! {
         weight: Integer = row.team.weight,
         /// The slots that its running tasks hold.
         slots: Integer = row.slots,
+        /// The size of the files in its directory. They are counted only if this is selected.
+        bytes: Integer = row.bytes,
         /// Its ceiling on slots.
         max_slots: Integer = row.team.max_slots?,
         /// Its ceiling on priority.
         max_priority: Integer = row.team.max_priority?,
+        /// Its ceiling on `bytes`.
+        max_bytes: Integer = row.team.max_bytes?,
+        /// The directory that is its own.
+        directory: Text = row.directory.as_ref()?,
         /// The credentials that belong to it, and are not revoked.
         members: Integer = row.members,
     }
@@ -31,22 +38,29 @@ struct Row {
     name: Name,
     team: Team,
     slots: u64,
+    bytes: u64,
+    directory: Option<String>,
     members: usize,
 }
 
 async fn gather(wanted: &Wanted) -> Result<Vec<Row>> {
-    let Teams { rows, members } = wanted.snapshot.ask(PartitionId::MAP, AllTeams).await?;
+    let teams = wanted.snapshot.ask(PartitionId::MAP, AllTeams).await?;
     let busy = match wanted.any_of(&["slots"]) {
         true => wanted.snapshot.ask_work_partitions(SlotsOfTeams).await?,
         false => Vec::new(),
     };
-    let row = |(name, team): (Name, Team)| Row {
-        slots: busy.iter().filter_map(|(_, slots)| slots.get(&name)).sum(),
-        members: members.values().filter(|&of| *of == name).count(),
-        name,
-        team,
-    };
-    Ok(rows.into_iter().map(row).collect())
+    let mut rows = Vec::new();
+    for (name, &team) in teams.rows.iter().filter(|(name, _)| wanted.keys.allow("team", name)) {
+        let directory = teams.directory_of(name).map(|top| format!("/{top}"));
+        let bytes = match &directory {
+            Some(top) if wanted.any_of(&["bytes"]) => bytes_within(wanted, top).await?,
+            _ => 0,
+        };
+        let slots = busy.iter().filter_map(|(_, slots)| slots.get(name)).sum();
+        let members = teams.members.values().filter(|&of| of == name).count();
+        rows.push(Row { name: name.clone(), team, slots, bytes, directory, members });
+    }
+    Ok(rows)
 }
 
 /// The teams, without their revoked members.

@@ -18,6 +18,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use tablestack_client::content::batch_len;
 use tablestack_client::{Error, Result, cipher};
+use tablestack_protocol::Inode;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::{Content, Striped};
 use tablestack_protocol::encrypted::ContentKey;
@@ -25,7 +26,10 @@ use tablestack_protocol::exchange::{Input, Particulars};
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
 use tablestack_protocol::limits::{BLOCK_BYTES, CALL_BYTES, PAGE_ROWS};
 use tablestack_protocol::mail::{Body, Message, ReadMail};
+use tablestack_protocol::outside::Url;
 use tablestack_protocol::sections::ReadSection;
+use tablestack_protocol::steering::JobRights;
+use tablestack_protocol::teams::{Party, top_of};
 use tablestack_protocol::{PartitionId, Path, Refusal};
 
 /// How many pages of mail are asked for at a time.
@@ -55,6 +59,29 @@ impl Attempt {
     /// Looks a name up on the task's own partition, which will need it for the commit anyway.
     pub async fn look_up(&self, path: Path) -> Result<Option<Node>> {
         self.node_from(FileOp::Stat { path }).await
+    }
+
+    /// Where the task's job keeps the cluster's copy of an output that goes to `url`.
+    pub fn copy_of(&self, url: &Url) -> Path {
+        url.copy_for(self.assignment.rights.as_ref().and_then(|rights| rights.directory.as_ref()))
+    }
+
+    /// Asks the stores whether the task's job may reach a path that the task has not named.
+    pub async fn require_open(&self, path: &Path) -> Result<()> {
+        let Some(JobRights { party: party @ Party::Team(_), directory }) = self.assignment.rights.as_deref()
+        else {
+            return Ok(());
+        };
+        let top = top_of(path.as_str());
+        if top.is_empty() || directory.as_deref() == Some(top) {
+            return Ok(());
+        }
+        let peek = FileOp::Peek { directory: Inode::ROOT, name: top.into() };
+        let client = self.workshop.client.hasty().acting_for(party.clone());
+        match client.call(self.partition, Transact { ops: vec![peek] }).await {
+            Err(error) if error.bar().is_some() => Err(Error::refused(FileError::Closed(error.to_string()))),
+            outcome => outcome.map(drop),
+        }
     }
 
     /// Begins a [watch](FileOp::Watch) on the directory at `path`, if there is one.

@@ -1,7 +1,5 @@
 //! The files that a function reads: those that its task has named, and those that it opens as it goes.
 //!
-//! Its submitter could have named any file, so opening one gives a function no new right.
-//!
 //! An attempt sees one version of each path, and its commit checks that the path still has that version.
 
 use super::input_folders::ROOT_ADVICE;
@@ -145,6 +143,7 @@ impl Opened {
         };
         let (mut listing, mut found_node, mut nodes) = (None, None, Vec::new());
         let found = async {
+            attempt.require_open(&path).await?;
             let mut all = Vec::new();
             if let Look::Within = look {
                 let watched = match Format::agreed().has::<13>() && path != Path::root() {

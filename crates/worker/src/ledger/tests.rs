@@ -142,6 +142,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         reuses: false,
         given: Box::default(),
         lineage: None,
+        rights: None,
         needs: Default::default(),
     };
     let (from, upto, assignments) = (lease_ids.start, lease_ids.end, lease_ids.map(assignment).collect());

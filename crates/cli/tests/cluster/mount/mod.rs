@@ -15,6 +15,7 @@ mod saving;
 mod sharing;
 mod standing;
 mod tasks;
+mod teams;
 mod tools;
 
 use crate::driving::Background;

@@ -1,6 +1,7 @@
 //! Who may do what, and what those who may not can cost.
 
 mod abuse;
+mod directories;
 mod impostors;
 mod matrix;
 mod owners;

@@ -19,6 +19,7 @@ use crate::txn::SystemMessage;
 use crate::txn::repair::Reference;
 use crate::volumes::balancing::BALANCE_TICKS;
 use crate::{Handle, Occasion, Query, Run, Sender, Service, Stored, System, Txn};
+use tablestack_wire::audit::NoteEvents;
 use tablestack_wire::backup::{
     CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, PlanRestore, UnpinBytes,
 };
@@ -34,9 +35,10 @@ use tablestack_wire::limits::KEPT_ANSWER_BYTES;
 use tablestack_wire::membership::TendMap;
 use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::repair::Phase;
+use tablestack_wire::roles::Credential;
 use tablestack_wire::streams::{Deliver, Trim};
 use tablestack_wire::volumes::{GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes};
-use tablestack_wire::{Epoch, Format, PartitionId, Refusal, ensure};
+use tablestack_wire::{Epoch, Format, Misuse, PartitionId, Refusal, ensure};
 
 /// Long enough for a query to open an epoch, and for the partition to hear of it.
 const HOLD_TICKS: u64 = 10;
@@ -50,6 +52,7 @@ impl Service for Builtin {
         Stored::internal::<Trim>(),
         Stored::internal::<TendMap>(),
         Stored::call::<RaiseFormat>(),
+        Stored::call::<NoteEvents>(),
         Stored::call::<OpenEpoch>(),
         Stored::call::<AnnounceUnsureSave>(),
         Stored::call::<HoldUnsureSaves>(),
@@ -246,6 +249,14 @@ impl Run<Builtin> for RaiseFormat {
     }
 }
 
+impl Run<Builtin> for NoteEvents {
+    fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
+        ensure(txn.format().has::<14>(), Misuse::NoSuchProcedure)?;
+        self.0.into_iter().for_each(|note| txn.audit(note));
+        Ok(())
+    }
+}
+
 impl Run<Builtin> for OpenEpoch {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<Epoch, Refusal> {
         txn.require_kind(PartitionKind::Map)?;
@@ -280,6 +291,10 @@ impl Query<Builtin> for GetEpoch {
 impl Query<Builtin> for GetMap {
     fn answer(&self, _: &Builtin, system: &System) -> Result<ClusterMap, Refusal> {
         Ok(system.map().clone())
+    }
+
+    fn answer_to(&self, caller: Credential, _: &Builtin, system: &System) -> Result<ClusterMap, Refusal> {
+        Ok(system.map().clone().shown_to(caller.role))
     }
 }
 

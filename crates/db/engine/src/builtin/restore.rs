@@ -45,7 +45,7 @@ impl Run<Builtin> for PlanRestore {
         map.version += VERSIONS_SKIPPED;
         map.place_rows_like(&self.origin);
         map.revoked.extend(&self.origin.revoked);
-        map.teams = self.origin.teams.clone();
+        map.teams = self.origin.teams.restored(txn.now());
         map.raise(self.origin.format());
         for (id, partition) in &mut map.partitions {
             partition.configuration += CONFIGURATIONS_SKIPPED;

@@ -1,7 +1,7 @@
 //! Changing the map, on the map partition.
 //!
-//! The stores learn of a new version from each other. The other partitions need only the names of stores and the kinds
-//! of partitions, so they are sent the map only when a store or a partition is added. The stores' health would go stale
+//! The stores learn of a new version from each other. The other partitions need only the names of stores, the kinds
+//! of partitions and teams' directories, so they are sent the map only when those change. The stores' health would go stale
 //! in such a copy, so from format 14 on it shows them all as up. The [table of holders](super::holders) has their health.
 
 use super::{SystemMessage, Txn};
@@ -21,7 +21,8 @@ impl Txn {
         let old = std::mem::replace(&mut self.system.map, map.clone());
         self.log_changes(&old, &map);
         let outline = |map: &ClusterMap| {
-            (map.volume_copies(), map.stores.len(), map.partitions.len(), map.format().has::<14>())
+            let teams = (!map.teams.directories.is_empty()).then(|| map.teams.clone());
+            (map.volume_copies(), map.stores.len(), map.partitions.len(), map.format().has::<14>(), teams)
         };
         if outline(&old) != outline(&map) {
             let mut copy = map.clone();

@@ -14,6 +14,7 @@ use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 use tablestack_tables::{Sweep, Swelling};
+use tablestack_wire::audit::{Note, Ring};
 use tablestack_wire::builtin::BUILTIN;
 use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::content::{Address, Extent};
@@ -141,7 +142,19 @@ impl Txn {
             subject: subject.into(),
             detail: detail.into(),
         };
-        self.system.events.add(event);
+        self.system.events.add(None, event);
+    }
+
+    /// Records who has asked for what.
+    pub fn audit(&mut self, Note { ring, caller, what }: Note) {
+        let kind = Name::new_static(match ring {
+            Ring::Refusals => "refused",
+            Ring::Commands => "command",
+        });
+        if self.format().has::<14>() {
+            let event = Event { at: self.now(), kind, subject: caller.to_string().into(), detail: what };
+            self.system.events.add(Some(ring), event);
+        }
     }
 
     /// Has the leader [push](crate::Service::pushes) to a subscriber once this entry has run. If several steps ask for

@@ -129,7 +129,7 @@ impl ReplicaThread {
                 leader.confirmed.insert(from);
                 cx.answer(asker, Ok(Default::default()));
             }),
-            Ask::Fetch { .. } | Ask::Status { .. } | Ask::Put { .. } | Ask::Get { .. } => {
+            Ask::Fetch { .. } | Ask::Status { .. } | Ask::Put { .. } | Ask::Get { .. } | Ask::Show(_) => {
                 Err(Misuse::NotForLeader.into())
             }
         };

@@ -4,7 +4,7 @@ use crate::error::Result;
 use crate::view;
 use crate::view::{Piece, Size, Source, Wanted, pieces};
 use tablestack_engine::Outbox;
-use tablestack_engine::events::Event;
+use tablestack_engine::events::{Event, Events};
 use tablestack_wire::PartitionId;
 
 view! {
@@ -26,8 +26,8 @@ view! {
 }
 
 view! {
-    /// The last 2,048 events of each partition.
-    EVENTS = "events", scanned(every_partition, events) |row: (PartitionId, &Event)| {
+    /// The last 2,048 events of each partition, and as many of the kinds `refused` and `command`, whose subject is who asked.
+    EVENTS = "events", scanned(plan_events, events) |row: (PartitionId, &Event)| {
         /// When it happened.
         at: Timestamp = row.1.at,
         /// What happened, such as `election`, `unsafe_recovery` or `invariant_broken`. Each service has kinds of its own.
@@ -49,6 +49,13 @@ fn outboxes(source: &Source) -> impl Iterator<Item = (PartitionId, PartitionId, 
     source.snapshot.outboxes().map(|(to, outbox)| (source.here(), to, outbox))
 }
 
-fn events(source: &Source) -> impl Iterator<Item = (PartitionId, &Event)> {
-    source.snapshot.events.rows.iter().map(|(_, event)| (source.here(), event))
+/// Each is given whether the caller may see all. The events of work partitions quote paths and tasks' errors.
+async fn plan_events(wanted: &Wanted) -> Result<Vec<Piece<bool>>> {
+    Ok(pieces(wanted.all_partitions().await?, wanted.viewer().await?.is_none(), Size::Some))
+}
+
+fn events(source: &Source<bool>) -> impl Iterator<Item = (PartitionId, &Event)> {
+    let Events { rows, refusals, commands } = &source.snapshot.events;
+    let rows = rows.iter().take_while(|_| source.given || source.here() == PartitionId::MAP);
+    rows.chain(refusals.iter()).chain(commands.iter()).map(|(_, event)| (source.here(), event))
 }

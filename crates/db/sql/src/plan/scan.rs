@@ -3,8 +3,9 @@
 use super::fetch::{FETCHED, FetchExec};
 use super::memory;
 use crate::catalog::Catalog;
+use crate::error::Error;
 use crate::snapshot::{Allowance, GlobalSnapshot};
-use crate::view::{Batches, Keys, Opening, Origin, Piece, Reader, View, Wanted};
+use crate::view::{Batches, Keys, Opening, Origin, Piece, Reader, SYS, View, Wanted};
 use async_trait::async_trait;
 use bytes::Bytes;
 use datafusion::arrow::array::RecordBatch;
@@ -65,6 +66,10 @@ impl TableProvider for Provider {
             keys: Keys::of(filters),
             memory: MemoryConsumer::new(shape.name).register(&session.runtime_env().memory_pool),
         };
+        if shape.schema == SYS && wanted.viewer().await?.is_some() {
+            let why = format!("{shape} has rows of other teams' directories; use the views, or ask an admin");
+            return Err(Error::Forbidden(why).into());
+        }
         let schema = shape.arrow_schema(&wanted.columns);
         match self.view.origin {
             Origin::Gathered(gather) => Ok(gather(&wanted).await?),

@@ -102,7 +102,7 @@ async fn serve(
             continue;
         }
         let Greeting { caller, version, settings } = receive(&mut socket).await?;
-        cluster.work_for(caller.role);
+        cluster.work_for(caller);
         let session = Session::new(engine.clone(), cluster.clone(), caller, &settings);
         Conversation::hold(socket, version, session, &alarm).await;
         ended.send(()).await.map_err(io::Error::other)?;

@@ -15,7 +15,7 @@ use std::time::{Duration, SystemTime};
 use tablestack_driver::{Driver, Options};
 use tablestack_net::{Access, AccessError, Connector};
 use tablestack_wire::cluster::{ClusterMap, HoldUnsureSaves};
-use tablestack_wire::roles::Role;
+use tablestack_wire::roles::Credential;
 use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal, Time, codec};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
@@ -43,6 +43,8 @@ pub struct Cluster {
     pub limits: Limits,
     pub(super) peers: Arc<Peers>,
     driver: OnceCell<Driver>,
+    /// Whose session a runner serves. It serves one at a time.
+    caller: Mutex<Option<Credential>>,
     leaders: Mutex<BTreeMap<PartitionId, NodeId>>,
     /// How many unsure saves each partition is known to have had.
     unsure_saves: Mutex<BTreeMap<PartitionId, UnsureSaves>>,
@@ -77,6 +79,7 @@ impl Cluster {
             first_addresses: map.members().map(|(_, store)| store.address.clone()).collect(),
             limits,
             driver: OnceCell::new(),
+            caller: Mutex::default(),
             leaders: Mutex::default(),
             unsure_saves: Mutex::default(),
             lately_unsure: Mutex::default(),
@@ -99,8 +102,13 @@ impl Cluster {
         despite_stalls(&self.peers.home_silences, attempt).await
     }
 
-    pub(crate) fn work_for(&self, role: Role) {
-        self.peers.work_for(role);
+    pub(crate) fn work_for(&self, caller: Credential) {
+        self.peers.work_for(caller.role);
+        *lock(&self.caller) = Some(caller);
+    }
+
+    pub(crate) fn caller(&self) -> Option<Credential> {
+        *lock(&self.caller)
     }
 
     pub(crate) fn dialer(&self) -> &Dialer {
@@ -249,6 +257,7 @@ impl Drop for Cut {
 mod tests {
     use super::*;
     use tablestack_net::Authority;
+    use tablestack_wire::roles::Role;
 
     #[tokio::test]
     async fn an_unsure_save_does_not_pass_for_one_that_an_unsafe_recovery_has_undone() {

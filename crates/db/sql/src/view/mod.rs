@@ -13,6 +13,7 @@ mod scanned;
 mod shape;
 mod source;
 pub mod transit;
+mod viewer;
 mod wanted;
 mod whereabouts;
 
@@ -21,5 +22,6 @@ pub use keys::Keys;
 pub use scanned::{Opening, Reader, Scanned, Scanner};
 pub use shape::{Batches, Column, Kind, PUBLIC, SYS, Shape};
 pub use source::{Source, always};
+pub use viewer::Viewer;
 pub use wanted::{Piece, Size, Wanted, pieces};
 pub use whereabouts::Whereabouts;

@@ -2,12 +2,14 @@
 
 use super::keys::Keys;
 use super::shape::Shape;
+use super::viewer::Viewer;
 use crate::error::Result;
 use crate::snapshot::GlobalSnapshot;
 use datafusion::execution::memory_pool::MemoryReservation;
 use std::sync::Arc;
 use tablestack_wire::PartitionId;
 use tablestack_wire::cluster::PartitionKind;
+use tablestack_wire::roles::Role;
 
 /// About what one gathered row costs, apart from a long name.
 const ROW_BYTES: usize = 128;
@@ -57,6 +59,16 @@ impl Wanted {
     /// All partitions that the conditions on `partition_id` allow.
     pub async fn all_partitions(&self) -> Result<Vec<PartitionId>> {
         self.partitions(&[PartitionKind::Map, PartitionKind::Work, PartitionKind::Bulk]).await
+    }
+
+    /// `None` if the caller may see every row.
+    pub async fn viewer(&self) -> Result<Option<Viewer>> {
+        let Some(caller) = self.snapshot.cluster.caller().filter(|it| it.role == Role::Submitter) else {
+            return Ok(None);
+        };
+        let map = self.snapshot.map().await?;
+        let party = map.teams.party_of(caller);
+        Ok(map.teams.restricts(&party).then_some(Viewer { map, party }))
     }
 
     /// Counts gathered rows against the limit on memory.

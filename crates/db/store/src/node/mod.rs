@@ -1,5 +1,6 @@
 //! What all the threads of a store share. The modules here are the parts of a [`Node`], and none of them knows it.
 
+mod denials;
 mod disk_work;
 mod hello;
 mod holding;
@@ -17,7 +18,7 @@ pub use disk_work::{DiskWork, Handed, Save};
 pub use hello::{Hello, Offer, Purpose};
 pub use holding::Holding;
 pub use inbox::{Inbox, Input, Payer, SnapshotReply};
-pub use outbox::Outbox;
+pub use outbox::{Handout, Outbox};
 pub use suspicions::Suspicions;
 
 use crate::Settings;
@@ -58,6 +59,7 @@ pub struct Node {
     pub replica_threads: Vec<Port>,
     pub gate: Gate,
     pub admission: Admission,
+    pub denials: Arc<denials::Denials>,
     pub peers: Peers,
     pub intake: Intake,
     pub readers: Arc<readers::Readers>,
@@ -119,6 +121,7 @@ impl Node {
             replica_thread_of: placed.collect(),
             replica_threads: layout.replica_threads.iter().map(|_| Port::default()).collect(),
             peers: Peers::new(&settings, gate.clone(), maps.clone())?,
+            denials: Arc::default(),
             intake: Intake::default(),
             readers: Arc::default(),
             space: Space::default(),

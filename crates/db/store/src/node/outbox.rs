@@ -6,10 +6,14 @@
 
 use parking_lot::Mutex;
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::mem;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 use tablestack_net::{Writer, append_frame};
+use tablestack_wire::frames::{Response, Tell};
+use tablestack_wire::tickets::{Label, Ticket};
+use tablestack_wire::{Refusal, Stamp};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 /// An outbox that holds this much takes no further frame.
@@ -21,6 +25,8 @@ const FREE_BYTES: usize = 64 << 10;
 /// A buffer that is not small is given back once all writes have been small for a while.
 const SMALL_BYTES: usize = 32 << 10;
 const KEPT_FOR: Duration = Duration::from_secs(5);
+/// Beyond so many unanswered requests, the oldest gets no tickets.
+const MOST_HANDOUTS: usize = 16 << 10;
 
 pub struct Outbox {
     state: Mutex<State>,
@@ -31,7 +37,13 @@ pub struct Outbox {
     filled: Notify,
     emptied: Notify,
     overflowed: Notify,
+    /// By the ids of the requests that have yet to be answered.
+    handouts: Mutex<BTreeMap<u64, Handout>>,
+    on_refusal: OnceLock<Box<dyn Fn(&Refusal) + Send + Sync>>,
 }
+
+/// Makes the tickets for an answer.
+pub type Handout = Box<dyn FnOnce(&[u8]) -> Vec<(Label, Ticket)> + Send>;
 
 #[derive(Default)]
 struct State {
@@ -42,8 +54,41 @@ struct State {
 
 impl Outbox {
     pub fn new(idle_bytes: usize, budget: Option<Arc<Semaphore>>) -> Arc<Outbox> {
-        let (filled, emptied, overflowed) = Default::default();
-        Arc::new(Outbox { state: Mutex::default(), idle_bytes, budget, filled, emptied, overflowed })
+        let (state, filled, emptied, overflowed, handouts, on_refusal) = Default::default();
+        Arc::new(Outbox { state, idle_bytes, budget, filled, emptied, overflowed, handouts, on_refusal })
+    }
+
+    pub fn watch_refusals(&self, watcher: Box<dyn Fn(&Refusal) + Send + Sync>) {
+        self.on_refusal.get_or_init(|| watcher);
+    }
+
+    pub fn expect_answer(&self, id: u64, handout: Handout) {
+        let mut handouts = self.handouts.lock();
+        handouts.insert(id, handout);
+        if handouts.len() > MOST_HANDOUTS {
+            handouts.pop_first();
+        }
+    }
+
+    /// Like [`put`](Self::put), for a client. An answer's tickets go before it.
+    pub fn respond(self: &Arc<Self>, response: &Response, to_wake: &mut Vec<Arc<Outbox>>) {
+        if let Tell::Answer { id, answer } = &response.tell {
+            let handout = self.handouts.lock().remove(id);
+            let tickets = handout.zip(answer.as_ref().ok()).map(|(handout, answer)| handout(answer));
+            if let Some(tickets) = tickets.filter(|tickets| !tickets.is_empty()) {
+                self.put(&Response { stamp: response.stamp, tell: Tell::Tickets(tickets) }, to_wake);
+            }
+            if let (Err(refusal), Some(watcher)) = (answer, self.on_refusal.get()) {
+                watcher(refusal);
+            }
+        }
+        self.put(response, to_wake);
+    }
+
+    pub fn refuse(self: &Arc<Self>, id: u64, refusal: Refusal) {
+        let tell = Tell::Answer { id, answer: Err(refusal) };
+        self.respond(&Response { stamp: Stamp::default(), tell }, &mut Vec::new());
+        self.wake();
     }
 
     /// Adds a frame. If no other was waiting, this outbox is added to `to_wake`.

@@ -178,7 +178,7 @@ impl Host<'_> {
         match effect {
             Effect::Respond { to, response } => {
                 if let Some(outbox) = self.clients.get(&to) {
-                    outbox.put(&response, &mut self.filled);
+                    outbox.respond(&response, &mut self.filled);
                 }
             }
             Effect::Send { to, message } if to == self.node.settings.node => {

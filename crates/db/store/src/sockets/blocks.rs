@@ -3,8 +3,9 @@
 //! A request waits here until there is memory for its bytes, and the connection is not read meanwhile. So a slow disk
 //! slows the writers down, and fills no queue.
 
+use super::guard::Guard;
 use super::requests::{IDLE_BYTES, Requests};
-use crate::node::{Holding, Outbox};
+use crate::node::{Holding, Maps, Outbox};
 use std::sync::Arc;
 use tablestack_net::{Budget, Connection, FrameError, Role};
 use tablestack_wire::Stamp;
@@ -51,14 +52,19 @@ impl Blocks {
 }
 
 /// Serves a connection to a holder that is no store.
-pub async fn serve(holding: Arc<Holding>, mut connection: Connection, budget: Budget) {
+pub async fn serve(holding: Arc<Holding>, maps: Arc<Maps>, mut connection: Connection, budget: Budget) {
     let (outbox, role) = (Outbox::new(IDLE_BYTES, budget.unread.clone()), connection.peer.role);
     let blocks = Blocks::new(holding, outbox.clone(), role, &budget);
+    let mut guard = Guard::new(connection.peer, maps, None);
     let mut requests = Requests { reader: &mut connection.reader, outbox: &outbox, role, budget: &budget };
     let read = async {
         loop {
             let arrival = requests.next().await?;
-            blocks.begin(arrival.request, arrival.bytes).await;
+            let Some(request) = guard.take_shown(arrival.request) else { continue };
+            match guard.check(&request) {
+                Ok(_) => blocks.begin(request, arrival.bytes).await,
+                Err(refusal) => outbox.refuse(request.id, refusal),
+            }
         }
     };
     tokio::select! {

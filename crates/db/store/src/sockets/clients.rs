@@ -1,10 +1,11 @@
 //! A client's connection: calls and reads go to their replica threads, blocks go to the holder, and the rest is answered here.
 //!
 //! Each request is first [weighed](tablestack_engine::Application::weigh), which checks the connection's role and the
-//! limits that all stores share. Then it is [admitted](crate::admission), if this store has room for it.
+//! limits that all stores share. Then it must pass the [guard](super::guard), and is [admitted](crate::admission), if this store has room for it.
 
 use super::blocks::Blocks;
 use super::fetch::Fetcher;
+use super::guard::Guard;
 use super::requests::{Arrival, IDLE_BYTES, Requests};
 use crate::node::{Input, Node, Outbox, Payer};
 use std::sync::Arc;
@@ -22,12 +23,19 @@ struct Client {
     peer: Credential,
     outbox: Arc<Outbox>,
     fetcher: Fetcher,
+    guard: Guard,
     /// The replica threads that know this connection.
     replica_threads: Vec<usize>,
 }
 
 pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection, budget: Budget) {
     let (outbox, role) = (Outbox::new(IDLE_BYTES, budget.unread.clone()), connection.peer.role);
+    let (denials, application, peer) = (node.denials.clone(), node.settings.application, connection.peer);
+    outbox.watch_refusals(Box::new(move |refusal| {
+        if application.is_denial(refusal) {
+            denials.add(peer, refusal.to_string());
+        }
+    }));
     let fetcher = Fetcher::new(node.clone(), outbox.clone(), role, budget.fetching.clone());
     let mut client = Client {
         node: node.clone(),
@@ -35,21 +43,22 @@ pub async fn serve(node: Arc<Node>, id: ConnectionId, mut connection: Connection
         peer: connection.peer,
         outbox: outbox.clone(),
         fetcher,
+        guard: Guard::new(connection.peer, node.maps.clone(), Some(node.settings.application)),
         replica_threads: Vec::new(),
     };
     tokio::select! {
         biased;
         () = outbox.drain_into(&mut connection.writer) => {}
-        () = tell_of_maps(&node, &outbox), if role != Role::Store => {}
+        () = tell_of_maps(&node, role, &outbox), if role != Role::Store => {}
         Err(error) = client.read(&mut connection.reader, &budget) => tracing::debug!(%error, "a client has gone"),
     }
 }
 
 /// An idle client asks nothing, and may sleep through the replacement of every store that it knows.
-async fn tell_of_maps(node: &Node, outbox: &Outbox) {
+async fn tell_of_maps(node: &Node, role: Role, outbox: &Outbox) {
     let mut landmarks = node.maps.landmarks();
     while landmarks.changed().await.is_ok() {
-        outbox.send(&status(node, SURVEY_ID, 0));
+        outbox.send(&status(node, role, SURVEY_ID, 0));
     }
 }
 
@@ -68,14 +77,11 @@ impl Client {
         let mut requests = Requests { reader, outbox: &outbox, role: self.peer.role, budget };
         loop {
             let Arrival { request, bytes, room: _room } = requests.next().await?;
-            if matches!(request.ask, Ask::Put { .. } | Ask::Get { .. }) {
-                blocks.begin(request, bytes).await;
-                continue;
-            }
-            let cost = match self.node.settings.application.weigh(self.peer.role, &request.ask) {
+            let Some(request) = self.guard.take_shown(request) else { continue };
+            let cost = match self.check(&request) {
                 Ok(cost) => cost,
                 Err(refusal) => {
-                    self.refuse(request.id, refusal);
+                    outbox.refuse(request.id, refusal);
                     continue;
                 }
             };
@@ -83,17 +89,26 @@ impl Client {
                 Ask::Call { partition, .. } | Ask::Read { partition, .. } => {
                     self.pass_on(partition, request, cost, bytes).await;
                 }
-                Ask::Put { .. } | Ask::Get { .. } => {}
+                Ask::Put { .. } | Ask::Get { .. } => blocks.begin(request, bytes).await,
+                Ask::Show(_) => {}
                 Ask::Confirm { partition } => self.pass_on(partition, request, cost, bytes).await,
                 Ask::Fetch { partition, extents } => self.fetcher.fetch(request.id, partition, extents).await,
-                Ask::Status { known_map } => self.outbox.send(&status(&self.node, request.id, known_map)),
+                Ask::Status { known_map } => {
+                    self.outbox.send(&status(&self.node, self.peer.role, request.id, known_map))
+                }
             }
         }
     }
 
-    fn refuse(&self, id: u64, refusal: Refusal) {
-        let tell = Tell::Answer { id, answer: Err(refusal) };
-        self.outbox.send(&Response { stamp: Stamp::default(), tell });
+    fn check(&mut self, request: &Request) -> Result<Cost, Refusal> {
+        let cost = match request.ask {
+            Ask::Put { .. } | Ask::Get { .. } => Cost::default(),
+            _ => self.node.settings.application.weigh(self.peer.role, &request.ask)?,
+        };
+        if let Some(handout) = self.guard.check(request)? {
+            self.outbox.expect_answer(request.id, handout);
+        }
+        Ok(cost)
     }
 
     fn admit(&self, request: Request, cost: Cost) -> Weighed {
@@ -108,7 +123,7 @@ impl Client {
         // A copy of the frame might be admitted. So a call's refusal comes from its replica thread, which then knows
         // the copy for a repeat.
         if let (Err(refusal), Ask::Read { .. }) = (&weighed.cost, &weighed.request.ask) {
-            return self.refuse(weighed.request.id, refusal.clone());
+            return self.outbox.refuse(weighed.request.id, refusal.clone());
         }
         let replica_thread = self.node.replica_thread_of(partition);
         let inbox = &self.node.replica_threads[replica_thread].inbox;
@@ -120,7 +135,7 @@ impl Client {
     }
 }
 
-fn status(node: &Node, id: u64, known_map: u64) -> Response {
+fn status(node: &Node, role: Role, id: u64, known_map: u64) -> Response {
     let (mut stamp, mut replicas) = (Stamp::default(), Vec::new());
     for report in node.replica_threads.iter().map(|replica_thread| replica_thread.report.lock()) {
         stamp = report.stamp.at_least(stamp);
@@ -133,7 +148,7 @@ fn status(node: &Node, id: u64, known_map: u64) -> Response {
         replica.gaps = files.unverified.describe();
     }
     let (kept, short_of) = (node.maps.kept(), *node.short_of.lock());
-    let (map, map_version) = (kept.news_since(known_map), kept.version);
+    let (map, map_version) = (kept.news_since(known_map).shown_to(role), kept.version);
     let status = StoreStatus {
         node: node.settings.node,
         map,

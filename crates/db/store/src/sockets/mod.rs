@@ -8,6 +8,7 @@ mod blocks;
 mod catch_up;
 mod clients;
 mod fetch;
+mod guard;
 mod links;
 mod requests;
 mod tunnels;
@@ -16,7 +17,7 @@ pub use catch_up::send_checkpoint;
 pub use links::Links;
 
 use crate::damage::serve_pages;
-use crate::node::{Hello, Holding, Node, Purpose};
+use crate::node::{Hello, Holding, Maps, Node, Purpose};
 use crate::queries::Queries;
 use crate::snapshots::Snapshots;
 use std::io;
@@ -43,9 +44,14 @@ pub async fn accept(node: Arc<Node>, listener: TcpListener, acceptor: Acceptor, 
     accept_each(listener, acceptor, serve).await
 }
 
-pub async fn accept_for_holder(holding: Arc<Holding>, listener: TcpListener, acceptor: Acceptor) {
+pub async fn accept_for_holder(
+    holding: Arc<Holding>,
+    maps: Arc<Maps>,
+    listener: TcpListener,
+    acceptor: Acceptor,
+) {
     accept_each(listener, acceptor, move |_, connection, budget| {
-        blocks::serve(holding.clone(), connection, budget)
+        blocks::serve(holding.clone(), maps.clone(), connection, budget)
     })
     .await
 }

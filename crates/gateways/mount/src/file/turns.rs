@@ -10,14 +10,12 @@ use crate::volume::Volume;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_protocol::Inode;
-use tablestack_protocol::locks::{FileLock, FindConflict, LockKind, LockLeaseId, LockRefusal};
+use tablestack_protocol::locks::{FileLock, FindConflict, LockKind, LockLeaseId, LockRefusal, OF_A_TURN};
 
 /// An append takes a turn once it has lost so many races.
 pub const RACES_BEFORE_A_TURN: u32 = 2;
 /// An append goes on without a turn if the lock's partition does not answer for this long.
 const PATIENCE: Duration = Duration::from_secs(2);
-/// No partition makes so many inodes, so with this bit a file's turn conflicts with no program's lock.
-const OF_A_TURN: u64 = 1 << 47;
 
 /// It ends when dropped.
 pub struct Turn(Arc<Lease>);

@@ -21,6 +21,8 @@ pub struct Lease {
     /// The entries whose drafts have unsaved changes that a holder made.
     pub drafts: Mutex<HashSet<INodeNo>>,
     client: Client,
+    /// The first call may have to look it up, for a ticket.
+    path: Path,
     /// The last call that succeeded. A renewal repeats it, and so undoes a later call that got no answer.
     agreed: tokio::sync::Mutex<SetLocks>,
     standing: Mutex<Standing>,
@@ -35,12 +37,12 @@ enum Standing {
 
 impl Lease {
     pub fn new(client: &Client, file: Inode, path: &Path) -> Arc<Lease> {
-        let (id, path) = (LockLeaseId { file, lease: client.random() }, path.as_str());
+        let (id, whole, path) = (LockLeaseId { file, lease: client.random() }, path.clone(), path.as_str());
         let host = rustix::system::uname().nodename().to_string_lossy().as_ref().into();
         let path = path[path.ceil_char_boundary(path.len().saturating_sub(MAX_ID_BYTES))..].into();
         let agreed = SetLocks { id, serial: 0, begins: true, locks: Vec::new(), host, path }.into();
         let (client, standing) = (client.clone(), Mutex::new(Standing::Unheld));
-        let lease = Arc::new(Lease { id, drafts: Mutex::default(), client, agreed, standing });
+        let lease = Arc::new(Lease { id, drafts: Mutex::default(), client, path: whole, agreed, standing });
         tokio::spawn(keep_renewing(Arc::downgrade(&lease)));
         lease
     }
@@ -66,7 +68,8 @@ impl Lease {
         agreed.serial += 1;
         let locks = locks.unwrap_or_else(|| agreed.locks.clone());
         let call = SetLocks { locks: locks.clone(), ..agreed.clone() };
-        match self.client.call(self.id.file.maker(), call).await.map_err(Error::harmless) {
+        let set = || self.client.call(self.id.file.maker(), call.clone());
+        match self.client.files().with_ticket(Some(&self.path), set).await.map_err(Error::harmless) {
             Ok(until) => {
                 (agreed.begins, agreed.locks) = (false, locks.clone());
                 *self.standing.lock() =

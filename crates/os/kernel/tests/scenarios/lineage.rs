@@ -149,7 +149,7 @@ fn a_record_stays_while_a_file_descends_from_it_and_then_goes() {
                 assert_eq!(world.recorded(), world.needed(), "seed {seed}");
             }
         }
-        assert_eq!(world.scenario.databases[MAP].os().lineage.job_name(JOB), None, "seed {seed}");
+        assert_eq!(world.scenario.databases[MAP].os().lineage.job(JOB), None, "seed {seed}");
     }
 }
 

@@ -1,9 +1,11 @@
 use super::FILES;
+use crate::content::NewContent;
 use crate::cost::{BYTE_WEIGHT, Class, ROW_WEIGHT, Tally};
 use crate::files::{DateDirectory, DirectoryTimes, FileOp, GetDirectoryTimes, List, Listing, Node, Transact};
 use crate::procedure::{Call, Read};
 use crate::roles::Right;
-use crate::{Name, Path, Refusal, limits};
+use crate::tickets::{Gives, Reach, Reaches};
+use crate::{Inode, Name, Path, Refusal, limits, path};
 
 tablestack_wire::procedures! {
     service FILES;
@@ -16,6 +18,27 @@ tablestack_wire::procedures! {
 impl Call for Transact {
     /// A path is looked up by a call, since its names may have to be borrowed. Anybody may do that.
     const LOOKUP_RIGHT: Right = Right::Read;
+    const PARKS: bool = true;
+
+    fn reach(&self, reach: Reaches) {
+        let mut is_in_root = false;
+        for op in &self.ops {
+            op.reach(NewContent::size, reach);
+            op.content().into_iter().for_each(|content| content.reach(reach));
+            match op {
+                FileOp::InDirectory(directory) => is_in_root = *directory == Inode::ROOT,
+                _ if is_in_root => op
+                    .paths()
+                    .filter_map(|it| path::split(it.as_str()))
+                    .for_each(|it| reach(Reach::Path(it.1))),
+                _ => {}
+            }
+        }
+    }
+
+    fn hand_out(nodes: &Vec<Option<Node>>, give: Gives) {
+        nodes.iter().flatten().for_each(|node| node.hand_out("", give));
+    }
 
     /// A transaction that makes no names is vital if it is short. A long one keeps its loans for a while.
     fn class(&self) -> Class {
@@ -35,11 +58,27 @@ impl Call for Transact {
     }
 }
 
-impl Call for DateDirectory {}
+impl Call for DateDirectory {
+    fn reach(&self, reach: Reaches) {
+        self.directory.reach(reach);
+    }
+}
 
-impl Read for GetDirectoryTimes {}
+impl Read for GetDirectoryTimes {
+    fn reach(&self, reach: Reaches) {
+        self.directory.reach(reach);
+    }
+}
 
 impl Read for List {
+    fn reach(&self, reach: Reaches) {
+        self.directory.reach(reach);
+    }
+
+    fn hand_out(listing: &Listing, give: Gives) {
+        listing.names.iter().for_each(|(name, node)| node.iter().for_each(|node| node.hand_out(name, give)));
+    }
+
     fn weigh(&self) -> Result<usize, Refusal> {
         limits::PATH_PART.check(self.after.as_ref().map_or(0, Name::len))?;
         Ok(0)

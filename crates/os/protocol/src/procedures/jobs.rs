@@ -6,7 +6,7 @@ use crate::jobs::{
     StopJob, TouchJob,
 };
 use crate::procedure::{Call, Read};
-use crate::steering::{JoinTeam, SetTeam, SteerJob, check_team_name};
+use crate::steering::{JoinTeam, NoteBytes, SetTeam, SteerJob, check_directory, check_team_name};
 use crate::teams::Team;
 use crate::{Refusal, limits};
 
@@ -27,6 +27,7 @@ tablestack_wire::procedures! {
     12: SteerJob -> u32, needs Submit to "submit or steer jobs";
     13: SetTeam -> Team, needs Administer to "change the cluster";
     14: JoinTeam -> (), needs Administer to "change the cluster";
+    15: NoteBytes -> (), needs Replicate to "act as a store";
 }
 
 impl Call for OpenJob {
@@ -134,7 +135,16 @@ impl Call for SetTeam {
 
     fn tally(&self) -> Result<Tally, Refusal> {
         check_team_name(&self.name)?;
+        self.directory.iter().flatten().try_for_each(|(name, _)| check_directory(name))?;
         Ok(Tally::default())
+    }
+}
+
+impl Call for NoteBytes {
+    const IDEMPOTENT: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
     }
 }
 

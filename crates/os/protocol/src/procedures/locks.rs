@@ -1,7 +1,8 @@
 use super::LOCKS;
 use crate::cost::{Class, Tally};
-use crate::locks::{FileLock, FindConflict, HasHadWriter, SetLocks};
+use crate::locks::{FileLock, FindConflict, HasHadWriter, OF_A_TURN, SetLocks};
 use crate::procedure::{Call, Read};
+use crate::tickets::{Reach, Reaches, Subject};
 use crate::{Refusal, Time, limits};
 
 tablestack_wire::procedures! {
@@ -13,6 +14,12 @@ tablestack_wire::procedures! {
 
 impl Call for SetLocks {
     const SIGNED: bool = true;
+
+    fn reach(&self, reach: Reaches) {
+        if self.begins {
+            reach(Reach::Number(Subject::Locks(self.id.file.0 & !OF_A_TURN)));
+        }
+    }
 
     /// A full store must go on renewing leases. The service bounds its own tables.
     fn class(&self) -> Class {

@@ -1,8 +1,9 @@
 use super::MAIL;
 use crate::cost::{Class, ROW_WEIGHT, Tally};
 use crate::delivery::{AwaitMark, MarkSent};
-use crate::mail::{ConsumeMail, Inbox, Receive, RemoveMailbox, SendMail, Step};
+use crate::mail::{Body, ConsumeMail, Inbox, Receive, RemoveMailbox, SendMail, Step};
 use crate::procedure::{Call, Read};
+use crate::tickets::{Gives, Reaches};
 use crate::{Refusal, limits};
 
 tablestack_wire::procedures! {
@@ -17,6 +18,10 @@ tablestack_wire::procedures! {
 }
 
 impl Call for SendMail {
+    fn reach(&self, reach: Reaches) {
+        self.bodies.iter().filter_map(Body::stored).for_each(|content| content.reach(reach));
+    }
+
     fn tally(&self) -> Result<Tally, Refusal> {
         limits::NAME.check(self.sender.len().max(self.mailbox.len()))?;
         Ok(Tally::rows(self.bodies.len()))
@@ -24,6 +29,10 @@ impl Call for SendMail {
 }
 
 impl Call for Step {
+    fn reach(&self, reach: Reaches) {
+        self.sends.iter().filter_map(|(_, body)| body.stored()).for_each(|content| content.reach(reach));
+    }
+
     /// A step is vital if it sends nothing, and leaves a state no larger than the rows that it consumes.
     fn class(&self) -> Class {
         let shrinks = self.consume > 0 && self.state.len() <= self.consume as usize * ROW_WEIGHT;
@@ -62,6 +71,10 @@ impl Call for RemoveMailbox {
 }
 
 impl Read for Receive {
+    fn hand_out(inbox: &Inbox, give: Gives) {
+        inbox.messages.iter().filter_map(|it| it.body.stored()).for_each(|content| content.hand_out(give));
+    }
+
     fn weigh(&self) -> Result<usize, Refusal> {
         limits::NAME.check(self.mailbox.len())?;
         Ok(0)

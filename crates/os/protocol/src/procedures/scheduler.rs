@@ -12,6 +12,7 @@ use crate::remnants::GivePaths;
 use crate::sections::{Continuation, ReadSection};
 use crate::steering::{AwaitSteering, HoldTask};
 use crate::tasks::{Backlog, CancelTask, ExplainTask, Explanation, ListTasks, Submit, TaskPage, TaskState};
+use crate::tickets::{Gives, Reaches};
 use crate::workforce::{Demanding, ListDemanding, ListWorkers, Sighting};
 use crate::{Limit, Refusal, SessionId, codec, ensure, limits};
 
@@ -163,6 +164,10 @@ impl Call for Grow {
     /// It carries the tasks of a growing job, which have a limit of their own.
     const SIZE: Limit = limits::CALL;
 
+    fn reach(&self, reach: Reaches) {
+        self.additions.contents().for_each(|content| content.reach(reach));
+    }
+
     fn tally(&self) -> Result<Tally, Refusal> {
         let mut tally = Tally::default();
         count(&self.additions, &mut tally);
@@ -205,6 +210,8 @@ impl Read for ReadValues {
 }
 
 impl Read for ExplainTask {
+    const SIGNED: bool = true;
+
     fn weigh(&self) -> Result<usize, Refusal> {
         limits::NAME.check(self.id.len())?;
         Ok(0)
@@ -212,17 +219,44 @@ impl Read for ExplainTask {
 }
 
 impl Read for FindEnding {
+    const SIGNED: bool = true;
+
+    fn hand_out(ending: &Option<Ending>, give: Gives) {
+        hand_out_values(ending.as_slice(), give);
+    }
+
     fn weigh(&self) -> Result<usize, Refusal> {
         limits::NAME.check(self.id.len())?;
         Ok(0)
     }
 }
 
+impl Read for ReadEndings {
+    const SIGNED: bool = true;
+
+    fn hand_out(page: &Endings, give: Gives) {
+        hand_out_values(&page.endings, give);
+    }
+}
+
+fn hand_out_values(endings: &[Ending], give: Gives) {
+    endings.iter().filter_map(|it| it.value.as_ref()?.stored()).for_each(|content| content.hand_out(give));
+}
+
+impl Read for ReadLog {
+    const SIGNED: bool = true;
+
+    fn hand_out(found: &FoundLog, give: Gives) {
+        found.log.iter().flat_map(|(_, log)| log.contents()).for_each(|content| content.hand_out(give));
+    }
+}
+
+impl Read for ListTasks {
+    const SIGNED: bool = true;
+}
+
 impl Read for ReadMail {}
 impl Read for ReadSection {}
-impl Read for ListTasks {}
-impl Read for ReadLog {}
-impl Read for ReadEndings {}
 impl Read for AwaitRound {}
 impl Read for AwaitSteering {}
 impl Read for ListWorkers {}

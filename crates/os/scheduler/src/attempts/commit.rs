@@ -111,6 +111,10 @@ impl Scheduler {
             cx.files.unpark(cx.txn, finished.parked);
             return Some(Err(lost));
         }
+        if let Some(objection) = part.objection_to_commit(cx.txn, ops.clone()) {
+            cx.files.unpark(cx.txn, finished.parked);
+            return Some(Err(Unapplied::Objection(objection)));
+        }
         Some(cx.files.commit(cx.txn, attempt, || part.reads(lease.task, pending), ops))
     }
 

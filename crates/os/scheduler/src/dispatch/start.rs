@@ -9,6 +9,7 @@ use tablestack_engine::{OrBroken, System, Txn};
 use tablestack_files::{Inputs, Starter, Trail, TxnTimestamp, Unapplied};
 use tablestack_protocol::codec;
 use tablestack_protocol::files::FileError;
+use tablestack_protocol::programs::Program;
 use tablestack_protocol::tasks::{Kind, Spec, TaskState, Work};
 use tablestack_protocol::{JobId, PartitionId, Path, SessionId, TaskNumber, WorkerId};
 
@@ -55,8 +56,14 @@ impl Scheduler {
         self.pack_if_swollen(cx);
         let number = place.number;
         let serial = self.leases_granted + 1;
+        // A growing job's tasks can overtake its announcement, which alone says what rights they have.
+        let lacks_rights = job > self.newest_job && !cx.txn.map().teams.directories.is_empty();
         let mut part = self.edit_part(job).or_broken("a queued task has a part")?;
         part.leave_place(place);
+        if lacks_rights {
+            part.defer_while_paused(cx.txn, number);
+            return None;
+        }
         if part.put_aside(cx.txn, number, congested)? {
             return None;
         }
@@ -211,6 +218,13 @@ impl PartMut<'_> {
     ) -> Option<Found> {
         let (_, pending) = self.unfinished(number)?;
         let is_program = Kind::of(&pending.spec.work) == Some(Kind::Exec);
+        let program = || is_program.then(|| self.program(number, &pending.spec)).flatten();
+        if let Some(objection) = self.objection_to_start(cx.txn, self.reads(number, pending), program) {
+            cx.files.unpark(cx.txn, parked);
+            self.count_attempt(number);
+            self.fail_attempt(cx.txn, number, &objection);
+            return Some(Found::Refused);
+        }
         // In a job that reuses, the worker looks at the outputs.
         let outputs =
             if is_program && !self.reuses { self.first_outputs(number, &pending.spec) } else { Vec::new() };
@@ -286,6 +300,11 @@ impl PartMut<'_> {
 
 impl Part {
     fn first_outputs(&self, number: TaskNumber, spec: &Spec) -> Vec<Path> {
+        let outputs = self.program(number, spec).into_iter().flat_map(|program| program.outputs);
+        outputs.take(OUTPUTS_CHECKED).map(|(_, path)| path).collect()
+    }
+
+    fn program(&self, number: TaskNumber, spec: &Spec) -> Option<Box<Program>> {
         let work = match spec.section {
             None => spec.work.decode(),
             Some(_) => {
@@ -293,8 +312,7 @@ impl Part {
                 codec::decode_versioned(&stretches.concat())
             }
         };
-        let Ok(Work::Exec(program)) = work else { return Vec::new() };
-        program.outputs.into_iter().take(OUTPUTS_CHECKED).map(|(_, path)| path).collect()
+        if let Ok(Work::Exec(program)) = work { Some(program) } else { None }
     }
 
     /// The lease after a step belongs to the same attempt.

@@ -30,6 +30,10 @@ impl Scheduler {
         let mut room = PUSH_BYTES;
         let encode = |mut group: Assignments| {
             group.has_separate_holders = system.has_separate_holders();
+            if !system.map().teams.directories.is_empty() {
+                let rights = |job| self.parts.get(&job)?.rights(system).map(Box::new);
+                group.assignments.iter_mut().for_each(|it| it.rights = rights(it.job));
+            }
             let enclosed = enclose_inputs(&mut group, recall, &mut room);
             let listed: usize = group.assignments.iter().map(size_of_assignment).sum();
             let mut push = Vec::with_capacity(ROW_BYTES + listed + enclosed);
@@ -106,6 +110,7 @@ impl Scheduler {
             needs: lease.needs.clone(),
             reuses: part.reuses,
             given: part.given.as_slice().into(),
+            rights: None,
             lineage: part.seal(lease.task).map(Box::new),
         })
     }

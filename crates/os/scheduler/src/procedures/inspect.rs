@@ -7,6 +7,7 @@ use std::time::Duration;
 use tablestack_engine::{Query, System};
 use tablestack_protocol::jobs::AwaitRound;
 use tablestack_protocol::limits::{LEASE_TICKS, PAGE_BYTES, PAGE_ROWS, TICK};
+use tablestack_protocol::roles::Credential;
 use tablestack_protocol::tasks::{
     ExplainTask, Explanation, ListTasks, Obstacle, TaskFilter, TaskPage, TaskState,
 };
@@ -19,6 +20,15 @@ const ROWS_SCANNED: usize = 32 << 10;
 const ARRIVES_WITHIN: Duration = TICK.saturating_mul(LEASE_TICKS as u32);
 
 impl Query<Scheduler> for ListTasks {
+    fn answer_to(
+        &self,
+        to: Credential,
+        scheduler: &Scheduler,
+        system: &System,
+    ) -> Result<Self::Output, Refusal> {
+        scheduler.require_shown(system, self.job, to).and_then(|()| self.answer(scheduler, system))
+    }
+
     fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<TaskPage, Refusal> {
         let mut page = TaskPage::default();
         let Some(part) = scheduler.readable_part(self.job) else {
@@ -51,6 +61,15 @@ impl Query<Scheduler> for ListTasks {
 }
 
 impl Query<Scheduler> for ExplainTask {
+    fn answer_to(
+        &self,
+        to: Credential,
+        scheduler: &Scheduler,
+        system: &System,
+    ) -> Result<Self::Output, Refusal> {
+        scheduler.require_shown(system, self.job, to).and_then(|()| self.answer(scheduler, system))
+    }
+
     fn answer(&self, scheduler: &Scheduler, system: &System) -> Result<Option<Explanation>, Refusal> {
         let explain = |part: Cow<Part>| {
             let (number, task) = part.find(&self.id)?;

@@ -9,6 +9,7 @@ use tablestack_protocol::exchange::WorkerMisuse;
 use tablestack_protocol::jobs::JobRefusal;
 use tablestack_protocol::logs::{FoundLog, LOG_PAGE_BYTES, LOG_PAGES, Pages, ReadLog, SaveLog};
 use tablestack_protocol::programs::Log;
+use tablestack_protocol::roles::Credential;
 use tablestack_protocol::tasks::TaskMisuse;
 use tablestack_protocol::{JobId, Refusal, TaskNumber, ensure};
 
@@ -51,6 +52,15 @@ impl Scheduler {
 }
 
 impl Query<Scheduler> for ReadLog {
+    fn answer_to(
+        &self,
+        to: Credential,
+        scheduler: &Scheduler,
+        system: &System,
+    ) -> Result<Self::Output, Refusal> {
+        scheduler.require_shown(system, self.job, to).and_then(|()| self.answer(scheduler, system))
+    }
+
     fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<FoundLog, Refusal> {
         let part = scheduler.readable_part(self.job).ok_or(JobRefusal::NoSuchJob)?;
         let task = part.tasks.get(self.task).ok_or(TaskMisuse::Reference)?;

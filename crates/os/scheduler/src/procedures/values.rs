@@ -8,6 +8,7 @@ use tablestack_protocol::growing::{Ending, Endings, FindEnding, ReadEndings, Rea
 use tablestack_protocol::jobs::JobRefusal;
 use tablestack_protocol::limits::{PAGE_BYTES, PAGE_ROWS};
 use tablestack_protocol::mail::Body;
+use tablestack_protocol::roles::Credential;
 use tablestack_protocol::{Refusal, TaskNumber, ensure};
 
 impl Part {
@@ -52,6 +53,15 @@ impl Query<Scheduler> for ReadValues {
 }
 
 impl Query<Scheduler> for ReadEndings {
+    fn answer_to(
+        &self,
+        to: Credential,
+        scheduler: &Scheduler,
+        system: &System,
+    ) -> Result<Self::Output, Refusal> {
+        scheduler.require_shown(system, self.job, to).and_then(|()| self.answer(scheduler, system))
+    }
+
     fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Endings, Refusal> {
         let part = scheduler.growing_part(self.job)?;
         let mut page = Endings { endings: Vec::new(), next: self.from };
@@ -70,6 +80,15 @@ impl Query<Scheduler> for ReadEndings {
 }
 
 impl Query<Scheduler> for FindEnding {
+    fn answer_to(
+        &self,
+        to: Credential,
+        scheduler: &Scheduler,
+        system: &System,
+    ) -> Result<Self::Output, Refusal> {
+        scheduler.require_shown(system, self.job, to).and_then(|()| self.answer(scheduler, system))
+    }
+
     fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Option<Ending>, Refusal> {
         let part = scheduler.growing_part(self.job)?;
         Ok(part.growth.numbers.get(&self.id).and_then(|&number| part.ending(number)))

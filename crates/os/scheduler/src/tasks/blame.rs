@@ -35,7 +35,11 @@ impl PartMut<'_> {
         let started_at = task.started_at().unwrap_or(task.leased_at);
         let on_roster = self.workers.get(&worker).or_broken("a task's worker is on its part's roster");
         let node = on_roster.map(|worker| worker.node.clone()).unwrap_or_default();
-        let quoted = Name::new(&error[..error.floor_char_boundary(QUOTED_BYTES)]);
+        // Anybody may read why a worker is set aside.
+        let quoted = match blame != Blame::Worker && self.is_private(txn) {
+            true => Name::new_static("see the task's error"),
+            false => Name::new(&error[..error.floor_char_boundary(QUOTED_BYTES)]),
+        };
         let blame = self.weigh_blame(txn, worker, started_at, blame, &quoted);
         txn.free(self.take_account(number).and_then(Body::into_stored));
 

@@ -15,6 +15,7 @@ mod parts;
 mod records;
 mod reruns;
 mod results;
+mod rights;
 mod steering;
 mod temporaries;
 

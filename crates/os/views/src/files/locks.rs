@@ -4,6 +4,7 @@ use crate::services::Services;
 use tablestack_locks::LockLease;
 use tablestack_protocol::cluster::PartitionKind;
 use tablestack_protocol::locks::{FileLock, LockKind, LockLeaseId};
+use tablestack_protocol::teams::Party;
 use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
 use tablestack_sql::{Result, view};
 
@@ -49,11 +50,24 @@ fn describe(kind: LockKind) -> &'static str {
     }
 }
 
-async fn plan(wanted: &Wanted) -> Result<Vec<Piece<()>>> {
-    Ok(pieces(wanted.partitions(&[PartitionKind::Work]).await?, (), Size::Some))
+/// The caller's party, if some directory is closed to it.
+type Given = Option<Party>;
+
+async fn plan(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
+    let party = wanted.viewer().await?.map(|viewer| viewer.party);
+    Ok(pieces(wanted.partitions(&[PartitionKind::Work]).await?, party, Size::Some))
 }
 
-fn rows(source: &Source<()>) -> impl Iterator<Item = Row<'_>> {
-    let tables = &source.snapshot.os().locks;
-    tables.locks.iter().filter_map(|((id, _), lock)| Some(Row { id, lease: tables.leases.get(id)?, lock }))
+fn rows(source: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
+    let (tables, teams) = (&source.snapshot.os().locks, &source.snapshot.map().teams);
+    // A long path has lost its top, so the holder decides.
+    let is_shown = move |row: &Row| {
+        let holder = || row.lease.credential.parse().map_or(Party::Trusted, |it| teams.party_of(it));
+        source.given.as_ref().is_none_or(|viewer| teams.require_job(viewer, &holder()).is_ok())
+    };
+    let all = tables
+        .locks
+        .iter()
+        .filter_map(|((id, _), lock)| Some(Row { id, lease: tables.leases.get(id)?, lock }));
+    all.filter(is_shown)
 }

@@ -16,6 +16,7 @@ use tablestack_engine::Database;
 use tablestack_engine::streams::RawMessage;
 use tablestack_files::{FileMessage, Key};
 use tablestack_protocol::files::Node;
+use tablestack_protocol::teams::top_of;
 use tablestack_protocol::{Inode, Name, PartitionId};
 use tablestack_sql::view::Wanted;
 use tablestack_sql::view::transit::{self, Sieve};
@@ -31,6 +32,8 @@ pub struct Share {
     /// All that it has at home in these directories.
     directories: Vec<(Inode, Path)>,
     strays: Vec<(Path, Name, Node)>,
+    /// The names in the root that it must leave out.
+    closed: BTreeSet<Name>,
 }
 
 pub struct Named<'a> {
@@ -45,6 +48,8 @@ pub struct Survey {
     pub directories: Vec<(Path, Node)>,
     pub shares: BTreeMap<PartitionId, Share>,
     pub stems: Stems,
+    /// The names in the root that the caller may not see.
+    closed: BTreeSet<Name>,
 }
 
 impl Share {
@@ -59,7 +64,9 @@ impl Share {
     pub fn files<'a>(&'a self, snapshot: &'a Database, portion: Portion) -> impl Iterator<Item = Named<'a>> {
         let entries = snapshot.files().names.entries().window(portion);
         let at_home = self.directories.iter().flat_map(move |(inode, directory)| {
-            in_directory(&entries, *inode).map(|(key, node)| Named { directory, name: &key.name, node })
+            let shown = in_directory(&entries, *inode)
+                .filter(|(key, _)| !is_among(&self.closed, key.directory, &key.name));
+            shown.map(|(key, node)| Named { directory, name: &key.name, node })
         });
         let strays = self.strays[portion.of(self.strays.len())].iter().map(|(directory, name, node)| Named {
             directory,
@@ -68,6 +75,10 @@ impl Share {
         });
         at_home.chain(strays).filter(|named| !named.node.is_directory())
     }
+}
+
+fn is_among(closed: &BTreeSet<Name>, directory: Inode, name: &str) -> bool {
+    directory == Inode::ROOT && closed.contains(name)
 }
 
 /// Whether these directories have so many names that they must be read in portions.
@@ -94,16 +105,22 @@ impl Named<'_> {
 }
 
 pub async fn survey(wanted: &Wanted) -> Result<Survey> {
-    let (keys, mut survey) = (&wanted.keys, Survey::default());
+    let keys = &wanted.keys;
     let parent = |path| split(path).0;
     let (top, depth) = match (keys.text("path"), keys.text("directory"), keys.prefix("path")) {
         (Some(path), ..) => (path, 0),
         (_, Some(directory), _) => (directory, 1),
         (.., prefix) => (prefix.map_or("", parent), usize::MAX),
     };
-    let top = top.trim_end_matches('/');
+    let closed = wanted.viewer().await?.map(|viewer| viewer.closed()).unwrap_or_default();
+    survey_from(wanted, top.trim_end_matches('/'), depth, closed).await
+}
+
+/// Goes down so many levels from `top`.
+async fn survey_from(wanted: &Wanted, top: &str, depth: usize, closed: BTreeSet<Name>) -> Result<Survey> {
+    let mut survey = Survey { closed, ..Survey::default() };
     // No path is relative, and a lookup would take the first name of one for the root.
-    if !top.is_empty() && !top.starts_with('/') {
+    if !top.is_empty() && !top.starts_with('/') || survey.closed.contains(top_of(top)) {
         return Ok(survey);
     }
     let path = |text| Path::new(wanted.any_of(&["path", "directory"]).then_some(text));
@@ -162,11 +179,16 @@ impl Survey {
         let (mut below, mut places) = (Vec::new(), BTreeSet::new());
         for parent @ Step { path, node: Node { inode, .. }, .. } in &parents {
             for &home in away.spreads.get(inode).map_or(&[inode.maker()][..], Vec::as_slice) {
-                self.shares.entry(home).or_default().directories.push((*inode, path.clone()));
+                let share = self.shares.entry(home).or_default();
+                share.directories.push((*inode, path.clone()));
+                if *inode == Inode::ROOT {
+                    share.closed = self.closed.clone();
+                }
                 places.insert((home, *inode));
             }
             for (name, node) in away.strays.get(inode).into_iter().flatten().cloned() {
                 match node.is_directory() {
+                    _ if is_among(&self.closed, *inode, &name) => {}
                     true => below.push(parent.down(&name, node)),
                     false => {
                         self.shares.entry(inode.maker()).or_default().strays.push((path.clone(), name, node))
@@ -175,6 +197,9 @@ impl Survey {
             }
         }
         for (key, node) in heard.subdirectories(wanted, places).await? {
+            if is_among(&self.closed, key.directory, &key.name) {
+                continue;
+            }
             let first = parents.partition_point(|parent| parent.node.inode < key.directory);
             let named = parents[first..].iter().take_while(|parent| parent.node.inode == key.directory);
             below.extend(named.map(|parent| parent.down(&key.name, node.clone())));
@@ -391,4 +416,38 @@ fn read_ahead(snapshot: &Database, from: &[(Key, Node)]) -> Vec<(Inode, Vec<(Key
         ahead.push((inode, below));
     }
     ahead
+}
+
+/// The size of all the files below a path, whoever asks.
+pub async fn bytes_within(wanted: &Wanted, top: &str) -> Result<u64> {
+    let Survey { shares, .. } = survey_from(wanted, top, usize::MAX, BTreeSet::new()).await?;
+    let questions = Vec::from_iter(shares.into_iter().map(|(partition, share)| (partition, BytesOf(share))));
+    Ok(wanted
+        .snapshot
+        .ask_each(questions)
+        .await?
+        .into_iter()
+        .map(|(_, bytes)| bytes)
+        .fold(0, u64::saturating_add))
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct BytesOf(Share);
+
+impl LongQuestion for BytesOf {
+    const NAME: &str = "BytesOf";
+    type Answer = u64;
+
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<u64> {
+        let sum = |snapshot: &Database, portion| {
+            let sizes =
+                self.0.files(snapshot, portion).filter_map(|file| Some(file.node.content.as_ref()?.size()));
+            vec![sizes.fold(0, u64::saturating_add)]
+        };
+        let sums: Vec<u64> = match self.0.is_long(snapshot) {
+            true => allowance.collect(snapshot, sum)?,
+            false => sum(snapshot, Portion::WHOLE),
+        };
+        Ok(sums.into_iter().fold(0, u64::saturating_add))
+    }
 }

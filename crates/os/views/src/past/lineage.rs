@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tablestack_engine::Database;
 use tablestack_lineage::{Access, Record, Version};
 use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::teams::{Party, top_of};
 use tablestack_protocol::{Inode, JobId, Name, PartitionId};
 use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
 use tablestack_sql::{Question, Result, view};
@@ -42,31 +43,44 @@ struct Row<'a> {
     access: Access,
 }
 
-pub type JobNames = BTreeMap<JobId, Name>;
+type JobNames = BTreeMap<JobId, Name>;
+
+#[derive(Serialize, Deserialize)]
+struct Given {
+    jobs: JobNames,
+    /// The names in the root that are closed to the caller. If there are any, it may see only these jobs.
+    closed: BTreeSet<Name>,
+}
 
 pub fn verb(access: &Access) -> &'static str {
     if access.wrote { "wrote" } else { "read" }
 }
 
-async fn plan(wanted: &Wanted) -> Result<Vec<Piece<JobNames>>> {
-    let mut names = JobNames::new();
-    if wanted.any_of(&["job"]) || wanted.keys.text("job").is_some() {
+async fn plan(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
+    let (mut jobs, viewer) = (JobNames::new(), wanted.viewer().await?);
+    if wanted.any_of(&["job"]) || wanted.keys.text("job").is_some() || viewer.is_some() {
         let recorded = wanted.snapshot.ask_work_partitions(RecordedJobs).await?;
-        names = wanted
-            .snapshot
-            .ask(PartitionId::MAP, NamesOf(recorded.into_iter().flat_map(|it| it.1).collect()))
-            .await?;
-        names.retain(|_, name| wanted.keys.allow("job", name));
+        jobs = names_of(wanted, recorded.into_iter().flat_map(|it| it.1).collect()).await?;
+        jobs.retain(|_, name| wanted.keys.allow("job", name));
     }
     let size = if wanted.keys.text("version").is_some() { Size::Few } else { Size::Many };
-    Ok(pieces(wanted.partitions(&[PartitionKind::Work]).await?, names, size))
+    let given = Given { jobs, closed: viewer.map(|viewer| viewer.closed()).unwrap_or_default() };
+    Ok(pieces(wanted.partitions(&[PartitionKind::Work]).await?, given, size))
 }
 
-fn is_long(source: &Source<JobNames>) -> bool {
+/// Leaves out the jobs that the caller may not see.
+pub async fn names_of(wanted: &Wanted, jobs: BTreeSet<JobId>) -> Result<JobNames> {
+    let (all, viewer) = (wanted.snapshot.ask(PartitionId::MAP, NamesOf(jobs)).await?, wanted.viewer().await?);
+    let shown =
+        all.into_iter().filter(|(_, (_, party))| viewer.as_ref().is_none_or(|it| it.sees_work_of(party)));
+    Ok(shown.map(|(job, (name, _))| (job, name)).collect())
+}
+
+fn is_long(source: &Source<Given>) -> bool {
     source.keys.text("version").is_none()
 }
 
-fn rows(Source { snapshot, keys, given, portion, .. }: &Source<JobNames>) -> impl Iterator<Item = Row<'_>> {
+fn rows(Source { snapshot, keys, given, portion, .. }: &Source<Given>) -> impl Iterator<Item = Row<'_>> {
     let lineage = &snapshot.os().lineage;
     let found = keys.text("version").map(Version::parse).map(|version| {
         let candidates = [true, false].into_iter().filter(|&wrote| wrote || keys.allow("access", "read"));
@@ -77,15 +91,14 @@ fn rows(Source { snapshot, keys, given, portion, .. }: &Source<JobNames>) -> imp
         found.is_none().then(|| lineage.records.window(*portion).iter().map(|(number, it)| (*number, it)));
     let records = found.into_iter().flatten().chain(all.into_iter().flatten());
     let is_wanted = move |(_, record): &(Inode, &Record)| {
-        keys.allow("task", &record.task) && (keys.text("job").is_none() || given.contains_key(&record.job))
+        keys.allow("task", &record.task)
+            && (keys.text("job").is_none() && given.closed.is_empty() || given.jobs.contains_key(&record.job))
     };
     records.filter(is_wanted).flat_map(move |(number, record)| {
-        lineage.accesses(number).map(move |access| Row {
-            job: given.get(&record.job),
-            number,
-            record,
-            access,
-        })
+        lineage
+            .accesses(number)
+            .filter(|access| !given.closed.contains(top_of(&access.path)))
+            .map(move |access| Row { job: given.jobs.get(&record.job), number, record, access })
     })
 }
 
@@ -102,17 +115,23 @@ impl Question for RecordedJobs {
     }
 }
 
-/// The names of jobs that have records, even if they have been removed.
+/// The names and rights of jobs that have records, even if they have been removed.
 #[derive(Serialize, Deserialize)]
-pub struct NamesOf(pub BTreeSet<JobId>);
+pub struct NamesOf(BTreeSet<JobId>);
 
 impl Question for NamesOf {
     const NAME: &str = "NamesOf";
-    type Answer = JobNames;
+    type Answer = BTreeMap<JobId, (Name, Party)>;
 
-    fn answer(self, snapshot: &Database) -> JobNames {
-        let listed = |job| snapshot.jobs().rows.get(&job).map(|row| &row.job.name);
-        let name = |job| Some((job, snapshot.os().lineage.job_name(job).or_else(|| listed(job))?.clone()));
+    fn answer(self, snapshot: &Database) -> Self::Answer {
+        let listed = |job| {
+            snapshot
+                .jobs()
+                .rows
+                .get(&job)
+                .map(|it| (it.job.name.clone(), it.job.owner.party(&it.job.steering)))
+        };
+        let name = |job| Some((job, snapshot.os().lineage.job(job).or_else(|| listed(job))?));
         self.0.into_iter().filter_map(name).collect()
     }
 }

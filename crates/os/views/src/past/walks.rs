@@ -1,6 +1,6 @@
 //! Following the lineage from one file, by its indexes. A recursive query over `lineage` gives the same rows, but scans.
 
-use super::lineage::{NamesOf, verb};
+use super::lineage::{names_of, verb};
 use crate::files::namespace;
 use crate::services::Services;
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,13 @@ async fn descendants(wanted: &Wanted) -> Result<Vec<Row>> {
 async fn walk(wanted: &Wanted, wrote: bool) -> Result<Vec<Row>> {
     let unnamed = || Error::execution("say which file to begin at, as in `where origin = '/path'`");
     let origin = Name::new(wanted.keys.text("origin").ok_or_else(unnamed)?);
+    let viewer = wanted.viewer().await?;
+    if let Some(viewer) = viewer.as_ref().filter(|_| origin.starts_with('/')) {
+        viewer
+            .teams()
+            .require_path(&viewer.party, &origin)
+            .map_err(|bar| Error::Forbidden(bar.to_string()))?;
+    }
     let everywhere = wanted.snapshot.work_partitions().await?;
     let mut level = versions_of(wanted, &origin).await?;
     let (mut reached, mut visited, mut rows) = (level.clone(), BTreeSet::new(), Vec::new());
@@ -96,9 +103,14 @@ async fn walk(wanted: &Wanted, wrote: bool) -> Result<Vec<Row>> {
         }
         let questions =
             Vec::from_iter(questions.into_iter().map(|(to, versions)| (to, Touching { versions, wrote })));
-        for (number, record, accesses) in
-            wanted.snapshot.ask_each(questions).await?.into_iter().flat_map(|it| it.1)
-        {
+        let mut found =
+            Vec::from_iter(wanted.snapshot.ask_each(questions).await?.into_iter().flat_map(|it| it.1));
+        if let Some(viewer) = &viewer {
+            let shown = names_of(wanted, found.iter().map(|(_, record, _)| record.job).collect()).await?;
+            found.retain(|(_, record, _)| shown.contains_key(&record.job));
+            found.iter_mut().for_each(|(.., accesses)| accesses.retain(|it| viewer.sees_path(&it.path)));
+        }
+        for (number, record, accesses) in found {
             wanted.charge(2 * accesses.len(), accesses.iter().map(|access| access.path.len()).sum())?;
             let (is_new, record) = (visited.insert(number), Arc::new(record));
             for access in accesses.into_iter().filter(|access| is_new || access.wrote == wrote) {
@@ -116,10 +128,7 @@ async fn walk(wanted: &Wanted, wrote: bool) -> Result<Vec<Row>> {
             }
         }
     }
-    let names = wanted
-        .snapshot
-        .ask(PartitionId::MAP, NamesOf(rows.iter().map(|row| row.record.job).collect()))
-        .await?;
+    let names = names_of(wanted, rows.iter().map(|row| row.record.job).collect()).await?;
     rows.iter_mut().for_each(|row| row.job = names.get(&row.record.job).cloned());
     Ok(rows)
 }

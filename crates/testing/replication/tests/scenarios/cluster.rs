@@ -213,7 +213,7 @@ impl Cluster {
                 match tell {
                     Tell::Answer { id, answer } => assert!(self.answers.insert(id, answer).is_none()),
                     Tell::Push(news) => self.assignments.push(codec::decode(&news).unwrap()),
-                    Tell::Progress { .. } => unreachable!("only a socket tells that"),
+                    Tell::Progress { .. } | Tell::Tickets(_) => unreachable!("only a socket tells that"),
                 }
             }
             Effect::Send { to, message } => self.network.push((to, message)),

@@ -46,6 +46,7 @@ pub fn try_mutants(database: &Database, request: &Request, timeout_ticks: u64) {
             | Ask::Status { .. }
             | Ask::Confirm { .. }
             | Ask::Put { .. }
+            | Ask::Show(_)
             | Ask::Get { .. } => {}
         }
     }

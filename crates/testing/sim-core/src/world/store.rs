@@ -315,6 +315,7 @@ impl Store {
                 return incarnation.replica_thread.request(now, from, weighed);
             }
             Ask::Put { .. } | Ask::Get { .. } => unreachable!("the holder gets these"),
+            Ask::Show(_) => return,
             Ask::Confirm { .. } => {
                 return incarnation.replica_thread.request(now, from, weighed);
             }

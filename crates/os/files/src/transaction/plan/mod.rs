@@ -20,6 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tablestack_engine::System;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{Appends, FileError, FileOp, Mark, Node, Revision, VersionId};
+use tablestack_protocol::teams::{Directory, top_of};
 use tablestack_protocol::unix::Unix;
 use tablestack_protocol::{Inode, JobId, Path, TaskRef, Time};
 
@@ -380,6 +381,13 @@ impl<'a, 'p> Plan<'a, 'p> {
         node = self.take_to_move(from, node)?;
         if from != to && from.contains(to) && node.is_directory() {
             return Err(FileError::IntoItself { from: from.to_string(), to: to.to_string() }.into());
+        }
+        let top = top_of(to.as_str());
+        if let Some(Directory { team, .. }) = self.system.map().teams.directories.get(top)
+            && node.is_directory()
+            && top_of(from.as_str()) != top
+        {
+            return Err(FileError::IntoTeams { from: from.to_string(), team: team.clone() }.into());
         }
         let (target, replaced) = self.vacate(to, !node.is_directory(), replace)?;
         if let Some((first, latest)) = replaced.and_then(|it| it.displaced) {

@@ -1,0 +1,37 @@
+//! Teams' directories on a mount.
+
+use super::Mount;
+use crate::harness::Cluster;
+
+#[test]
+fn a_teams_directory_is_closed_to_mounts_that_were_inside_and_its_own_go_on() {
+    let cluster = Cluster::with_teams(&["--workers=0"]);
+    let mount = |who: &str| Mount::new(&cluster, who, &["--cluster", &cluster.path(&format!("{who}.toml"))]);
+    let (Some(ann), Some(bob)) = (mount("ann"), mount("bob")) else { return };
+    let close = |team: &str| {
+        let (program, access) = (env!("CARGO_BIN_EXE_tablestack"), cluster.path("access.toml"));
+        format!("{program} --cluster {access} team set {team} --directory /{team} >/dev/null")
+    };
+    let across = format!(
+        "cd vision/deep; exec 3<small 4>>log; echo a >&4; {}; cat <&3; flock 3; echo b >&4; exec 4>&-; cat log; ls",
+        close("speech")
+    );
+    assert_eq!(ann.shell(&across).ok().text(), "husha\nb\nlarge\nlog\nsmall\n");
+
+    bob.shell(&format!("cd vision/deep; cat small; {}; ls", close("vision"))).fails(2, "Permission denied");
+    for script in [
+        "cat vision/deep/small",
+        "touch vision/new",
+        "mv vision mine",
+        "mv open/large vision",
+        "rmdir vision",
+    ] {
+        bob.shell(script).fails(1, "Permission denied");
+    }
+    let listing = bob.shell("ls -l; echo a > speech/a; cat speech/a; cmp open/large open/large").ok().text();
+    assert!(listing.contains("d---------") && listing.ends_with("vision\na\n"), "{listing}");
+    ann.shell("mv open vision/open; cmp -s vision/open/large vision/deep/large || ls vision/open/large").ok();
+
+    cluster.run(&["team", "set", "speech", "--bytes=1K"]).ok();
+    bob.shell("dd if=/dev/zero of=speech/big bs=2K count=1 conv=fsync").fails(1, "Disk quota exceeded");
+}
