@@ -1,6 +1,6 @@
 //! Frames: a length, a checksum and an encoded value.
 //!
-//! A store has thousands of connections, most of them quiet, so buffers are small unless they are in
+//! A store has thousands of connections, most of them quiet, so a buffer exists only while it is in
 //! use. A length is only a claim: memory is taken as the bytes arrive.
 //!
 //! A frame that ends in a block is special, since copying blocks is much of a holder's work. It is received into a buffer
@@ -9,7 +9,9 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
 use std::time::Duration;
 use tablestack_wire::codec::{self, DecodeError};
 use tablestack_wire::frames::{Ask, Request, Response, Tell};
@@ -21,8 +23,10 @@ use tokio::time::Instant;
 const HEADER_BYTES: usize = 8;
 /// The least room that a read is offered.
 const READ_BYTES: usize = 4 << 10;
-/// An empty buffer that is larger than this is given back.
-const IDLE_BYTES: usize = 64 << 10;
+/// The room of a new buffer, which takes most frames whole.
+const FRESH_BYTES: usize = 16 << 10;
+/// So much of a block leaves with the head of its frame.
+const WITH_HEAD_BYTES: usize = 64 << 10;
 /// The sizes of a block that is worth not copying. Each takes three bytes to encode.
 const BLOCK_SIZES: std::ops::RangeInclusive<usize> = 16 << 10..=BLOCK_BYTES;
 /// A frame has no more than this before its block.
@@ -69,6 +73,7 @@ fn write_header(header: &mut [u8], body: &[u8]) {
 pub struct FrameReader<R> {
     source: R,
     buffer: Vec<u8>,
+    /// An empty buffer that is larger than this is given back.
     idle_bytes: usize,
     /// How much of the buffer has been handed out.
     consumed: usize,
@@ -88,7 +93,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         FrameReader {
             source,
             buffer: Vec::new(),
-            idle_bytes: IDLE_BYTES,
+            idle_bytes: 0,
             consumed: 0,
             is_for_block: false,
             untold: Duration::ZERO,
@@ -199,7 +204,8 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     fn make_room(&mut self, missing: usize) {
         self.buffer.drain(..self.consumed);
         self.consumed = 0;
-        release_if_idle(&mut self.buffer, self.idle_bytes);
+        release_if_idle(&mut self.buffer, self.idle_bytes.max(FRESH_BYTES));
+        make_if_missing(&mut self.buffer);
         if self.buffer.capacity() - self.buffer.len() < missing.min(READ_BYTES) {
             let Some(start) = start_of_block(&self.buffer) else {
                 return self.buffer.reserve_exact(missing.min(7 * self.buffer.len()) + READ_BYTES);
@@ -214,10 +220,15 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     async fn fill(&mut self, missing: usize) -> Result<(), FrameError> {
-        if !self.is_for_block {
-            self.make_room(missing);
-        }
-        match self.source.read_buf(&mut self.buffer).await {
+        let read = poll_fn(|context| {
+            if !self.is_for_block {
+                self.make_room(missing);
+            }
+            let read = pin!(self.source.read_buf(&mut self.buffer)).poll(context);
+            release_if_idle(&mut self.buffer, self.idle_bytes);
+            read
+        });
+        match read.await {
             Ok(0) => Err(FrameError::Closed),
             Ok(_) => {
                 self.waiting_since = None;
@@ -247,6 +258,12 @@ fn encoded_len(len: usize) -> [u8; 3] {
     [len as u8 | 0x80, (len >> 7) as u8 | 0x80, (len >> 14) as u8]
 }
 
+fn make_if_missing(buffer: &mut Vec<u8>) {
+    if buffer.capacity() == 0 {
+        buffer.reserve_exact(FRESH_BYTES);
+    }
+}
+
 fn release_if_idle(buffer: &mut Vec<u8>, idle_bytes: usize) {
     if buffer.is_empty() && buffer.capacity() > idle_bytes {
         *buffer = Vec::new();
@@ -273,6 +290,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 
     /// Adds a frame to the next [`flush`](Self::flush).
     pub fn push<T: Serialize + ?Sized>(&mut self, value: &T) -> Result<(), FrameError> {
+        make_if_missing(&mut self.buffer);
         self.buffer.extend_from_slice(&std::mem::take(&mut self.block));
         append_frame(value, &mut self.buffer)
     }
@@ -294,7 +312,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         header[..4].copy_from_slice(&((head.len() + block.len()) as u32).to_le_bytes());
         header[4..].copy_from_slice(&codec::checksum_of_both(head, &block).to_le_bytes());
         // The head alone would take a packet, and wake the holder for nothing.
-        self.buffer.extend_from_slice(&block.split_to(block.len().min(IDLE_BYTES)));
+        self.buffer.extend_from_slice(&block.split_to(block.len().min(WITH_HEAD_BYTES)));
         self.block = block;
         Ok(())
     }
@@ -325,10 +343,8 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     /// Flushes, and then sends frames that were made by [`append_frame`].
     pub async fn send_framed(&mut self, frames: &[u8]) -> Result<(), FrameError> {
         self.sink.write_all(&self.buffer).await?;
-        self.buffer.clear();
-        release_if_idle(&mut self.buffer, IDLE_BYTES);
+        self.buffer = Vec::new();
         self.sink.write_all(&std::mem::take(&mut self.block)).await?;
-        release_if_idle(&mut self.buffer, IDLE_BYTES);
         self.sink.write_all(frames).await?;
         Ok(self.sink.flush().await?)
     }

@@ -19,6 +19,7 @@ mod frames;
 mod gate;
 mod lobby;
 pub mod private;
+mod socket;
 mod standstill;
 mod tls;
 

@@ -5,6 +5,7 @@
 //! that credential may have that service, and if not, why.
 
 use crate::certificate::{credential_in, server_name};
+use crate::socket::Socket;
 use crate::{Access, AccessError, Credential, FrameError, FrameReader, FrameWriter, Gate, Pass, Right, Role};
 use rustls::crypto::ring::{cipher_suite, kx_group};
 use rustls::crypto::{CryptoProvider, SupportedKxGroup};
@@ -19,7 +20,7 @@ use std::os::fd::AsFd;
 use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::{FORMAT_VERSION, Format, NodeId, Refusal};
-use tokio::io::{BufReader, ReadHalf, WriteHalf};
+use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
@@ -32,15 +33,13 @@ const KEEPALIVE: Duration = Duration::from_secs(5);
 const UNACKNOWLEDGED: Duration = Duration::from_secs(10);
 /// A client encrypts so much for one system call, each of which may wake the other end.
 const SEND_BYTES: usize = 256 << 10;
-/// TLS reads 4 KiB at a time. A buffer beneath it saves most of those system calls.
-const SOCKET_BUFFER_BYTES: usize = 32 << 10;
 /// Thousands of clients may shake hands at once. A server chooses the strongest key exchange that is offered, so ours
 /// offer only this one.
 static CHEAPEST_EXCHANGE: &[&dyn SupportedKxGroup] = &[kx_group::X25519];
 static ALL_EXCHANGES: &[&dyn SupportedKxGroup] =
     &[kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
 
-type Stream = TlsStream<BufReader<TcpStream>>;
+type Stream = TlsStream<Socket>;
 pub type Reader = FrameReader<ReadHalf<Stream>>;
 pub type Writer = FrameWriter<WriteHalf<Stream>>;
 
@@ -119,7 +118,7 @@ impl Connection {
         let mut writer = None;
         let reader = self.reader.map_source(|source| {
             let mut stream = source.unsplit(self.writer.into_sink());
-            let socket = stream.get_mut().0.get_mut();
+            let socket = &mut stream.get_mut().0.tcp;
             if let Ok(copy) =
                 socket.as_fd().try_clone_to_owned().and_then(|it| TcpStream::from_std(it.into()))
             {
@@ -135,8 +134,8 @@ impl Connection {
     /// Leaves TLS without a word, and drops whatever is buffered. So nothing may be on its way.
     pub fn into_socket(self) -> TcpStream {
         match self.reader.into_source().unsplit(self.writer.into_sink()) {
-            TlsStream::Client(stream) => stream.into_inner().0.into_inner(),
-            TlsStream::Server(stream) => stream.into_inner().0.into_inner(),
+            TlsStream::Client(stream) => stream.into_inner().0.tcp,
+            TlsStream::Server(stream) => stream.into_inner().0.tcp,
         }
     }
 }
@@ -358,9 +357,9 @@ fn peer_of(session: &CommonState) -> Option<Credential> {
     credential_in(session.peer_certificates()?.first()?)
 }
 
-fn prepare(socket: TcpStream) -> io::Result<BufReader<TcpStream>> {
+fn prepare(socket: TcpStream) -> io::Result<Socket> {
     keep_close_watch(&socket)?;
-    Ok(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket))
+    Ok(socket.into())
 }
 
 #[allow(deprecated, reason = "`ring` has no post-quantum key exchange, but builds with only a C compiler")]
