@@ -8,67 +8,78 @@
 
 use crate::checkpoint::{LoadError, Sink, Source};
 use bytes::Bytes;
+use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use std::any::type_name;
-use std::io::{self, Write};
 use tablestack_wire::limits::MAX_PAGE_BYTES;
 use tablestack_wire::{Format, codec};
 
 /// Room for a usual page.
-const USUAL_BYTES: usize = 48 << 10;
+const USUAL_BYTES: usize = 32 << 10;
 const HEAD_BYTES: usize = 4;
 const _: () = assert!(MAX_PAGE_BYTES < 1 << 24, "a piece's length fits in three bytes");
 
-/// Takes a value's encoding, and hands each piece that it fills to `on_full`.
-struct Cutter<F> {
-    piece: Vec<u8>,
-    on_full: F,
+/// Takes a value's encoding, and hands each piece that it fills to `on_full`, which says whether to go on.
+struct Cutter<'a> {
+    piece: &'a mut Vec<u8>,
+    on_full: &'a mut dyn FnMut(&[u8]) -> bool,
 }
 
-impl<F: FnMut(&[u8]) -> io::Result<()>> Write for Cutter<F> {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let taken = bytes.len().min(MAX_PAGE_BYTES - self.piece.len());
-        self.piece.extend_from_slice(&bytes[..taken]);
-        if self.piece.len() == MAX_PAGE_BYTES {
-            (self.on_full)(&self.piece)?;
+impl Cutter<'_> {
+    #[cold]
+    fn extend_beyond_piece(&mut self, mut bytes: &[u8]) -> postcard::Result<()> {
+        while let Some(fitting) = bytes.split_off(..MAX_PAGE_BYTES - self.piece.len()) {
+            self.piece.extend_from_slice(fitting);
+            if !(self.on_full)(self.piece) {
+                return Err(postcard::Error::SerializeBufferFull);
+            }
             self.piece.clear();
         }
-        Ok(taken)
-    }
-
-    /// It is called for every field of every row, and most are a byte long.
-    #[inline]
-    fn write_all(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        while self.piece.len() + bytes.len() >= MAX_PAGE_BYTES {
-            bytes = &bytes[self.write(bytes)?..];
-        }
-        codec::append(&mut self.piece, bytes);
-        Ok(())
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
+        self.piece.extend_from_slice(bytes);
         Ok(())
     }
 }
 
-/// Returns the last piece, compressed, unless `on_full` fails.
-fn cut<T: Serialize>(value: &T, on_full: impl FnMut(&[u8]) -> io::Result<()>) -> Option<Vec<u8>> {
-    let cutter = postcard::to_io(value, Cutter { piece: Vec::with_capacity(USUAL_BYTES), on_full }).ok()?;
-    Some(compress(&cutter.piece))
+impl Flavor for Cutter<'_> {
+    type Output = ();
+
+    /// It is called for every field of every row, and most are a byte long.
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if self.piece.len() + bytes.len() >= MAX_PAGE_BYTES {
+            return self.extend_beyond_piece(bytes);
+        }
+        codec::append(self.piece, bytes);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
+}
+
+/// Returns the last piece that was begun, and whether the value has ended in it.
+fn cut<T: Serialize>(value: &T, on_full: &mut dyn FnMut(&[u8]) -> bool) -> (Vec<u8>, bool) {
+    let mut piece = Vec::with_capacity(USUAL_BYTES);
+    let has_ended = postcard::serialize_with_flavor(value, Cutter { piece: &mut piece, on_full }).is_ok();
+    (piece, has_ended)
 }
 
 /// Packs a value as one piece, or returns `None` if it is too large. Finding that out costs no more than one piece.
 pub(crate) fn pack<T: Serialize>(value: &T) -> Option<Bytes> {
-    cut(value, |_| Err(io::ErrorKind::FileTooLarge.into())).map(Bytes::from)
+    let (piece, has_ended) = cut(value, &mut |_| false);
+    has_ended.then(|| compress(&piece).into())
 }
 
 /// A value's encoding, as far as one piece goes, and not compressed.
 pub(crate) fn first_piece<T: Serialize>(value: &T) -> Vec<u8> {
-    let mut cutter =
-        Cutter { piece: Vec::new(), on_full: |_: &[u8]| Err(io::ErrorKind::FileTooLarge.into()) };
-    let _ = postcard::to_io(value, &mut cutter);
-    cutter.piece
+    cut(value, &mut |_| false).0
 }
 
 pub(crate) fn unpack<T: DeserializeOwned>(piece: &[u8]) -> Result<T, LoadError> {
@@ -84,11 +95,12 @@ fn decode<T: DeserializeOwned>(encoded: &[u8], format: Format) -> Result<T, Load
 }
 
 pub fn save_value<T: Serialize>(value: &T, sink: &mut dyn Sink) {
-    let last = cut(value, |full| {
+    let (last, has_ended) = cut(value, &mut |full| {
         sink.put(&compress(full));
-        Ok(())
+        true
     });
-    sink.put(&last.expect("rows have known lengths"));
+    assert!(has_ended, "rows have known lengths");
+    sink.put(&compress(&last));
 }
 
 pub fn load_value<T: DeserializeOwned>(source: &mut dyn Source) -> Result<T, LoadError> {

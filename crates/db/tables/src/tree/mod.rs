@@ -111,7 +111,17 @@ impl<K: Ord + Clone, V, const PINNED: usize> Tree<K, V, PINNED> {
         let is_near = match near.get(last_position).map(|(other, _)| key.cmp(other)) {
             Some(Ordering::Equal) => return (last_place, Ok(last_position)),
             Some(Ordering::Less) => near[0].0 <= *key,
-            Some(Ordering::Greater) => *key <= near[near.len() - 1].0,
+            Some(Ordering::Greater) if *key <= near[near.len() - 1].0 => true,
+            // Keys that arrive in order belong at the end of the last leaf.
+            Some(Ordering::Greater) => {
+                let next = branch.get(last_place.leaf + 1).map(|(first, _)| first);
+                let next = next.or_else(|| self.branches.get(last_place.branch + 1).map(|(first, _)| first));
+                if next.is_none_or(|next| key < next) {
+                    self.finger.set(last_place, near.len() - 1);
+                    return (last_place, Err(near.len()));
+                }
+                false
+            }
             None => false,
         };
         let place = if is_near { last_place } else { self.place_for(key) };
