@@ -20,7 +20,7 @@ use tablestack_wire::frames::Ask;
 use tablestack_wire::procedure::{Answer, Invocation, Opened, Procedure, ProcedureId, ServiceId, Signature};
 use tablestack_wire::roles::Role;
 use tablestack_wire::tickets::{Gives, Reach, Reaches};
-use tablestack_wire::{Misuse, Refusal, codec, ensure};
+use tablestack_wire::{Misuse, Refusal, codec, ensure, shared};
 
 pub struct Application {
     name: &'static str,
@@ -140,8 +140,9 @@ impl Application {
             let call = Opened::new(bytes)?;
             ensure(call.caller.is_none(), Misuse::NoSuchProcedure)?;
             let listed = self.procedure(call.procedure, is_call)?;
-            call.format
-                .during(|| (listed.weigh)(&Arrival { role, call, bytes: bytes.len(), blob_bytes, proof }))
+            let (format, arrival) =
+                (call.format, Arrival { role, call, bytes: bytes.len(), blob_bytes, proof });
+            shared::with_frame(bytes.clone(), |_| format.during(|| (listed.weigh)(&arrival)))
         };
         match ask {
             Ask::Call { invocation, blob, proof, .. } => weigh(invocation, true, blob.len(), &proof[..]),

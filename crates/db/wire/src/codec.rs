@@ -21,7 +21,7 @@ pub fn encode_into<T: Serialize + ?Sized>(value: &T, buffer: &mut Vec<u8>) {
 }
 
 /// Appends one field's bytes. Most are a number of a few bytes, for which a call of `memcpy` costs more than the copy.
-#[inline]
+#[inline(always)]
 pub fn append(buffer: &mut Vec<u8>, bytes: &[u8]) {
     match *bytes {
         [a] => buffer.push(a),
@@ -186,8 +186,12 @@ pub fn checksum(bytes: &[u8]) -> u32 {
     crc32fast::hash(bytes)
 }
 
-/// The [`checksum`] of so many zeros, without going through them.
+/// The [`checksum`] of so many zeros, without going through them unless that is quicker.
 pub fn checksum_of_zeros(len: usize) -> u32 {
+    static ZEROS: [u8; 2048] = [0; _];
+    if let Some(zeros) = ZEROS.get(..len) {
+        return checksum(zeros);
+    }
     // Combining appends zeros to the register, which begins as all ones and is inverted at the end.
     let mut register = crc32fast::Hasher::new_with_initial(!0);
     register.combine(&crc32fast::Hasher::new_with_initial_len(0, len as u64));
@@ -199,6 +203,7 @@ pub fn checksum_of_zeros(len: usize) -> u32 {
 #[derive(Serialize, Deserialize)]
 #[serde(transparent, bound = "")]
 pub struct Encoded<T> {
+    #[serde(deserialize_with = "crate::shared::bytes")]
     bytes: Bytes,
     #[serde(skip)]
     of: PhantomData<fn() -> T>,
@@ -221,6 +226,11 @@ impl<T: Serialize + DeserializeOwned> Encoded<T> {
 
     pub fn decode(&self) -> Result<T, DecodeError> {
         decode_versioned(&self.bytes)
+    }
+
+    /// The value's own bytes are [shares](crate::shared) in these.
+    pub fn decode_in_place(self) -> Result<T, DecodeError> {
+        crate::shared::with_frame(self.bytes, |bytes| decode_versioned(bytes))
     }
 }
 

@@ -44,10 +44,10 @@ impl ClusterMap {
 
     /// Whether a map of that history is sure to be neither an ancestor of this one nor a descendant.
     pub fn is_foreign_to(&self, theirs: Option<History>) -> bool {
-        let Some((ours, theirs)) = self.history().zip(theirs) else { return false };
+        let Some(theirs) = theirs.filter(|_| self.version > 1) else { return false };
         match self.impositions.get(..theirs.impositions) {
             Some(shared) => self.history_after(shared) != theirs,
-            None => ours.bootstrap != theirs.bootstrap,
+            None => self.history_after(&[]).bootstrap != theirs.bootstrap,
         }
     }
 

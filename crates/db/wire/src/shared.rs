@@ -1,4 +1,4 @@
-//! Decoding a block without copying it out of its frame.
+//! Decoding bytes without copying them out of their frame.
 //!
 //! Serde can lend a decoded value a slice, but not a share in a buffer. So the frame is known to the thread meanwhile.
 
@@ -13,7 +13,7 @@ thread_local! {
     static FRAME: RefCell<Bytes> = const { RefCell::new(Bytes::new()) };
 }
 
-/// A block that `decode` finds in the frame keeps the whole frame alive.
+/// Any [`bytes`] that `decode` finds in the frame keep the whole frame alive.
 pub fn with_frame<T>(frame: Bytes, decode: impl FnOnce(&[u8]) -> T) -> T {
     FRAME.set(frame.clone());
     let decoded = decode(&frame);
@@ -21,8 +21,14 @@ pub fn with_frame<T>(frame: Bytes, decode: impl FnOnce(&[u8]) -> T) -> T {
     decoded
 }
 
-pub(crate) fn bytes<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
+/// For `#[serde(deserialize_with)]`.
+pub fn bytes<'de, D: Deserializer<'de>>(from: D) -> Result<Bytes, D::Error> {
     Shared::deserialize(from).map(|shared| shared.0)
+}
+
+/// Likewise.
+pub fn optional_bytes<'de, D: Deserializer<'de>>(from: D) -> Result<Option<Bytes>, D::Error> {
+    Ok(Option::<Shared>::deserialize(from)?.map(|shared| shared.0))
 }
 
 pub(crate) fn answer<'de, D: Deserializer<'de>>(from: D) -> Result<Answer, D::Error> {

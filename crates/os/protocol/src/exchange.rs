@@ -272,6 +272,7 @@ pub struct Assignment {
 pub struct Input {
     pub content: Content,
     /// The bytes, if they are small and the leader had them at hand.
+    #[serde(deserialize_with = "crate::shared::optional_bytes")]
     pub bytes: Option<Bytes>,
 }
 

@@ -22,7 +22,7 @@ pub fn next_slurm_number(state: &[u8]) -> Option<u64> {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body<C = Content> {
     /// At most [`INLINE_BODY_BYTES`](crate::limits::INLINE_BODY_BYTES).
-    Inline(Bytes),
+    Inline(#[serde(deserialize_with = "crate::shared::bytes")] Bytes),
     Stored(Box<Encrypted<C>>),
 }
 

@@ -103,7 +103,7 @@ impl Attempt {
 
     /// All the messages that this lease consumes, in order of arrival.
     pub async fn take_mail(&mut self) -> Result<Vec<Message>, AttemptError> {
-        let first_page = mem::take(&mut self.assignment.mail).decode();
+        let first_page = mem::take(&mut self.assignment.mail).decode_in_place();
         let mut mail =
             first_page.map_err(|error| AttemptError::Hindered(format!("its mail is damaged: {error}")))?;
         let count = self.assignment.messages as usize;
