@@ -2,6 +2,7 @@
 //!
 //! A process may hold a hundred thousand. A future, a timer and a message for each would all have left the processor's
 //! caches by the time that the task ends. Here each is one entry in its worker's queue, under its worker's one alarm.
+//! That rings only when a slot is wanted or a report must leave, and so mostly for many at once.
 
 use crate::attempt::Ending;
 use std::cmp::Ordering;
@@ -15,7 +16,10 @@ use tokio::time::Instant;
 pub const LONGEST_SLEEP: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
-pub struct Sleepers(BinaryHeap<Sleeper>);
+pub struct Sleepers {
+    queue: BinaryHeap<Sleeper>,
+    last_until: Option<Instant>,
+}
 
 struct Sleeper {
     until: Instant,
@@ -24,19 +28,26 @@ struct Sleeper {
 
 impl Sleepers {
     pub fn add(&mut self, until: Instant, ending: Ending) {
-        self.0.push(Sleeper { until, ending: Box::new(ending) });
+        self.last_until = self.last_until.max(Some(until));
+        self.queue.push(Sleeper { until, ending: Box::new(ending) });
     }
 
-    pub fn wake_at(&self) -> Option<Instant> {
-        self.0.peek().map(|sleeper| sleeper.until)
+    /// From when the first one's time is up to when all have ended.
+    pub fn ends(&self) -> Option<(Instant, Instant)> {
+        let first = self.queue.peek()?.until;
+        Some((first, self.last_until?.max(first)))
     }
 
-    /// Takes one whose time is up.
-    pub fn wake(&mut self, now: Instant, client: &Client) -> Option<Ending> {
+    /// Takes one whose time is up, and says since when.
+    pub fn wake(&mut self, now: Instant, client: &Client) -> Option<(Ending, Instant)> {
         loop {
-            let mut first = self.0.peek_mut().filter(|first| first.until <= now)?;
+            let mut first = self.queue.peek_mut().filter(|first| first.until <= now)?;
             match first.ending.remaining(client) {
-                Duration::ZERO => return Some(*PeekMut::pop(first).ending),
+                Duration::ZERO => {
+                    let Sleeper { until, mut ending } = PeekMut::pop(first);
+                    ending.backdate(now - until);
+                    return Some((*ending, until));
+                }
                 remaining => first.until = now + remaining,
             }
         }

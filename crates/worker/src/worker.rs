@@ -23,7 +23,7 @@ use tablestack_protocol::exchange::{Assignment, Assignments, Exchange, SessionPr
 use tablestack_protocol::limits::{HEARTBEAT, SELF_FENCE};
 use tablestack_protocol::resources::Equipment;
 use tablestack_protocol::tasks::Kind;
-use tablestack_protocol::{LeaseId, PartitionId, Refusal, SessionId, codec};
+use tablestack_protocol::{LeaseId, PartitionId, Refusal, SessionId, codec, shared};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, yield_now};
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
@@ -148,21 +148,22 @@ impl Worker {
             while let Ok((session, piece)) = self.reports.try_recv() {
                 self.ledger.report(session, piece, now);
             }
-            while let Some(Ending { session, piece, .. }) = self.sleepers.wake(now, &self.client) {
-                self.ledger.report(session, piece, now);
+            while let Some((Ending { session, piece, .. }, at)) = self.sleepers.wake(now, &self.client) {
+                self.ledger.report(session, piece, at);
             }
         }
     }
 
     async fn next_event(&mut self, mut alarm: Pin<&mut Sleep>, now: Instant) -> Event {
-        let first_to_wake = self.sleepers.wake_at();
+        let ends = self.sleepers.ends();
         // Timers have a grain of a millisecond, which a task that does not sleep should not pay.
-        if first_to_wake.is_some_and(|at| at <= Instant::now()) {
+        if ends.is_some_and(|(first, _)| first <= Instant::now()) {
             yield_now().await;
             return poll_fn(|context| self.poll_event(context, alarm.as_mut()))
                 .now_or_never()
                 .unwrap_or(Event::Alarm);
         }
+        let first_to_wake = ends.map(|(first, last)| self.ledger.must_hear_by(first).min(last));
         let wake_at = self.ledger.wake_at().unwrap_or(now + FAREWELL);
         let wake_at =
             [first_to_wake, self.exchanges.next_renewal()].into_iter().flatten().fold(wake_at, Instant::min);
@@ -197,7 +198,7 @@ impl Worker {
 
     fn handle(&mut self, event: Event, now: Instant) {
         match event {
-            Event::Pushed(Push::News(news)) => match codec::decode(&news) {
+            Event::Pushed(Push::News(news)) => match shared::with_frame(news, |news| codec::decode(news)) {
                 Ok(assignments) => self.on_assignments(assignments, now),
                 // They count as lost, and are asked for again.
                 Err(error) => {

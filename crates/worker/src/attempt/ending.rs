@@ -38,6 +38,15 @@ impl Ending {
         self.length.saturating_sub(took)
     }
 
+    /// Its time was up this long before it was last [looked at](Ending::remaining).
+    pub fn backdate(&mut self, late: Duration) {
+        if let (Some(worked), Some(span)) = (&mut self.piece.report.worked, &mut self.piece.receipt.span) {
+            worked.micros =
+                worked.micros.saturating_sub(late.as_micros() as u64).max(self.length.as_micros() as u64);
+            span.end = (span.end - late).max(span.start + self.length);
+        }
+    }
+
     /// Waits until the time is up, and hands the report to the worker.
     pub async fn report(mut self, workshop: &Workshop) {
         while let remaining = self.remaining(&workshop.client)

@@ -14,8 +14,11 @@ pub enum Linger {
     None,
     Briefly,
     /// Until it is a multiple of [`GATHER`] from this departure. An earlier exchange would only wait at the leader, and
-    /// hold up the reports that come after it.
-    ForDeparture(Instant),
+    /// hold up the reports that come after it. The departures within `patience` are let pass.
+    ForDeparture {
+        departure: Instant,
+        patience: Duration,
+    },
 }
 
 impl Linger {
@@ -26,7 +29,8 @@ impl Linger {
 
     /// When news goes that has waited `since` then.
     pub fn end(self, since: Instant) -> Instant {
-        let Linger::ForDeparture(departure) = self else { return since + self.longest() };
+        let Linger::ForDeparture { departure, patience } = self else { return since + self.longest() };
+        let since = since + patience;
         let ahead = (departure - since).as_micros() as i64 - (since - departure).as_micros() as i64;
         since + Duration::from_micros(ahead.rem_euclid(GATHER.as_micros() as i64) as u64)
     }
@@ -35,7 +39,7 @@ impl Linger {
         match self {
             Linger::None => Duration::ZERO,
             Linger::Briefly => LINGER,
-            Linger::ForDeparture(_) => GATHER,
+            Linger::ForDeparture { patience, .. } => patience + GATHER,
         }
     }
 }

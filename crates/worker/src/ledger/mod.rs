@@ -42,6 +42,7 @@ use rand::{Rng, SeedableRng};
 use session::Session;
 use std::time::Duration;
 use tablestack_protocol::exchange::{Assignment, Assignments, Opening, Worker, WorkerKey};
+use tablestack_protocol::limits::GATHER;
 use tablestack_protocol::resources::Equipment;
 use tablestack_protocol::tasks::Kind;
 use tablestack_protocol::{Inode, LeaseId, Name, PartitionId, SessionId, Time};
@@ -100,6 +101,8 @@ pub struct Ledger<T> {
     crowding: Crowding,
     /// See [`Linger::departure`]. It follows the cluster's clock with each exchange.
     departure: Option<Instant>,
+    /// Whether a task that has ended since the last exchange was too brief for its report to let a departure pass.
+    has_brief_task: bool,
 }
 
 impl<T: Task> Ledger<T> {
@@ -126,6 +129,7 @@ impl<T: Task> Ledger<T> {
             pace: Pace::default(),
             crowding: Crowding::default(),
             departure: None,
+            has_brief_task: false,
         }
     }
 
@@ -249,6 +253,7 @@ impl<T: Task> Ledger<T> {
 
     pub fn report(&mut self, session: SessionId, piece: Piece, now: Instant) {
         if let Some((slots, held)) = self.session(session).and_then(|session| session.report(piece, now)) {
+            self.has_brief_task |= held < GATHER;
             self.pace.note_end(slots, held, now);
         }
     }
@@ -354,7 +359,7 @@ impl<T: Task> Ledger<T> {
         let linger = self.linger();
         let position =
             self.sessions.iter().position(|session| session.due(linger).is_some_and(|due| due <= now))?;
-        self.departure = Some(Linger::departure(now, time()));
+        (self.departure, self.has_brief_task) = (Some(Linger::departure(now, time())), false);
         let more = self.to_lend(position);
         let has_later_stay = self.has(self.last_stay) || self.needs_a_stay();
         let widest_elsewhere = self.sessions[..position].iter().flat_map(Session::running_widths).max();
@@ -408,6 +413,13 @@ impl<T: Task> Ledger<T> {
         times.chain([self.reopen_at, self.crowding.wake_at(), refuge.map(|(_, from)| from)]).flatten().min()
     }
 
+    /// By when it must be told of a task that ends `at` that time. Unless another task waits for the slots, that is only
+    /// when the report would leave.
+    pub fn must_hear_by(&self, at: Instant) -> Instant {
+        let is_awaited = self.sessions.iter().any(|session| session.waiting().next().is_some());
+        if is_awaited { at } else { self.linger().end(at) }
+    }
+
     /// Whether a new session may be opened now. An incarnation opens its sessions one at a time, because a
     /// partition takes the opening of a session older than one that it has seen for a late duplicate.
     fn may_open(&self) -> bool {
@@ -442,10 +454,11 @@ impl<T: Task> Ledger<T> {
         // While programs wait in a reserve, no core waits for an exchange.
         let mut heads = self.sessions.iter().filter_map(|session| session.waiting().next());
         let has_programs_ahead = heads.any(|task| Kind::of(&task.work) == Some(Kind::Exec));
+        let patience = if self.has_brief_task { Duration::ZERO } else { self.pace.patience() };
         match self.departure {
-            Some(departure) if has_programs_ahead => Linger::ForDeparture(departure),
+            Some(departure) if has_programs_ahead => Linger::ForDeparture { departure, patience },
             _ if self.running() < CROWD => Linger::None,
-            Some(departure) if self.pace.are_tasks_long() => Linger::ForDeparture(departure),
+            Some(departure) if self.pace.are_tasks_long() => Linger::ForDeparture { departure, patience },
             _ => Linger::Briefly,
         }
     }

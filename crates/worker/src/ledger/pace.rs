@@ -4,7 +4,7 @@
 //! none, and neither does one whose tasks have stopped ending.
 
 use std::time::Duration;
-use tablestack_protocol::limits::RESERVE_PATIENCE;
+use tablestack_protocol::limits::{GATHER, RESERVE_PATIENCE};
 use tokio::time::Instant;
 
 /// The time over which ended tasks are forgotten, by a factor of e.
@@ -15,6 +15,8 @@ const NEW_ROUND_TRIP: f64 = 0.25;
 const MARGIN: f64 = 2.0;
 /// Beside a task of this length, the wait for a leader's next entry is about a tenth.
 const LONG_TASK: Duration = Duration::from_millis(50);
+/// Tasks that are more than so many times as long make their reports wait no longer.
+const LONGEST_COUNTED: f64 = 3.0;
 
 #[derive(Default)]
 pub struct Pace {
@@ -44,6 +46,15 @@ impl Pace {
     /// Whether the tasks that have ended lately were long enough for their reports to gather at the leader.
     pub fn are_tasks_long(&self) -> bool {
         self.held > self.freed * LONG_TASK.as_secs_f64()
+    }
+
+    /// How much longer than for the next departure their reports may wait. In all, that keeps its share of a task's length.
+    pub fn patience(&self) -> Duration {
+        if !self.are_tasks_long() {
+            return Duration::ZERO;
+        }
+        let long_tasks = self.held / (self.freed * LONG_TASK.as_secs_f64());
+        GATHER.mul_f64(long_tasks.clamp(1.0, LONGEST_COUNTED) - 1.0)
     }
 
     /// The reserve for a worker with so many `slots`, whose reports wait for `linger`.

@@ -295,7 +295,7 @@ impl<T: Task> Session<T> {
     }
 
     pub fn has_news(&mut self, now: Instant) {
-        self.news_since.get_or_insert(now);
+        self.news_since = Some(self.news_since.map_or(now, |since| since.min(now)));
     }
 
     pub fn on_assignments(&mut self, assignments: Assignments, now: Instant) {

@@ -244,10 +244,35 @@ fn only_the_reports_of_long_tasks_gather_and_they_leave_just_before_the_leaders_
     let (mut scenario, session) = Scenario::running(0..SLOTS);
     scenario.pass(8 * GATHER);
     scenario.finish(session, 0);
-    scenario.pass(GATHER / 2);
+    scenario.pass(GATHER + GATHER / 2);
     assert!(scenario.send().is_none());
     scenario.pass(GATHER / 4);
     assert_eq!(scenario.send().unwrap().can_wait, Wait::ToGather);
+}
+
+#[test]
+fn a_report_lets_at_most_two_departures_pass_and_none_if_a_brief_task_has_ended() {
+    for (has_brief_task, departures) in [(false, 2), (true, 0)] {
+        let (mut scenario, session) = Scenario::running(0..SLOTS - 1);
+        scenario.pass(24 * GATHER);
+        (0..4).for_each(|lease_id| scenario.finish(session, lease_id));
+        if has_brief_task {
+            scenario.on_assignments(assignments(session, SLOTS - 1..SLOTS));
+            scenario.finish(session, SLOTS - 1);
+        }
+        scenario.pass(departures * GATHER + GATHER / 2);
+        assert!(scenario.send().is_none());
+        scenario.pass(GATHER / 4);
+        assert!(scenario.send().is_some());
+    }
+}
+
+#[test]
+fn the_end_of_a_task_can_wait_for_its_report_unless_its_slot_is_wanted_or_there_is_no_crowd() {
+    for (tasks, wait) in [(SLOTS, LINGER), (SLOTS + 1, Duration::ZERO), (1, Duration::ZERO)] {
+        let (scenario, _) = Scenario::running(0..tasks);
+        assert_eq!(scenario.ledger.must_hear_by(scenario.now), scenario.now + wait);
+    }
 }
 
 #[test]
@@ -577,7 +602,7 @@ fn a_task_that_vacates_its_slot_lets_the_next_start_and_the_slot_is_not_lent_twi
     scenario.on_assignments(assignments(session, 18..19));
     scenario.finish(session, 0);
     assert_eq!((scenario.tasks_alive(), scenario.started.len()), (16, 17));
-    scenario.pass(GATHER);
+    scenario.pass(3 * GATHER);
     let exchange = scenario.exchange();
     assert_eq!((exchange.reserve, exchange.reports.len()), (0, 1));
 }
