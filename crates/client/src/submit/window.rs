@@ -12,7 +12,7 @@
 use super::lane::{Chunk, Lane, Sighting};
 use super::room::Room;
 use crate::task::Owned;
-use crate::{Client, Error, Result};
+use crate::{Client, Error, Prepared, Result};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use std::collections::BTreeMap;
@@ -116,7 +116,7 @@ impl<'a> Window<'a> {
                     Submit { job: self.job, reuses: false, chunk: 0, tasks: Vec::new(), edges: Vec::new() };
                 let client = self.client.clone();
                 self.looks.push(Owned::spawn(async move {
-                    (partition, timed(client.call(partition, call)).await.ok())
+                    (partition, timed(client.call_prepared(partition, &Prepared::new(&call))).await.ok())
                 }));
             }
         }

@@ -52,7 +52,8 @@ impl Driver {
         self.send(partition, call, Envelope::default()).await
     }
 
-    /// Like [`call`](Driver::call), for a caller that keeps the call, to repeat it after an error.
+    /// Like [`call`](Driver::call), for a caller that keeps the call, to repeat it after an error. Such a caller has
+    /// many in flight, so they may gather.
     pub async fn call_prepared<C: Call>(
         &self,
         partition: PartitionId,
@@ -62,7 +63,7 @@ impl Driver {
             true => self.invocation(None, &call.invocation.procedure::<C>()?),
             false => call.invocation.clone(),
         };
-        let ask = Envelope::default().around(partition, invocation);
+        let ask = Envelope { can_wait: Wait::ToGather, ..Envelope::default() }.around(partition, invocation);
         Ok(codec::decode(&Errand::new(self, partition).of_class(call.class).run(ask).await?)?)
     }
 

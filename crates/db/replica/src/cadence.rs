@@ -7,6 +7,9 @@
 //!
 //! Only a caller knows whether a wait would slow it, so only calls that [say so](tablestack_wire::frames::Wait) gather,
 //! and only those count as load. So do partition messages, unless they are awaited, or come of calls that cannot wait.
+//!
+//! Nearly every entry of a *loaded* thread sends some awaited message, each of which would make an entry elsewhere, and
+//! that another. So its messages gather all the same.
 
 use crate::Config;
 use std::mem;
@@ -23,6 +26,8 @@ pub(crate) struct Cadence {
     patient: Rate,
     hurried: Rate,
     deliveries: Rate,
+    /// The size of the calls that may gather, without their blobs.
+    patient_bytes: Rate,
     /// When calls are next logged, if they gather.
     gathers_until: Option<Duration>,
     is_due: bool,
@@ -35,9 +40,12 @@ struct Rate {
 }
 
 impl Cadence {
-    pub fn note_call(&mut self, can_wait: Wait) {
+    pub fn note_call(&mut self, can_wait: Wait, bytes: usize) {
         match can_wait {
-            Wait::ToGather => self.patient.this_beat += 1,
+            Wait::ToGather => {
+                self.patient.this_beat += 1;
+                self.patient_bytes.this_beat = self.patient_bytes.this_beat.saturating_add(bytes as u32);
+            }
             Wait::No => self.hurried.this_beat += 1,
             Wait::ForTick => {}
         }
@@ -53,9 +61,13 @@ impl Cadence {
         lately(&self.hurried) > lately(&self.patient) + 0.5
     }
 
+    pub fn is_loaded(&self, config: &Config) -> bool {
+        self.patient_bytes.mean >= config.loaded_from_bytes as f32
+    }
+
     /// Called at each beat.
     pub fn review(&mut self) {
-        for rate in [&mut self.patient, &mut self.hurried, &mut self.deliveries] {
+        for rate in [&mut self.patient, &mut self.hurried, &mut self.deliveries, &mut self.patient_bytes] {
             rate.mean += (mem::take(&mut rate.this_beat) as f32 - rate.mean) / BEATS_AVERAGED;
         }
     }

@@ -47,6 +47,8 @@ pub struct Config {
     pub gather: Duration,
     /// Calls gather while a thread gets so many in a beat that may.
     pub gather_from_calls: u32,
+    /// A thread is loaded while those calls come to this size in a beat.
+    pub loaded_from_bytes: u32,
     /// An entry takes no more calls once it is this large.
     pub entry_bytes: usize,
     /// An entry is *full* once its vital calls come to this much without their blobs. They then take some milliseconds
@@ -140,6 +142,7 @@ impl Default for Config {
             entries_in_flight: 2,
             gather: limits::GATHER,
             gather_from_calls: 4,
+            loaded_from_bytes: 160 << 10,
             entry_bytes: 4 << 20,
             entry_work_bytes: 128 << 10,
             entry_growth_bytes: 256 << 10,

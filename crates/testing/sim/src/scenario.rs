@@ -184,7 +184,7 @@ impl Scenario {
 
     /// Leaders let calls gather all the time.
     pub fn with_gathering(self) -> Scenario {
-        Scenario { config: Config { gather_from_calls: 0, ..self.config }, ..self }
+        Scenario { config: Config { gather_from_calls: 0, loaded_from_bytes: 256, ..self.config }, ..self }
     }
 
     /// There are holders enough for stripes of width 4, if the cluster keeps three copies.

@@ -167,7 +167,7 @@ impl Leader {
             return Err(shortage.into());
         }
         if cost.class == Class::Vital {
-            cx.cadence.note_call(can_wait);
+            cx.cadence.note_call(can_wait, invocation.0.len());
         }
         let caller = Caller::Client { asker, subscriber: cost.subscriber, _reservation: reservation };
         let queued = Queued { caller, invocation: invocation.0, blob, weight: cost.weight };
@@ -385,7 +385,8 @@ impl Leader {
         }
         self.routes.push(cx, database, &self.blob_log, notices);
         declined.into_iter().for_each(|subscriber| self.routes.forget(subscriber));
-        self.senders.wake(database.awaited_at());
+        let awaited_at = if cx.cadence.is_loaded(&cx.config) { &[] } else { database.awaited_at() };
+        self.senders.wake(awaited_at);
     }
 
     /// Answers everybody who still waits.

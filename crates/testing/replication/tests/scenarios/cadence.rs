@@ -2,9 +2,11 @@
 
 use crate::client::weighed;
 use crate::cluster::{Cluster, STEP, seconds};
-use crate::{A, HOME};
+use crate::{A, AWAY, HOME};
 use bytes::Bytes;
 use std::time::Duration;
+use tablestack_protocol::content::NewContent;
+use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::frames::{Ask, Request, Wait};
 use tablestack_protocol::mail::RemoveMailbox;
 use tablestack_protocol::procedure::{CallId, Invocation};
@@ -61,6 +63,30 @@ fn a_call_that_cannot_wait_passes_those_that_gather() {
     let idle = time_of_calls(&mut cluster(), Wait::No);
     assert_eq!(time_of_calls(&mut busy_cluster(), Wait::No), idle);
     assert!(time_of_calls(&mut busy_cluster(), Wait::ToGather) > idle);
+}
+
+/// How long it takes the home of a name to hear that another partition asks for it.
+fn time_to_ask_for_a_name(loaded_from_bytes: u32) -> Duration {
+    let config =
+        Config { gather: seconds(0.05), gather_from_calls: 0, loaded_from_bytes, ..Config::default() };
+    let mut cluster = Cluster::with(3, config);
+    cluster.run_until(|cluster| cluster.leader_of(AWAY).is_some());
+    cluster.run(seconds(2.0));
+    let (asker, home) = (cluster.leader_of(AWAY).unwrap(), cluster.leader_of(HOME).unwrap());
+    let write = FileOp::Write { path: "/name".parse().unwrap(), content: NewContent::Empty, replace: true };
+    let id = CallId { at: cluster.stamp.time, nonce: 1 };
+    let (invocation, can_wait) = (Invocation::new(Some(id), &Transact { ops: vec![write] }), Wait::ToGather);
+    let ask = Ask::Call { partition: AWAY, can_wait, proof: Bytes::new(), invocation, blob: Bytes::new() };
+    let id = cluster.ask(asker, ask);
+    assert_eq!(cluster.answer(id), Err(tablestack_protocol::Refusal::Parked));
+    let sent = cluster.database(asker, AWAY).1.streams.mark(HOME);
+    cluster.run_until(|cluster| cluster.database(home, HOME).1.streams.received.get(&AWAY) >= Some(&sent))
+}
+
+#[test]
+fn messages_about_names_gather_only_if_their_sender_is_loaded() {
+    let (at_once, gathered) = (time_to_ask_for_a_name(u32::MAX), time_to_ask_for_a_name(0));
+    assert!(at_once <= 4 * STEP && gathered >= seconds(0.05), "{at_once:?}, {gathered:?}");
 }
 
 #[test]
