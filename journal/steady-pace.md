@@ -1,5 +1,6 @@
 # Callers say what may gather, and all leaders log together
 
+> Since then, [messages about names gather too](night-cost.md) if their sender is loaded.
 > This replaces the timer of [gathering](gathering.md), and the one that [was to follow it](beat.md).
 
 **Problem.** The timer followed bytes, so it was off wherever a task cost most: at 2,500 to 11,000 tasks a second, stores spent 370 to 1,240 µs on each. A fixed timer had slowed jobs that borrow names by a third.
