@@ -50,6 +50,7 @@ class Machine:
                 *flags(config=self.keys / "store.toml"),
                 *identity,
                 *keeper,
+                *flags(sql_memory="8G", sql_timeout=600),
                 *shlex.split(args.store_flags),
             ]
         if node.role == "holder":

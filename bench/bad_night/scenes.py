@@ -9,7 +9,7 @@ import statistics
 import subprocess
 import time
 from collections.abc import Callable
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -65,7 +65,7 @@ class Stage:
         return run(*self.machine.command(*words), limit=longest(self.args))
 
     def sql(self, query: str) -> list[Figures]:
-        return json.loads(self.command("sql", "--format=json", "--timeout=120", query))
+        return json.loads(self.command("sql", "--format=json", "--timeout=600", query))
 
     def prepare(self, tasks: int, jobs: int, task_bytes: int | None = None) -> list[Path]:
         """Writes the job files, and waits for all nodes and for the start."""
@@ -113,6 +113,14 @@ class Stage:
             raise Failure(f"the jobs' commands exited with {codes}")
         return self.sql("select max(extract(epoch from finished_at)) as at from tasks")[0]["at"] - self.began
 
+    def verify(self, file: Path) -> str | None:
+        """Says what is wrong, if anything is."""
+        try:
+            self.command("verify", file, "--name", file.stem, "--allow-reruns", "--sample-files=20")
+        except Failure as failure:
+            return f"{file.stem} is not verified: {failure}"
+        return None
+
     def rate_between(self, first: float, last: float) -> int:
         span = f"extract(epoch from finished_at) between {self.began + first} and {self.began + last}"
         return round(self.sql(f"select count(*) as done from tasks where {span}")[0]["done"] / (last - first))
@@ -159,11 +167,9 @@ def night(stage: Stage) -> Figures:
     broken = judge(ops) + stage.machine.troubles()
     if reruns["reassigned_s"] > REASSIGN_S:
         broken.append(f"a dead worker's tasks were given up only after {reruns['reassigned_s']} s")
-    for file in files:
-        try:
-            stage.command("verify", file, "--name", file.stem, "--allow-reruns", "--sample-files=20")
-        except Failure as failure:
-            broken.append(f"{file.stem} is not verified: {failure}")
+    with ThreadPoolExecutor() as pool:
+        broken += filter(None, pool.map(stage.verify, files))
+    note(f"broken so far: {broken}")
     finishes = stage.finishes()
     stall, at, partition = max(stalls.each(finishes, 0, args.seconds * 1000))
     if (worst := stalls.longest_stall(finishes, 0, math.inf)) > STALL_S:

@@ -101,8 +101,18 @@ impl Holders {
         if chosen.iter().any(|(holder, _)| wishes.avoid.contains(holder)) {
             chosen = max_by_key(chosen, draw(&[wishes.shun, wishes.avoid].concat()), Vec::len);
         }
+        if let Some(zone) = self.failing_zone(wishes.shun) {
+            chosen.retain(|(_, row)| row.zone != zone || row.machine == wishes.machine);
+        }
         let width = chosen.len().checked_sub(2).filter(|&width| width > 1)? as u8;
         Some(Placement { width, holders: chosen.into_iter().map(|(holder, _)| holder).collect() })
+    }
+
+    /// The zone of both the holders that have last failed a writer. If it is cut off, the writer would try its holders one
+    /// by one until they are known to be silent. A stripe without it is narrower, and as safe.
+    fn failing_zone(&self, shun: &[HolderId]) -> Option<&str> {
+        let [last, before] = shun.first_chunk()?.map(|it| self.holders.get(&it).map(|row| &*row.zone));
+        last.filter(|_| self.zones > 1 && last == before)
     }
 
     /// No stripe is wider than this. It leaves one holder out, to take the place of any that dies.

@@ -99,6 +99,20 @@ fn holders_on_three_hosts_get_copies_and_shunned_holders_narrow_a_stripe() {
 }
 
 #[test]
+fn a_stripe_leaves_out_a_zone_in_which_two_holders_in_a_row_have_failed_its_writer() {
+    let mut farm = Farm::in_zones((0..40).map(|number| number % 5));
+    let mut open = |machine, shun: [u128; 2]| {
+        let opened = farm.open_from(machine, shun.map(|key| Identity::Key(key).holder()).into());
+        let all = || opened.holders.iter().map(|site| site.holder);
+        assert_eq!(farm.zones_of(all()), all().count());
+        (opened.width, all().filter(|&it| farm.zones_of([it, Identity::Key(1).holder()]) == 1).count())
+    };
+    assert_eq!(open(0, [1, 6]), (2, 0));
+    assert_eq!(open(0, [1, 2]), (3, 1));
+    assert_eq!(open(11, [1, 6]), (3, 1), "a writer keeps the holder on its own machine");
+}
+
+#[test]
 fn any_part_is_replaced_in_a_zone_of_its_own_and_kept_until_its_successor_is_complete() {
     for position in 0..6 {
         let mut farm = Farm::in_zones((0..12).map(|number| number % 6));
