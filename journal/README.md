@@ -75,7 +75,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Thrashing](thrashing.md) | Tasks look for names no faster than their homes answer, and cold fetches share reader threads | rivals |
 | [Enclosing inputs](enclosing-inputs.md) | A leader fetches its tasks' foreign inputs in batches | measured |
 | [Handles](handles.md) | A design by which names leave the commit. Its first stage is a patch | measured |
-| [Pacing by delay](pacing-by-delay.md) | Every submitter yields to the stores' delay | measured |
+| [Pacing by delay](pacing-by-delay.md) | Every submitter yields to late stores. A congestion window cost too much | rivals |
 
 ## Scheduling
 

@@ -1,5 +1,7 @@
 # Every submitter yields to the stores' delay
 
+**Option 4 has been deleted, and option 3 stands alone.** [The last section](#on-sixteen-stores) says why. `ad488929` has its code.
+
 **Problem.** Sixteen `submit`s at twice the capacity [cut the running tasks to a third](thrashing.md#twice-the-capacity), since `submit` never held back and saving tasks took the stores' time. And at the top rate the operator's query waits in the same queues as the night.
 
 **Options.**
@@ -30,3 +32,17 @@ The capacity is that of four jobs, and the sixteen submitters share the stores' 
 
 **The query misses its 100 ms**, and gains little. A night of 14 s ends before the limit has come down, and even at a delay of 30 ms the query takes 200.
 On 16 busy cores it took 180 ms at three fifths of the top rate, so its own processes seem to wait for cores. Next: time the query's steps again in a night of 60 s.
+
+## On sixteen stores
+
+Four jobs of 5M ran on sixteen stores of 4 cores, with 2,000 workers. These are single runs, in this order, on the same machines and files, and they were not verified. The first two are one build with a switch, and have [even leaders](even-leaders.md).
+
+| | thousand tasks/s | the query's median, ms | p99 wait, ms | log writers, µs a task | stolen, µs a task | sixteen `submit`s offer 700,000 a second: thousand done |
+| --- | --- | --- | --- | --- | --- | --- |
+| with the limit | 290 | 570 | 560 | 13.0 | 20 | 308 |
+| without it | 310 | 730 | 1,250 | 10.2 | 20 | 300 |
+| `ddf19c2d` | 333 | 740 | 1,020 | 8.8 | 14 | not run |
+
+The limit cost more than a twentieth of the rate, and the query still missed its target five times over. Shorter queues mean smaller batches, which the log writers' time shows.
+Overload does not need it: without it, 0.97 of the capacity was done. The earlier 0.8 probably came from submitters that shared the stores' cores.
+The price is the wait of the slowest 1% in a saturated cluster, and a backlog that grew by 20,000 tasks a second under overload, where the limit held it level.

@@ -14,7 +14,6 @@
 //! different file under the name of an existing job can never harm that job.
 
 mod breadth;
-mod congestion;
 mod ended;
 mod estimate;
 mod lane;

@@ -8,7 +8,8 @@
 //!   queue is of leased tasks, whose reports wait. So once the unfinished tasks exceed some seconds' worth of ends, which
 //!   is the *allowance*, a few ready tasks are enough. So are many short tasks that run, if the partition answers late.
 //!
-//! Every submitter, also one that does not wait for workers, yields to stores that [answer late](super::congestion).
+//! That last rule holds for every submitter, also one that does not wait for workers. Saving its tasks would otherwise
+//! take the stores' time from those that run.
 //!
 //! The allowance alone holds nothing back, since long tasks, deep graphs and shuffled lines all need more. And the
 //! submitter holds back only while tasks are seen to be ending, so it cannot wait for tasks that it has not sent.
@@ -17,7 +18,6 @@
 //!
 //! That also leaves it time to see which partitions are slow, and to give those less.
 
-use super::congestion::{Congestion, Reading};
 use super::lane::Sighting;
 use std::num::NonZeroU32;
 use std::time::Duration;
@@ -88,7 +88,6 @@ pub(super) struct Pacer {
     /// The tasks that have had their turn, with the repeats.
     sent: u64,
     ends: Ends,
-    congestion: Congestion,
     quickest_answer: Duration,
     began_at: Instant,
     /// When the submitter last held back, when most partitions last answered late, and when one last had another job.
@@ -138,7 +137,6 @@ impl Pacer {
             next_turn: None,
             sent: 0,
             ends,
-            congestion: Congestion::new(),
             quickest_answer: Duration::MAX,
             began_at: now,
             held_at: None,
@@ -193,19 +191,11 @@ impl Pacer {
         };
         let are_most =
             |holds: &dyn Fn(&Sighting) -> bool| 2 * all.iter().filter(|it| holds(it)).count() > all.len();
-        let mut delays = Vec::from_iter(all.iter().filter_map(|it| Some(it.took? - self.quickest_answer)));
-        delays.sort_unstable();
-        let is_over_limit = self.congestion.is_over_limit(Reading {
-            delay: delays.get(delays.len() / 2).copied().unwrap_or_default(),
-            is_swamped: are_most(&is_swamped),
-            unfinished,
-            allowance,
-            ends_a_second: self.ends.per_second,
-        });
+        let must_yield = is_far_ahead && are_most(&is_swamped);
         let advanced_at =
             if unfinished > TRICKLE_ALLOWANCE { self.ends.changed_at } else { self.ends.stepped.1 };
         let is_worked_off = now < advanced_at + STALLED_AFTER;
-        let holds = is_worked_off && (is_over_limit || self.pace.follow_workers && are_most(&is_fed));
+        let holds = is_worked_off && (must_yield || self.pace.follow_workers && are_most(&is_fed));
         holds.then(|| *self.held_at.insert(now) + LOOK_EVERY.mul_f64(mean_shares))
     }
 
@@ -277,10 +267,14 @@ mod tests {
         run(steady).await.0
     }
 
-    /// Whether the pacer holds back in the end, and the rate that it expects.
     async fn run(steady: Steady) -> (bool, Option<u64>) {
+        run_at(Pace { follow_workers: true, ..Pace::default() }, steady).await
+    }
+
+    /// Whether the pacer holds back in the end, and the rate that it expects.
+    async fn run_at(pace: Pace, steady: Steady) -> (bool, Option<u64>) {
         let Steady { unfinished, ends_a_second, ready, running, jobs, distance_ms, delay_ms } = steady;
-        let (mut pacer, mut holds) = (Pacer::new(Pace { follow_workers: true, ..Pace::default() }, 0), false);
+        let (mut pacer, mut holds) = (Pacer::new(pace, 0), false);
         pacer.turn(unfinished);
         for tenth in 0..30 {
             let ended = u64::from(tenth * ends_a_second / 10);
@@ -309,6 +303,12 @@ mod tests {
         assert!(!holds(Steady { unfinished: 150_000, ..SWAMPED }).await);
         let one_of_many = Steady { unfinished: 30_000, ends_a_second: 5_000, running: 2_000, ..SWAMPED };
         assert!(!holds(one_of_many).await && holds(Steady { jobs: 10, ..one_of_many }).await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_that_does_not_wait_for_workers_yields_only_to_busy_stores() {
+        assert!(run_at(Pace::default(), SWAMPED).await.0);
+        assert!(!run_at(Pace::default(), Steady { ready: 50_000, delay_ms: 0, ..SWAMPED }).await.0);
     }
 
     #[tokio::test(start_paused = true)]
