@@ -75,6 +75,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Thrashing](thrashing.md) | Tasks look for names no faster than their homes answer, and cold fetches share reader threads | rivals |
 | [Enclosing inputs](enclosing-inputs.md) | A leader fetches its tasks' foreign inputs in batches | measured |
 | [Handles](handles.md) | A design by which names leave the commit. Its first stage is a patch | measured |
+| [The night's cost](night-cost.md) | A loaded thread's messages all gather, and a worker wakes once for many tasks | measured |
 | [Pacing by delay](pacing-by-delay.md) | Every submitter yields to late stores. A congestion window cost too much | rivals |
 
 ## Scheduling
@@ -84,7 +85,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Locality](locality.md) | A task goes to a machine that has its inputs. Under a backlog that gains little so far | measured |
 | [Steering a job](steering-jobs.md) | Pausing, resuming, a new priority, and retrying after a cancellation | the simulator |
 | [Shares of slot time](shares-of-slot-time.md) | Teams, owners and jobs share the whole cluster by the time that they hold slots | measured |
-| [Teams' directories](team-directories.md) | A design that is not built yet | reasoning |
+| [Teams' directories](team-directories.md) | Tickets keep other teams out, and a periodic count holds the ceiling on bytes | reasoning |
 | [Leases](leases.md) | Timed by ticks in the log, so a failover reruns nothing | reasoning |
 | [Waits for inputs](waits-for-inputs.md) | One table, keyed by what is missing, and one probe for each partition that keeps something of it | reasoning |
 | [Stuttering leaders](stuttering-leaders.md) | Short pauses count towards a lease, and a stall does not | measured |
@@ -154,7 +155,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Without partition 0](without-partition-0.md) | A work partition relays a submitter's pins, and clients rest during an outage | measured |
 | [The number of replicas](number-of-replicas.md) | It changes by joint consensus, and a new cluster's stores form groups | a model and the simulator |
 | [Even leaders](even-leaders.md) | Leaderships pass along alternating paths | rivals |
-| [Stripes](stripes.md) | One whole copy and a parity stripe. It is still a patch | a model and the simulator |
+| [Stripes](stripes.md) | One whole copy and a parity stripe | a model and the simulator |
 | [The bad night](bad-night.md) | One script for one machine or many, and what its first runs showed | measured |
 
 ## SQL and watching
@@ -219,7 +220,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Slurm's steps](slurm-steps.md) | They take turns for their job's CPUs, memory and GPUs | reasoning |
 | [Readers of a busy log](mount-readers-of-busy-logs.md) | A file that Linux may take for too long gives no more pages | rivals |
 | [A function's values](python-values.md) | Sealed files in memory, mapped by each task; small values come with their task | measured |
-| [Short programs](short-programs.md) | A program's files move while others run. It is still a patch | measured |
+| [Short programs](short-programs.md) | A program's files move while others run | measured |
 | [S3 and shared disks](outside.md) | An output is committed in the cluster, and then exported | reasoning |
 
 ## Checking

@@ -4,14 +4,6 @@ Models that read the code, the manual and this journal listed these flaws. Some 
 None has a script, and none is fixed. Each is to end as a fix, as a real try that shows that it does not happen, or as [a known issue](../README.md#known-issues).
 [The check for 0.2](runs/release-check.md) has a few smaller findings. The leads about losses and wrong answers [have been settled](leads-settled.md).
 
-## Data may be lost, or an answer may be wrong
-
-| lead | what may happen |
-| --- | --- |
-| `forced-removal-leaves-one-copy` | One seed of the simulator's `--moves --absences` left a volume with one copy (seed 6, near `949b1855`, with the patch for stripes but no stripe). It seems to have opened on two stores, of which the operator then removed one and accepted the loss. That is inferred. The check does not count such a removal as a harm. |
-| `preempted-reader-may-see-padding` | A `sendfile` or `O_RDWR` reader that Linux preempts at one point [could still get NUL bytes](mount-readers-of-busy-logs.md#what-is-left) from a log that grows. None of 311,594 reads did, but nobody has forced it. |
-| `unreached-finalizer-loses-its-bytes` | [Three kinds of finalizer](open-output.md#owners-at-any-distance) are not run before their file is closed: in a task, one that only names a local file in a global; one that reaches its file through a library's globals; and that of a library's object with a `close`. From reading. |
-
 ## Somebody may get in
 
 | lead | what may happen |
@@ -33,10 +25,11 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
-| `submit-crowds-out-running-tasks` | While `submit` saves many jobs faster than the stores could run them, [running tasks slow to a third](thrashing.md). |
 | `restart-of-stores-loses-live-workers` | After a restart of all stores, each worker opens up to seven connections. On four cores, [490 tasks of 2,000 workers ran again](without-partition-0.md); on eight, none. |
-| `a-grown-cluster-keeps-one-copy` | A cluster that began on one store keeps one replica however it grows, and `status` does not warn. |
-| `resumed-submission-fails-during-a-raise` | One of 300 seeds of the simulator's `--raise` failed with "there is no such procedure" (seed 194, near `17d79c11`). Probably `CloseRelay` reached a partition that had not logged the raise yet, and should be refused as busy. |
+| `starved-nodes-rerun-tasks` | On machines that are [far short of cores](where-the-time-goes.md#a-thousand-nodes-at-b7b1f2df), workers lose their leases, and a task that loses six fails. |
+| `zone-cut-returns-tasks` | When one of three or four zones is cut off, writers try its holders one by one until they are known to be silent, and [give their tasks back](where-the-time-goes.md#the-bad-night). |
+| `get-of-a-growing-log-fails` | `fs get` of a log to which a mount appends said "deleted or replaced while it was being read" in 5 of 2,357 reads. |
+| `readers-resume-late` | With three of a stripe's holders down, waiting tasks resumed 14 s after one was back. `task explain` meanwhile blamed the stores. |
 | `worker-outlives-its-local-cluster` | Four workers outlived the clusters of Python's tests, on a very busy machine. SIGTERM ended them. The cause is unknown. |
 | `mapped-reader-of-a-busy-log-gets-sigbus` | A read-only map of a log that two machines append to got SIGBUS in several runs, also in format 13. |
 | `users-mount-gives-a-map-sigbus` | On a mount that is not root's, a map with no open descriptor gets `SIGBUS` once a lock has shown a shorter version. From reading. |

@@ -107,3 +107,24 @@ The bad night's scene `capacity` ran 800,000 tasks of 75 kB on 1,000 workers and
 - **With the stores on the same 35 machines as all other nodes, it collapsed.** Each store then competed with 58 processes for four cores. 982 workers were taken for lost, 138,000 tasks ran again, and 24 failed with "6 workers died while they ran it". The script now gives each store a machine.
 - With the other nodes on 26 machines it made 12,600 tasks a second. Those were 92% busy, and a holder's threads waited 79 times as long for a core as they ran. A task cost 46 packets, and 4.55 bytes were sent for each byte written.
   34,600 tasks were given back because a holder was "silent", and 678 were lost with 72 starved workers. So a machine that is only busy still causes reruns.
+
+## The bad night
+
+The build was `546532a0` with even leaders, so it has stripes. 1,000 workers and 1,000 holders shared 65 machines, in five zones. Each of the nine stores had 8 cores, five replicas and `--kept-log 300M`.
+
+Unpaced, 1.2 million tasks of 75 kB made 38,700 a second in their middle three fifths, with no rerun. Their machines were 76% busy, 2.79 bytes were sent for each byte written, and a task cost 24 packets.
+
+The night then ran at 30,400 a second. It was 240 s long and not 600, so its faults came two and a half times as often. **All 7.3 million tasks were done after 286 s, which is 18% later than the pace's 243.** No calm night was run.
+**It has no verdict.** The script's last query ran out of memory, and took the results of the verification and of the record's check with it. The script now gives queries more, and prints those results first.
+
+| seconds | what happened | thousand tasks a second |
+| --- | --- | --- |
+| 5 to 120 | 1% of the workers died five times, a store drained, two came back empty, and one disk was slow | 24 to 33 |
+| 120 to 135 | a zone was cut off, with two stores, partition 0's first leader among them, and 200 holders | 9 |
+| 135 to 150 | | 28 to 42 |
+| 150 to 250 | the other faults went on | 23 to 33 |
+
+- **The cut cost 15 s, and 4,928 tasks of live workers.** Every stripe had a holder in that zone. A writer shunned it, got the next holder of the same zone, and so on, with a longer wait each time. After 18 s it gave its task back.
+  The owners learn only after 7 s, and an election, that those holders are silent. A stripe now leaves out the zone of a writer's last two failures. With three or four zones no narrower stripe exists, and that remains.
+- The last job ended 30 s after the median one. `--rate` makes up for only half a second, so each hold-up stays.
+- The store that was alone in its zone had all 18 partitions, and twice the others' disk traffic.
