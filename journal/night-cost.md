@@ -1,6 +1,6 @@
 # Names gather under load, and a worker wakes once for many tasks
 
-**Problem.** A task of the night cost the stores about 60 µs and its worker 30, against targets of 0.6 and 0.75 times those of `ddf19c2d`. Teams and lineage had not made it dearer.
+**Problem.** A task of the night cost the stores about 60 µs and its worker 30, against targets of 0.6 and 0.75 times those of `ddf19c2d`. On one machine, teams and lineage show no cost, though the small cuts below could hide a few percent.
 
 ## Where the time goes
 
@@ -48,10 +48,17 @@ Paced at 50,000 a second on eight cores, where stores have time to spare, in one
 | without patient reports | 67.0, 62.6 | 32.2, 30.3 | 17, 17 |
 | without those, and without the submitter's calls gathering | 65.6 | 31.3 | 20 |
 
+Other shapes lose nothing that shows. These are two runs each on eight cores of a busy machine, with 100,000 to 600,000 tasks, and names always gathering.
+
+| thousand tasks/s | `crossing` | `hot-directory` | `renames` | `hot-collector` | `dependent` | `chain` | `mixed` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the small cuts alone | 60, 65 | 56, 45 | 50, 59 | 83, 89 | 207, 226 | 23, 17 | 16, 15 |
+| all but magazines | 66, 64 | 58, 70 | 56, 63 | 84, 88 | 216, 227 | 23, 17 | 15, 17 |
+
 ## Choice
 
 - **Names gather if their sender is loaded.** One commit in eleven needs a foreign name. So nearly every entry sent a message that [could not wait](steady-pace.md), which made an entry elsewhere, and that another: the beat held for fewer than half of all entries.
-  A thread is loaded from 3.2 MB a second of calls that may gather, which is about 5,000 of the night's tasks. Jobs that live on foreign names [stay far below that](beat.md), and one that gathering slowed would fall below it.
+  A thread is loaded from 3.3 MB a second of calls that may gather, which is about 5,000 of the night's tasks. Jobs that live on foreign names [stay far below that](beat.md), and one that gathering slowed would fall below it.
   The price is that beside such a load, whoever needs a foreign name waits up to two beats more. The runs above had the rule always on; the threshold came afterwards.
 - **One alarm.** A worker woke for each built-in task that ended, and polled its cold exchange and channels each time. Unless a task waits for the slot, it now wakes when the report must leave. The task's recorded end is still the time at which its sleep was over.
 - **Patient reports.** A crowded worker lets up to two departures pass, if its tasks are so long that the wait stays under a quarter of their length. The report of a brief task takes all along at the next. This serves programs and functions too.
@@ -72,3 +79,5 @@ Not purging freed memory gained nothing in two pairs: the page faults are growth
 
 The stores' target is missed by far. To reach it, 25 µs would have to go, and no row above has half of that. Names, deltas and the system's work for bytes and new memory are 37 µs, and no layout of an exchange touches them.
 On 32 cores the night runs at 340,000 to 370,000 a second once it is under way, with every core busy. Its start and its end take another eighth of a night of 3M.
+
+Next: a flat profile is what [a profile-guided build](profile-guided.md) is for, and that has still not been run to its end. And `mixed` costs the stores 240 µs a task and its workers 160, which nobody has profiled.
