@@ -43,6 +43,7 @@ The bounds are asserted by tests. A writer's second open volume avoids the holde
 - The model `stripes` has 31,176 states and six planted bugs. It takes the life of each single file from the model `volumes`.
 - The simulator's check of the disks knows pieces, and demands all of a stripe where it demands a majority of copies. Every seed with separate holders and three copies now has stripes of width 2, and `--wide-stripes` gives width 4.
 - Stories strike all 15 pairs of parts under load in four ways: replaced, gone for good, a power cut, and destroyed while all others lose power. Others cover rot in each pair, stalls, a third loss, and an unsafe recovery after all parts have moved.
+- `--wide-stripes` ran 150 seeds alone, and 150 each with `--moves`, `--unsafe-recovery` and `--raise`. None failed.
 
 ## Measured
 
@@ -66,7 +67,7 @@ These are single runs of the same pair, copies and then stripes, beside other bu
 | files of 66 to 200 kB, each read once | 1.6; 1.8 | 2.76; 2.17 | 0.49; 0.48 | 0.35; 0.42 |
 
 Stripes win where the links are the limit, and a stuttering holder takes that gain away. They cost the writer 13 to 20% more CPU, probably for copying and checksumming the pieces, and save the holders little.
-Why both kinds send more on thin links was not looked into. Not measured: a release build, a real disk's syncs, and stripes together with locality.
+[Locality](locality.md#what-mended-it) has later runs of a release build.
 
 Both sides of these runs have one more change, which was not measured alone. A holder used to copy every block that does not end on a page boundary. It now writes the whole pages from the frame, and copies only the last.
 
@@ -74,6 +75,8 @@ Both sides of these runs have one more change, which was not measured alone. A h
 
 - **Piece names beside the volume's.** Pieces were first named by the lowest bits of the lock. An old test, by which a name that differs a little is never deleted, failed. They now use the top four.
 - **Leaves.** The two new fields made `Volume` and `Change` larger, which changed the size of their trees' leaves, so no checkpoint of format 12 or 13 opened. The format test caught it, and both sizes are pinned.
+- **Fewer copies kept a dead one.** `replicas set --large-files 1`, seconds after the whole copy's holder had been destroyed, dropped all five good pieces. Plain copies had the same fault.
+  The owner trusted a report from before the command. A copy that is older than the lowering now counts only once it has been read back, so the command reads every copy once.
 
 ## Open
 

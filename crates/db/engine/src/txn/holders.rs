@@ -79,6 +79,9 @@ impl Txn {
     pub(crate) fn review_copies(&mut self, before: usize) {
         let (copies, format) = (self.copies(), self.format());
         let system = &mut self.system;
+        if copies < before && copies == system.map.volume_copies() as usize && format.has::<14>() {
+            system.volumes.lowered_at = system.volumes.revision;
+        }
         if system.holders.count_domains(&system.map, copies, format) || copies != before {
             for (holder, _) in Vec::from_iter(self.volumes.holding_counts.iter().copied()) {
                 self.system.volumes.scan_holder(holder);

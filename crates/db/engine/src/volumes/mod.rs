@@ -77,6 +77,9 @@ pub struct Volumes {
     next_unsettled: u64,
     /// The volume that is next considered for a move to an emptier holder.
     next_to_balance: u64,
+    /// The revision at which the number of copies was last lowered.
+    #[since(14)]
+    pub(crate) lowered_at: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Row)]

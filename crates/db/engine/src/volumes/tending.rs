@@ -397,6 +397,13 @@ impl Volumes {
         if volume.is_open() {
             return;
         }
+        // A copy is to stand alone that has had others beside it. So it is read back first, which a dead holder cannot do.
+        if volume.files().count() > policy.copies {
+            let lowered_at = self.lowered_at;
+            for holding in volume.holdings.iter_mut().filter(|it| it.is_whole && it.number <= lowered_at) {
+                *holding = self.new_holding(holding.holder);
+            }
+        }
         if volume.files().any(|(_, it)| it.gives_way) && !policy.may_go_on_balancing(volume) {
             volume.files_mut().for_each(|(_, holding)| holding.gives_way = false);
         }

@@ -231,3 +231,20 @@ fn two_thousand_holders_share_stripes_evenly_and_few_triples_of_them_are_fatal()
     println!("{} fatal triples; at most {most} parts on a holder, of a mean of 60", fatal.len());
     assert!(fatal.len() <= 20_000 && *most <= 120);
 }
+
+#[test]
+fn for_fewer_copies_nothing_is_dropped_until_those_that_stay_have_been_read_back() {
+    for (holders, files) in [(4, 3), (7, 6)] {
+        let mut farm = Farm::in_zones(vec![0; holders]);
+        let volume = farm.closed_stripe();
+        let dead = farm.holders(volume)[0];
+        farm.silence(dead);
+        farm.scenario.call(MAP, SetReplicas { replicas: 3, volume_copies: 1 }).unwrap();
+        farm.wait(20);
+        assert_eq!(farm.files(volume).len(), files);
+
+        farm.wait(SILENT_TICKS + DEAD_TICKS + 50);
+        farm.fill_all(volume);
+        assert!(farm.files(volume).len() == 1 && farm.holders(volume) != [dead]);
+    }
+}
