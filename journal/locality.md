@@ -38,11 +38,37 @@ The sockets' own counters showed three causes, for each byte written:
 
 So the guess that the 0.9 beyond the copies is all reads was wrong, at least here: this job reads only 0.64 past the caches.
 
-[A patch](spikes/rooted-workers.patch) lets a partition keep its last worker for 3 s from another partition with bulky tasks. Remote reads fell from 0.46 to 0.30 in the long job, and not at all in the short one. It adds a timer, so it waits until the other two causes are gone.
+## What mended it
+
+| cause | change |
+| --- | --- |
+| Workers circulate | A partition with bulky tasks gives its last worker to one without any only after a second, and then one giver a tick. Partitions with two give at once, so the workers settle. An earlier patch kept each worker for 3 s instead, after which they all moved all the same |
+| Blocks are sent again | The writer's own holder is no measure for the others. One that only has a long queue gets no new blocks, but keeps those that it has. [Busy holders](busy-holders.md) has the rest |
+| A volume has no local copy | The local holder had been shunned: it takes four times a piece's bytes, and seemed slow. It is now compared with no other, and may stand still twice as long |
+| A local read goes through the disk, TLS and a socket | A worker's cache keeps the blocks that it has just saved, by their places |
+
+These are single runs of `bench/wire-bytes` on a very busy host: 16 machines and partitions, links of 800 Mbit/s, folders in memory, and 24,000 tasks of the shape `bytes` with files cut to 4 MB.
+The *middle* is from a tenth of the tasks to two thirds, while every partition has a backlog. All were verified.
+
+| | sent for each byte: all; middle | near, in the middle | tasks a second, in the middle | CPU ms: stores; holders; workers |
+| --- | --- | --- | --- | --- |
+| `ddf19c2d` | 3.07; 3.17 | 0 | 612 | 2.7; 6.8; 3.5 |
+| stripes and the first locality, a debug build | 2.53; 2.54 | 0.47 | | |
+| and the measure of lag, and the cache | 2.05; 2.29 | 0.48 | 1,005 | 1.9; 4.4; 2.3 |
+| and last workers stay, in two runs | 1.86; 1.76, and 1.66; 1.58 | 0.79, 0.84 | 1,265 and 1,350 | 1.6; 4.3; 2.3, and 1.4; 3.8; 1.9 |
+| the same without the cache | 1.83; 1.77 | 0.81 | 1,255 | 1.4; 4.1; 2.1 |
+| the same with the cache, on 4 partitions | 1.82; 1.75 | 0.76 | 1,301 | 0.8; 4.3; 2.3 |
+| and 1.5 s of patience on full links, a debug build | 1.72; 1.59 | 0.81 | | |
+| a shuffle of 8,000 tasks (`--shuffle`): `ddf19c2d` | 3.13; 3.33 | 0 | 455 | 3.6; 9.3; 4.0 |
+| the shuffle, as the fourth row | 2.03; 2.08 | 0.53 | 705 | 2.2; 6.1; 3.3 |
+
+The cache's gain in CPU is lost in the noise here, where a holder reads from memory. What it saves a real disk was not measured.
+Keeping a worker that is half busy from counting as spare gave 1.74; 1.69. It was left out, since in a small cluster it makes tasks wait beside free slots.
+
+**A wrong first try.** With links of 600 Mbit/s, the new measure of lag alone sent *more* than the old, 2.46 for 2.25: nearly 2,900 blocks stood still for 300 ms while TCP waited out its losses.
 
 ## Left
 
-1. Take no answer from the writer's own machine for a measure of the others.
-2. Find out why volumes lack their local copy.
-3. End the circulation. A partition without a worker needs one, and not fifteen. Or let a session that drains keep its slots for tasks whose inputs it has just written.
-4. Functions' values are not weighed, and a local copy is still read through TLS and a socket.
+1. The floor is 1.3. Most of the rest is reading, by tasks that gather from several machines.
+2. At a job's end, idle workers go from partition to partition some hundred times a second, and what they run then is seldom near its inputs.
+3. Functions' values are not weighed.

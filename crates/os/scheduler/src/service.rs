@@ -188,7 +188,7 @@ impl Handle<Scheduler> for SchedulerMessage {
             }
             Self::Wants(wants) => {
                 scheduler.answer_searches(cx.txn, from, &wants);
-                scheduler.balancer.note(from, wants, cx.txn.ticks());
+                scheduler.balancer.note(from, wants, cx.txn.ticks(), cx.txn.format());
             }
             Self::Load { tasks, workers } => scheduler.share_load(cx.txn, from, (tasks, workers)),
             Self::HasIdleSlots => scheduler.balancer.put_off_reserving(cx.txn.ticks()),

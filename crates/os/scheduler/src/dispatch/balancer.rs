@@ -21,7 +21,7 @@ use tablestack_engine::{System, Txn};
 use tablestack_protocol::{PartitionId, SessionId, codec};
 
 /// How many partitions are asked at a time. In a larger cluster they are asked in turn.
-const ASKED_AT_ONCE: usize = 16;
+pub(super) const ASKED_AT_ONCE: usize = 16;
 /// How many of the asked partitions have their turn to even out shares at one time.
 const EVENING_AT_ONCE: usize = 2;
 /// What one partition is expected to spare.
@@ -176,6 +176,7 @@ impl Scheduler {
         let spare_share = want.slots.div_ceil(4).min(idle.div_ceil(2));
         let evens_out = self.has_turn_to_even_out(txn, from);
         let (standing, allowed) = (self.compare_wants(want, own), self.slots_for_allowances());
+        let is_rooted = self.keeps_last_worker(txn, request);
         let fair_share = |worker: &Movable| match own {
             _ if worker.is_for_gaps => {
                 u64::from(want.width == 1 && want.needs.is_empty() && want.search.is_none())
@@ -191,6 +192,7 @@ impl Scheduler {
                 0
             }
             Some(own) if standing == Ordering::Less => want.slots.min(own.has).div_ceil(8),
+            Some(_) if is_rooted => 0,
             Some(own)
                 if want.has == 0 || evens_out && own.has >= 2 * (want.has + u64::from(worker.capacity)) =>
             {

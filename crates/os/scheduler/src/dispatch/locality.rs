@@ -6,10 +6,15 @@
 //! No task waits for a nearer worker while another has a free slot, and turns are not affected: only the worker is chosen
 //! here. While no slot is free, a task may wait a little longer in the reserve of a nearer one. This is delay scheduling
 //! (Zaharia et al., 2010).
+//!
+//! A worker that is sent on leaves behind the tasks that will read what it has written. So a partition with bulky tasks
+//! is slow to give its last worker to one that has none: another may well have two. If all gave at once, they would
+//! all be asking next, and the workers would go round as a herd.
 
+use super::balancer::ASKED_AT_ONCE;
 use super::pool::{Dispatch, Offer};
 use super::turns::Queue;
-use crate::tables::{Scheduler, Session};
+use crate::tables::{Request, Scheduler, Session};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use tablestack_engine::System;
@@ -23,6 +28,8 @@ use tablestack_protocol::resources::Needs;
 const INPUTS_WEIGHED: usize = 32;
 /// A nearer worker may be busier than another by this share of its slots. So a wide scatter still spreads.
 const LEEWAY: u32 = 4;
+/// After so many ticks without a worker, a partition is given another's last. Each tick then adds one more giver.
+const BARE_TICKS: u64 = 10;
 
 /// Stands for a machine's name. Zero is a machine without one, which is near to nothing.
 pub(crate) fn machine_key(name: &str) -> u64 {
@@ -65,6 +72,21 @@ impl Session {
 }
 
 impl Scheduler {
+    /// Whether there is only one worker here, which writes much, and the asker has not waited long enough to be given it.
+    pub(super) fn keeps_last_worker(&self, system: &System, request: &Request) -> bool {
+        let mut sessions = self.available_sessions(system.ticks());
+        let (Some(since), Some((_, last)), None) = (request.bare_since, sessions.next(), sessions.next())
+        else {
+            return false;
+        };
+        let turn = u64::from(system.here().0.wrapping_sub(request.from.0)).wrapping_add(since)
+            % ASKED_AT_ONCE as u64;
+        // A worker that goes for a few tasks soon comes back.
+        let patience = if request.want.slots < last.capacity.into() { 0 } else { BARE_TICKS };
+        system.ticks() < since + patience + turn
+            && last.leases.last().is_some_and(|lease| self.is_bulky(lease.job))
+    }
+
     /// The position of an offer that is nearer to the inputs than the `chosen` one, and hardly busier.
     pub(super) fn nearer_offer(
         &self,

@@ -26,9 +26,13 @@ impl Part {
 }
 
 impl Scheduler {
+    pub(super) fn is_bulky(&self, job: JobId) -> bool {
+        self.parts.get(&job).is_some_and(|part| part.is_bulky())
+    }
+
     /// If the job is bulky, the position of the least busy offer that `fits`.
     pub(super) fn spread(&self, job: JobId, pool: &[Offer], fits: impl Fn(&Offer) -> bool) -> Option<usize> {
-        self.parts.get(&job).filter(|part| part.is_bulky())?;
+        self.is_bulky(job).then_some(())?;
         let fitting = pool.iter().enumerate().filter(|(_, offer)| fits(offer));
         fitting.min_by_key(|(_, offer)| offer.capacity - offer.free).map(|(position, _)| position)
     }
@@ -43,9 +47,7 @@ impl Scheduler {
         let (tasks, workers) = self.load(txn.ticks());
         // A few leases of each worker stand for all.
         let mut samples = self.available_sessions(txn.ticks()).flat_map(|(_, it)| it.leases.iter().take(2));
-        if tasks <= workers
-            || !samples.any(|lease| self.parts.get(&lease.job).is_some_and(|it| it.is_bulky()))
-        {
+        if tasks <= workers || !samples.any(|lease| self.is_bulky(lease.job)) {
             return;
         }
         let others = Vec::from_iter(txn.others_in_use().filter(|&other| !txn.is_stalled(other)));

@@ -5,7 +5,7 @@ use super::sharing::JobStanding;
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use tablestack_protocol::resources::Needs;
-use tablestack_protocol::{PartitionId, Since};
+use tablestack_protocol::{Format, PartitionId, Since};
 use tablestack_tables::Row;
 
 /// A want that has not been repeated for this many ticks is void.
@@ -71,6 +71,9 @@ pub(crate) struct Request {
     pub(crate) from: PartitionId,
     pub(crate) want: Want,
     pub(crate) heard: u64,
+    /// The tick since which the asker has had no worker, if it has none.
+    #[serde(with = "Since::<14>")]
+    pub(crate) bare_since: Option<u64>,
 }
 
 impl Request {
@@ -87,11 +90,17 @@ impl Request {
 }
 
 impl Balancer {
-    pub fn note(&mut self, from: PartitionId, wants: Vec<Want>, heard: u64) {
+    pub fn note(&mut self, from: PartitionId, wants: Vec<Want>, heard: u64, format: Format) {
         let position =
             self.requests.iter().position(|request| request.from == from).unwrap_or(self.requests.len());
+        let earlier = self.requests.iter().filter(|request| request.from == from);
+        let since = earlier.filter_map(|request| request.bare_since).min().unwrap_or(heard);
         self.requests.retain(|request| request.from != from);
-        self.requests.splice(position..position, wants.into_iter().map(|want| Request { from, want, heard }));
+        let request = |want: Want| {
+            let bare_since = (want.has == 0 && format.has::<14>()).then_some(since);
+            Request { from, want, heard, bare_since }
+        };
+        self.requests.splice(position..position, wants.into_iter().map(request));
         self.requests.sort_by_key(|request| Reverse(request.want.priority));
     }
 }

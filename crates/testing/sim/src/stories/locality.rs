@@ -59,3 +59,22 @@ fn the_readers_of_one_file_still_spread_over_all_machines() {
         assert!(counts.len() == 8 && counts.values().all(|&count| count <= 10), "{counts:?}");
     });
 }
+
+#[test]
+fn under_a_backlog_on_as_many_partitions_as_workers_chains_stay_near_their_inputs() {
+    tell_with(
+        |scenario| Scenario { work_partitions: 8, ..machines(scenario) },
+        async |sim, client| {
+            let id = |number: u32| format!("{}/{}/{number}", number / 4 % 8, number / 32);
+            let step = |number: u32| {
+                let input = (!number.is_multiple_of(4)).then(|| id(number - 1));
+                let mut task = task(&id(number), input.as_deref(), BYTES);
+                task["group"] = (number / 4 % 8).to_string().into();
+                task
+            };
+            let progress = run(sim, &client, (0..3200).map(step)).await.progress;
+            let share = progress.local_read_bytes * 100 / progress.large_read_bytes;
+            assert!(share >= 60, "{share}");
+        },
+    );
+}
