@@ -106,6 +106,7 @@ pub struct Host {
 impl Host {
     pub fn new(client: Client, settings: Settings) -> Arc<Host> {
         let (cache, budget) = (Cache::new(settings.cache_bytes), Budget::new(settings.buffer_bytes));
+        client.use_stash(Arc::new(cache.clone()));
         let offset = client.random() as u32 as usize;
         Arc::new(Host {
             interpreters: settings

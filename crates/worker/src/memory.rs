@@ -7,9 +7,11 @@ use lru::LruCache;
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::Duration;
+use tablestack_client::content::Stash;
 use tablestack_client::{Error, Result};
 use tablestack_protocol::content::Extent;
 use tablestack_protocol::limits::HEARTBEAT;
+use tablestack_protocol::volumes::Place;
 use tablestack_protocol::{PartitionId, Time, UploadId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
@@ -27,10 +29,17 @@ const NOTICED_WITHIN: Duration = HEARTBEAT.saturating_mul(2);
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Key {
     Small(PartitionId, Extent),
-    Block { upload: UploadId, linked_at: Time, block: u64 },
+    Block {
+        upload: UploadId,
+        linked_at: Time,
+        block: u64,
+    },
+    /// A block that this process has saved. It gets its other name when it is first read.
+    Written(Place),
 }
 
-/// Keeps what was read most recently, so that a file which all tasks read is fetched once.
+/// Keeps what was read or written most recently. So a file that all tasks read is fetched once, and one that was written
+/// here a moment ago is not fetched at all.
 #[derive(Clone)]
 pub struct Cache {
     capacity: usize,
@@ -81,7 +90,6 @@ impl Cache {
 
     /// `bytes` must not be a small part of a large buffer, all of which it would keep alive.
     pub fn insert(&self, key: Key, bytes: Bytes) {
-        let cost = |bytes: &Bytes| bytes.len() + ENTRY_BYTES;
         let mut entries = self.entries();
         entries.bytes += cost(&bytes);
         if let Some(replaced) = entries.by_key.put(key, bytes) {
@@ -96,6 +104,21 @@ impl Cache {
 
     fn entries(&self) -> MutexGuard<'_, Entries> {
         self.entries.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn cost(bytes: &Bytes) -> usize {
+    bytes.len() + ENTRY_BYTES
+}
+
+impl Stash for Cache {
+    fn keep(&self, place: Place, bytes: Bytes) {
+        self.insert(Key::Written(place), bytes);
+    }
+
+    fn take(&self, place: Place) -> Option<Bytes> {
+        let mut entries = self.entries();
+        entries.by_key.pop(&Key::Written(place)).inspect(|bytes| entries.bytes -= cost(bytes))
     }
 }
 

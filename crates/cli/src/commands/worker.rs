@@ -53,7 +53,7 @@ pub struct Args {
     /// Threads that its workers are divided among [default: one for each core, if there are 64 slots for each]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
-    /// Memory for files that tasks have read
+    /// Memory for files that tasks have read or written
     #[arg(long, default_value = "256", value_name = "MIB")]
     pub cache: u32,
     /// Memory for large inputs and outputs on their way, and a quarter more while a partition is down

@@ -8,6 +8,7 @@
 use crate::backoff::Backoff;
 use crate::driver::Driver;
 use crate::error::{Error, Result};
+use crate::sharers::Sharers;
 use crate::sources::{Sources, cause_of};
 use bytes::Bytes;
 use futures::future::{Either, select};
@@ -24,6 +25,8 @@ use tokio::time::{Instant, sleep};
 const LOCATE_BLOCKS: u32 = 1024;
 /// Even a [hasty](Driver::hasty) reader gives holders that have ended this much longer to come back.
 const RESTART: Duration = Duration::from_secs(2);
+/// A reader has asked for about so many more blocks by the time that it hears of a [crowd](crate::sharers).
+const FEWEST_SHARED_BLOCKS: u64 = 16;
 
 /// Reads the blocks of large content, in any order and several at a time.
 pub struct Blocks {
@@ -31,6 +34,7 @@ pub struct Blocks {
     striped: Arc<Striped>,
     /// For each stripe, the page of its blocks that was located last.
     pages: Vec<Arc<tokio::sync::Mutex<Option<Page>>>>,
+    sharers: Sharers,
 }
 
 struct Page {
@@ -41,7 +45,7 @@ struct Page {
 impl Blocks {
     pub fn new(driver: &Driver, striped: Arc<Striped>) -> Blocks {
         let pages = striped.stripes.iter().map(|_| Default::default()).collect();
-        Blocks { driver: driver.clone(), striped, pages }
+        Blocks { driver: driver.clone(), striped, pages, sharers: Sharers::default() }
     }
 
     /// Refused with [`NoBytes`](Refusal::NoBytes) if the block has been freed or lost.
@@ -82,6 +86,10 @@ impl Blocks {
             Some(sources) => sources,
             None => self.locate(stripe, number, None).await?,
         };
+        let upload = self.striped.upload;
+        if let Some(bytes) = Box::pin(self.sharers.read(&self.driver, (upload, number), &sources)).await {
+            return Ok(bytes);
+        }
         loop {
             if sources.are_cut()
                 && let Some(bytes) = sources.through_a_store(&[]).await
@@ -89,7 +97,12 @@ impl Blocks {
                 return Ok(bytes);
             }
             let misses = match sources.ask().await {
-                Ok(bytes) => return Ok(bytes),
+                Ok(bytes) => {
+                    if number + FEWEST_SHARED_BLOCKS < self.striped.blocks() {
+                        Box::pin(self.sharers.heed_crowd(&self.driver, upload, &sources)).await;
+                    }
+                    return Ok(bytes);
+                }
                 Err(misses) => misses,
             };
             // Only the first round's progress counts, or other reads could keep one that always fails alive.

@@ -4,6 +4,7 @@
 //! [`Uploads`], and read back by [`Blocks`]. Both work a block at a time, so memory does not depend on size.
 
 pub use crate::blocks::Blocks;
+pub use crate::stash::Stash;
 pub use crate::uploads::{Listed, NOTE_WITHIN, Uploads};
 
 use crate::driver::Driver;
@@ -11,6 +12,7 @@ use crate::error::Result;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use tablestack_wire::content::{Extent, NewContent};
 use tablestack_wire::limits::{CALL_BYTES, PAGE_ROWS};
 use tablestack_wire::{PartitionId, content};
@@ -46,6 +48,15 @@ impl Blob {
 }
 
 impl Driver {
+    /// From now on this driver and its siblings offer `stash` the blocks that they save, and look there before they read.
+    pub fn use_stash(&self, stash: Arc<dyn Stash>) {
+        self.directory().sites.stash = Some(stash);
+    }
+
+    pub(crate) fn stash(&self) -> Option<Arc<dyn Stash>> {
+        self.directory().sites.stash.clone()
+    }
+
     /// The bytes of extents on any partitions, in the order given, in as few round trips as may be.
     pub async fn fetch_scattered(&self, wanted: &[(PartitionId, Extent)]) -> Result<Vec<Bytes>> {
         let mut positions = BTreeMap::<PartitionId, Vec<usize>>::new();

@@ -6,6 +6,7 @@ use crate::directory::{Directory, Route};
 use crate::ears::{Ears, Push};
 use crate::epoch::Questions;
 use crate::error::{Error, Result};
+use crate::line::Line;
 use crate::link::{Broken, Link};
 use crate::lock::lock;
 use crate::network::Network;
@@ -26,6 +27,7 @@ use tablestack_wire::frames::Ask;
 use tablestack_wire::procedure::CallId;
 use tablestack_wire::roles::Role;
 use tablestack_wire::teams::Party;
+use tablestack_wire::volumes::Site;
 use tablestack_wire::{Format, Name, NodeId, PartitionId, Stamp, codec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -179,6 +181,10 @@ impl Driver {
         self.shared.network.machine()
     }
 
+    pub(crate) fn is_local(&self, site: &Site) -> bool {
+        !site.machine.is_empty() && site.machine == self.machine()
+    }
+
     pub(crate) fn shelves(&self) -> &Shelves {
         &self.shelves
     }
@@ -321,7 +327,11 @@ impl Driver {
 
     /// When the line of the connection on `route` last moved.
     pub(crate) fn moved_at(&self, route: &Route) -> Option<Instant> {
-        lock(&self.shared.links).get(route).and_then(|link| link.line.moved_at(link.line.end()))
+        self.line(route).and_then(|line| line.moved_at(line.end()))
+    }
+
+    pub(crate) fn line(&self, route: &Route) -> Option<Arc<Line>> {
+        lock(&self.shared.links).get(route).map(|link| link.line.clone())
     }
 
     /// The ordinary connection that was heard from last, unless `route` is open itself.

@@ -87,12 +87,22 @@ pub(crate) struct Misses<S> {
 }
 
 impl Driver {
+    /// How long a holder may stand still without suspicion, if another has just `taken` so long.
+    pub(crate) fn patience(&self, taken: Duration) -> Duration {
+        (2 * self.directory().sites.usual().max(taken)).min(self.timeout())
+    }
+
+    fn head_start(&self, route: &Route, bytes: usize) -> Duration {
+        let usual = if route.is_holder { self.patience(Duration::ZERO) } else { Duration::ZERO };
+        usual.max(HEAD_START + transfer_time(bytes))
+    }
+
     pub(crate) async fn ask_in_turn<W: Wanted>(
         &self,
         wanted: &W,
         mut sources: Vec<W::Source>,
     ) -> Result<W::Found, Misses<W::Source>> {
-        let head_start = HEAD_START + transfer_time(wanted.size());
+        let mut head_start = HEAD_START + transfer_time(wanted.size());
         let mut misses = Misses {
             deniers: Vec::new(),
             is_mending: false,
@@ -115,9 +125,10 @@ impl Driver {
                         continue;
                     }
                 };
+                head_start = self.head_start(&route, wanted.size());
                 let link = self.link(&route);
                 awaited.insert(source, Asked { line: link.line.clone(), place: link.line.end() });
-                let answer = self.await_bytes(wanted, route, link, ask, head_start * LOST_AFTER);
+                let answer = self.await_bytes(wanted, route, link, ask);
                 answers.push(answer.map(move |answer| (source, answer)));
             }
             let mut next = timeout(head_start, answers.next()).await;
@@ -161,8 +172,8 @@ impl Driver {
     /// Asks one source, once.
     pub(crate) async fn ask_one<W: Wanted>(&self, wanted: &W, source: W::Source) -> Result<W::Found, Miss> {
         let (route, ask) = wanted.request(source).map_err(Miss::Trouble)?;
-        let (link, head_start) = (self.link(&route), HEAD_START + transfer_time(wanted.size()));
-        self.await_bytes(wanted, route, link, ask, head_start * LOST_AFTER).await
+        let link = self.link(&route);
+        self.await_bytes(wanted, route, link, ask).await
     }
 
     async fn await_bytes<W: Wanted>(
@@ -171,8 +182,9 @@ impl Driver {
         route: Route,
         link: Arc<Link>,
         ask: Ask,
-        patience: Duration,
     ) -> Result<W::Found, Miss> {
+        let patience = (HEAD_START + transfer_time(wanted.size())) * (LOST_AFTER - 1)
+            + self.head_start(&route, wanted.size());
         let bytes = if route.bulk { wanted.size() } else { 0 };
         match self.ask_while_moving(&route, &link, ask, bytes, patience).await {
             Ok(Ok(answer)) => wanted
@@ -205,7 +217,10 @@ impl Driver {
                 Ok(Err(Broken { refusal: Some(refusal), .. })) => return Ok(Err(refusal)),
                 Ok(Err(broken)) => return Err(Unanswered::Broken(broken.cause)),
                 Err(_) if since.elapsed() < patience => {
-                    link.probe(Instant::now() - PROBE_AFTER);
+                    // A probe that goes unanswered costs the connection.
+                    if since.elapsed() >= self.head_start(route, 0) {
+                        link.probe(Instant::now() - PROBE_AFTER);
+                    }
                     continue;
                 }
                 Err(_) => {}

@@ -20,6 +20,7 @@ mod detours;
 mod epoch;
 mod sightings;
 mod sites;
+mod stash;
 mod vacancies;
 
 mod wallet;
@@ -52,6 +53,8 @@ pub mod gather;
 mod hedge;
 
 mod sources;
+
+mod sharers;
 
 mod backup;
 mod blocks;

@@ -300,7 +300,12 @@ impl Carrier {
         (state.heard_at, state.surveyed_at) = (Some(now), None);
         match tell {
             Tell::Progress { is_slow } => self.line.note_progress(is_slow),
-            Tell::Push(_) | Tell::Tickets(_) | Tell::Answer { id: SURVEY_ID, .. } if self.is_holder => {}
+            Tell::Push(crowded) if self.is_holder => {
+                if let Ok(place) = codec::decode(&crowded) {
+                    lock(&self.ears.directory).sites.note_crowd(place);
+                }
+            }
+            Tell::Tickets(_) | Tell::Answer { id: SURVEY_ID, .. } if self.is_holder => {}
             Tell::Tickets(tickets) => {
                 let wallet = &mut lock(&self.ears.directory).wallet;
                 tickets.into_iter().for_each(|(label, ticket)| wallet.keep(label, ticket));

@@ -15,7 +15,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use std::sync::Arc;
 use std::time::Duration;
-use tablestack_wire::cluster::Store;
 use tablestack_wire::frames::{Ask, BlockAt};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::stripes::{Cut, with_parts};
@@ -23,11 +22,15 @@ use tablestack_wire::volumes::{Place, Placed, Site, Span, VolumeId};
 use tablestack_wire::{HolderId, PartitionId, Refusal, content};
 use tokio::time::{Instant, sleep, timeout};
 
-/// A holder is passed over if it stands still for this long after another has answered. The time doubles with each try.
+/// A holder is passed over if it stands still for this long after another has answered, or for longer if all
+/// holders are [slow at present](Driver::patience). The time doubles with each try.
 const LAG: Duration = Duration::from_millis(300);
+/// The same where links are full, and TCP waits out its losses. To send blocks again would only fill them further.
+const LAG_ON_FULL_LINK: Duration = Duration::from_millis(1_500);
 /// The same for a holder that the owner could not do without, since another volume would have it too.
 const LAG_OF_LAST_RESORT: Duration = Duration::from_secs(3);
-/// A holder that moves is passed over once it has taken this many times as long as the others.
+/// A holder that moves gets no further blocks once it has taken this many times as long as the others. Those that are on
+/// their way are sent again, unless they only stand in a queue on a link that carries its frames briskly.
 const SLOWER: u32 = 5;
 /// A request that has stood still for this long is taken for lost, and repeated.
 const LOST: Duration = Duration::from_secs(5);
@@ -55,6 +58,16 @@ impl Failure {
     fn new(culprits: Vec<HolderId>, error: Error) -> Failure {
         Failure { culprits, error, is_final: false, moved_at: None }
     }
+}
+
+/// A block that some of its holders have synced.
+struct Race<'a> {
+    volume: &'a Volume,
+    answered: &'a [&'a Site],
+    started: Instant,
+    /// When the last of them answered.
+    since: Instant,
+    lag: Duration,
 }
 
 impl Driver {
@@ -124,6 +137,9 @@ impl Driver {
                 Ok(Some((site, Ok(())))) => {
                     awaited.retain(|other| other.holder != site.holder);
                     answered_at = Some(Instant::now());
+                    if awaited.len() == 1 {
+                        self.directory().sites.note_usual(started.elapsed());
+                    }
                 }
                 // The holder has restarted, or the volume has closed. Neither speaks against the holder.
                 Ok(Some((_, Err(Failure { error: error @ Error::Refused(Refusal::UploadExpired), .. })))) => {
@@ -144,24 +160,14 @@ impl Driver {
                     let Some(since) = answered_at else { continue };
                     let moves = awaited.iter().filter_map(|site| self.moved_at(&Route::to_holder(site)));
                     last_move = moves.fold(last_move.max(since), Instant::max);
-                    let lags = |site: &&&Site| {
-                        let lag =
-                            if volume.last_resorts.contains(&site.holder) { LAG_OF_LAST_RESORT } else { lag };
-                        let moved_at = self.moved_at(&Route::to_holder(site)).unwrap_or(since).max(since);
-                        // Where the others took seconds, as on a thin link, a pause of seconds is usual too.
-                        let is_thin = since - started > LAG_OF_LAST_RESORT;
-                        let pause = if is_thin { lag.max(self.timeout().min(since - started)) } else { lag };
-                        // The writer's own machine is no measure for another that the volume cannot do without.
-                        let mut answered = holders.iter().filter(|it| !awaited.contains(it));
-                        let first = answered.next().map(|it| Store::host_of(&it.address));
-                        let is_second_host = volume.last_resorts.contains(&site.holder)
-                            && first != Some(Store::host_of(&site.address))
-                            && answered.all(|it| first == Some(Store::host_of(&it.address)));
-                        moved_at.elapsed() >= pause
-                            || !is_second_host && since.elapsed() >= lag + (since - started) * (SLOWER - 1)
-                    };
-                    let laggards = Vec::from_iter(awaited.iter().filter(lags));
+                    let answered = Vec::from_iter(holders.iter().copied().filter(|it| !awaited.contains(it)));
+                    let race = Race { volume, answered: &answered, started, since, lag };
+                    let laggards =
+                        Vec::from_iter(awaited.iter().filter(|site| self.gives_up_on(site, &race)));
                     if let Some(first) = laggards.first() {
+                        if awaited.len() > 1 {
+                            self.directory().sites.note_usual(started.elapsed());
+                        }
                         let error = out_of_reach(volume, format!("{} is slow or silent", first.address));
                         let culprits = laggards.iter().map(|site| site.holder).collect();
                         return Err(Failure { moved_at: Some(last_move), ..Failure::new(culprits, error) });
@@ -169,6 +175,31 @@ impl Driver {
                 }
             }
         }
+    }
+
+    /// Whether a block is to be sent again, to other holders than this one. One that is only slower is shunned all the same.
+    fn gives_up_on(&self, site: &Site, &Race { volume, answered, started, since, lag }: &Race) -> bool {
+        let (is_last_resort, is_local) = (volume.last_resorts.contains(&site.holder), self.is_local(site));
+        let (line, took) = (|site: &Site| self.line(&Route::to_holder(site)), since - started);
+        let lag = match lag.max(self.patience(took)) {
+            lag if is_last_resort => lag.max(LAG_OF_LAST_RESORT),
+            lag if volume.holders.iter().filter_map(line).any(|it| it.is_crowded()) => {
+                lag.max(LAG_ON_FULL_LINK)
+            }
+            // Without its own holder, a writer sends a whole copy more, and readers fetch that.
+            lag if is_local && !volume.holders.iter().all(|it| self.is_local(it)) => 2 * lag,
+            lag => lag,
+        };
+        if self.moved_at(&Route::to_holder(site)).unwrap_or(since).max(since).elapsed() >= lag {
+            return true;
+        }
+        // The way to the writer's own machine has no queue, and so is no measure for the others.
+        let has_measure = answered.iter().any(|other| self.is_local(other) == is_local);
+        if is_last_resort || !has_measure || since.elapsed() < lag + took * (SLOWER - 1) {
+            return false;
+        }
+        self.directory().sites.shun(site.holder);
+        line(site).is_none_or(|line| line.is_slow() || !line.is_crowded())
     }
 
     /// Waits for one holder's answer. A repeat does no harm, so a request that may have been lost is repeated.
@@ -190,7 +221,8 @@ impl Driver {
             let (link, blocks) = (self.link(&route), vec![block.clone()]);
             let was_connected = link.heard_at().is_some();
             let ask = Ask::Put { holder: site.holder, volume: file, secret: volume.secret, blocks };
-            let patience = (LOST + transfer_time(len)).max(silent_for).min(self.timeout() - silent_for);
+            let patience = (LOST + transfer_time(len)).max(silent_for).max(self.patience(Duration::ZERO));
+            let patience = patience.min(self.timeout() - silent_for);
             let cause = match self.ask_while_moving(&route, &link, ask, len, patience).await {
                 Ok(Ok(_)) => return Ok(()),
                 Ok(Err(Refusal::WrongHolder)) => {

@@ -3,12 +3,14 @@
 //! All of this is hints. A request names its holder, so a wrong address costs only a round trip.
 
 use crate::sightings::STALE;
+use crate::stash::Stash;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 use tablestack_wire::cluster::Health;
-use tablestack_wire::volumes::Site;
-use tablestack_wire::{HolderId, Name};
+use tablestack_wire::volumes::{Place, Site};
+use tablestack_wire::{HolderId, Name, PartitionId};
 use tokio::time::Instant;
 
 /// A holder that fails a writer is shunned for this long. The time doubles if the holder soon fails again.
@@ -18,11 +20,20 @@ const LONGEST_SHUN: Duration = Duration::from_secs(40);
 const DOUBT: Duration = Duration::from_secs(10);
 /// Readers go through a store for this long before they try the direct way again.
 const CUT: Duration = Duration::from_secs(30);
+/// A slow save is forgotten by a factor of e in this time.
+const MEMORY: Duration = Duration::from_secs(3);
+/// A reader looks at what a holder has said of a block as soon as that block has come.
+const CROWDED_BLOCKS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Sites {
     /// What all the holders could hold if they were empty, as an owner last said.
     pub capacity_bytes: u64,
+    /// The longest that a block has lately taken on all its holders but the last, and when that was.
+    usual: Option<(Duration, Instant)>,
+    pub stash: Option<Arc<dyn Stash>>,
+    /// The latest blocks of which a holder has said that many read them, each by its volume's owner and serial, and its offset.
+    crowded: VecDeque<(PartitionId, u64, u32)>,
     known: BTreeMap<HolderId, Site>,
     shunned: BTreeMap<HolderId, Shun>,
     doubted_at: BTreeMap<HolderId, Instant>,
@@ -51,12 +62,37 @@ impl Sites {
         self.known.get(&holder)
     }
 
+    /// All the holders of a block but one have taken at least so long. One slow holder thus cannot raise its own allowance.
+    pub fn note_usual(&mut self, took: Duration) {
+        self.usual = Some((took.max(self.usual()), Instant::now()));
+    }
+
+    /// How long a healthy holder may take at present. On full links or busy machines that is long, and to ask another, or to
+    /// connect anew, would only make it longer.
+    pub fn usual(&self) -> Duration {
+        self.usual
+            .map_or(Duration::ZERO, |(took, at)| took.mul_f64((-at.elapsed().div_duration_f64(MEMORY)).exp()))
+    }
+
     pub fn doubt(&mut self, holder: HolderId) {
         self.doubted_at.insert(holder, Instant::now());
     }
 
     pub fn is_doubted(&self, holder: HolderId) -> bool {
         self.doubted_at.get(&holder).is_some_and(|at| at.elapsed() < DOUBT) || self.is_shunned(holder)
+    }
+
+    /// The place may be a piece's.
+    pub fn note_crowd(&mut self, Place { volume, span }: Place) {
+        self.crowded.push_front((volume.owner, volume.serial, span.offset));
+        self.crowded.truncate(CROWDED_BLOCKS);
+    }
+
+    /// Whether a holder has said so since this was last asked.
+    pub fn take_crowd(&mut self, Place { volume, span }: Place) -> bool {
+        let before = self.crowded.len();
+        self.crowded.retain(|&block| block != (volume.owner, volume.serial, span.offset));
+        self.crowded.len() < before
     }
 
     pub fn note_cut(&mut self, holder: HolderId) {

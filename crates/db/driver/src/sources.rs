@@ -80,6 +80,15 @@ impl<'a> Sources<'a> {
         &self.parts[&None]
     }
 
+    pub fn place(&self) -> Place {
+        self.whole().place
+    }
+
+    /// The holders of the whole block.
+    pub fn origins(&self) -> &[Site] {
+        &self.whole().sites
+    }
+
     /// Whether it has just one holder of the whole block, which can be asked directly.
     pub fn is_alone(&self) -> bool {
         self.whole().sites.len() == 1 && !self.are_cut()
@@ -102,8 +111,12 @@ impl<'a> Sources<'a> {
         sites.map(|(part, site)| ((part, site.holder), &*site.address)).collect()
     }
 
-    /// Asks the holders in turn, once each.
+    /// Asks the holders in turn, once each, unless this process still has the block from when it saved it.
     pub async fn ask(&self) -> Result<Bytes, Vec<Missed>> {
+        let whole = self.whole();
+        if let Some(bytes) = whole.driver.stash().and_then(|stash| whole.verified(stash.take(whole.place)?)) {
+            return Ok(bytes);
+        }
         let ask = |part| {
             let block = &self.parts[&part];
             block.driver.ask_in_turn(block, block.in_order())
@@ -128,9 +141,8 @@ impl<'a> Sources<'a> {
         let doubted =
             Vec::from_iter(self.cut.parts().flatten().filter(|&it| self.parts[&Some(it)].is_doubted()));
         let spreads = || {
-            let machine = whole.driver.machine();
             whole.size() == BLOCK_BYTES
-                && (machine.is_empty() || whole.sites.iter().all(|site| site.machine != machine))
+                && !whole.sites.iter().any(|site| whole.driver.is_local(site))
                 && !(whole.driver.random() as usize).is_multiple_of(STRIPE_COPIES)
         };
         let prefers_pieces = doubted.len() <= 1 && (whole.is_doubted() || spreads());
@@ -197,13 +209,13 @@ impl Block<'_> {
 
     /// Holders in doubt come last, and one on this machine first. Chance spreads the rest of the load.
     fn in_order(&self) -> Vec<HolderId> {
-        let (machine, chance) = (self.driver.machine(), self.driver.random() as usize);
+        let chance = self.driver.random() as usize;
         let is_whole_block = self.size() == BLOCK_BYTES;
         let mut sites = Vec::from_iter(&self.sites);
         sites.rotate_left(chance.checked_rem(self.sites.len()).unwrap_or(0));
         sites.sort_by_cached_key(|site| {
             let is_doubted = self.driver.directory().sites.is_doubted(site.holder);
-            let is_remote = machine.is_empty() || site.machine != machine;
+            let is_remote = !self.driver.is_local(site);
             // A handshake costs about as much as a whole block.
             let needs_handshake = !is_whole_block && !self.driver.is_linked(&Route::to_holder(site));
             (is_doubted || site.health != Health::Up, is_remote, needs_handshake)
@@ -223,7 +235,10 @@ impl Wanted for Block<'_> {
     fn request(&self, holder: HolderId) -> Result<(Route, Ask), String> {
         let site = self.sites.iter().find(|site| site.holder == holder).ok_or("no such holder")?;
         let Place { volume, span: Span { offset, len, checksum } } = self.place;
-        Ok((Route::to_holder(site), Ask::Get { holder, volume, offset, len, checksum, piece: None }))
+        Ok((
+            Route::to_holder(site),
+            Ask::Get { holder, volume, offset, len, checksum, piece: None, cached: None },
+        ))
     }
 
     fn verified(&self, answer: Bytes) -> Option<Bytes> {
@@ -281,7 +296,8 @@ impl Wanted for Uncut<'_> {
 
     fn request(&self, holder: HolderId) -> Result<(Route, Ask), String> {
         let (Span { offset, len, checksum }, piece) = (self.block, Some(self.width_and_index));
-        let ask = Ask::Get { holder, volume: self.piece.place.volume, offset, len, checksum, piece };
+        let ask =
+            Ask::Get { holder, volume: self.piece.place.volume, offset, len, checksum, piece, cached: None };
         Ok((self.piece.request(holder)?.0, ask))
     }
 

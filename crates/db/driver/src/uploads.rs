@@ -104,11 +104,19 @@ impl Uploads {
                 *lock(&self.reservation) = Some(reservation);
             }
         }
-        if expected_size > (MAX_LISTED_BLOCKS * BLOCK_BYTES) as u64 {
+        let is_long = expected_size > (MAX_LISTED_BLOCKS * BLOCK_BYTES) as u64;
+        if is_long {
             upload = Some(self.begin(expected_size.saturating_sub(self.reserved_bytes())).await?);
         }
+        // Long content would push all else out, and then its own beginning.
+        let stash = &self.driver.stash().filter(|_| !is_long);
         let save = |(number, bytes): (usize, Result<Bytes>)| async move {
-            Ok::<_, Error>((number as u64, self.save(bytes?).await?))
+            let bytes = bytes?;
+            let saved = self.save(&bytes).await?;
+            if let Some(stash) = stash {
+                stash.keep(saved.placed.place, bytes);
+            }
+            Ok::<_, Error>((number as u64, saved))
         };
         let blocks = blocks.try_filter(|bytes| future::ready(!bytes.is_empty()));
         let mut saved = pin!(blocks.enumerate().map(save).buffer_unordered(window));
@@ -166,7 +174,7 @@ impl Uploads {
         lock(&self.reservation).as_ref().map_or(0, |it| it.end.saturating_sub(self.saved_bytes.load(Relaxed)))
     }
 
-    async fn save(&self, bytes: Bytes) -> Result<Saved> {
+    async fn save(&self, bytes: &Bytes) -> Result<Saved> {
         let saved = self.with_room(|| self.driver.save_block(self.partition, bytes.clone())).await?;
         self.saved_bytes.fetch_add(bytes.len() as u64, Relaxed);
         Ok(saved)

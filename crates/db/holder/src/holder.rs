@@ -1,6 +1,7 @@
 //! A holder's state, and its guarded way to the disk.
 
 use crate::chores::Chores;
+use crate::crowds::Crowds;
 use crate::disk::{Disk, Pending};
 use crate::held::Held;
 use crate::ranges::range_of;
@@ -53,6 +54,7 @@ pub struct Holder {
     pub(crate) volumes: Mutex<BTreeMap<VolumeId, Arc<Held>>>,
     owners: Mutex<BTreeMap<PartitionId, Arc<Owner>>>,
     pub(crate) chores: Chores,
+    pub(crate) crowds: Crowds,
     /// It is there while the holder [runs](Holder::run).
     pub(crate) driver: Mutex<Option<Driver>>,
     /// The files that were there at the start, with their sizes, until the scrub takes the list.
@@ -105,6 +107,7 @@ impl Holder {
             volumes: Mutex::new(files.iter().map(|&(volume, _)| (volume, Held::sealed().into())).collect()),
             owners: Mutex::default(),
             chores: Chores::default(),
+            crowds: Crowds::default(),
             driver: Mutex::default(),
             // The extra byte stands for the first reviews, which may name volumes of which there is no file.
             unchecked: (1 + files.iter().map(|(_, bytes)| bytes).sum::<u64>()).into(),

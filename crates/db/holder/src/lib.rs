@@ -12,13 +12,14 @@
 //!
 //! - `disk` is what a holder needs from a disk, and `ranges` compares a file with its owner's rows.
 //! - `held` is what a holder remembers of one volume, and `chores` is the queue of volumes to mend.
-//! - `peers` fetches a file's blocks, or makes them from other parts of a stripe.
+//! - `peers` fetches a file's blocks, or makes them from other parts of a stripe. `crowds` serves files that many read at once.
 //! - `holder` has all the state, and `requests` answers writers and readers.
 //! - `review` asks the owners what to free. `mend` fetches what is missing, and `scrub` looks for rot.
 //! - `leaving` says whether a drained holder may be erased.
 //! - `run` sends the heartbeats, and drives the other loops. `tenure` says whether this process may act.
 
 mod chores;
+mod crowds;
 mod disk;
 mod held;
 mod holder;

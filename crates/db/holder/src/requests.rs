@@ -3,17 +3,42 @@
 use crate::held::Held;
 use crate::holder::Holder;
 use bytes::Bytes;
+use std::pin::pin;
+use std::time::Duration;
 use tablestack_driver::Error;
 use tablestack_wire::content::checksum;
-use tablestack_wire::frames::{Ask, BlockAt};
+use tablestack_wire::frames::{Ask, BlockAt, Tell};
 use tablestack_wire::limits::BLOCK_BYTES;
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::roles::{Right, Role};
 use tablestack_wire::stripes::Cut;
 use tablestack_wire::volumes::{Place, Secret, Span, VolumeId, VolumeMisuse};
-use tablestack_wire::{HolderId, Misuse, PartitionId, Refusal, ensure};
+use tablestack_wire::{HolderId, Misuse, PartitionId, Refusal, UploadId, codec, ensure};
+use tokio::time::timeout;
+
+/// A sharer that waits for a block says so this often. Readers that left it would only crowd the block's holders further.
+const PROGRESS_EVERY: Duration = Duration::from_millis(200);
 
 impl Holder {
+    /// Like [`answer`](Self::answer), with a way to `tell` a reader of [crowds](crate::crowds) meanwhile.
+    pub async fn serve<F: Future>(&self, role: Role, ask: Ask, tell: impl Fn(Tell) -> F) -> Answer {
+        let Ask::Get { volume, offset, len, checksum, cached, .. } = ask else {
+            return self.answer(role, ask).await;
+        };
+        let place = Place { volume, span: Span { offset, len, checksum } };
+        if cached.is_none() && self.id.store().is_none() && self.crowds.note_read(place) {
+            tell(Tell::Push(codec::encode(&place))).await;
+        }
+        let mut answer = pin!(self.answer(role, ask));
+        while cached.is_some() {
+            if let Ok(answer) = timeout(PROGRESS_EVERY, &mut answer).await {
+                return answer;
+            }
+            tell(Tell::Progress { is_slow: false }).await;
+        }
+        answer.await
+    }
+
     /// Answers a `Put` or a `Get`. Unless the holder is ending, the future must be run to its end: it may be syncing
     /// other requests' blocks too.
     pub async fn answer(&self, role: Role, ask: Ask) -> Answer {
@@ -28,20 +53,28 @@ impl Holder {
                 ensure(self.may_own(volume.owner), VolumeMisuse::NotItsOwner)?;
                 self.put(volume, blocks).await.map(|()| Bytes::new())
             }
-            Ask::Get { holder, volume, offset, len, checksum, piece } => {
+            Ask::Get { holder, volume, offset, len, checksum, piece, cached } => {
                 role.require(Right::Read, "read data")?;
                 let span = Span { offset, len, checksum };
                 let is_block = (1..=BLOCK_BYTES).contains(&(len as usize)) && span.end() <= u32::MAX.into();
                 ensure(is_block, VolumeMisuse::BadSpan)?;
-                let block = match holder == self.id {
-                    true => self.get(volume, span).await?,
-                    false => self.relay(holder, Place { volume, span }).await?,
+                let block = match cached {
+                    Some(block) => self.share(Place { volume, span }, block).await?,
+                    None if holder == self.id => self.get(volume, span).await?,
+                    None => self.relay(holder, Place { volume, span }).await?,
                 };
                 let Some((width, index)) = piece else { return Ok(block) };
                 Ok(Cut::new(span, width).block_at(Some(index), &block).ok_or(VolumeMisuse::BadSpan)?.bytes)
             }
             _ => Err(Refusal::NotLeader { leader: None }),
         }
+    }
+
+    /// A failure says nothing of the block.
+    async fn share(&self, place: Place, block: (UploadId, u64)) -> Answer {
+        ensure(self.may_own(place.volume.owner), VolumeMisuse::NotItsOwner)?;
+        let driver = self.driver.lock().clone().ok_or(Refusal::Mending)?;
+        self.crowds.share(place, driver.get_to_share(place, block)).await.ok_or(Refusal::Mending)
     }
 
     async fn put(&self, volume: VolumeId, blocks: Vec<BlockAt>) -> Result<(), Refusal> {

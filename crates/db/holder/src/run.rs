@@ -67,6 +67,7 @@ impl Holder {
         let (mut bulletin, mut can_wait) = (0, false);
         loop {
             let began = Instant::now();
+            self.crowds.tidy();
             // A holder whose disk hangs falls silent, so that it gets no volume and is replaced in the end.
             let beat = if self.disk_hangs() { None } else { self.heartbeat(bulletin).await };
             let outcome = match beat {

@@ -109,7 +109,15 @@ async fn get(holder: &Holder, serial: u64, offset: u32, bytes: &[u8]) -> Answer 
     holder
         .answer(
             Role::Observer,
-            Ask::Get { holder: HERE, volume: volume(serial), offset, len, checksum, piece: None },
+            Ask::Get {
+                holder: HERE,
+                volume: volume(serial),
+                offset,
+                len,
+                checksum,
+                piece: None,
+                cached: None,
+            },
         )
         .await
 }
@@ -151,7 +159,7 @@ async fn a_piece_is_cut_from_a_whole_block_on_request() {
         holder
             .answer(
                 Role::Holder,
-                Ask::Get { holder: HERE, volume: volume(1), offset: 0, len, checksum, piece },
+                Ask::Get { holder: HERE, volume: volume(1), offset: 0, len, checksum, piece, cached: None },
             )
             .await
     };

@@ -20,7 +20,8 @@ use crate::procedure::{Answer, Call, CallId, Read, ServiceId};
 use crate::streams::{Deliver, Trim};
 use crate::tickets::{Gives, Reach, Reaches, Subject};
 use crate::volumes::{
-    GetSites, LocateBlocks, Located, NoteBlocks, OpenVolume, OpenedVolume, Site, TouchVolumes, VolumeId,
+    GetSharers, GetSites, LocateBlocks, Located, NoteBlocks, OpenVolume, OpenedVolume, Site, TouchVolumes,
+    VolumeId,
 };
 use crate::{Epoch, HolderId, Refusal, UploadId, procedures};
 use serde::{Deserialize, Serialize};
@@ -67,6 +68,7 @@ procedures! {
     45: CommitRestore -> (), needs Administer to "restore a backup";
     46: LocatePlace -> Located, needs Administer to "take a backup";
     47: RaiseFormat -> (), needs Administer to "upgrade the cluster";
+    48: GetSharers -> Vec<Site>, needs Read to "read data";
     60: NoteEvents -> (), needs Replicate to "act as a store";
 }
 
@@ -204,6 +206,8 @@ impl Call for SetHolderState {
 fn tally_list(rows: usize) -> Result<Tally, Refusal> {
     VOLUME_LIST.check(rows).map(|()| Tally::rows(rows))
 }
+
+impl Read for GetSharers {}
 
 impl Read for GetSites {
     fn weigh(&self) -> Result<usize, Refusal> {

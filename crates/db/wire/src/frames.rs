@@ -4,7 +4,7 @@ use crate::content::Extent;
 use crate::procedure::{Answer, Invocation};
 use crate::tickets::{Label, Reach, Reaches, Shown, Subject, Ticket};
 use crate::volumes::{Place, Secret, Span, VolumeId};
-use crate::{HolderId, PartitionId, Since, Stamp};
+use crate::{HolderId, PartitionId, Since, Stamp, UploadId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +55,9 @@ pub enum Ask {
         /// A stripe's width and an index. The answer is then only that [piece](crate::stripes) of the bytes.
         #[serde(with = "Since::<14>")]
         piece: Option<(u8, u8)>,
+        /// The block's upload and number, if the holder is asked as one of its [sharers](crate::volumes::GetSharers).
+        #[serde(with = "Since::<14>")]
+        cached: Option<(UploadId, u64)>,
     },
     /// It goes with the next request on the connection, and is not answered. It is since format 14.
     Show(Shown),
@@ -115,7 +118,8 @@ pub enum Tell {
         #[serde(deserialize_with = "crate::shared::answer")]
         answer: Answer,
     },
-    /// News from a service, for a subscriber on this connection.
+    /// News from a service, for a subscriber on this connection. A separate holder sends only the
+    /// [`Place`](crate::volumes::Place) of a block that many read, just before its answer.
     Push(Bytes),
     /// Frames are on their way over this connection, and that takes time. A store says so of requests, and the client's
     /// own end of responses.

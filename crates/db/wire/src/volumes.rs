@@ -159,6 +159,13 @@ pub struct GetSites {
     pub holders: Vec<HolderId>,
 }
 
+/// Asks any partition for the *sharers* of a value that many read at once: some hundreds of holders, the same for all who
+/// ask. Each fetches a share of the blocks once, and serves them from memory. Those copies protect nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSharers {
+    pub upload: UploadId,
+}
+
 refusals! {
     pub enum VolumeMisuse as Malformed {
         #[error("the volume belongs to another partition")]

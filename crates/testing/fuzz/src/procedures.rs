@@ -34,7 +34,9 @@ use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::steering::{AwaitSteering, HoldTask, JoinTeam, SetTeam, SteerJob};
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
-use tablestack_protocol::volumes::{GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes};
+use tablestack_protocol::volumes::{
+    GetSharers, GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes,
+};
 use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
 
 macro_rules! any_of {
@@ -81,7 +83,7 @@ any_of!(Call:
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,
     LocateBlocks, ReadLog, ReadValues, ReadEndings, FindEnding, AwaitRound, ReadSection, ListWorkers,
-    ListDemanding, IsLive, FindConflict, HasHadWriter, GetDirectoryTimes, GetSites, Review, ListHolders, GetProtection,
+    ListDemanding, IsLive, FindConflict, HasHadWriter, GetDirectoryTimes, GetSharers, GetSites, Review, ListHolders, GetProtection,
     LocatePlace, MarkSent, AwaitMark,
     AwaitSteering
 );

@@ -1,6 +1,7 @@
 //! Bugs that need a whole cluster, and that seeds have found, as scripted tests that need no luck.
 
 mod backups;
+mod crowds;
 mod holders;
 mod locality;
 mod mail;

@@ -131,7 +131,7 @@ fn a_stranger_gets_nothing_by_number() {
     let Some(Content::Small { partition, extent }) = small.content else { panic!() };
     let Place { volume, span: Span { offset, len, checksum } } = located.blocks[1].1;
     let site = located.sites.iter().find(|it| it.holder == located.holders_of(volume)[0]).unwrap();
-    let get = Ask::Get { holder: site.holder, volume, offset, len, checksum, piece: None };
+    let get = Ask::Get { holder: site.holder, volume, offset, len, checksum, piece: None, cached: None };
     let id = LockLeaseId { file: small.inode, lease: 1 };
     let content = NewContent::Uploaded { upload, size: 1 };
     let by_number = [

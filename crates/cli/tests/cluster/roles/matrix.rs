@@ -58,7 +58,7 @@ fn requests() -> Vec<(&'static str, Ask)> {
         ("Stat", transact(vec![stat()])),
         ("Fetch", Ask::Fetch { partition: NOWHERE, extents: Vec::new() }),
         ("Put", Ask::Put { holder, volume, secret: Secret(0), blocks: Vec::new() }),
-        ("Get", Ask::Get { holder, volume, offset: 0, len: 0, checksum: 0, piece: None }),
+        ("Get", Ask::Get { holder, volume, offset: 0, len: 0, checksum: 0, piece: None, cached: None }),
         ("Status", Ask::Status { known_map: 0 }),
     ];
     procedures.chain(others).collect()

@@ -22,7 +22,7 @@ use tablestack_wire::procedure::{Answer, Invocation, Opened, Procedure};
 use tablestack_wire::volumes::{
     Hint, LocateBlocks, Located, NoteBlocks, OpenVolume, OpenedVolume, Place, Site, TouchVolumes, VolumeId,
 };
-use tablestack_wire::{HolderId, NodeId, PartitionId, Refusal, Stamp, Time, UploadId, codec};
+use tablestack_wire::{HolderId, Name, NodeId, PartitionId, Refusal, Stamp, Time, UploadId, codec};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 use tokio::time::sleep;
 
@@ -50,6 +50,10 @@ pub struct State {
     pub thin: Vec<u64>,
     /// Each of those connections stands still now and then, as TCP does after a loss.
     pub is_lossy: bool,
+    /// The store that is on the client's machine, if any.
+    pub local: Option<u64>,
+    /// How long each holder takes to answer for a block. It answers for many at once.
+    pub delays: BTreeMap<u64, Duration>,
     /// No call is answered.
     pub is_leaderless: bool,
     moods: BTreeMap<u64, Mood>,
@@ -153,20 +157,32 @@ impl Cluster {
         self,
         store: u64,
         mut asked: FrameReader<DuplexStream>,
-        mut answers: FrameWriter<DuplexStream>,
+        answers: FrameWriter<DuplexStream>,
     ) -> Result<(), FrameError> {
+        let answers = Arc::new(tokio::sync::Mutex::new(answers));
         loop {
             while let Some(progress) = asked.progress().await? {
-                answers.send(&progress).await?;
+                answers.lock().await.send(&progress).await?;
             }
             let Request { id, ask, .. } = asked.receive().await?;
+            let delay = self.state().delays.get(&store).copied().filter(|_| matches!(ask, Ask::Put { .. }));
             let Some(answer) = self.state().answer(store, ask) else { continue };
-            answers.send(&Response { stamp: Stamp::default(), tell: Tell::Answer { id, answer } }).await?;
+            let (answers, response) =
+                (answers.clone(), Response { stamp: Stamp::default(), tell: Tell::Answer { id, answer } });
+            let send = async move { answers.lock().await.send(&response).await };
+            match delay {
+                Some(delay) => drop(tokio::spawn(sleep(delay).then(|()| send))),
+                None => send.await?,
+            }
         }
     }
 }
 
 impl Network for Cluster {
+    fn machine(&self) -> Name {
+        self.state().local.map(|store| store.to_string().into()).unwrap_or_default()
+    }
+
     fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
         let store = address.parse().unwrap();
         let ((requests, asked), (answers, answered)) = (self.pipe(store), self.pipe(store));
@@ -248,7 +264,7 @@ fn sites(holders: Vec<HolderId>) -> Vec<Site> {
     let site = |holder: HolderId| Site {
         holder,
         address: holder.0.to_string().into(),
-        machine: Default::default(),
+        machine: holder.0.to_string().into(),
         health: Health::Up,
     };
     holders.into_iter().map(site).collect()

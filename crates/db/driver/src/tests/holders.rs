@@ -1,11 +1,15 @@
 //! Holders that fail, lag or lie, and the volumes that a writer leaves behind.
 
 use super::cluster::{Cluster, HOLDERS, Mood, TIMEOUT, WORK, block, read_all, write};
-use crate::content::{NOTE_WITHIN, Uploads};
+use crate::content::{NOTE_WITHIN, Stash, Uploads};
 use crate::error::Error;
+use bytes::Bytes;
 use futures::{StreamExt, stream};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_wire::content::NewContent;
+use tablestack_wire::volumes::Place;
 use tablestack_wire::{HolderId, Refusal};
 use tokio::time::{Instant, sleep};
 
@@ -137,4 +141,55 @@ async fn a_write_waits_for_its_whole_timeout_though_an_earlier_one_gives_up() {
     let (earlier, later, ()) = tokio::join!(write(&driver, 1), later, recovery);
     assert!(earlier.unwrap_err().is_unavailable());
     cluster.link(later.unwrap());
+}
+
+impl Stash for Mutex<BTreeMap<Place, Bytes>> {
+    fn keep(&self, place: Place, bytes: Bytes) {
+        self.lock().unwrap().insert(place, bytes);
+    }
+
+    fn take(&self, place: Place) -> Option<Bytes> {
+        self.lock().unwrap().remove(&place)
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn blocks_in_the_stash_need_no_holder_and_are_checked_like_any_other() {
+    let (cluster, stash) = (Cluster::of_three_stores(), Arc::new(Mutex::new(BTreeMap::new())));
+    let driver = cluster.driver().await;
+    driver.use_stash(stash.clone());
+    let striped = cluster.link(write(&driver, 3).await.unwrap());
+    stash.lock().unwrap().values_mut().for_each(|bytes| *bytes = vec![2; bytes.len()].into());
+    read_all(&driver, &striped).await.unwrap();
+
+    let striped = cluster.link(write(&driver, 3).await.unwrap());
+    cluster.set(&HOLDERS, Mood::Silent);
+    read_all(&driver.sibling(), &striped).await.unwrap();
+    assert!(stash.lock().unwrap().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn holders_that_are_all_busy_cost_time_and_few_repeats_but_one_that_is_slow_is_not_waited_for() {
+    let cluster = Cluster::of_three_stores();
+    let driver = cluster.driver().await;
+    let set_delays = |millis: [u64; 3]| {
+        cluster.state().delays = HOLDERS.into_iter().zip(millis.map(Duration::from_millis)).collect()
+    };
+    set_delays([10, 900, 1_400]);
+    write(&driver, 1).await.unwrap();
+    sleep(Duration::from_millis(100)).await;
+    cluster.state().puts = 0;
+    for _ in 0..20 {
+        write(&driver, 1).await.unwrap();
+    }
+    assert!(cluster.state().puts <= 3 * 20);
+
+    sleep(MINUTE).await;
+    set_delays([10, 10, 1_400]);
+    for _ in 0..40 {
+        let began = Instant::now();
+        write(&driver, 1).await.unwrap();
+        assert!(began.elapsed() < Duration::from_millis(500), "{:?}", began.elapsed());
+        sleep(Duration::from_secs(1)).await;
+    }
 }

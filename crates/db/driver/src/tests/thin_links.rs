@@ -113,3 +113,13 @@ async fn uploads_that_begin_together_are_not_taken_to_have_overtaken_each_other(
         written.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_on_the_writers_machine_makes_no_other_seem_slow() {
+    let cluster = Cluster::of_three_stores();
+    cluster.state().thin = HOLDERS[1..].into();
+    cluster.state().local = Some(HOLDERS[0]);
+    write(&hasty_driver(&cluster).await, BLOCKS).await.unwrap();
+    let puts = cluster.state().puts;
+    assert!(puts <= 3 * BLOCKS * 21 / 20, "{puts}");
+}

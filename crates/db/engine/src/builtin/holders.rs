@@ -9,7 +9,7 @@ use tablestack_wire::holders::{
 };
 use tablestack_wire::limits::{MAX_HOLDERS, PAGE_ROWS, SILENT_TICKS};
 use tablestack_wire::roles::Role;
-use tablestack_wire::volumes::{GetSites, Site};
+use tablestack_wire::volumes::{GetSharers, GetSites, Site};
 use tablestack_wire::{HolderId, Refusal, ensure};
 
 /// The holder that makes the running call.
@@ -111,5 +111,11 @@ impl Query<Builtin> for ListHolders {
 impl Query<Builtin> for GetSites {
     fn answer(&self, _: &Builtin, system: &System) -> Result<Vec<Site>, Refusal> {
         Ok(system.sites(self.holders.iter().copied()))
+    }
+}
+
+impl Query<Builtin> for GetSharers {
+    fn answer(&self, _: &Builtin, system: &System) -> Result<Vec<Site>, Refusal> {
+        Ok(system.sites(system.holders.sharers(self.upload.0)))
     }
 }

@@ -37,7 +37,7 @@ use tablestack_wire::procedure::{Answer, ServiceId};
 use tablestack_wire::repair::Phase;
 use tablestack_wire::roles::Credential;
 use tablestack_wire::streams::{Deliver, Trim};
-use tablestack_wire::volumes::{GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes};
+use tablestack_wire::volumes::{GetSharers, GetSites, LocateBlocks, NoteBlocks, OpenVolume, TouchVolumes};
 use tablestack_wire::{Epoch, Format, Misuse, PartitionId, Refusal, ensure};
 
 /// Long enough for a query to open an epoch, and for the partition to hear of it.
@@ -74,6 +74,7 @@ impl Service for Builtin {
         Stored::read::<LocatePlace>(),
         Stored::read::<LocateBlocks>(),
         Stored::read::<GetSites>(),
+        Stored::read::<GetSharers>(),
         Stored::read::<Review>(),
         Stored::read::<ListHolders>(),
         Stored::read::<GetProtection>(),

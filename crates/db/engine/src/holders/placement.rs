@@ -25,6 +25,8 @@ const SKIPS: u64 = 64;
 const WIDEST: u64 = 4;
 /// Stripes use one ring only, since each set of their holders has ten triples whose loss is fatal.
 const STRIPES: u8 = 0;
+/// Each reader of a crowded file needs a connection to each of its sharers.
+const SHARERS: usize = 256;
 
 /// What a writer asks of a new volume's holders. See [`OpenVolume`](tablestack_wire::volumes::OpenVolume).
 #[derive(Default)]
@@ -263,14 +265,23 @@ impl Holders {
         from(seed >> 2 | 1 << 62).chain(from(0)).take(NEIGHBOURS).find(|holder| !excluded.contains(holder))
     }
 
-    fn neighbours(&self, ring: u8, point: u64, excluded: &[HolderId]) -> Vec<Member<'_>> {
+    /// See [`GetSharers`](tablestack_wire::volumes::GetSharers).
+    pub(crate) fn sharers(&self, seed: u64) -> impl Iterator<Item = HolderId> {
+        self.around(0, mix(seed)).take(SHARERS)
+    }
+
+    /// All the holders of a ring, from a point on.
+    fn around(&self, ring: u8, point: u64) -> impl Iterator<Item = HolderId> {
         let from = |point| {
             let keys = self.holder_rings.iter_from(&(ring, point, HolderId(0))).map(|&(key, ())| key);
-            keys.take_while(|key| key.0 == ring)
+            keys.take_while(move |key| key.0 == ring)
         };
-        let around = from(point).chain(from(0).take_while(|key| key.1 < point)).map(|key| key.2);
+        from(point).chain(from(0).take_while(move |key| key.1 < point)).map(|key| key.2)
+    }
+
+    fn neighbours(&self, ring: u8, point: u64, excluded: &[HolderId]) -> Vec<Member<'_>> {
         let skipped = (point % SKIPS) as usize;
-        let around = around.filter(|holder| !excluded.contains(holder));
+        let around = self.around(ring, point).filter(|holder| !excluded.contains(holder));
         let mut holders = Vec::from_iter(around.take(skipped + NEIGHBOURS));
         let first = skipped.checked_rem(holders.len()).unwrap_or(0);
         holders.rotate_left(first);

@@ -44,8 +44,9 @@ impl Blocks {
         let shared = shared.clone().acquire_many_owned(cost).await;
         let (holder, outbox, role) = (self.holding.holder.clone(), self.outbox.clone(), self.role);
         tokio::spawn(async move {
-            let answer = holder.answer(role, ask).await;
-            outbox.send(&Response { stamp: Stamp::default(), tell: Tell::Answer { id, answer } });
+            let tell = |tell| outbox.send(&Response { stamp: Stamp::default(), tell });
+            let answer = holder.serve(role, ask, |it| std::future::ready(tell(it))).await;
+            tell(Tell::Answer { id, answer });
             drop((own, shared));
         });
     }

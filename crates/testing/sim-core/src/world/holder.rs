@@ -41,6 +41,7 @@ pub struct Holder {
     /// A separate holder's files, longest sync and life. A store's holder has the store's.
     pub volumes: Volumes,
     pub sync_ms: u64,
+    pub bytes_read: u64,
     life: Option<u64>,
     connections: BTreeSet<ConnectionId>,
     /// The disk's count of changes, as this holder left it.
@@ -74,6 +75,7 @@ impl Holder {
             is_full: false,
             volumes,
             sync_ms,
+            bytes_read: 0,
             life,
             connections,
             changes: 0,
@@ -230,11 +232,14 @@ async fn live(
     let holder = tablestack_holder::Holder::open(Arc::new(drive.clone()), settings).await;
     let holder = &holder.expect("a simulated disk can be listed");
     let answer = async |connection, Request { id, ask, .. }| {
+        let tell = |tell| {
+            drive.with(move |world| {
+                world.network.respond(connection, Response { stamp: Stamp::default(), tell })
+            })
+        };
         // Simulated clients have every right.
-        let tell = Tell::Answer { id, answer: holder.answer(Role::Store, ask).await };
-        drive
-            .with(|world| world.network.respond(connection, Response { stamp: Stamp::default(), tell }))
-            .await
+        let answer = holder.serve(Role::Store, ask, tell).await;
+        tell(Tell::Answer { id, answer }).await
     };
     let mut run = pin!(async { holder.run(sim.connect(*place, STORM / 2).await).await });
     let mut answers = FuturesUnordered::new();
@@ -318,7 +323,10 @@ impl Disk for Drive {
     }
 
     fn read(&self, volume: VolumeId, range: Range<u32>) -> Pending<'_, Bytes> {
+        let len = range.len() as u64;
         self.look(move |volumes| volumes.files().get(&volume).unwrap_or(&Default::default()).read(range))
+            .inspect(move |_| self.sim.world().holder(self.place).bytes_read += len)
+            .boxed()
     }
 
     fn occupied(&self, volume: VolumeId) -> Pending<'_, Vec<Range<u32>>> {
