@@ -125,10 +125,16 @@ pub fn started_with(is_wanted: impl Fn(&str) -> bool) -> anyhow::Result<Vec<u32>
 pub fn find(nodes: &mut [Node]) -> anyhow::Result<()> {
     let running = running()?;
     for node in nodes {
-        let pids = running.get(node.naming.as_slice()).into_iter().flatten();
-        node.pid = pids.copied().find(|&pid| !is_being_killed(pid));
+        node.pid = running.get(node.naming.as_slice()).and_then(|pids| original(pids));
     }
     Ok(())
+}
+
+/// A node's child has the node's arguments until it has become another program, and may have the lower pid.
+fn original(pids: &[u32]) -> Option<u32> {
+    let parent = |pid| status_field(pid, "PPid").and_then(|parent| parent.parse().ok());
+    let is_original = |pid| parent(pid).is_some_and(|parent| !pids.contains(&parent));
+    pids.iter().copied().find(|&pid| is_original(pid) && !is_being_killed(pid))
 }
 
 /// Ends processes, paused ones too, and waits until they have gone.
@@ -166,4 +172,17 @@ fn is_being_killed(pid: u32) -> bool {
 fn has_ended(pid: u32) -> bool {
     status_field(pid, "State").is_none_or(|state| state.starts_with(['Z', 'X']))
         && status_field(pid, "Threads").is_none_or(|threads| threads == "1" || threads == "0")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_child_is_not_taken_for_its_node() {
+        let mut child = Command::new("cat").stdin(Stdio::piped()).spawn().unwrap();
+        let node = std::process::id();
+        assert_eq!([original(&[child.id(), node]), original(&[node, child.id()])], [Some(node); 2]);
+        child.wait().unwrap();
+    }
 }
