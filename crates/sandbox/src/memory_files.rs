@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use nix::errno::Errno;
 use nix::fcntl::{FcntlArg, SealFlag, fcntl};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::socket::{ControlMessage, MsgFlags, sendmsg};
@@ -32,8 +33,13 @@ impl MemoryFile for Anonymous {
     }
 
     fn seal(&self) -> io::Result<u64> {
-        let size = SealFlag::F_SEAL_GROW | SealFlag::F_SEAL_SHRINK;
-        fcntl(&*self.0, FcntlArg::F_ADD_SEALS(size | SealFlag::F_SEAL_WRITE | SealFlag::F_SEAL_SEAL))?;
+        let others = SealFlag::F_SEAL_GROW | SealFlag::F_SEAL_SHRINK | SealFlag::F_SEAL_SEAL;
+        let add = |writes| fcntl(&*self.0, FcntlArg::F_ADD_SEALS(others | writes));
+        match add(SealFlag::F_SEAL_WRITE) {
+            // On a busy machine the kernel itself may hold a page. Only newer kernels have the second seal.
+            Err(Errno::EBUSY) => add(SealFlag::F_SEAL_FUTURE_WRITE)?,
+            sealed => sealed?,
+        };
         Ok(self.0.metadata()?.len())
     }
 
