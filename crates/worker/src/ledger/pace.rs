@@ -28,6 +28,8 @@ pub struct Pace {
     noted_at: Option<Instant>,
     /// How many seconds an exchange takes.
     round_trip: f64,
+    /// For how long the latest task held its slots.
+    latest: Duration,
 }
 
 impl Pace {
@@ -36,7 +38,7 @@ impl Pace {
         self.freed = self.freed * kept + f64::from(slots);
         self.held = self.held * kept + f64::from(slots) * held.as_secs_f64();
         self.squares = self.squares * kept + f64::from(slots).powi(2);
-        self.noted_at = Some(now);
+        (self.noted_at, self.latest) = (Some(now), held);
     }
 
     pub fn note_round_trip(&mut self, took: Duration) {
@@ -44,8 +46,9 @@ impl Pace {
     }
 
     /// Whether the tasks that have ended lately were long enough for their reports to gather at the leader.
+    /// A few long ones must not slow a chain of brief ones that follows them.
     pub fn are_tasks_long(&self) -> bool {
-        self.held > self.freed * LONG_TASK.as_secs_f64()
+        self.latest >= GATHER && self.held > self.freed * LONG_TASK.as_secs_f64()
     }
 
     /// How much longer than for the next departure their reports may wait. In all, that keeps its share of a task's length.
