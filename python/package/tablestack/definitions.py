@@ -21,24 +21,27 @@ _OF_CELLS = cloudpickle._make_empty_cell, cloudpickle._make_cell
 BUILDERS = frozenset(
     map(id, [_make, _fill, *_OF_CELLS, cloudpickle.subimport, _code, _part_of_function, _value_of])
 )
-# By `id`, since equal code may come from different files.
-_pickled_code: dict[int, tuple[weakref.ref[CodeType], bytes]] = {}
+# What a function's globals tell of its module, which a relative import needs.
+_OF_MODULE = "__package__", "__name__", "__path__", "__file__"
+# For each code object, the globals that it names and its reduction. By `id`, since equal code may come from different files.
+_known: dict[int, tuple[list[str], Any, weakref.ref[CodeType]]] = {}
+
+
+def _learn(code: CodeType) -> tuple[list[str], Any, weakref.ref[CodeType]]:
+    """Code cannot change, so it is pickled once, unless somebody has put other objects among its constants."""
+    try:
+        marshal.dumps(code)
+        hash(code)
+        reduced: Any = _code, (cloudpickle.dumps(code, pickle.HIGHEST_PROTOCOL),)
+    except (TypeError, ValueError):
+        reduced = NotImplemented
+    forget = functools.partial(_known.pop, id(code))
+    known = _known[id(code)] = [*cloudpickle._extract_code_globals(code)], reduced, weakref.ref(code, forget)
+    return known
 
 
 def _reduce_code(code: CodeType) -> Any:
-    """Code cannot change, so it is pickled once, unless somebody has put other objects among its constants."""
-    if (known := _pickled_code.get(id(code))) is None:
-        try:
-            marshal.dumps(code)
-            hash(code)
-        except (TypeError, ValueError):
-            return NotImplemented
-        forget = functools.partial(_pickled_code.pop, id(code))
-        known = _pickled_code[id(code)] = (
-            weakref.ref(code, forget),
-            cloudpickle.dumps(code, pickle.HIGHEST_PROTOCOL),
-        )
-    return _code, known[1:]
+    return (_known.get(id(code)) or _learn(code))[1]
 
 
 REDUCERS = {
@@ -60,12 +63,33 @@ def _named_submodules(code: CodeType, items: Iterable[object]) -> list[ModuleTyp
     return [sys.modules[name] for name in names[packages:]] if names else []
 
 
-# cloudpickle's own function, but with that search.
-_state_of = FunctionType(
-    cloudpickle._function_getstate.__code__,
-    {**vars(cloudpickle), "_find_imported_submodules": _named_submodules},
-)
-
-
 def reduce_function(pickler: Any, function: FunctionType) -> Any:
-    return _make, pickler._function_getnewargs(function), _state_of(function), None, None, _fill
+    """As cloudpickle does, but it leaves out the attributes that a new function of this code has anyway."""
+    code, space, closure = function.__code__, function.__globals__, function.__closure__
+    if (base := pickler.globals_ref.get(id(space))) is None:
+        base = pickler.globals_ref[id(space)] = {name: space[name] for name in _OF_MODULE if name in space}
+    names = (_known.get(id(code)) or _learn(code))[0]
+    used = {name: space[name] for name in names if name in space} if names else {}
+    items, cells = [*used.values()], None
+    if closure is not None:
+        items += map(cloudpickle._get_cell_contents, closure)
+        cells = tuple([cloudpickle._make_empty_cell() for _ in closure])
+    slots = {
+        "__globals__": used,
+        "__closure__": closure,
+        "_cloudpickle_submodules": _named_submodules(code, items) if items else (),
+        "__module__": function.__module__,
+        "__doc__": function.__doc__,
+    }
+    if (
+        not function.__name__
+        == function.__qualname__
+        == code.co_name
+        == getattr(code, "co_qualname", code.co_name)
+    ):
+        slots |= {"__name__": function.__name__, "__qualname__": function.__qualname__}
+    if function.__defaults__ is not None or function.__kwdefaults__ is not None:
+        slots |= {"__defaults__": function.__defaults__, "__kwdefaults__": function.__kwdefaults__}
+    if annotations := function.__annotations__:
+        slots["__annotations__"] = annotations
+    return _make, (code, base, None, None, cells), ({**function.__dict__}, slots), None, None, _fill

@@ -11,6 +11,8 @@ import functools
 import importlib.abc
 import importlib.util
 import io
+import itertools
+import operator
 import os
 import pickle
 import pkgutil
@@ -60,11 +62,13 @@ def _imports(code: CodeType, package: str | None) -> Iterator[str]:
             yield from _imports(constant, package)
 
 
-def _spec_of(name: str) -> ModuleSpec | None:
+def _globals_of(module: object) -> dict[str, Any]:
     """It goes around `getattr`, which would load a lazy module."""
-    module = sys.modules.get(name)
-    is_module = issubclass(type(module), ModuleType)
-    return object.__getattribute__(module, "__dict__").get("__spec__") if is_module else None
+    return object.__getattribute__(module, "__dict__") if issubclass(type(module), ModuleType) else {}  # type: ignore[no-any-return]
+
+
+def _spec_of(name: str) -> ModuleSpec | None:
+    return _globals_of(sys.modules.get(name)).get("__spec__")
 
 
 def _is_own(spec: ModuleSpec) -> bool:
@@ -92,6 +96,9 @@ class Packer:
         self._seen: set[str] = set()
         self._missing: set[str] = set()
         self._scanned: weakref.WeakSet[CodeType] = weakref.WeakSet()
+        # The modules that had those specs at the last look, and their globals.
+        self._modules: list[object] = []
+        self._spaces: list[dict[str, Any]] = []
         self._state: object = None
         self._listings: dict[str, Listing] = {}
         self._bundle = b""
@@ -102,7 +109,7 @@ class Packer:
         if importer.is_installed:
             return importer.bundle
         with self._lock:
-            names = [name for name, spec in self._specs.items() if _spec_of(name) is not spec]
+            names = self._reloaded() if self._specs else []
             has_changed = bool(names)
             for name in names:
                 del self._specs[name], self._sources[name]
@@ -121,6 +128,14 @@ class Packer:
                 pickled = pickle.dumps(self._sources, 5) + pickle.dumps(self._listings, 5)
                 self._bundle = zlib.compress(pickled, 1) if self._sources else b""
             return self._bundle
+
+    def _reloaded(self) -> list[str]:
+        """Every call pays for this, and a program may have hundreds of modules. So its loops are in C."""
+        modules = [*map(sys.modules.get, self._specs)]
+        if len(modules) != len(self._modules) or any(map(operator.is_not, modules, self._modules)):
+            self._modules, self._spaces = [*modules], [*map(_globals_of, modules)]
+        now = map(dict.get, self._spaces, itertools.repeat("__spec__"))
+        return [*itertools.compress(self._specs, map(operator.is_not, now, self._specs.values()))]
 
     def _add(self, names: list[str]) -> bool:
         """Reads those that are the program's own, with all that they import. Returns whether any was."""

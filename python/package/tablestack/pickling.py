@@ -52,7 +52,8 @@ class _Pieces:
     """A file for a pickler, which keeps each large string apart from the bytes around it."""
 
     def __init__(self) -> None:
-        self._pieces: list[list[bytes]] = [[]]
+        self._pieces: list[bytes] = []
+        self._last: list[bytes] = []
         self.arrays: list[bytes] = []
 
     def keeps_in_pickle(self, buffer: pickle.PickleBuffer) -> bool:
@@ -61,15 +62,18 @@ class _Pieces:
         return not is_apart
 
     def write(self, data: Any) -> None:
-        data = bytes(data.raw() if type(data) is pickle.PickleBuffer else data)
+        if type(data) is not bytes:
+            data = bytes(data.raw() if type(data) is pickle.PickleBuffer else data)
         if len(data) >= _FRAME_BYTES and not _is_frame(data) and len(self._pieces) < _MOST_PIECES:
-            self._pieces += [data], []
+            self._pieces += b"".join(self._last), data
+            self._last = []
         else:
-            self._pieces[-1].append(data)
+            self._last.append(data)
 
     def take(self) -> list[bytes]:
-        pieces, self._pieces = self._pieces, [[]]
-        return [b"".join(piece) for piece in pieces]
+        pieces = [*self._pieces, b"".join(self._last)]
+        self._pieces, self._last = [], []
+        return pieces
 
 
 def _is_frame(data: bytes) -> bool:
@@ -79,27 +83,35 @@ def _is_frame(data: bytes) -> bool:
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
+    _generator_types: tuple[type, ...] = ()
+
     def __init__(self, file: object, stand_in: StandIn | None = None, buffer_callback: Any = None) -> None:
         super().__init__(file, _PROTOCOL, buffer_callback)
-        self._stand_in, self._generator_types = stand_in, randomness.generator_types()
+        self._stand_in = stand_in
         # The outermost generator of each random stream that has been met.
         self.generators: dict[object, object] = {}
         # What another pickler has met in the call's function, by `id`, each with its place in the memo.
         self._definitions: dict[int, tuple[int, object]] = {}
 
-    _dynamic_function_reduce = definitions.reduce_function
+    def _find_generator_types(self) -> tuple[type, ...]:
+        self._generator_types = randomness.generator_types()
+        return self._generator_types
 
     def reducer_override(self, item: Any) -> Any:
         if id(item) in definitions.BUILDERS:
             return NotImplemented
         kind = type(item)
         if kind is FunctionType or issubclass(kind, type):
+            if kind is not FunctionType:
+                reduced = super().reducer_override(item)
+            elif item.__module__ != "__main__" and cloudpickle.cloudpickle._should_pickle_by_reference(item):
+                reduced = NotImplemented
+            else:
+                reduced = decorators.reduce(item) or definitions.reduce_function(self, item)
             # What is sent by name needs no reference.
-            if (reduced := super().reducer_override(item)) is NotImplemented:
-                return reduced
-            if known := self._definitions.get(id(item)):
+            if reduced is not NotImplemented and (known := self._definitions.get(id(item))):
                 return _Reference(known[0]).__reduce__()
-            return (kind is FunctionType and decorators.reduce(item)) or reduced
+            return reduced
         if reduce := definitions.REDUCERS.get(kind):
             return reduce(item)
         if kind in decorators.TYPES:
@@ -108,7 +120,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         if issubclass(kind, io.TextIOWrapper):
             return _reduce_text_file(item)
-        if issubclass(kind, self._generator_types):
+        if issubclass(kind, self._generator_types or self._find_generator_types()):
             if reference := randomness.reference_to(item):
                 return reference
             self.generators.setdefault(randomness.stream_of(item), item)
