@@ -43,6 +43,19 @@ A deleted file must say whether it has a record, or `sim` tasks would pay for th
 
 Partitions do not know jobs' names. Partition 0 keeps a job's name from a partition's first record of it until the last is dropped. If a job is cancelled and removed before that first message arrives, its records have no job name.
 
+## Functions' values
+
+A file that came from a sample through two futures had no ancestry.
+
+| option | verdict |
+| --- | --- |
+| A record for every function, with its value named like an outside object | Not built. Each empty call would pay for it, and nothing would keep the record alive until its reader commits |
+| The worker reports the versions that it has read | Not built. Each value would have to carry its version, in the rows and in every read |
+| **A function that has a record anyway gives its value an inode, and offers that to its followers** | Chosen. A function that reads such a value has a record too, so the mark spreads only from files |
+
+The offer goes just before the news that the task is done, on the same stream. The value counts as an output until its job is removed, so the rule for dropping records is unchanged.
+A follower counts only the values that its call lists. A call with over 64 lists none, and then counts all that it comes after. The cost was not measured; a graph that touches no file sends no offer.
+
 ## Figures
 
 All were taken on a machine with three times as many runnable threads as cores, so the times are upper bounds.
@@ -62,6 +75,5 @@ The simulator runs no programs or functions, so it makes no records. The kernel'
 
 ## Not built
 
-- A function's arguments and values. `define_named` has the ids of the tasks that a function comes after, so a value could be recorded as a version.
 - Nobody tells the cluster of an outside object's deletion. An export's record stays as long as [its receipt](outside.md#receipts).
-- A test that runs a real Python function. Its reads, and an output that it renames, were checked once with the commands.
+- A spawned task's descent from its parent.

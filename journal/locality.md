@@ -71,4 +71,3 @@ Keeping a worker that is half busy from counting as spare gave 1.74; 1.69. It wa
 
 1. The floor is 1.3. Most of the rest is reading, by tasks that gather from several machines.
 2. At a job's end, idle workers go from partition to partition some hundred times a second, and what they run then is seldom near its inputs.
-3. Functions' values are not weighed.

@@ -54,18 +54,52 @@ Skipping 3,200 functions took 15 s, since each link was on another partition and
 - *Each task also follows far ancestors.* Every graph would pay for it.
 - *A task's first follower gets a made-up id with the same home.* Chosen. It takes 0.04 s. Further followers go by their hash, so a fan still spreads. Chains of chosen ids, of spawned tasks, or of `TaskId`s still cross partitions.
 
+## A second pass
+
+These are single runs of `bench/peer/calls.py` with release builds, on `tmpfs`, at top priority on eight cores of a machine at a load of 100 to 190. So the rates are rough, and the CPU is the better guide.
+
+| a second | before | with the first three changes | with all | Ray | µs of CPU for each, before and with all: client, stores, worker, interpreters |
+| --- | --- | --- | --- | --- | --- |
+| empty functions | 8,273 | 7,887 | 11,515 | 4,229 | 48, 158, 77, 299; 47, 131, 59, 208 |
+| of those, submitted | 27,647 | 22,774 | 26,091 | 14,108 | |
+| a graph | 4,382 | 4,146 | 6,664 | 3,348 | 80, 689, 129, 410; 81, 482, 89, 288 |
+| a chain | 123 | 135 | 453 | 382 | 466, 3,766, 666, 1,100; 433, 2,666, 400, 466 |
+| 1 MB, passed on | 113 | 314 | 305 | 431 | 500, 10,166, 5,866, 5,366; 300, 5,900, 3,433, 3,533 |
+| 100 MB, passed on | 1.8 | 4.5 | 4.8 | 31 | 6,250, 544,000, 365,000, 230,000; 6,250, 553,000, 346,000, 163,000 |
+| 100 MB, taken by 100 tasks | 145 | 161 | 170 | 1,049 | |
+
+The columns also differ by others' work on the worker's uploads and on the stores.
+
+1. **An interpreter's checks after a call** are in Rust. A search for finalizers had run after every call, though no file was open. The sweep of garbage took a twentieth of the clock's time, which was a seventh of a busy interpreter's CPU; it now counts work. Together these took the interpreter from 299 µs to 195.
+2. **The worker** looked at seven secrets for each call. One look now serves the calls that had arrived before it, for 10 ms. With a `poll` in place of a failing `accept`, that took it from 77 µs to 62.
+3. **An interpreter writes a large result straight into the worker's `memfd`**, and a task that takes large values goes ahead of its job's others. Before, all makers ran first, and their results had left the shelf.
+   A task with a memory limit still uses the socket, since the file's pages would stay in its cgroup. `F_SEAL_WRITE` failed with `EBUSY` once under load, so the weaker seal is the fallback.
+4. **A chain's hop took 12.5 ms for over a second**, and then 2 to 3. The `tasks` view showed it: a worker lets its reports gather while its tasks have been long on average, and the naps of the warm-up were. A brief task now ends that at once.
+   Of the 2.5 ms, 1.4 went from the lease to the start, 0.9 to the call and 0.2 to the report. So small values on a task's own partition now come with its lease, which spares a read.
+5. **`submit`** reduces a function without cloudpickle's layers, and looks for reloaded modules in C. In one noisy pair of runs a small function's call went from 24 µs to 19, and one with globals from 38 to 28. The whole run does not show it.
+
+## Freeing results
+
+| option | verdict |
+| --- | --- |
+| Free a result when its future has gone and its takers are done | It breaks programs that drop their futures and read `completed()` |
+| The stores count takers | They cannot know whether the program will submit another |
+| **The executor frees it if it has also been used** | Chosen. An unfinished taker holds the future, so Python's own count decides |
+
+Reading a future's `id` pins its result, since that is how `future(id)` and a `TaskId` get it. So does a taker's failure, for a retry. A freed value leaves a byte with which no pickle begins.
+
+## The maker's worker
+
+A task goes to the worker that made its largest value, if no other task waited for that value, both are on one partition, and [that worker is hardly busier](locality.md). A task's first follower is on its partition. The gain was not measured.
+
 ## What is left, in order
 
-- **Results that are passed on.** The worker's one thread is the likely limit: 1 MB costs its process 5 ms, which is about the time between two results. That thread reads the value, hashes it,
-  encrypts it, sums it, and encrypts it three more times for TLS; in `perf` the ciphers and copies lead. The disk was not ruled out, so first run on `tmpfs` on a quiet machine.
-  Then let the interpreter fill the `memfd` itself, and hash and encrypt on other threads. Results of 100 MB also overflow the shelf before their readers start.
-- **An empty call costs its interpreter 340 µs**, over half of all its CPU. Under `cProfile` no step stands out: the collection takes 50, unpickling 55, and about 45 system calls of the checks take 110.
-  One call into Rust for those checks should save about 40. The rest is spread over some sixty small Python functions.
-- **`submit` costs its program about 75 µs**, and the target allows 27. Half is the pickle and its scaffolding (22 µs even for a built-in function, on a busy machine), and half the future, the id and the ending.
-  Move `Caller.call`'s row, ids and hashing into Rust first. `map` pickles once, and is the way to go faster today.
-- **Results are not freed before their job is removed.** A chain of thirty results of 25 MB holds 2.2 GB. The plan is a procedure of format 14 by which the executor of an unnamed job releases a large value,
-  once its future is collected and every task that took it is done. A released value must read as an error, since an empty one means `None`. Three things can still ask for it:
-  `completed()`, `future(id)` or a `TaskId`, and a done task that runs again to remake a temporary file. The first two need an upgrade step, and the third must pin its inputs.
+- **A call wakes its interpreter, and its end wakes the worker.** Those two wakes are over half of the interpreter's time in the kernel, and the Python runs on cold caches: no step is over a tenth. The next gain is to queue a second call at the interpreter.
+  That needs another way to cut the log between two tasks, and to take the call back if the first spends the interpreter.
+- **A graph's edges cross partitions**, and cost the stores 480 µs a task in small entries, against 130 for empty calls.
+- **A result is written three times.** Of 13 ms of CPU for 1 MB the stores take 6. On one disk, 6.8 results of 100 MB a second would be 2 GB/s. The worker's thread still hashes and encrypts, and results of 100 MB overflow the shelf.
+- **`submit`'s profile is flat**, and half of it is the function's pickle. Only remembering pickles would halve it, and that gave [old settings](bugs/python-function-sees-old-settings.md). `map` pickles once.
 - **An executor's tasks use at most 16 partitions** (`MAX_HOMES`). Each lease lists the homes, and each part counts its shares to each other, so both need a cheaper form first. One program cannot fill 16 today.
+- **A value is kept once for each worker process**, which is once for each machine unless several run there.
+- **Small results and large arguments stay until their job is removed.**
 - **A large plain argument is copied and hashed by each `submit`**, since it may have changed. The copy could go if the extension took buffers, which the stable ABI has from Python 3.11.
-- Tasks do not prefer the worker that has their values.

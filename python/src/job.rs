@@ -8,12 +8,12 @@ use pyo3::IntoPyObjectExt;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
-use pyo3::types::PyBytes;
+use pyo3::types::{PyBytes, PyList};
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
-use tablestack_client::growing::{self, Ended, Feeder, Value};
+use tablestack_client::growing::{self, Ended, Feeder, Releaser, Value};
 use tablestack_client::jobs::NotFound;
 use tablestack_client::{Client, Error};
 use tablestack_jobfile::Export;
@@ -96,8 +96,8 @@ impl Needs {
 /// A pickled call, or the `exec` of a job file's line.
 #[derive(FromPyObject)]
 pub enum What<'py> {
-    /// It takes the values of so many of the tasks that it comes after, from the first on.
-    Call(Bound<'py, PyBytes>, usize),
+    /// It takes the values of the first tasks that it comes after. The list has an object for each of those.
+    Call(Bound<'py, PyBytes>, Bound<'py, PyList>),
     Program(PyBackedStr),
     /// The export of the program with this id and this `exec`.
     Export(PyBackedStr, PyBackedStr),
@@ -107,6 +107,7 @@ impl Needs {
     pub fn task(&self, id: &str, what: What<'_>, after: Vec<PyBackedStr>) -> PyResult<NamedTask> {
         let (work, reads) = match what {
             What::Call(call, taken) => {
+                let taken = taken.len();
                 let listed = after.iter().take(if taken <= Preface::MOST_VALUES { taken } else { 0 });
                 let takes = listed.map(|id| ValueName::Task(Name::new(&**id))).collect();
                 let mut call = Preface { takes, timeout: self.timeout }.join(call.as_bytes());
@@ -165,6 +166,7 @@ pub struct Job {
     client: Client,
     job: jobs::Job,
     feeder: Feeder,
+    releaser: Releaser,
     /// Whether a follower has passed on the feeder's failure.
     has_told_failure: AtomicBool,
     /// The workers as they were last seen, and whether a task that fits none has been warned of.
@@ -190,6 +192,7 @@ impl Job {
         let feeder = home.enter(|| Feeder::new(client, &job));
         Job {
             home,
+            releaser: home.enter(|| Releaser::new(client, &job)),
             client: client.clone(),
             job,
             feeder,
@@ -386,6 +389,17 @@ impl Job {
     fn withdraw(&self, python: Python<'_>, ids: Vec<PyBackedStr>) -> PyResult<()> {
         let ids: Vec<_> = ids.iter().map(|id| Name::new(&**id)).collect();
         self.home.wait(python, self.client.jobs().withdraw(&self.job, ids))
+    }
+
+    /// For a finalizer, so it neither waits nor fails. A forked child's copy of a future frees nothing.
+    fn release(&self, id: &str) {
+        if self.home.is_here() {
+            self.releaser.release(id.into());
+        }
+    }
+
+    fn stop_releasing(&self, python: Python<'_>) -> PyResult<()> {
+        self.home.wait(python, self.releaser.stop().map(Ok::<_, Error>))
     }
 
     fn set_paused(&self, python: Python<'_>, paused: bool) -> PyResult<()> {

@@ -32,6 +32,10 @@ impl Home {
         Ok(*latest.insert(Home { process, runtime: Box::leak(Box::new(runtime)) }))
     }
 
+    pub fn is_here(self) -> bool {
+        self.process == process::id()
+    }
+
     /// Runs something that spawns tasks.
     pub fn enter<T>(self, work: impl FnOnce() -> T) -> T {
         let _entered = self.runtime.enter();
@@ -44,7 +48,7 @@ impl Home {
         python: Python<'_>,
         future: impl Future<Output = Result<T, E>> + Send,
     ) -> PyResult<T> {
-        if self.process != process::id() {
+        if !self.is_here() {
             return Err(errors::Error::new_err("a connection cannot be used after a fork; connect again"));
         }
         let mut future = pin!(future);
@@ -64,8 +68,7 @@ impl Home {
         future: impl Future<Output = Result<T, E>> + Send,
     ) -> PyResult<T> {
         let mut future = pin!(future);
-        match (self.process == process::id()).then(|| self.enter(|| future.as_mut().now_or_never())).flatten()
-        {
+        match self.is_here().then(|| self.enter(|| future.as_mut().now_or_never())).flatten() {
             Some(outcome) => outcome.map_err(|error| error.raise()),
             None => self.wait(python, future),
         }

@@ -308,7 +308,7 @@ def test_the_calls_that_format_13_has_stored_still_run(executor):
     for constant in recorded["constants"]:
         executor._native.add_constant(*constant)
     for id, call, after in recorded["tasks"]:
-        executor._native.add(id, (call, 0), after, DEFAULTS.needs)
+        executor._native.add(id, (call, []), after, DEFAULTS.needs)
     assert {id: executor.future(id).result() for id in recorded["results"]} == recorded["results"]
     error = tablestack.unpickling.load_value(recorded["exception"])
     assert (type(error).__name__, error.args, error.sample) == ("Rejected", ("s1 is rejected",), "s1")

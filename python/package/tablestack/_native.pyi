@@ -21,19 +21,21 @@ __all__ = [
     "hash_of_none",
     "refuse_url",
     "VERSION",
+    "RELEASED",
     "MAX_ID_BYTES",
     "EXIT_WITHOUT_LEFTOVERS",
     "LEFTOVER_SECONDS",
 ]
 
 VERSION: str
+RELEASED: bytes
 MAX_ID_BYTES: int
 LEFTOVER_SECONDS: int
 EXIT_WITHOUT_LEFTOVERS: int
 
 _Stat: TypeAlias = tuple[int | None, int, float]
 _Report: TypeAlias = tuple[str, str | None, int, int, int, int, str, int]
-_What: TypeAlias = tuple[bytes, int] | str | tuple[str, str]
+_What: TypeAlias = tuple[bytes, list[object]] | str | tuple[str, str]
 _T = TypeVar("_T")
 _Ending: TypeAlias = tuple[str, str, str | None, bytes | LargeValue | None, int | None]
 
@@ -134,6 +136,8 @@ class Job:
     def close(self) -> None: ...
     def cancel(self) -> None: ...
     def withdraw(self, ids: list[str]) -> None: ...
+    def release(self, id: str) -> None: ...
+    def stop_releasing(self) -> None: ...
     def set_paused(self, paused: bool) -> None: ...
     def set_priority(self, priority: int) -> None: ...
     def retry(self) -> None: ...

@@ -90,9 +90,9 @@ class Call(NamedTuple):
     arrays: tuple[bytes, ...] = ()
 
 
-# A task that is ready to be added, and the tasks that it comes after. It is a pickled `Call`, with the number of
-# those tasks whose values it takes, or else the `exec` of a job file's line.
-Described = tuple[tuple[bytes, int] | str | tuple[str, str], list[str]]
+# A task that is ready to be added, and the tasks that it comes after. It is a pickled `Call`, with what stands for
+# the first of those tasks, whose values it takes, or else the `exec` of a job file's line.
+Described = tuple[tuple[bytes, list[object]] | str | tuple[str, str], list[str]]
 
 
 class Options:
@@ -200,7 +200,7 @@ class Caller:
         function: Function | None = None,
     ) -> Described:
         """`function` is `fn` as a map has pickled it. It serves for the arguments that hold none of its data."""
-        used: dict[str, int] = {}
+        used: dict[str, tuple[int, object]] = {}
         function, (pieces, arrays, generators), is_apart = self._pickle(fn, args, kwargs, used, function)
         call = (
             function.stored,
@@ -215,14 +215,15 @@ class Caller:
             self.resumes,
             (*function.arrays, *map(self._constant, arrays)) if arrays else function.arrays,
         )
-        return (pickle.dumps(call, 5), len(used)), [*used, *self._after(options)]
+        taken = [item for _, item in used.values()] if used else []
+        return (pickle.dumps(call, 5), taken), [*used, *self._after(options)]
 
     def _pickle(
         self,
         fn: Callable[..., object],
         args: tuple[Any, ...],
         kwargs: dict[str, Any],
-        used: dict[str, int],
+        used: dict[str, tuple[int, object]],
         earlier: Function | None,
     ) -> tuple[Function, pickling.Part, bool]:
         """Also returns whether the arguments are a pickle of their own."""
@@ -281,9 +282,9 @@ class Caller:
             raise TypeError(f"`after` takes futures and task ids, and not {item!r}")
         return id
 
-    def _stand_in(self, used: dict[str, int], item: Any) -> Any:
+    def _stand_in(self, used: dict[str, tuple[int, object]], item: Any) -> Any:
         if (id := self._task_of(item)) is not None:
-            return pickling.stand_in_for_task(used.setdefault(id, len(used)))
+            return pickling.stand_in_for_task(used.setdefault(id, (len(used), item))[0])
         return self.by_reference(item) if self.by_reference else None
 
     def _constant(self, pickled: bytes) -> bytes:

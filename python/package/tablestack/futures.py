@@ -6,6 +6,7 @@ import _thread
 import collections
 import concurrent.futures
 import contextlib
+import functools
 import logging
 import pickle
 import queue
@@ -16,7 +17,7 @@ from collections.abc import Callable, Iterable, Iterator
 from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
 from . import _native
-from .calls import taken_id
+from .calls import Described, taken_id
 from .errors import Error, NotFound, RemoteTraceback, TaskFailed, TaskSkipped
 from .unpickling import load_value
 
@@ -31,9 +32,15 @@ _CANCELLED = concurrent.futures.CancelledError()
 class _Unfetched:
     """A large value. Most of those in a graph are wanted only by other tasks."""
 
-    def __init__(self, stored: _native.LargeValue) -> None:
+    def __init__(self, stored: _native.LargeValue, release: Callable[[], None] | None) -> None:
+        """`release` frees the cluster's copy, if the job allows that."""
         self._stored: _native.LargeValue | bytes | None = stored
-        self._lock = threading.Lock()
+        self._lock, self._release = threading.Lock(), release
+
+    def release_if_used(self, was_taken: bool = False) -> None:
+        """One that nobody has used may have been left for `completed`."""
+        if self._release and (was_taken or self._stored is None):
+            self._release()
 
     def fetch(self) -> None:
         with self._lock:
@@ -65,6 +72,8 @@ class Future(concurrent.futures.Future[T]):
 
     # `_has_heir` says whether a task that waits for this one has been put on its partition.
     _was_submitted = _was_spawned = _has_heir = False
+    # Whether a task has succeeded with its value, and whether somebody may ask for that without this future.
+    _was_taken = _must_stay = False
 
     def __init__(self, id: str, job: _native.Job) -> None:
         """Does what the base class does, but with a lighter condition."""
@@ -72,7 +81,16 @@ class Future(concurrent.futures.Future[T]):
         condition._waiters, self._condition = [], condition
         self._state, self._result, self._exception = "PENDING", None, None
         self._waiters, self._done_callbacks = [], []  # type: ignore[var-annotated]
-        self.id, self._job = id, job
+        self._id, self._job = id, job
+
+    @property
+    def id(self) -> str:
+        self._must_stay = True
+        return self._id
+
+    def __del__(self) -> None:
+        if type(self._result) is _Unfetched and self._was_submitted and not self._must_stay:
+            self._result.release_if_used(self._was_taken)
 
     def result(self, timeout: float | None = None) -> T:
         value: Any = super().result(timeout)
@@ -138,7 +156,11 @@ class Batch:
 def _result(value: Any, error: BaseException | None) -> Any:
     if error is not None:
         raise concurrent.futures.CancelledError if error is _CANCELLED else error
-    return value.get() if type(value) is _Unfetched else value
+    if type(value) is not _Unfetched:
+        return value
+    loaded = value.get()
+    value.release_if_used()
+    return loaded
 
 
 def _exception(id: str, state: str, error: str | None, value: bytes | _native.LargeValue | None) -> Exception:
@@ -166,8 +188,11 @@ def _tell(waiter: Future[Any] | Batch, id: str, value: Any, error: BaseException
 class Resolver:
     """Holds those who wait for a job's tasks. From the first on, a thread hears how the tasks end."""
 
-    def __init__(self, job: _native.Job) -> None:
-        self._job = job
+    def __init__(self, job: _native.Job, releases: bool) -> None:
+        """If it `releases`, a large value is freed once it has been used and nothing can ask for it."""
+        self._job, self._releases = job, releases
+        # Keeps the futures among each unfinished task's arguments, and so their values.
+        self._taken: dict[str, list[Any]] = {}
         self._pending: dict[str, Future[Any] | Batch] = {}
         self._withdrawn: set[str] = set()
         # The ids that this program has chosen, each with the identity that its task's ending must bear, if any.
@@ -192,8 +217,21 @@ class Resolver:
                 self._is_following = True
             return waiter
 
+    def add(self, id: str, described: Described, needs: _native.Needs) -> None:
+        what, after = described
+        if self._releases and after and type(what) is tuple and type(what[1]) is list:
+            self._taken[id] = what[1]
+        self._job.add(id, what, after, needs)
+
     def forget(self, id: str) -> None:
         self._pending.pop(id, None)
+        self._let_go(id, has_succeeded=False)
+
+    def _let_go(self, id: str, has_succeeded: bool) -> None:
+        """A task that has not succeeded may be retried."""
+        for future in self._taken.pop(id, ()):
+            if type(future) is Future:
+                setattr(future, "_was_taken" if has_succeeded else "_must_stay", True)
 
     def take_heirless(self, ids: list[str]) -> str | None:
         """The first of these tasks that has not ended, and that this has not given before."""
@@ -267,6 +305,8 @@ class Resolver:
             state, why, stored = "failed", taken_id(id), None
         if state != "done":
             self.shown.add(id)
+        if self._taken:
+            self._let_go(id, state == "done")
         value = None
         error: BaseException | None = None
         try:
@@ -275,7 +315,9 @@ class Resolver:
             elif state != "done":
                 error = _exception(id, state, why, stored)
             elif isinstance(stored, _native.LargeValue):
-                self._large.add(value := _Unfetched(stored))
+                may_go = self._releases and id not in self.chosen
+                release = functools.partial(self._job.release, id) if may_go else None
+                self._large.add(value := _Unfetched(stored, release))
             else:
                 value = load_value(stored)
         except Exception as raised:

@@ -96,11 +96,11 @@ class Submitter:
 
         def submit(count: int | None) -> None:
             for args in itertools.islice(calls, count):
-                what, after = job._open_caller().call(fn, args, {}, options, function)
-                batch.ids.append(id := job._new_id(stem, after))
+                described = job._open_caller().call(fn, args, {}, options, function)
+                batch.ids.append(id := job._new_id(stem, described[1]))
                 job._resolver.expect(id, batch)
                 try:
-                    job._native.add(id, what, after, options.needs)
+                    job._resolver.add(id, described, options.needs)
                 except BaseException:
                     job._resolver.forget(id)
                     raise
@@ -167,7 +167,7 @@ class Submitter:
         own: Future[Any] = Future(id, self._job._native)
         future: Future[Any] = resolver.expect(id, own)  # type: ignore[assignment]
         try:
-            self._job._native.add(id, *described, needs)
+            resolver.add(id, described, needs)
         except BaseException:
             if future is own:
                 resolver.forget(id)
@@ -193,7 +193,7 @@ class Job(Submitter, concurrent.futures.Executor):
         self._native, self._in_use, self._is_ours, self._is_named = job, in_use, is_ours, is_named
         # Whether this program has begun the job, so that no earlier one can have used an id.
         self._is_new, self._choosing = is_new, threading.RLock()
-        self._resolver = Resolver(job)
+        self._resolver = Resolver(job, releases=not is_named)
         self._caller = Caller(job, self._task_of, secrets.token_bytes(), resumes)
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
@@ -245,6 +245,7 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def completed(self) -> Iterator[Future[Any]]:
         """Each of the job's tasks once, as it ends, until the job has. It closes a job that is ours."""
+        self._native.stop_releasing()
         self._hand_over()
         follower, seen = self._native.follow(), set()
         while (endings := follower.next()) is not None:
@@ -460,6 +461,7 @@ class Job(Submitter, concurrent.futures.Executor):
 
     def _keep_and_tell(self, trouble: str, failed: str | None) -> None:
         self._is_named = True
+        self._native.stop_releasing()
         message, cause = f"job {self.name} is kept, since {trouble}", None
         if failed is not None and (ending := self._native.ending(failed)):
             cause = self._resolver.resolved(ending).exception()
@@ -522,6 +524,8 @@ class Job(Submitter, concurrent.futures.Executor):
         return id
 
     def _task_of(self, item: object) -> str | None:
-        if isinstance(item, Future) and item._job is not self._native:
+        if not isinstance(item, Future):
+            return item.id if isinstance(item, TaskId) else None
+        if item._job is not self._native:
             raise ValueError(f"task {item.id} is of another job; pass its result instead")
-        return item.id if isinstance(item, (Future, TaskId)) else None
+        return item._id

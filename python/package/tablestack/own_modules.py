@@ -64,7 +64,7 @@ def _imports(code: CodeType, package: str | None) -> Iterator[str]:
 
 def _globals_of(module: object) -> dict[str, Any]:
     """It goes around `getattr`, which would load a lazy module."""
-    return object.__getattribute__(module, "__dict__") if issubclass(type(module), ModuleType) else {}  # type: ignore[no-any-return]
+    return object.__getattribute__(module, "__dict__") if issubclass(type(module), ModuleType) else {}
 
 
 def _spec_of(name: str) -> ModuleSpec | None:

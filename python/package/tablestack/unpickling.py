@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING, Any
 
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
 
-from . import buffers, randomness
+from . import _native, buffers, randomness
 from .errors import Error
 
 if TYPE_CHECKING:
@@ -197,6 +197,11 @@ class _ValueUnpickler(_SharingUnpickler):
 def load_value(source: buffers.Source | None, spaces: dict[object, Any] | None = None) -> Any:
     if not source:
         return None
+    if source == _native.RELEASED:
+        raise Error(
+            "the result has been freed, since it was used and its future was dropped; "
+            "keep the future, or give the executor a name"
+        )
     if type(source) is bytes and source[0] and _FILLS_CLASS not in source:
         return pickle.loads(source)
     pickled, arrays = buffers.unpack(source)

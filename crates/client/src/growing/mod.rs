@@ -4,9 +4,11 @@
 mod arrivals;
 mod feeder;
 mod follower;
+mod releaser;
 
 pub use feeder::Feeder;
 pub use follower::{Ended, Follower, Value};
+pub use releaser::Releaser;
 
 use crate::content::Blocks;
 use crate::jobs::Jobs;
@@ -19,11 +21,12 @@ use std::sync::Arc;
 use tablestack_protocol::content::{Content, Striped};
 use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::growing::{
-    BeginJob, CloseJob, FindEnding, JobKey, ReadValues, ValueAccess, ValueName, Withdraw, home,
+    BeginJob, CloseJob, FindEnding, JobKey, ReadValues, ReleaseValues, ValueAccess, ValueName, Withdraw, home,
 };
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::limits::PAGE_ROWS;
 use tablestack_protocol::mail::Body;
+use tablestack_protocol::procedure::Call;
 use tablestack_protocol::{JobId, Name, PartitionId};
 
 /// How many blocks of one value are in flight at a time.
@@ -53,15 +56,30 @@ impl Jobs<'_> {
 
     /// Skips those of these tasks that have not begun. The others run to the end of their attempt.
     pub async fn withdraw(self, job: &Job, ids: impl IntoIterator<Item = Name>) -> Result<()> {
+        self.call_at_homes(job, ids, |ids| Withdraw { job: job.id, ids }).await
+    }
+
+    /// See [`ReleaseValues`]. Before format 14 the values stay.
+    pub async fn release_values(self, job: &Job, ids: Vec<Name>) -> Result<()> {
+        let ids = ids.into_iter().filter(|_| self.0.map().format().has::<14>());
+        self.call_at_homes(job, ids, |ids| ReleaseValues { job: job.id, ids }).await
+    }
+
+    async fn call_at_homes<C: Call<Output = ()>>(
+        self,
+        job: &Job,
+        ids: impl IntoIterator<Item = Name>,
+        call: impl Fn(Vec<Name>) -> C,
+    ) -> Result<()> {
         let mut homes = BTreeMap::<PartitionId, Vec<Name>>::new();
         ids.into_iter().for_each(|id| homes.entry(home(&job.partitions, &id)).or_default().push(id));
-        let withdraw_at = async |(home, ids): (PartitionId, Vec<Name>)| {
+        let call_at = async |(home, ids): (PartitionId, Vec<Name>)| {
             for ids in ids.chunks(PAGE_ROWS) {
-                self.0.call(home, Withdraw { job: job.id, ids: ids.to_vec() }).await?;
+                self.0.call(home, call(ids.to_vec())).await?;
             }
             Ok(())
         };
-        try_join_all(homes.into_iter().map(withdraw_at)).await.map(drop)
+        try_join_all(homes.into_iter().map(call_at)).await.map(drop)
     }
 
     /// How a task of a growing job has ended, if it has.

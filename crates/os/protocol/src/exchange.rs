@@ -285,6 +285,8 @@ pub enum Particulars {
     Step(StepInput),
     /// For a program: the time of each input's file.
     InputTimes(Vec<Time>),
+    /// For a function, from format 14 on: the values that it takes, if all are inline and on its own partition.
+    Values(Vec<Bytes>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

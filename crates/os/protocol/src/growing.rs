@@ -50,6 +50,17 @@ pub struct Withdraw {
     pub ids: Vec<Name>,
 }
 
+/// Frees the stored values of these tasks, which nobody can ask for any more. Each then reads as [`RELEASED`].
+/// It goes to their [`home`], and needs format 14.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseValues {
+    pub job: JobId,
+    pub ids: Vec<Name>,
+}
+
+/// No pickle begins with this, so a reader gets an error and never another value.
+pub const RELEASED: &[u8] = &[1];
+
 /// Says that only the job's own tasks will add to it from now on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseJob {

@@ -12,7 +12,7 @@ use tablestack_protocol::procedure::{ServiceId, Subscriber};
 use tablestack_protocol::procedures::SCHEDULER;
 use tablestack_protocol::seals::Seal;
 use tablestack_protocol::{
-    JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, TaskRef, WorkerId, codec,
+    Inode, JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, TaskRef, WorkerId, codec,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +50,8 @@ pub enum SchedulerMessage {
     SatisfiedWithSeal { job: JobId, task: TaskNumber, seal: Seal },
     /// The sender runs so many tasks on so few workers, and some of them move many bytes.
     Load { tasks: u64, workers: u64 },
+    /// Goes before the news that task `earlier` is done, if its value has a version in the lineage.
+    Offer { job: JobId, task: TaskNumber, earlier: Name, version: Inode },
 }
 
 impl engine::Message for SchedulerMessage {

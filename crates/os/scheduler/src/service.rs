@@ -14,7 +14,7 @@ use tablestack_files::Woken;
 use tablestack_jobs::{PartOrder, Standings};
 use tablestack_protocol::cluster::Alert;
 use tablestack_protocol::exchange::{DrainWorker, Exchange, SetAside};
-use tablestack_protocol::growing::{FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
+use tablestack_protocol::growing::{FindEnding, Grow, ReadEndings, ReadValues, ReleaseValues, Withdraw};
 use tablestack_protocol::jobs::{AwaitRound, CloseRelay, JobState, RelayPins};
 use tablestack_protocol::logs::{ReadLog, SaveLog};
 use tablestack_protocol::mail::ReadMail;
@@ -35,6 +35,7 @@ impl Service for Scheduler {
         Stored::call::<Submit>(),
         Stored::call::<Grow>(),
         Stored::call::<Withdraw>(),
+        Stored::call::<ReleaseValues>(),
         Stored::call::<DrainWorker>(),
         Stored::read::<ReadMail>(),
         Stored::read::<ReadSection>(),
@@ -165,6 +166,11 @@ impl Handle<Scheduler> for SchedulerMessage {
             Self::SatisfiedWithSeal { job, task, seal } => scheduler.if_it_may_go_on(job, |part| {
                 part.inherit(task, seal);
                 part.satisfy(cx.txn, task, at);
+            }),
+            Self::Offer { job, task, earlier, version } => scheduler.if_it_may_go_on(job, |part| {
+                if part.tasks.edit(task).pending().is_some() {
+                    part.growth.offers.insert((task, version), earlier);
+                }
             }),
             Self::Doomed { job, task, round, cause } => scheduler.if_it_may_go_on(job, |part| {
                 // The sender may have heard of a retry before this partition has, or after.

@@ -16,7 +16,9 @@ use tablestack_protocol::content::{BeginUpload, IsLive, ReserveRoom, TouchUpload
 use tablestack_protocol::delivery::{AwaitMark, MarkSent};
 use tablestack_protocol::exchange::{DrainWorker, Exchange};
 use tablestack_protocol::files::{DateDirectory, GetDirectoryTimes, List, Transact};
-use tablestack_protocol::growing::{BeginJob, CloseJob, FindEnding, Grow, ReadEndings, ReadValues, Withdraw};
+use tablestack_protocol::growing::{
+    BeginJob, CloseJob, FindEnding, Grow, ReadEndings, ReadValues, ReleaseValues, Withdraw,
+};
 use tablestack_protocol::holders::{
     GetProtection, Heartbeat, ListHolders, ReportHoldings, Review, SetHolderState,
 };
@@ -72,7 +74,7 @@ macro_rules! any_of {
 any_of!(Call:
     Exchange, Deliver, Trim, Submit, OpenJob, PinBlocks, SealJob, StopJob, RetryJob, RemoveJob, Transact,
     BeginUpload, TouchUploads, NoteBlocks, SendMail, Step, RemoveMailbox, OpenEpoch, AddStore, SetStoreState,
-    TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, AnnounceUnsureSave,
+    TendMap, DrainWorker, Revoke, BeginJob, Grow, CloseJob, Withdraw, ReleaseValues, AnnounceUnsureSave,
     HoldUnsureSaves, TouchJob, SetLocks, DateDirectory, SaveLog, CancelTask, OpenVolume, TouchVolumes,
     Heartbeat, ReportHoldings, SetHolderState,
     PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore, ReserveRoom,

@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt};
 use std::time::Duration;
 use tablestack_protocol::Path;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::exchange::{Assignment, Blame, Outcome};
+use tablestack_protocol::exchange::{Assignment, Blame, Outcome, Particulars};
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::interpreter::{Preface, Sequel, ToInterpreter, ToWorker};
 use tablestack_protocol::limits::MAX_MESSAGE_BYTES;
@@ -31,9 +31,10 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
     };
     let (values, (preface, call)) = (Values { interpreters, sandboxes: &**sandboxes }, Preface::split(call));
     let arrived_at = Instant::now();
-    let early = match preface.takes.is_empty() {
-        true => None,
-        false => Box::pin(values.fetch_early(attempt, &preface.takes)).await?,
+    let early = match &attempt.assignment.particulars {
+        Particulars::Values(enclosed) => Some(enclosed.clone()),
+        _ if preface.takes.is_empty() => None,
+        _ => Box::pin(values.fetch_early(attempt, &preface.takes)).await?,
     };
     let Assignment { job, id, attempt: number, slots, inputs, .. } = &attempt.assignment;
     let takes_large = early.is_none() && !preface.takes.is_empty();

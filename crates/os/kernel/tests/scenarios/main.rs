@@ -12,6 +12,7 @@ mod costs;
 mod crew;
 mod directories_ahead;
 mod file_turns;
+mod function_values;
 mod fuzzed;
 mod growing;
 mod guards;

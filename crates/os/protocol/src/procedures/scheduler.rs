@@ -2,7 +2,7 @@ use super::{SCHEDULER, rows_of_ops};
 use crate::cost::{Class, Tally};
 use crate::exchange::{DrainWorker, Exchange, SessionRefusal, WorkerKey};
 use crate::growing::{
-    Additions, Ending, Endings, FindEnding, Grow, ReadEndings, ReadValues, ValueName, Withdraw,
+    Additions, Ending, Endings, FindEnding, Grow, ReadEndings, ReadValues, ReleaseValues, ValueName, Withdraw,
 };
 use crate::jobs::{AwaitRound, CloseRelay, RelayPins};
 use crate::logs::{FoundLog, ReadLog, SaveLog};
@@ -41,6 +41,7 @@ tablestack_wire::procedures! {
     20: CloseRelay -> u32, needs Submit to "submit or steer jobs";
     30: AwaitSteering -> (), needs Watch to "look at jobs";
     31: HoldTask -> (), needs Submit to "submit or steer jobs";
+    40: ReleaseValues -> (), needs Submit to "submit or steer jobs";
 }
 
 impl Call for Exchange {
@@ -182,6 +183,16 @@ fn count(Additions { constants, tasks }: &Additions, tally: &mut Tally) {
 
 impl Call for Withdraw {
     const SIGNED: bool = true;
+
+    fn tally(&self) -> Result<Tally, Refusal> {
+        self.ids.iter().try_for_each(|id| limits::NAME.check(id.len()))?;
+        Ok(Tally::rows(self.ids.len()))
+    }
+}
+
+impl Call for ReleaseValues {
+    const SIGNED: bool = true;
+    const IDEMPOTENT: bool = true;
 
     fn tally(&self) -> Result<Tally, Refusal> {
         self.ids.iter().try_for_each(|id| limits::NAME.check(id.len()))?;

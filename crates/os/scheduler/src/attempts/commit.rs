@@ -172,7 +172,7 @@ impl PartMut<'_> {
         };
         let applied = applied.map(|Committed { is_remote, temporaries, touches }| {
             if let Some(touches) = touches {
-                self.trace(cx, lease, touches, &effects);
+                self.trace(cx, lease, touches, &effects, value.is_some());
             }
             self.add_temporaries(cx.txn, temporaries);
             is_remote

@@ -1,4 +1,7 @@
 //! Giving the lineage service what a program or function has read and written, in the transaction that records its result.
+//!
+//! The value of a function that has a record is a version too, until its job is removed. It is *offered* to each follower.
+//! So a graph of functions that touches no file leaves no record, and costs nothing here.
 
 use crate::context::Context;
 use crate::tables::{Lease, PartMut, Pending};
@@ -10,9 +13,12 @@ use tablestack_protocol::command_line::command_line;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome};
 use tablestack_protocol::files::FileOp;
+use tablestack_protocol::growing::ValueName;
+use tablestack_protocol::interpreter::Preface;
 use tablestack_protocol::outside::OutsideAccess;
 use tablestack_protocol::path::ancestors;
 use tablestack_protocol::tasks::Kind;
+use tablestack_protocol::{Inode, TaskNumber};
 
 /// Whether an attempt with this outcome leaves a record. One that has reused its outputs leaves them their first record.
 pub(super) fn is_traced(system: &System, pending: &Pending, outcome: Option<&Outcome>) -> bool {
@@ -28,12 +34,14 @@ pub(super) fn is_traced(system: &System, pending: &Pending, outcome: Option<&Out
 impl PartMut<'_> {
     /// The commit has just been applied, and the task is not yet done.
     pub(super) fn trace(
-        &self,
+        &mut self,
         cx: &mut Context,
         lease: &Lease,
         touches: Vec<Touch>,
         effects: &Effects<Content>,
+        has_value: bool,
     ) {
+        let taken = self.take_offers(lease.task);
         let Some((task, pending)) = self.unfinished(lease.task) else { return };
         let declared = self.reads(lease.task, pending).zip(&*lease.inputs.files);
         let read = |(path, (inode, _)): (&str, &_)| Access {
@@ -46,11 +54,13 @@ impl PartMut<'_> {
             path: url.to_string(),
             version: copy.map_or_else(|| Version::outside(url.as_str(), version), Version::File),
         });
-        let accesses =
-            Vec::from_iter(declared.map(read).chain(accesses_of(touches, &effects.files)).chain(outside));
+        let files = declared.map(read).chain(accesses_of(touches, &effects.files));
+        let mut accesses = Vec::from_iter(files.chain(outside).chain(taken));
         if accesses.is_empty() {
             return;
         }
+        let version = has_value.then(|| cx.files.take_inode(cx.txn));
+        accesses.extend(version.map(|version| of_value(true, &task.id, version)));
         let finished = Finished {
             job: self.job,
             task: task.id.clone(),
@@ -60,7 +70,31 @@ impl PartMut<'_> {
         };
         let number = cx.files.take_inode(cx.txn);
         cx.lineage.record(cx.txn, number, finished);
+        if let Some(version) = version {
+            self.growth.versions.insert(lease.task, version);
+        }
     }
+
+    /// The reads of those values that a function has among its arguments, and that have versions.
+    fn take_offers(&mut self, number: TaskNumber) -> Vec<Access> {
+        let mut offers = Vec::new();
+        if !self.growth.offers.is_empty() {
+            let keep = |(_, version), earlier| offers.push((earlier, version));
+            self.growth.offers.drain_from(&(number, Inode(0)), |(of, _)| *of == number, keep);
+        }
+        let spec = self.unfinished(number).filter(|_| !offers.is_empty()).map(|(_, pending)| &pending.spec);
+        let Some((takes, after)) = spec.and_then(|spec| Some((self.takes(spec)?, spec.after))) else {
+            return Vec::new();
+        };
+        // A call with very many values lists none.
+        let takes_all = takes.is_empty() && after as usize > Preface::MOST_VALUES;
+        offers.retain(|(earlier, _)| takes_all || takes.contains(&ValueName::Task(earlier.clone())));
+        offers.iter().map(|(earlier, version)| of_value(false, earlier, *version)).collect()
+    }
+}
+
+fn of_value(wrote: bool, task: &str, version: Inode) -> Access {
+    Access { wrote, path: format!("value:{task}"), version: Version::File(version) }
 }
 
 fn accesses_of(touches: Vec<Touch>, ops: &[FileOp<Content>]) -> impl Iterator<Item = Access> {

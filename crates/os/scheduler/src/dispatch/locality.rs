@@ -14,15 +14,15 @@
 use super::balancer::ASKED_AT_ONCE;
 use super::pool::{Dispatch, Offer};
 use super::turns::Queue;
-use crate::tables::{Request, Scheduler, Session};
+use crate::tables::{Part, Request, Scheduler, Session};
 use smallvec::SmallVec;
 use std::cmp::Reverse;
 use tablestack_engine::System;
 use tablestack_files::Inputs;
-use tablestack_protocol::SessionId;
 use tablestack_protocol::content::{Content, Striped};
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::resources::Needs;
+use tablestack_protocol::{SessionId, TaskNumber, TaskRef, WorkerId};
 
 /// So many of a task's large inputs stand for all, and so many of each lease's inputs are looked at.
 const INPUTS_WEIGHED: usize = 32;
@@ -47,6 +47,30 @@ pub(super) fn large(inputs: &Inputs) -> impl Iterator<Item = &Striped> {
 fn whole_copies<'a>(system: &'a System, input: &'a Striped) -> impl Iterator<Item = u64> + 'a {
     let holders = input.hint.iter().flat_map(|hint| &hint.holders);
     holders.filter_map(|holder| system.holders.holders.get(holder)).map(|row| machine_key(&row.machine))
+}
+
+/// Where a task's large inputs come from.
+#[derive(Clone, Copy)]
+pub(super) struct Sources<'a> {
+    pub inputs: &'a Inputs,
+    /// See [`Part::maker_of_values`].
+    pub maker: Option<WorkerId>,
+}
+
+impl Part {
+    /// The worker that made the largest of a function's large values, and so has that in memory. Only a value that is on
+    /// this partition counts, and that no other task waited for: one that many take is worth fetching.
+    pub(super) fn maker_of_values(&self, system: &System, number: TaskNumber) -> Option<WorkerId> {
+        let (_, pending) = self.growth.is_in_use().then(|| self.unfinished(number))??;
+        let own = [TaskRef { partition: system.here(), number }];
+        let made = self.takes(&pending.spec)?.into_iter().filter_map(|name| {
+            let (earlier, value) = self.value_here(&name)?;
+            let is_wanted =
+                matches!(value.stored()?, Content::Large(_)) && self.followers.get(&earlier)?[..] == own;
+            is_wanted.then_some((value.size(), self.tasks.get(earlier)?.worker))
+        });
+        made.max().map(|(_, worker)| worker)
+    }
 }
 
 impl Session {
@@ -92,7 +116,7 @@ impl Scheduler {
         &self,
         system: &System,
         dispatch: &Dispatch,
-        inputs: &Inputs,
+        sources: Sources<'_>,
         chosen: Offer,
         (slots, needs): (u32, &Needs),
     ) -> Option<usize> {
@@ -105,7 +129,7 @@ impl Scheduler {
                     && self.has_room(&dispatch.shortage, id, needs)
             })
         };
-        position(self.nearer(system, inputs, chosen.session, suits)?)
+        position(self.nearer(system, sources, chosen.session, suits)?)
     }
 
     /// A session with a reserve that is nearer to the inputs of this queue's first task than the `chosen` one.
@@ -113,7 +137,7 @@ impl Scheduler {
         &self,
         system: &System,
         dispatch: &Dispatch,
-        inputs: &Inputs,
+        sources: Sources<'_>,
         chosen: SessionId,
         (queue, needs): (Queue, &Needs),
     ) -> Option<SessionId> {
@@ -124,17 +148,25 @@ impl Scheduler {
                 && dispatch.promises.iter().all(|&(promised, _)| promised != id)
                 && self.has_room(&dispatch.shortage, id, needs)
         };
-        self.nearer(system, inputs, chosen, suits)
+        self.nearer(system, sources, chosen, suits)
     }
 
     /// Of the sessions that suit, the one whose machine has most of what is far from the `chosen` one, if that is a gain.
+    /// For a task without large files it is that of the maker of its values.
     fn nearer(
         &self,
         system: &System,
-        inputs: &Inputs,
+        sources: Sources<'_>,
         chosen: SessionId,
         suits: impl Fn(SessionId, &Session) -> bool,
     ) -> Option<SessionId> {
+        let Sources { inputs, maker } = sources;
+        if large(inputs).next().is_none() {
+            let worker =
+                maker.filter(|&worker| worker != chosen.worker && !self.health.is_set_aside(worker))?;
+            let mut sessions = self.available_sessions(system.ticks());
+            return sessions.find(|(id, it)| id.worker == worker && suits(*id, it)).map(|&(id, _)| id);
+        }
         let chosen = self.sessions.get(&chosen)?;
         let weighed = || large(inputs).take(INPUTS_WEIGHED);
         let mut copies = SmallVec::<[(u64, u64); 16]>::new();

@@ -7,6 +7,7 @@
 //! without its consent. Reserves are filled only while no slot is free here, and other partitions have been asked for
 //! idle workers in vain.
 
+use super::locality::Sources;
 use super::needs::RIVAL_LEAD_TICKS;
 use super::pool::{Dispatch, Offer, TASKS_AN_ENTRY};
 use super::start::Start;
@@ -15,7 +16,6 @@ use crate::context::Context;
 use crate::messages::notify;
 use crate::tables::{Balancer, Lease, Scheduler, Session, Task};
 use tablestack_engine::{OrBroken, System, Txn};
-use tablestack_files::Inputs;
 use tablestack_protocol::SessionId;
 
 /// A partition asks for workers at each tick, and so hears within this many whether another has idle slots.
@@ -104,8 +104,8 @@ impl Scheduler {
             }
             let session = dispatch.pool[roomiest].session;
             let mut taker = Some(roomiest);
-            let nearer = |scheduler: &Scheduler, system: &System, inputs: &Inputs| {
-                let nearer = scheduler.nearer_reserve(system, dispatch, inputs, session, (queue, &needs))?;
+            let nearer = |scheduler: &Scheduler, system: &System, sources: Sources<'_>| {
+                let nearer = scheduler.nearer_reserve(system, dispatch, sources, session, (queue, &needs))?;
                 taker = dispatch.pool.iter().position(|offer| offer.session == nearer);
                 Some(nearer)
             };

@@ -7,6 +7,7 @@
 //! go on into [reserves](super::reserves).
 
 use super::claims::workers_to_keep;
+use super::locality::Sources;
 use super::pool::{Dispatch, Offer, Shortage, TASKS_AN_ENTRY};
 use super::start::Start;
 use super::turns::{Queue, Turns};
@@ -14,7 +15,6 @@ use crate::context::Context;
 use crate::tables::{Class, Need, QueueKey, Scheduler, SearchId, Session, Until};
 use std::mem;
 use tablestack_engine::{System, Txn};
-use tablestack_files::Inputs;
 use tablestack_protocol::{JobId, PartitionId, TaskNumber};
 
 /// How many tasks one entry takes from each search that it looks at.
@@ -143,12 +143,12 @@ impl Scheduler {
         may_move: bool,
     ) -> bool {
         let first @ Offer { session, is_trial, .. } = dispatch.pool[chosen];
-        let nearer = |scheduler: &Scheduler, system: &System, inputs: &Inputs| {
+        let nearer = |scheduler: &Scheduler, system: &System, sources: Sources<'_>| {
             if !may_move || is_trial {
                 return None;
             }
             let needs = scheduler.task(job, place.number)?.needs();
-            chosen = scheduler.nearer_offer(system, dispatch, inputs, first, (place.slots, needs))?;
+            chosen = scheduler.nearer_offer(system, dispatch, sources, first, (place.slots, needs))?;
             Some(dispatch.pool[chosen].session)
         };
         let start = self.start(cx, job, place, session, false, &dispatch.congested, nearer);

@@ -1,6 +1,6 @@
 //! Starting one task: finding the files that it reads, and granting its lease.
 
-use super::locality::large;
+use super::locality::{Sources, large};
 use super::pool::Dispatch;
 use crate::context::Context;
 use crate::messages::notify;
@@ -51,7 +51,7 @@ impl Scheduler {
         mut id: SessionId,
         is_reserved: bool,
         congested: &[PartitionId],
-        nearer: impl FnOnce(&Scheduler, &System, &Inputs) -> Option<SessionId>,
+        nearer: impl FnOnce(&Scheduler, &System, Sources<'_>) -> Option<SessionId>,
     ) -> Option<Start> {
         self.pack_if_swollen(cx);
         let number = place.number;
@@ -81,8 +81,9 @@ impl Scheduler {
             self.waits.begin(cx.txn, lack);
             return None;
         }
-        if large(&inputs).next().is_some() && cx.txn.format().has::<14>() {
-            id = nearer(self, cx.txn, &inputs).unwrap_or(id);
+        let maker = part.maker_of_values(cx.txn, number);
+        if (maker.is_some() || large(&inputs).next().is_some()) && cx.txn.format().has::<14>() {
+            id = nearer(self, cx.txn, Sources { inputs: &inputs, maker }).unwrap_or(id);
             let near_bytes = self.sessions.get(&id).map_or(0, |it| it.near_bytes(cx.txn, large(&inputs)));
             part = self.edit_part(job)?;
             let progress = &mut part.progress;

@@ -1,13 +1,14 @@
 //! What a worker is told. Assignments are made from the rows, on the leader only, so any leader can make
 //! them again.
 
-use crate::tables::{Lease, Scheduler, Session};
+use crate::tables::{Lease, Part, Scheduler, Session};
 use bytes::Bytes;
 use std::mem;
 use tablestack_engine::{Recall, System};
 use tablestack_protocol::exchange::{Assignment, Assignments, Input, Particulars, StepInput};
 use tablestack_protocol::limits::{ASSIGNMENTS_BYTES, CALL_BYTES};
-use tablestack_protocol::tasks::TaskRefs;
+use tablestack_protocol::mail::Body;
+use tablestack_protocol::tasks::{Spec, TaskRefs};
 use tablestack_protocol::{Format, LeaseId, SessionId, codec};
 
 /// About what an assignment, a receiver or an input adds to a frame, apart from its bytes.
@@ -84,7 +85,7 @@ impl Scheduler {
                 last: pending.consumed + lease.messages == pending.spec.messages,
             }),
             Some(times) => Particulars::InputTimes(times.iter().take(inputs.len()).copied().collect()),
-            None => Particulars::None,
+            None => part.enclosed_values(&pending.spec).map_or(Particulars::None, Particulars::Values),
         };
         Some(Assignment {
             lease_id: lease.lease_id,
@@ -116,6 +117,18 @@ impl Scheduler {
     }
 }
 
+impl Part {
+    /// They spare each link of a chain a read.
+    fn enclosed_values(&self, spec: &Spec) -> Option<Vec<Bytes>> {
+        let takes = self.takes(spec).filter(|it| !it.is_empty() && Format::in_force().has::<14>())?;
+        let inline = |name| match self.value_here(name)?.1 {
+            Body::Inline(bytes) => Some(bytes.clone()),
+            Body::Stored(_) => None,
+        };
+        takes.iter().map(inline).collect()
+    }
+}
+
 /// How the session stands, for the leases from `from` on.
 fn empty_group(id: SessionId, session: &Session, from: LeaseId) -> Assignments {
     Assignments {
@@ -137,7 +150,11 @@ fn empty_group(id: SessionId, session: &Session, from: LeaseId) -> Assignments {
 
 fn size_of_assignment(assignment: &Assignment) -> usize {
     let rows = 1 + assignment.inputs.len() + assignment.receivers.len();
-    let state = if let Particulars::Step(step) = &assignment.particulars { step.state.len() } else { 0 };
+    let state = match &assignment.particulars {
+        Particulars::Step(step) => step.state.len(),
+        Particulars::Values(values) => values.iter().map(Bytes::len).sum(),
+        Particulars::None | Particulars::InputTimes(_) => 0,
+    };
     assignment.id.len()
         + assignment.work.bytes().len()
         + rows * ROW_BYTES

@@ -1,14 +1,19 @@
-//! Reading back what the tasks of a growing job have returned.
+//! Reading back what the tasks of a growing job have returned, and freeing it.
 
+use crate::context::Context;
 use crate::tables::{Kept, Part, Scheduler};
 use bytes::Bytes;
-use tablestack_engine::{Query, System};
+use tablestack_engine::{Query, Run, System};
 use tablestack_protocol::content::Content;
-use tablestack_protocol::growing::{Ending, Endings, FindEnding, ReadEndings, ReadValues, ValueName};
+use tablestack_protocol::growing::{
+    Ending, Endings, FindEnding, RELEASED, ReadEndings, ReadValues, ReleaseValues, ValueName,
+};
 use tablestack_protocol::jobs::JobRefusal;
 use tablestack_protocol::limits::{PAGE_BYTES, PAGE_ROWS};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::roles::Credential;
+use tablestack_protocol::steering::SteeringRefusal;
+use tablestack_protocol::tasks::TaskState;
 use tablestack_protocol::{Refusal, TaskNumber, ensure};
 
 impl Part {
@@ -92,5 +97,23 @@ impl Query<Scheduler> for FindEnding {
     fn answer(&self, scheduler: &Scheduler, _: &System) -> Result<Option<Ending>, Refusal> {
         let part = scheduler.growing_part(self.job)?;
         Ok(part.growth.numbers.get(&self.id).and_then(|&number| part.ending(number)))
+    }
+}
+
+impl Run<Scheduler> for ReleaseValues {
+    fn run(self, scheduler: &mut Scheduler, Context { txn, .. }: Context) -> Result<(), Refusal> {
+        ensure(txn.format().has::<14>(), SteeringRefusal::NeedsUpgrade)?;
+        scheduler.growing_part(self.job)?.owner.admit(txn.caller())?;
+        let mut part = scheduler.edit_part(self.job).ok_or(JobRefusal::NoSuchJob)?;
+        for id in &self.ids {
+            let is_done = |&number: &_| part.tasks.get(number).is_some_and(|it| it.state == TaskState::Done);
+            if let Some(number) = part.growth.numbers.get(id).copied().filter(is_done)
+                && let Some(value) = part.growth.values.get_mut(&Kept::Task(number))
+                && value.stored().is_some()
+            {
+                txn.free(std::mem::replace(value, Body::Inline(Bytes::from_static(RELEASED))).into_stored());
+            }
+        }
+        Ok(())
     }
 }

@@ -60,6 +60,8 @@ impl EmptyPart {
             values: _,
             endings: _,
             identities: _,
+            versions: _,
+            offers: _,
         } = growth;
         let growth = growth.is_in_use().then(|| Box::new((homes.clone(), *key, tally.clone())));
         EmptyPart { stopped, round, growth, owner, reuses, steering: steering.clone(), may_reopen }

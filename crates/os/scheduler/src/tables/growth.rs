@@ -6,7 +6,7 @@ use tablestack_protocol::content::Content;
 use tablestack_protocol::growing::{ConstantId, JobKey, ValueAccess};
 use tablestack_protocol::limits::MAX_TASK_NUMBER;
 use tablestack_protocol::mail::Body;
-use tablestack_protocol::{Name, PartitionId, TaskNumber};
+use tablestack_protocol::{Inode, Name, PartitionId, TaskNumber};
 use tablestack_tables::{Tables, Tree};
 
 /// What a part of a growing job keeps besides its tasks. It is empty if the job came from a file.
@@ -37,6 +37,14 @@ pub struct Growth {
     /// A growing job's tasks, in the order that they ended.
     #[table(name = "task_endings", key(position), value(number))]
     pub(crate) endings: Tree<u64, TaskNumber>,
+    /// The version that the lineage has given a function's value, if that function has a record.
+    #[table(name = "value_versions", key(number), value(version))]
+    #[since(14)]
+    pub(crate) versions: Tree<TaskNumber, Inode>,
+    /// For each task that is not done, the versions of the values of the tasks that it comes after, with their ids.
+    #[table(name = "value_offers", key(number, version), value(earlier))]
+    #[since(14)]
+    pub(crate) offers: Tree<(TaskNumber, Inode), Name>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -39,7 +39,7 @@ impl PartMut<'_> {
         let task = self.tasks.edit(earlier);
         match task.pending_mut() {
             Some(pending) => pending.followers.push(later),
-            None => return txn.send(later.partition, &self.news_of_done(earlier)(later.number)),
+            None => return self.tell_of_done(txn, earlier, &[later]),
         }
         // The task may have failed in an earlier round, since a retry revives tasks only gradually.
         if let Some(round) = task.given_up_in() {

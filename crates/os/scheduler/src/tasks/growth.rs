@@ -4,13 +4,14 @@
 //! [`Tally`]: tablestack_jobs::Tally
 
 use crate::messages::{SchedulerMessage, Share};
-use crate::tables::{Kept, PartMut, Task};
+use crate::tables::{Kept, Part, PartMut, Task};
 use smol_str::format_smolstr;
 use std::collections::BTreeMap;
 use tablestack_engine::Txn;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::growing::{Additions, NamedTask, ValueName, home, is_made_up, taken_id};
+use tablestack_protocol::interpreter::Preface;
 use tablestack_protocol::limits::{MAX_ID_BYTES, MAX_PARTITION_MESSAGE_BYTES};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::tasks::{NewTask, Spec, TaskState, Work};
@@ -46,6 +47,23 @@ impl Shares {
 
 /// The partition has no more task numbers for a job.
 pub(crate) struct OutOfNumbers;
+
+impl Part {
+    /// The values that a function's [`Preface`] lists. `None` for any other task, and for one that comes after nothing.
+    pub(crate) fn takes(&self, spec: &Spec) -> Option<Vec<ValueName>> {
+        match (spec.after > 0 && self.growth.is_in_use()).then(|| spec.work.decode())? {
+            Ok(Work::Python { call, .. }) => Some(Preface::split(call).0.takes),
+            _ => None,
+        }
+    }
+
+    /// The number and the value of a task that is on this partition, and has returned something.
+    pub(crate) fn value_here(&self, name: &ValueName) -> Option<(TaskNumber, &Body)> {
+        let ValueName::Task(id) = name else { return None };
+        let number = *self.growth.numbers.get(id)?;
+        Some((number, self.growth.values.get(&Kept::Task(number))?))
+    }
+}
 
 impl PartMut<'_> {
     /// Sends each of the additions to its home.

@@ -6,10 +6,11 @@
 
 use crate::messages::SchedulerMessage;
 use crate::tables::{Part, PartMut};
-use tablestack_protocol::TaskNumber;
+use tablestack_engine::Txn;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp};
 use tablestack_protocol::seals::{Seal, SealedResult};
+use tablestack_protocol::{TaskNumber, TaskRef};
 
 /// A program looks at its outputs afresh only in so many attempts, so that no refusal repeats for ever.
 const ATTEMPTS_AT_OUTPUTS: u32 = 16;
@@ -32,13 +33,20 @@ impl PartMut<'_> {
         self.progress.reused += u64::from(sealed.is_reused);
     }
 
-    /// Makes the messages that tell its followers that a task is done.
-    pub(crate) fn news_of_done(&self, number: TaskNumber) -> impl Fn(TaskNumber) -> SchedulerMessage + use<> {
+    /// Tells these followers that a task is done.
+    pub(crate) fn tell_of_done(&self, txn: &mut Txn, number: TaskNumber, followers: &[TaskRef]) {
         let (job, is_function) = (self.job, self.growth.is_in_use() && !self.commands.contains(&number));
         let seal = if is_function { Some(Seal::only_in(job)) } else { self.seal(number) };
-        move |task| match seal {
-            None => SchedulerMessage::Satisfied { job, task },
-            Some(seal) => SchedulerMessage::SatisfiedWithSeal { job, task, seal },
+        let version = is_function.then(|| self.growth.versions.get(&number).copied()).flatten();
+        let value = version.and_then(|version| Some((version, &self.tasks.get(number)?.id)));
+        for &TaskRef { partition, number: task } in followers {
+            if let Some((version, id)) = value {
+                txn.send(partition, &SchedulerMessage::Offer { job, task, earlier: id.clone(), version });
+            }
+            match seal {
+                None => txn.send(partition, &SchedulerMessage::Satisfied { job, task }),
+                Some(seal) => txn.send(partition, &SchedulerMessage::SatisfiedWithSeal { job, task, seal }),
+            }
         }
     }
 

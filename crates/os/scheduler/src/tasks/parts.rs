@@ -5,7 +5,9 @@ use crate::tables::{EmptyPart, Failures, Part, PartMut, Scheduler};
 use std::collections::BTreeSet;
 use tablestack_engine::streams::chores::ROWS_A_CHORE;
 use tablestack_engine::{OrBroken, Txn};
+use tablestack_files::Gone;
 use tablestack_jobs::{PartReport, Progressed};
+use tablestack_protocol::Inode;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::jobs::Owner;
 use tablestack_protocol::tasks::TaskState;
@@ -97,6 +99,12 @@ impl Part {
         self.attempts.drain_from(&(end, 0), |_| true, |_, _| {});
         self.seals.drain_from(&end, |_| true, |_, _| {});
         self.followers.drain_from(&end, |_| true, |_, _| {});
+        self.growth.offers.drain_from(&(end, Inode(0)), |_| true, |_, _| {});
+        self.growth.versions.drain_from(
+            &end,
+            |_| true,
+            |_, version| txn.send(version.maker(), &Gone(version)),
+        );
         self.tasks.truncate(end);
         self.growth.drop_values(ROWS_A_CHORE, &mut contents);
         contents

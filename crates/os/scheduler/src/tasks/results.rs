@@ -110,10 +110,7 @@ impl PartMut<'_> {
         self.announce_end(txn, number);
         // A task that is done keeps no messages, even if its worker ended it at an early step.
         txn.free(self.consume_all_mail(number, &pending));
-        let news = self.news_of_done(number);
-        for later in &pending.followers {
-            txn.send(later.partition, &news(later.number));
-        }
+        self.tell_of_done(txn, number, &pending.followers);
         self.weigh_success(txn, worker, &pending);
     }
 

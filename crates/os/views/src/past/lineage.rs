@@ -21,7 +21,7 @@ view! {
         task: Text = &row.record.task,
         /// `read` or `wrote`.
         access: Text = verb(&row.access),
-        /// The file's path at that time, or an outside object's URL.
+        /// The file's path at that time, an outside object's URL, or `value:` and the id of the function that returned it.
         path: Text = &row.access.path,
         /// As in `files`: a move keeps it, and a write replaces it. An outside object's is its URL, `#`, and its store's version.
         version: Text = row.access.version.to_string(),
