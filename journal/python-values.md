@@ -68,7 +68,19 @@ These are single runs of `bench/peer/calls.py` with release builds, on `tmpfs`, 
 | 100 MB, passed on | 1.8 | 4.5 | 4.8 | 31 | 6,250, 544,000, 365,000, 230,000; 6,250, 553,000, 346,000, 163,000 |
 | 100 MB, taken by 100 tasks | 145 | 161 | 170 | 1,049 | |
 
-The columns also differ by others' work on the worker's uploads and on the stores.
+The columns also differ by other changes to the worker's uploads and to the stores. These three rounds ran in turn on the same cores, at a load of 200 to 260. No quiet machine was free.
+
+| a second | on a disk that others kept busy | on `tmpfs` | Ray | the medians over Ray's: disk, `tmpfs`, target |
+| --- | --- | --- | --- | --- |
+| empty functions | 5,231; 10,307; 9,372 | 10,219; 12,259; 10,949 | 3,977; 3,978; 3,060 | 2.4, 2.8, 3 |
+| of those, submitted | 27,330; 26,075; 25,509 | 25,735; 23,787; 26,557 | 17,264; 13,128; 12,098 | 2.0, 2.0, 5 with workers elsewhere |
+| a graph | 5,919; 6,694; 6,717 | 7,374; 6,431; 6,695 | 3,138; 3,999; 3,477 | 1.9, 1.9, 2 |
+| a chain | 200; 184; 195 | 488; 419; 488 | 341; 296; 217 | 0.66, 1.6, 0.7 |
+| 1 MB, passed on | 248; 279; 292 | 318; 301; 303 | 410; 448; 476 | 0.62, 0.68, 0.6 |
+| 100 MB, passed on | 3.5; 4.1; 3.9 | 2.8; 4.4; 6.2 | 17.9; 17.4; 37.1 | 0.22, 0.25, 0.15 |
+| 100 MB, taken by 100 tasks | 145; 187; 202 | 292; 196; 239 | 291; 825; 775 | 0.24, 0.31, 0.15 |
+
+The load slowed Ray too, most of all with large values, so the last three ratios may not hold on a quiet machine. The run of 5,231 charged the worker 272 µs a call, and its cause was not found.
 
 1. **An interpreter's checks after a call** are in Rust. A search for finalizers had run after every call, though no file was open. The sweep of garbage took a twentieth of the clock's time, which was a seventh of a busy interpreter's CPU; it now counts work. Together these took the interpreter from 299 µs to 195.
 2. **The worker** looked at seven secrets for each call. One look now serves the calls that had arrived before it, for 10 ms. With a `poll` in place of a failing `accept`, that took it from 77 µs to 62.
