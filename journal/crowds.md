@@ -23,8 +23,9 @@ These were reasoned. No rival was built.
 | --- | --- | --- | --- | --- |
 | stripes alone | 200 | 8.5 | 10.5 | 10.7 |
 | with sharers | 400 | 17.0 | 1.96 | 1.18 |
+| with sharers, a later debug build | 200 | 7.4 | 2.73 | 1.41 |
 
-No link is then the limit. What is left is probably the window: 32 readers that keep step have only 16 sharers at work.
+Each reader's first window comes from the source, which weighs more in a short file. No link is the limit after that. What is left is probably the window: 32 readers that keep step have only 16 sharers at work.
 A file of 2 GB was not run, since 32 readers of it are more than the eight cores could carry.
 
 ## Left

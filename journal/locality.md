@@ -59,9 +59,11 @@ The *middle* is from a tenth of the tasks to two thirds, while every partition h
 | the same without the cache | 1.83; 1.77 | 0.81 | 1,255 | 1.4; 4.1; 2.1 |
 | the same with the cache, on 4 partitions | 1.82; 1.75 | 0.76 | 1,301 | 0.8; 4.3; 2.3 |
 | and 1.5 s of patience on full links, a debug build | 1.72; 1.59 | 0.81 | | |
+| and the patience that [follows the holders](busy-holders.md), a debug build | 1.73; 1.66 | 0.75 | | |
 | a shuffle of 8,000 tasks (`--shuffle`): `ddf19c2d` | 3.13; 3.33 | 0 | 455 | 3.6; 9.3; 4.0 |
 | the shuffle, as the fourth row | 2.03; 2.08 | 0.53 | 705 | 2.2; 6.1; 3.3 |
 
+In the simulator, chains under a backlog on eight machines and partitions read 77% locally if last workers stay, and 18% if not.
 The cache's gain in CPU is lost in the noise here, where a holder reads from memory. What it saves a real disk was not measured.
 Keeping a worker that is half busy from counting as spare gave 1.74; 1.69. It was left out, since in a small cluster it makes tasks wait beside free slots.
 
@@ -71,3 +73,4 @@ Keeping a worker that is half busy from counting as spare gave 1.74; 1.69. It wa
 
 1. The floor is 1.3. Most of the rest is reading, by tasks that gather from several machines.
 2. At a job's end, idle workers go from partition to partition some hundred times a second, and what they run then is seldom near its inputs.
+3. The same holds for a job that leaves most slots free. 150 files of 8 to 48 MB, each read once, were 14% near. They sent 2.09 in 14.8 s, where `ddf19c2d` sent 3.3 in 22.0 s.
