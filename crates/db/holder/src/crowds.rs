@@ -22,12 +22,14 @@ const BLOCKS_SHARED: usize = 256;
 /// Readers that are further apart than this are no crowd.
 const AT_ONCE: Duration = Duration::from_secs(10);
 
+type Fetch = Arc<OnceCell<Option<Bytes>>>;
+
 /// Both lists have the oldest first.
 #[derive(Default)]
 pub(crate) struct Crowds {
     reads: Mutex<VecDeque<(Place, Instant)>>,
     /// Each with when it was last asked for. The first who asks fetches it.
-    shared: Mutex<VecDeque<(Place, Instant, Arc<OnceCell<Option<Bytes>>>)>>,
+    shared: Mutex<VecDeque<(Place, Instant, Fetch)>>,
 }
 
 impl Crowds {
