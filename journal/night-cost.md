@@ -65,6 +65,15 @@ Other shapes lose nothing that shows. These are two runs each on eight cores of 
 - **A submitter's calls gather.** Its looks at the backlog were each an entry.
 - **Small cuts**, not timed apart. A connection has buffers only while they hold bytes. A worker's inputs and mail are shares in the push, and not copies. A tree appends without a search, which the rows for blobs did three times. Pages are encoded without `io::Write`. A small value's checksum no longer takes a `combine`.
 
+As it landed, with the threshold, `6df1adc4` ran in turn with `ddf19c2d` on eight cores of a very busy machine. The new build had frame pointers and a barely optimized SQL engine, which count against it.
+
+| old; new | thousand tasks/s | store µs | worker µs | p99 wait |
+| --- | --- | --- | --- | --- |
+| 500,000, paced | 43; 43 | 81.5, 80.6, 77.5; 70.4, 71.6, 74.1 | 39.7, 39.0, 36.9; 32.3, 32.2, 32.5 | 65 to 69 ms; 38 to 94 |
+| 1.2M, saturated | 79, 83, 84; 86, 79 | 56.6, 54.0, 55.5; 52.9, 57.7 | 26.9, 25.8, 26.1; 23.0, 24.8 | 1 to 2 s; 3.7 and 5.5 |
+
+So on few saturated cores, where entries are large anyway, the stores gain nothing. The longer wait there is older than these changes: `b7b1f2df` had 1.8 to 7 s.
+
 ## What failed
 
 **[Magazines](spikes/magazines.patch)**: a cache for each thread, before `mimalloc`, that hands out the block that was freed last. The allocator's share of the profile fell from 7.1 µs to about 2.2, and the whole did not follow.
