@@ -8,3 +8,7 @@ Once the pids have wrapped, that child comes first, so it got the signal and the
 **Fix.** A process whose parent has the same arguments is not the node.
 
 **Test.** `crates/cli/src/local/processes.rs`: `a_child_is_not_taken_for_its_node`.
+
+**A second cause is still open.** Three workers were left after this fix. Two runs of pytest had shared a temporary folder, and one had deleted the other's clusters, or the program that stops them.
+`down` then finds no cluster or cannot run. The stores end without their folders, but a worker goes on. That may well be what was first seen.
+`down` should end the nodes that `started_with` finds for a folder that has gone.
