@@ -15,11 +15,12 @@ use crate::warden::Warden;
 use crate::{Confinement, Settings, cgroups};
 use async_trait::async_trait;
 use bytes::{Buf, BufMut, Bytes};
+use nix::sys::socket::{setsockopt, sockopt};
 use nix::unistd::{self, User};
 use serde::de::DeserializeOwned;
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::ffi::OsString;
-use std::os::fd::OwnedFd;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path;
 use std::process::{self, Stdio};
@@ -39,7 +40,7 @@ use tablestack_worker::sandbox::{
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep, sleep_until, timeout};
 
 /// Huge pages would multiply a keeper's memory.
 pub const SMALL_PAGES: &str = "MIMALLOC_ALLOW_THP";
@@ -55,6 +56,10 @@ const OVERDUE: Duration = Duration::from_secs(5);
 const STARTS: u32 = 4;
 /// The longest answer that is accepted. A program may have taken its keeper over, so lengths are not trusted.
 const ANSWER_BYTES: usize = 2 * BLOCK_BYTES;
+/// Pieces of inputs wait for the next request until they come to this, and so many bytes of outputs come with their sizes.
+const SMALL_BYTES: usize = 64 << 10;
+/// The keeper is asked whether it could write the inputs after so many bytes. A piece counts as at least [`SMALL_BYTES`].
+const UNCONFIRMED_BYTES: usize = 4 * BLOCK_BYTES;
 const FENCED: &str = "the system refuses user namespaces, so this worker's credentials need Landlock, under which a \
                       program cannot read the files that it makes in the folders above them";
 const UNGUARDED: &str = "this worker runs no programs, since neither user namespaces nor Landlock can hide its \
@@ -220,6 +225,10 @@ impl Pool {
             keeper: Some(keeper),
             supply: Supply::new(self.cache.clone()),
             is_running: false,
+            unconfirmed_bytes: 0,
+            doubt: None,
+            small_outputs: HashMap::new(),
+            room_for_outputs: SMALL_BYTES as u64,
         }
     }
 
@@ -273,6 +282,10 @@ impl Pool {
         let output = output.map(OwnedFd::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
         let name = format!("tablestack-task-{}", random_name()?);
         let (ours, theirs) = socket_pair()?;
+        // A block then goes in one write.
+        for end in [ours.as_fd(), theirs.as_fd()] {
+            setsockopt(&end, sockopt::SndBuf, &BLOCK_BYTES)?;
+        }
         let (answers, requests) = ours.into_split();
         let (timer, life) = Timer::new()?;
         self.rouse_warden()?;
@@ -284,7 +297,8 @@ impl Pool {
         process.put_under(&self.warden, timer.clone())?;
         let (answers, thread) = (BufReader::new(answers), thread::current().id());
         let saves = Arc::new(Callers::of(id, self.user)?);
-        Ok(Keeper { requests, answers, timer, saves, owes_answer: false, told: Weak::new(), thread, process })
+        let (unsent, told) = Default::default();
+        Ok(Keeper { requests, unsent, answers, timer, saves, owes_answer: false, told, thread, process })
     }
 
     fn rouse_warden(&self) -> io::Result<()> {
@@ -336,6 +350,19 @@ struct Hired {
     timer: Arc<Timer>,
     /// Whether the attempt has yet to hear that its program has ended.
     is_running: bool,
+    unconfirmed_bytes: usize,
+    /// Set while a program's success has yet to be confirmed.
+    doubt: Option<Doubt>,
+    small_outputs: HashMap<String, Bytes>,
+    room_for_outputs: u64,
+}
+
+/// A program has ended. Only the keeper's surviving for a while shows that no signal was the cause.
+struct Doubt {
+    ended_at: Instant,
+    lasts: Duration,
+    by_signal: bool,
+    without_handler: Duration,
 }
 
 impl Hired {
@@ -347,14 +374,34 @@ impl Hired {
     }
 
     async fn await_program(&mut self, request: Request) -> Result<Ended, SandboxError> {
+        let has_outputs = matches!(request, Request::Run(_));
         let ended: Ended = self.ask(request).await?;
         // A shell passes on the signal that ended its command as a code.
         let by_signal = matches!(ended.exit, Exit::Signal(_) | Exit::Code(129..));
-        // The keeper, which has waited since the exit, survives a signal that is sent only to the worker and the program.
-        // Any program may have obeyed that: one that waits for signals shows no handler.
-        let told_ago = self.pool.told_to_stop_at.get().map(Instant::elapsed);
+        let Ended { doubt: lasts, without_handler, .. } = ended;
+        let lasts = lasts.min(SIGNAL_SPREAD);
+        self.doubt = Some(Doubt { ended_at: Instant::now(), lasts, by_signal, without_handler });
+        if !(has_outputs && ended.exit == Exit::Code(0) && ended.leftovers.is_none()) {
+            self.dispel_doubt().await?;
+        }
+        Ok(ended)
+    }
+
+    async fn dispel_doubt(&mut self) -> Result<(), SandboxError> {
+        let Some(Doubt { ended_at, lasts, by_signal, without_handler }) = self.doubt.take() else {
+            return Ok(());
+        };
+        if !lasts.is_zero() {
+            sleep_until((ended_at + lasts).into()).await;
+            self.ask::<()>(Request::Ping).await?;
+        }
+        // The keeper survives a signal that is sent only to the worker and the program. Any program may have obeyed that:
+        // one that waits for signals shows no handler.
+        let told_at = self.pool.told_to_stop_at.get();
+        let told_ago = told_at.and_then(|&at| (ended_at + lasts).checked_duration_since(at));
         let recently = told_ago.filter(|&ago| ago < 2 * SIGNAL_SPREAD);
-        let may_have_obeyed = recently.is_some_and(|ago| ended.without_handler < ago + SIGNAL_SPREAD);
+        let harmless_for = if without_handler.is_zero() { without_handler } else { without_handler + lasts };
+        let may_have_obeyed = recently.is_some_and(|ago| harmless_for < ago + SIGNAL_SPREAD);
         if may_have_obeyed || by_signal && self.pool.was_told_to_stop().await {
             return Err(SandboxError::Interrupted);
         }
@@ -363,7 +410,7 @@ impl Hired {
             sleep(SIGNAL_SPREAD).await;
             self.ask::<()>(Request::Ping).await?;
         }
-        Ok(ended)
+        Ok(())
     }
 
     /// A failed attempt waits too, or the keeper's next one would inherit its mounts.
@@ -372,6 +419,9 @@ impl Hired {
         let is_saved = self.saves.settle(true).await;
         self.is_running = false;
         let ended = ended?;
+        if !is_saved {
+            self.dispel_doubt().await?;
+        }
         let unsaved = (!is_saved && ended.exit == Exit::Code(0)).then_some(Unfinished::Unsaved);
         Ok(Ended { leftovers: ended.leftovers.or(unsaved), ..ended })
     }
@@ -422,8 +472,14 @@ impl Sandbox for Hired {
             return self.supply.append(piece).await;
         }
         let bytes = mem::take(&mut piece.bytes);
-        let answer = self.keeper()?.ask_with(&Request::Append { piece, len: bytes.len() }, &bytes).await;
-        self.unless_killed(answer).await
+        let sent = self.keeper()?.tell(&Request::Append { piece, len: bytes.len() }, &bytes).await;
+        self.unless_killed(sent.map(Ok)).await?;
+        self.unconfirmed_bytes += bytes.len().max(SMALL_BYTES);
+        if self.unconfirmed_bytes < UNCONFIRMED_BYTES {
+            return Ok(());
+        }
+        self.unconfirmed_bytes = 0;
+        self.ask(Request::Ping).await
     }
 
     async fn find(&mut self, input: LargeInput) -> bool {
@@ -450,15 +506,28 @@ impl Sandbox for Hired {
         Err(SandboxError::Failed("it timed out, and the process that kept its program did not answer".into()))
     }
 
+    async fn confirm(&mut self) -> Result<(), SandboxError> {
+        self.dispel_doubt().await
+    }
+
     async fn list(&mut self, folder: &str, is_first: bool) -> Result<Vec<String>, SandboxError> {
         self.ask(Request::List { folder: folder.into(), is_first }).await
     }
 
     async fn size(&mut self, name: &str) -> Result<u64, SandboxError> {
-        self.ask(Request::Size { name: name.into() }).await
+        let room = self.room_for_outputs;
+        let (size, bytes): (u64, Option<Bytes>) = self.ask(Request::Size { name: name.into(), room }).await?;
+        if let Some(bytes) = bytes.filter(|bytes| (1..=room).contains(&(bytes.len() as u64))) {
+            self.room_for_outputs -= bytes.len() as u64;
+            self.small_outputs.insert(name.into(), bytes);
+        }
+        Ok(size)
     }
 
     async fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError> {
+        if let Some(bytes) = self.small_outputs.remove(name).filter(|it| offset == 0 && it.len() == len) {
+            return Ok(bytes);
+        }
         let answer = self.keeper()?.read(name, offset, len).await;
         self.unless_killed(answer).await
     }
@@ -469,9 +538,10 @@ impl Drop for Hired {
     /// stopped while it ran waits for that keeper to be [gone](Watchdog::gone).
     fn drop(&mut self) {
         let close = talk::frame(&Request::Close);
-        if let Some(keeper) = self.keeper.take().filter(|keeper| !keeper.owes_answer && !self.is_running)
+        if let Some(mut keeper) = self.keeper.take().filter(|keeper| !keeper.owes_answer && !self.is_running)
             && keeper.requests.try_write(&close).is_ok_and(|len| len == close.len())
         {
+            keeper.unsent.clear();
             self.pool.idle().push_back((keeper, Instant::now()));
         }
     }
@@ -479,6 +549,8 @@ impl Drop for Hired {
 
 struct Keeper {
     requests: OwnedWriteHalf,
+    /// Whole requests that have no answers. They go with the next that has one.
+    unsent: Vec<u8>,
     answers: BufReader<OwnedReadHalf>,
     timer: Arc<Timer>,
     saves: Arc<Callers>,
@@ -491,8 +563,16 @@ struct Keeper {
 }
 
 impl Keeper {
-    async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<Result<T, SandboxError>> {
-        self.ask_with(request, &[]).await
+    async fn tell(&mut self, request: &Request, bytes: &[u8]) -> io::Result<()> {
+        self.unsent.extend(talk::frame(request));
+        if self.unsent.len() + bytes.len() <= SMALL_BYTES {
+            self.unsent.extend_from_slice(bytes);
+            return Ok(());
+        }
+        self.owes_answer = true;
+        self.requests.write_all_buf(&mut Buf::chain(&mem::take(&mut self.unsent)[..], bytes)).await?;
+        self.owes_answer = false;
+        Ok(())
     }
 
     async fn read(&mut self, name: &str, offset: u64, len: usize) -> io::Result<Result<Bytes, SandboxError>> {
@@ -510,13 +590,10 @@ impl Keeper {
         Ok(Ok(bytes.into_inner().into()))
     }
 
-    async fn ask_with<T: DeserializeOwned>(
-        &mut self,
-        request: &Request,
-        bytes: &[u8],
-    ) -> io::Result<Result<T, SandboxError>> {
+    async fn ask<T: DeserializeOwned>(&mut self, request: &Request) -> io::Result<Result<T, SandboxError>> {
         self.owes_answer = true;
-        self.requests.write_all_buf(&mut Buf::chain(&talk::frame(request)[..], bytes)).await?;
+        self.unsent.extend(talk::frame(request));
+        self.requests.write_all(&mem::take(&mut self.unsent)).await?;
         let frame = hear(&mut self.answers, &self.told).await?;
         let answer = codec::decode(&frame).map_err(io::Error::other)?;
         self.owes_answer = false;

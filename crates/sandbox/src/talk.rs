@@ -26,7 +26,7 @@ pub enum Request {
     Begin { settings: Settings, folder: PathBuf, cache: PathBuf },
     /// Makes a fresh folder. Answer: `false` if the secrets or the mounts have changed, so that another keeper must.
     Open,
-    /// The piece's `len` bytes follow the frame. Answer: `()`.
+    /// The piece's `len` bytes follow the frame. If it fails, that is the answer to the next request that has one.
     Append { piece: InputPiece, len: usize },
     /// Adds inputs from the cache to the folder. It comes at most once for a program. Answer: `()`.
     Give(Vec<Cached>),
@@ -36,8 +36,8 @@ pub enum Request {
     RunResident(Command),
     /// Answer: `Vec<String>`.
     List { folder: String, is_first: bool },
-    /// Answer: `u64`.
-    Size { name: String },
+    /// Answer: `(u64, Option<Bytes>)`, with the bytes if there are at most `room`.
+    Size { name: String, room: u64 },
     /// Answer: `()`, and then the bytes.
     Read { name: String, offset: u64, len: usize },
     /// Answer: `()`, which shows that the keeper lives.

@@ -30,6 +30,9 @@ pub struct Receipt {
     pub waiter: Option<oneshot::Sender<()>>,
     /// When the work began and ended, by this machine's own clock.
     pub span: Option<Range<Instant>>,
+    /// A program or function may have heard, by ways of its own, of what others have saved. No snapshot may have its
+    /// result without that.
+    pub has_hidden_causes: bool,
     pub _room: Room,
     pub _uploads: Option<Arc<Uploads>>,
     pub _listed: Option<Box<Listed>>,

@@ -36,8 +36,8 @@ pub const SIGNAL_SPREAD: Duration = Duration::from_millis(250);
 /// How long to wait before the end of a program or function is believed.
 ///
 /// Slurm, or a machine that shuts down, sends SIGTERM to one process after another. A program that hears first may stop
-/// early and exit with 0, and Linux tells nobody why. Only the signal's arrival at the keeper shows it. The wait holds a
-/// slot, so it is in proportion to the time that the work `ran`. Work that has no handler dies of the signal, and needs
+/// early and exit with 0, and Linux tells nobody why. Only the signal's arrival at the keeper shows it. The wait delays the
+/// result, so it is in proportion to the time that the work `ran`. Work that has no handler dies of the signal, and needs
 /// only a short wait, for a shell that has outlived the first command of its pipe.
 pub fn signal_wait(ran: Duration, handles_sigterm: bool) -> Duration {
     let wait = if handles_sigterm { ran / 2 } else { ran / 50 };
@@ -137,7 +137,7 @@ pub trait Sandbox: Send {
     /// What its program will print. It lags by a moment, and [`Ended`] has the rest.
     fn printout(&mut self) -> Arc<dyn Printout>;
     fn watchdog(&self) -> Arc<dyn Watchdog>;
-    /// Writes a piece of an input.
+    /// Writes a piece of an input. If that fails, a later call may be the one to say so.
     async fn append(&mut self, piece: InputPiece) -> Result<(), SandboxError>;
     /// Whether this machine has the input already. It waits for another attempt that is fetching it. After `false`,
     /// the caller must append all of this input and nothing else, and then [`share`](Sandbox::share) it.
@@ -147,6 +147,8 @@ pub trait Sandbox: Send {
     async fn arrange(&mut self) -> Result<(), SandboxError>;
     /// Returns once the program and all that it started have gone, and its [`Saves`] are settled.
     async fn run(&mut self, command: Command) -> Result<Ended, SandboxError>;
+    /// Fails if a program that seemed to succeed may have stopped early, for a signal: see [`signal_wait`].
+    async fn confirm(&mut self) -> Result<(), SandboxError>;
     /// The first or the next names in a folder that the program has left, at any depth, or none if there are no more.
     /// They are relative to that folder, and a folder's ends in `/`.
     async fn list(&mut self, folder: &str, is_first: bool) -> Result<Vec<String>, SandboxError>;
@@ -177,7 +179,7 @@ pub struct LargeInput {
     pub bytes: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum SandboxError {
     /// This fails the attempt, and is what the user is told.
     Failed(String),
@@ -198,6 +200,8 @@ pub struct Ended {
     pub lacked_room: bool,
     /// For how long, before this report, none of its processes was seen to handle SIGTERM. Zero if nobody kept looking.
     pub without_handler: Duration,
+    /// Its [`signal_wait`], which begins with this report.
+    pub doubt: Duration,
     pub usage: Usage,
 }
 

@@ -291,6 +291,9 @@ impl Worker {
             workshop.watchdogs.sending(session, &exchange.reports, sent_at);
             self.renew_idle_interpreters(sent_at);
             let sending = async move {
+                if receipts.iter().any(|receipt| receipt.has_hidden_causes) {
+                    while client.keep_order(partition).await.is_err_and(|error| error.is_unavailable()) {}
+                }
                 let envelope = Envelope { blob, proof, can_wait };
                 let redate =
                     |it: &mut Exchange| piece::redate(&mut it.reports, &receipts, client.stamp().time);

@@ -15,6 +15,7 @@ use std::{fs, process, thread};
 use tablestack_protocol::resources::Usage;
 
 const SHORTEST_GAP: Duration = Duration::from_millis(10);
+const SHORTEST_GAP_WITHOUT_LIMIT: Duration = Duration::from_millis(40);
 const LONGEST_GAP: Duration = Duration::from_secs(1);
 /// The next sample is due before a program that takes memory at this rate could reach its limit.
 const BYTES_A_SECOND: f64 = 4e9;
@@ -47,7 +48,8 @@ impl Gauge {
         self.peak = self.peak.max(used);
         let room = self.limit.unwrap_or(u64::MAX).saturating_sub(used);
         let gap = Duration::from_secs_f64(room as f64 / BYTES_A_SECOND).min((now - self.began) / 4);
-        self.next_sample = now + gap.clamp(SHORTEST_GAP, LONGEST_GAP).max(now.elapsed() * GAP_BY_COST);
+        let shortest = if self.limit.is_some() { SHORTEST_GAP } else { SHORTEST_GAP_WITHOUT_LIMIT };
+        self.next_sample = now + gap.clamp(shortest, LONGEST_GAP).max(now.elapsed() * GAP_BY_COST);
         self.limit.filter(|&limit| used > limit).map(|_| used)
     }
 

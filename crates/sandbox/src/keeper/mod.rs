@@ -29,6 +29,7 @@ use inputs::Inputs;
 use listing::Listing;
 use measures::Measures;
 use nix::fcntl::OFlag;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::prctl;
 use nix::sys::signal::SigSet;
 use program::Watch;
@@ -128,6 +129,8 @@ struct Line(UnixStream);
 
 impl Line {
     fn hear(&mut self) -> io::Result<Request> {
+        // A `read` that waits would also be woken whenever the worker takes an answer.
+        let _ = poll(&mut [PollFd::new(self.0.as_fd(), PollFlags::POLLIN)], PollTimeout::NONE);
         let mut len = [0; 4];
         self.0.read_exact(&mut len)?;
         codec::decode(&self.take(u32::from_be_bytes(len) as usize)?).map_err(io::Error::other)
@@ -194,27 +197,29 @@ impl Keeper {
     }
 
     fn serve(&mut self, line: &mut Line) -> io::Result<()> {
+        let mut appended = Ok(());
         loop {
             match line.hear()? {
-                Request::Open => line.answer(self.open())?,
                 Request::Append { piece, len } => {
                     let bytes = line.take(len)?;
-                    line.answer(self.append(&InputPiece { bytes, ..piece }))?
+                    appended = appended.and_then(|()| self.append(&InputPiece { bytes, ..piece }));
                 }
+                Request::Close => {
+                    (self.measures, self.listing, appended) = (Measures::default(), None, Ok(()));
+                    self.inputs.take_back(&self.folders);
+                    self.folders.close()
+                }
+                _ if appended.is_err() => line.answer(appended.clone())?,
+                Request::Open => line.answer(self.open())?,
                 Request::Give(inputs) => line.answer(self.inputs.give(inputs, &mut self.folders))?,
                 Request::Run(command) => self.run(command, Stdio::null(), line)?,
                 Request::RunResident(command) => self.run(command, take_output()?, line)?,
                 Request::List { folder, is_first } => line.answer(self.list(&folder, is_first))?,
-                Request::Size { name } => line.answer(self.size(&name))?,
+                Request::Size { name, room } => line.answer(self.size(&name, room))?,
                 Request::Read { name, offset, len } => {
                     line.answer_with_bytes(self.read(&name, offset, len))?
                 }
                 Request::Ping => line.answer(Ok(()))?,
-                Request::Close => {
-                    (self.measures, self.listing) = Default::default();
-                    self.inputs.take_back(&self.folders);
-                    self.folders.close()
-                }
                 Request::Begin { .. } => {}
             }
         }
@@ -287,12 +292,16 @@ impl Keeper {
         Ok(page)
     }
 
-    fn size(&mut self, name: &str) -> Result<u64, SandboxError> {
+    fn size(&mut self, name: &str, room: u64) -> Result<(u64, Option<Bytes>), SandboxError> {
         let folder = self.folders.working();
         let real_paths = folder.join(name).canonicalize().ok().zip(folder.canonicalize().ok());
         let is_outside = real_paths.is_none_or(|(output, folder)| !output.starts_with(folder));
-        let size = self.measures.take(name, &self.output(name)?, is_outside);
-        size.map_err(cannot(format_args!("read the output {name:?}")))
+        let file = self.output(name)?;
+        let measured = self.measures.take(name, &file, is_outside).and_then(|size| {
+            let bytes = (size <= room).then(|| self.measures.read(name, &file, 0, size as usize));
+            Ok((size, bytes.transpose()?))
+        });
+        measured.map_err(cannot(format_args!("read the output {name:?}")))
     }
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError> {

@@ -13,14 +13,12 @@ use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::prctl;
 use nix::unistd::Pid;
-use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, PipeReader, PipeWriter, Read};
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::{self, Stdio};
-use std::thread;
 use std::time::{Duration, Instant};
 use tablestack_protocol::capture::Capture;
 use tablestack_protocol::programs::{Command, Leftovers, ONCE_VARIABLE, WRAPPER_VARIABLE};
@@ -30,6 +28,10 @@ use tablestack_worker::sandbox::{Ended, Exit, LEFTOVER_WAIT, SandboxError, Unfin
 const PIPE_BYTES: usize = 64 << 10;
 /// How many reads of [`PIPE_BYTES`] empty a pipe of the largest size.
 const LAST_READS: usize = 16;
+/// A program that has printed no more than this is most likely printing a few lines, each with a write of its own.
+const FEW_BYTES: u64 = 2 << 10;
+/// Those lines gather for this long, and do not each wake the keeper. A program that then fills its pipe waits as long.
+const GATHER_LINES: Duration = Duration::from_millis(5);
 /// The milliseconds between two looks at whether the programs of a dead worker have left their GPUs.
 const GPU_PAUSE_MS: u8 = 5;
 /// How long [a wrapper](WRAPPER_VARIABLE) may outlive the process that was killed for its memory.
@@ -62,8 +64,10 @@ struct Running {
 }
 
 struct Stream {
-    /// `None` once all its writers have closed it.
-    pipe: Option<File>,
+    /// `None` once it cannot be read.
+    pipe: Option<PipeReader>,
+    /// While the keeper has this, the program's exit does not close the pipe, and so wakes the keeper only once.
+    _writer: PipeWriter,
     capture: Capture,
 }
 
@@ -109,17 +113,13 @@ impl Watch {
         };
         let (exit, leftovers) = limit.zip(excess).map_or(end?, |sizes| (out_of_memory(sizes), None));
         let usage = running.gauge.finish(running.largest, excess);
-        // A signal that is on its way to all the worker's processes kills the keeper here, before it reports the exit.
-        let wait = signal_wait(running.began.elapsed(), running.handlers.were_seen);
-        if !wait.is_zero() {
-            thread::sleep(wait);
-        }
+        let doubt = signal_wait(running.began.elapsed(), running.handlers.were_seen);
         let [stdout, stderr] = running.streams.map(|stream| stream.finish(&mut self.buffer).finish());
         let folder = folders.working();
         let has_failed = exit != Exit::Code(0) || leftovers.is_some();
         let lacked_room = has_failed && (is_full(&folder) || !folder.exists());
         let without_handler = running.handlers.absence();
-        Ok(Ended { exit, leftovers, stdout, stderr, lacked_room, without_handler, usage })
+        Ok(Ended { exit, leftovers, stdout, stderr, lacked_room, without_handler, doubt, usage })
     }
 
     /// Marks the command's GPUs, and waits until no program of a dead worker has them.
@@ -177,17 +177,24 @@ impl Watch {
         line: &Line,
         mut on_death: impl FnMut(&mut process::Child) -> Option<T>,
     ) -> Result<Option<T>, SandboxError> {
+        let mut gathers_until = None;
         loop {
+            gathers_until.take_if(|until| *until <= Instant::now());
+            let streams = gathers_until.is_none().then_some(&running.streams);
             let until = deadline
                 .into_iter()
+                .chain(gathers_until)
                 .chain(running.handlers.next_inspection)
                 .chain([running.gauge.next_sample])
                 .min();
             let [hung_up, expired, died, printed @ ..] =
-                self.wait(line, &running.streams, until).map_err(cannot("wait"))?;
+                self.wait(line, streams, until).map_err(cannot("wait"))?;
             self.alarms.snooze();
             for (stream, _) in running.streams.iter_mut().zip(printed).filter(|(_, printed)| *printed) {
                 stream.read(&mut self.buffer);
+            }
+            if printed.contains(&true) && running.streams.iter().all(|it| it.capture.size() <= FEW_BYTES) {
+                gathers_until = Some(Instant::now() + GATHER_LINES);
             }
             if died {
                 let _ = self.deaths.read(&mut self.buffer);
@@ -215,8 +222,13 @@ impl Watch {
     }
 
     /// Which of the line, the timer, `deaths` and the two streams can be read. None may be, after [`SNOOZE`].
-    fn wait(&self, line: &Line, streams: &[Stream; 2], until: Option<Instant>) -> nix::Result<[bool; 5]> {
-        let pipe = |index: usize| streams[index].pipe.as_ref().map(AsFd::as_fd);
+    fn wait(
+        &self,
+        line: &Line,
+        streams: Option<&[Stream; 2]>,
+        until: Option<Instant>,
+    ) -> nix::Result<[bool; 5]> {
+        let pipe = |index: usize| streams?[index].pipe.as_ref().map(AsFd::as_fd);
         let sources =
             [Some(line.0.as_fd()), Some(self.timer.as_fd()), Some(self.deaths.as_fd()), pipe(0), pipe(1)];
         let mut open: Vec<_> =
@@ -235,12 +247,11 @@ impl Watch {
 }
 
 impl Running {
-    fn new(mut child: process::Child, gauge: Gauge, handlers: Handlers, outlives_excess: bool) -> Running {
-        let pipes = [child.stdout.take().map(OwnedFd::from), child.stderr.take().map(OwnedFd::from)];
+    fn new((child, streams): Started, gauge: Gauge, handlers: Handlers, outlives_excess: bool) -> Running {
         let began = Instant::now();
         Running {
             program: Pid::from_raw(child.id() as i32),
-            streams: pipes.map(|pipe| Stream { pipe: pipe.map(File::from), capture: Capture::default() }),
+            streams,
             began,
             teller: Teller::new(),
             handlers,
@@ -254,6 +265,12 @@ impl Running {
 }
 
 impl Stream {
+    /// Also returns the program's end.
+    fn new() -> io::Result<(Stream, PipeWriter)> {
+        let (reader, writer) = io::pipe()?;
+        Ok((Stream { pipe: Some(reader), _writer: writer.try_clone()?, capture: Capture::default() }, writer))
+    }
+
     fn read(&mut self, buffer: &mut [u8]) {
         match self.pipe.as_mut().map(|pipe| pipe.read(buffer)) {
             Some(Ok(len @ 1..)) => self.capture.add(&buffer[..len]),
@@ -269,7 +286,9 @@ impl Stream {
     }
 }
 
-fn start(task: &Command, input: Stdio, folders: &Folders) -> Result<process::Child, SandboxError> {
+type Started = (process::Child, [Stream; 2]);
+
+fn start(task: &Command, input: Stdio, folders: &Folders) -> Result<Started, SandboxError> {
     let (name, arguments) =
         task.argv.split_first().ok_or_else(|| SandboxError::Failed("it names no program".into()))?;
     let (mut command, folder) = (process::Command::new(name), folders.working());
@@ -277,12 +296,14 @@ fn start(task: &Command, input: Stdio, folders: &Folders) -> Result<process::Chi
     command.envs(environment::defaults(task, &folders.temporary())).envs(task.env.iter().cloned());
     // The program gets its own process group, so that its `kill 0` spares the keeper.
     command.process_group(0);
-    command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped());
+    let stream = || Stream::new().map_err(cannot("make pipes for its program"));
+    let ((stdout, their_stdout), (stderr, their_stderr)) = (stream()?, stream()?);
+    command.stdin(input).stdout(their_stdout).stderr(their_stderr);
     // The keeper's allocator has switched huge pages off, and the program would inherit that.
     let _ = prctl::set_thp_disable(false);
     let child = command.spawn();
     let _ = prctl::set_thp_disable(true);
-    child.map_err(|error| match error.kind() {
+    child.map(|child| (child, [stdout, stderr])).map_err(|error| match error.kind() {
         io::ErrorKind::NotFound => {
             cannot(format_args!("run {name}"))("the worker has no such program, or not its interpreter")
         }

@@ -115,13 +115,14 @@ pub fn names() -> String {
 
 /// The ids of all the processes. Each thread has its own list of children.
 pub fn processes() -> BTreeSet<u32> {
-    if !Path::new("/proc/thread-self/children").exists() {
+    let Ok(own) = fs::read_to_string("/proc/thread-self/children") else {
         return descendants(Pid::this(), &living().collect::<Vec<_>>())
             .iter()
             .map(|id| id.as_raw() as u32)
             .collect();
-    }
-    let (mut found, mut unseen) = (BTreeSet::new(), vec![std::process::id()]);
+    };
+    let mut unseen = Vec::from_iter(own.split_whitespace().flat_map(str::parse));
+    let mut found = BTreeSet::from_iter(unseen.iter().copied());
     while let Some(id) = unseen.pop() {
         let children = threads(id).flat_map(|thread| children_of(&thread));
         unseen.extend(children.filter(|&child| found.insert(child)));
@@ -155,7 +156,7 @@ pub fn handles_sigterm() -> bool {
     // While a thread waits for a signal, its mask does not show it.
     let awaits_signal =
         |id| fs::read_to_string(format!("/proc/{id}/wchan")).is_ok_and(|it| it.contains("sigtimedwait"));
-    let mut unseen = children(std::process::id());
+    let mut unseen = children_of(Path::new("/proc/thread-self"));
     for _ in 0..MOST_INSPECTED {
         let Some(id) = unseen.pop() else { return false };
         if has_signal(id, &["SigCgt:", "SigBlk:"], Signal::SIGTERM) || awaits_signal(id) {

@@ -290,8 +290,6 @@ impl Attempt {
         if let Some(log) = self.live_log.as_ref().filter(|_| has_erred && !self.draft.has_log()) {
             log.save_rest().await;
         }
-        // A program may have heard, by ways of its own, of what others have saved. No snapshot may have its result without that.
-        while self.client().keep_order(self.partition).await.is_err_and(|error| error.is_unavailable()) {}
     }
 
     pub fn programs(&mut self) -> Programs {
@@ -358,7 +356,8 @@ impl Attempt {
                 self.give_back(&why, Outcome::CutOff(unanswered)).await
             }
         };
-        let piece = self.draft.finish(self.assignment.lease_id, outcome.abridged());
+        let mut piece = self.draft.finish(self.assignment.lease_id, outcome.abridged());
+        piece.receipt.has_hidden_causes = self.live_log.is_some();
         Ending {
             session: self.session_proof.session,
             piece,

@@ -14,7 +14,18 @@ use tablestack_protocol::limits::BLOCK_BYTES;
 /// program must then wait, or the two might fill the disk together.
 const BRIEF_BYTES: u64 = 16 << 20;
 
+/// The outputs are on their way, and the next program runs, while this one's end may still be a signal's doing.
 pub async fn save(
+    attempt: &mut Attempt,
+    sandbox: &mut dyn Sandbox,
+    outputs: Vec<(String, Path)>,
+) -> Result<Vec<Product>, AttemptError> {
+    let products = save_all(attempt, sandbox, outputs).await;
+    sandbox.confirm().await?;
+    products
+}
+
+async fn save_all(
     attempt: &mut Attempt,
     sandbox: &mut dyn Sandbox,
     outputs: Vec<(String, Path)>,

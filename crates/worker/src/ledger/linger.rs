@@ -6,6 +6,9 @@ use tablestack_protocol::limits::GATHER;
 use tokio::time::Instant;
 
 pub const LINGER: Duration = Duration::from_millis(4);
+/// Reports wait this long while the programs in the reserve keep all cores busy. Each exchange costs the stores several
+/// entries, and so as much as a short program.
+pub const WHILE_AHEAD: Duration = GATHER.saturating_mul(4);
 /// An exchange that is to gather leaves this long before the leaders log.
 const LEAD: Duration = Duration::from_millis(4);
 

@@ -34,7 +34,7 @@ pub use session::Dispatch;
 
 use crate::piece::Piece;
 use crowding::Crowding;
-use linger::Linger;
+use linger::{Linger, WHILE_AHEAD};
 use pace::Pace;
 use rand::rngs::SmallRng;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -103,6 +103,8 @@ pub struct Ledger<T> {
     departure: Option<Instant>,
     /// Whether a task that has ended since the last exchange was too brief for its report to let a departure pass.
     has_brief_task: bool,
+    /// A reserve with more slots than this lasts until the next departure has been answered.
+    ample_reserve: u32,
 }
 
 impl<T: Task> Ledger<T> {
@@ -130,6 +132,7 @@ impl<T: Task> Ledger<T> {
             crowding: Crowding::default(),
             departure: None,
             has_brief_task: false,
+            ample_reserve: 0,
         }
     }
 
@@ -364,15 +367,19 @@ impl<T: Task> Ledger<T> {
         let has_later_stay = self.has(self.last_stay) || self.needs_a_stay();
         let widest_elsewhere = self.sessions[..position].iter().flat_map(Session::running_widths).max();
         let vacated: u64 = self.sessions.iter().map(|session| session.vacated).sum();
+        let has_programs_ahead = self.has_programs_ahead();
+        let may_gather = self.pace.are_tasks_long() || self.is_far_ahead();
+        self.ample_reserve = self.pace.reserve(self.identity.slots, GATHER, now);
         let session = &mut self.sessions[position];
         let reserve = if session.is_current() {
-            let by_pace = self.pace.reserve(self.identity.slots, linger.longest(), now);
+            let linger = if has_programs_ahead { WHILE_AHEAD + 2 * GATHER } else { linger.longest() };
+            let by_pace = self.pace.reserve(self.identity.slots, linger, now);
             by_pace.saturating_add(vacated.try_into().unwrap_or(u32::MAX))
         } else {
             0
         };
         let goes_on = session.id != self.last_stay && has_later_stay;
-        let mut dispatch = session.dispatch(more, reserve, goes_on, self.pace.are_tasks_long(), now);
+        let mut dispatch = session.dispatch(more, reserve, goes_on, may_gather, now);
         dispatch.exchange.widest_elsewhere = widest_elsewhere.unwrap_or(0);
         Some(dispatch)
     }
@@ -450,13 +457,24 @@ impl<T: Task> Ledger<T> {
         self.sessions.push(session);
     }
 
-    fn linger(&self) -> Linger {
-        // While programs wait in a reserve, no core waits for an exchange.
+    /// While programs wait in a reserve, no core waits for an exchange.
+    fn has_programs_ahead(&self) -> bool {
         let mut heads = self.sessions.iter().filter_map(|session| session.waiting().next());
-        let has_programs_ahead = heads.any(|task| Kind::of(&task.work) == Some(Kind::Exec));
+        heads.any(|task| Kind::of(&task.work) == Some(Kind::Exec))
+    }
+
+    fn is_far_ahead(&self) -> bool {
+        let slots = self.sessions.iter().flat_map(Session::waiting).map(|it| u64::from(it.slots));
+        self.has_programs_ahead() && slots.sum::<u64>() > self.ample_reserve.into()
+    }
+
+    fn linger(&self) -> Linger {
         let patience = if self.has_brief_task { Duration::ZERO } else { self.pace.patience() };
         match self.departure {
-            Some(departure) if has_programs_ahead => Linger::ForDeparture { departure, patience },
+            Some(departure) if self.is_far_ahead() => {
+                Linger::ForDeparture { departure, patience: WHILE_AHEAD - GATHER }
+            }
+            Some(departure) if self.has_programs_ahead() => Linger::ForDeparture { departure, patience },
             _ if self.running() < CROWD => Linger::None,
             Some(departure) if self.pace.are_tasks_long() => Linger::ForDeparture { departure, patience },
             _ => Linger::Briefly,

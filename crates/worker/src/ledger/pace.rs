@@ -25,6 +25,8 @@ pub struct Pace {
     held: f64,
     /// The sum of the squares of the widths in which they came free.
     squares: f64,
+    /// The seconds in which they came free. Those in which the worker had nothing to do are left out.
+    seconds: f64,
     noted_at: Option<Instant>,
     /// How many seconds an exchange takes.
     round_trip: f64,
@@ -35,6 +37,8 @@ pub struct Pace {
 impl Pace {
     pub fn note_end(&mut self, slots: u32, held: Duration, now: Instant) {
         let kept = self.kept(now);
+        let gap = self.noted_at.map_or(f64::INFINITY, |at| (now - at).as_secs_f64());
+        self.seconds = self.seconds * kept + gap.min(held.as_secs_f64() + 2.0 * self.round_trip);
         self.freed = self.freed * kept + f64::from(slots);
         self.held = self.held * kept + f64::from(slots) * held.as_secs_f64();
         self.squares = self.squares * kept + f64::from(slots).powi(2);
@@ -65,7 +69,9 @@ impl Pace {
         if self.noted_at.is_none() {
             return 0;
         }
-        let seen = self.freed * self.kept(now) / MEMORY.as_secs_f64();
+        let kept = self.kept(now);
+        let seconds = self.seconds * kept + MEMORY.as_secs_f64() * (1.0 - kept);
+        let seen = self.freed * kept / seconds.max(GATHER.as_secs_f64());
         // Long tasks that end in a wave look like a high rate, which their length belies.
         let rate = seen.min(f64::from(slots) * self.freed / self.held);
         // A report may wait for the exchange before it, and then takes a round trip of its own.

@@ -13,6 +13,7 @@ use tablestack_protocol::exchange::{Assignment, Exchange, Outcome};
 use tablestack_protocol::frames::Wait;
 use tablestack_protocol::limits::GATHER;
 use tablestack_protocol::limits::{HEARTBEAT, RESERVE_PATIENCE, SELF_FENCE};
+use tablestack_protocol::tasks::Work;
 use tablestack_protocol::{JobId, LeaseId};
 
 const SLOTS: u64 = 16;
@@ -687,6 +688,40 @@ fn a_worker_asks_for_a_reserve_only_while_its_tasks_are_short_and_keep_ending() 
     };
     assert_eq!(reserve_after(Duration::from_millis(50)), [true, false]);
     assert_eq!(reserve_after(Duration::from_secs(4)), [false, false]);
+}
+
+/// Its sixteen slots have each run a program of 20 ms, and now run the next. Returns the reserve that it then asks for.
+fn after_a_wave_of_programs(waiting: u64) -> (Scenario, SessionId, u32) {
+    let (mut scenario, session) = Scenario::running(0..0);
+    let mut programs = assignments(session, 0..2 * SLOTS + waiting);
+    programs.assignments.iter_mut().for_each(|it| it.work = Encoded::new(&Work::Exec(Box::default())));
+    scenario.on_assignments(programs);
+    scenario.pass(Duration::from_millis(20));
+    (0..SLOTS).for_each(|lease_id| scenario.finish(session, lease_id));
+    scenario.ledger.disconnected();
+    let reserve = scenario.exchange().reserve;
+    (scenario, session, reserve)
+}
+
+#[test]
+fn the_first_tasks_that_end_tell_the_whole_pace() {
+    let (.., reserve) = after_a_wave_of_programs(1);
+    let a_second = SLOTS as f64 / 0.02;
+    assert!(f64::from(reserve) > a_second * WHILE_AHEAD.as_secs_f64(), "{reserve}");
+}
+
+#[test]
+fn reports_wait_longer_only_while_many_programs_are_ahead() {
+    let reports_after = |waiting, time| {
+        let (mut scenario, session, _) = after_a_wave_of_programs(waiting);
+        scenario.finish(session, SLOTS);
+        scenario.pass(time);
+        scenario.send().map_or(0, |it| it.exchange.reports.len())
+    };
+    assert_eq!(
+        [reports_after(2, GATHER), reports_after(60, GATHER), reports_after(60, WHILE_AHEAD)],
+        [1, 0, 1]
+    );
 }
 
 #[test]
