@@ -20,6 +20,10 @@ use tablestack_wire::codec;
 /// A file takes no more batches once it is this large.
 pub const FILE_BYTES: u64 = 16 << 20;
 const BLOCK: usize = DISK_BLOCK_BYTES as usize;
+/// A write that makes its file longer costs its sync the file system's records too, which is most of a small sync's cost.
+/// So a small batch that does this brings zeros for the next ones to replace, though no more than the file has.
+const SMALL_BATCH_BYTES: usize = 16 << 10;
+const ZEROS_BYTES: usize = 256 << 10;
 const KEPT_BUFFER_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
@@ -36,6 +40,8 @@ struct OpenFile {
     file: File,
     number: u64,
     end: u64,
+    /// The file's length.
+    len: u64,
     /// What the last block holds so far.
     partial: Vec<u8>,
 }
@@ -80,7 +86,7 @@ impl Tail {
         let (buffer, len) = (&mut self.buffer, 2 * head_len + data_len);
         buffer.clear();
         // With this much room the buffer does not move, and so stays aligned.
-        buffer.reserve(len + 3 * BLOCK);
+        buffer.reserve(len + ZEROS_BYTES + 3 * BLOCK);
         let start = buffer.as_ptr().align_offset(BLOCK);
         buffer.resize(start, 0);
         buffer.extend_from_slice(&open.partial);
@@ -98,8 +104,11 @@ impl Tail {
 
         let (used, offset) = (buffer.len() - start, open.end - open.partial.len() as u64);
         buffer[start + used - used % BLOCK..].clone_into(&mut open.partial);
-        buffer.resize(start + used.next_multiple_of(BLOCK), 0);
+        let has_zeros = len <= SMALL_BATCH_BYTES && offset + used as u64 > open.len;
+        let zeros = if has_zeros { ZEROS_BYTES.min(offset as usize) } else { 0 };
+        buffer.resize(start + used.next_multiple_of(BLOCK) + zeros, 0);
         open.write(&buffer[start..], offset)?;
+        open.len = open.len.max(offset + (buffer.len() - start) as u64);
         open.file.sync_data()?;
         if open.end == 0 {
             private::sync_folder(folder)?;
@@ -123,7 +132,7 @@ impl OpenFile {
         let file = File::options().write(true).create(true).truncate(is_new).mode(0o600).open(path)?;
         // Some file systems have no way around the cache.
         let _ = fcntl_setfl(&file, OFlags::DIRECT);
-        Ok(OpenFile { file, number, end: 0, partial: Vec::new() })
+        Ok(OpenFile { len: file.metadata()?.len(), file, number, end: 0, partial: Vec::new() })
     }
 
     fn write(&self, blocks: &[u8], offset: u64) -> io::Result<()> {
