@@ -40,8 +40,16 @@ pub enum Error {
     Invalid(#[from] Flaw),
     #[error("the job has no right answer, because task {task:?} fails: {cause}")]
     TaskFails { task: Name, cause: FileError },
-    #[error("only a run can tell the job's results, because task {0:?} is a real program")]
+    #[error(
+        "only a run can tell the job's results, because task {0:?} is a real program; see `verify --run-programs`"
+    )]
     Unpredictable(Name),
+    #[error(
+        "task {0:?} cannot be run here, because it has a folder or a URL, or reads a file that no program wrote"
+    )]
+    Unrunnable(Name),
+    #[error("task {task:?} fails on this machine: {cause}")]
+    ProgramFails { task: Name, cause: io::Error },
 }
 
 impl Flaw {

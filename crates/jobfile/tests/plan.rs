@@ -56,7 +56,8 @@ fn quality(file: &[u8]) -> (f64, f64) {
 
 #[test]
 fn chunks_say_what_the_file_says() {
-    for (&shape, block_lines) in Shape::ALL.iter().flat_map(|shape| [(shape, 1), (shape, 37), (shape, 4096)])
+    for (&shape, block_lines) in
+        Shape::SIMULATED.iter().flat_map(|shape| [(shape, 1), (shape, 37), (shape, 4096)])
     {
         let file = Recipe::new(shape, 500, 1).to_vec();
         let chunks = plan(parse(&file[..], block_lines), 5);

@@ -69,7 +69,7 @@ fn a_job_that_must_fail_has_no_answer() {
 /// A race would most likely give another answer, or none, when the tasks are taken in another order.
 #[test]
 fn every_shape_is_valid_and_free_of_races_at_every_size() {
-    for &shape in Shape::ALL {
+    for &shape in Shape::SIMULATED {
         let sizes: Vec<u64> =
             if shape == Shape::Bytes { vec![0, 1, 10, 41] } else { (0..70).chain([333, 5000]).collect() };
         for size in sizes {
@@ -85,6 +85,34 @@ fn every_shape_is_valid_and_free_of_races_at_every_size() {
             );
         }
     }
+}
+
+fn by_running(file: impl Into<Vec<u8>>) -> Result<Expected, Error> {
+    let scratch = tempfile::tempdir().unwrap();
+    Expected::running_programs(Cursor::new(file.into()), Some(scratch.path().into()))
+}
+
+#[test]
+fn a_night_of_programs_is_valid_and_free_of_races_at_every_size() {
+    for size in (0..12).chain([19, 20, 24, 150]) {
+        let file = Recipe::new(Shape::Programs, size, size).to_vec();
+        assert_eq!(tablestack_jobfile::hazards::find(Cursor::new(file.clone())).unwrap().warning_count, 0);
+        assert_eq!(by_running(file).unwrap().task_count(), size);
+    }
+}
+
+#[test]
+fn programs_are_run_only_when_asked_for_and_only_on_files_that_programs_wrote() {
+    let program = r#"{"id":"p","after":["w"],"exec":{"argv":["cp","in","out"],"inputs":{"in":"/a"},"outputs":{"out":"/b"}}}"#;
+    let after = |work: &str| format!("{{\"id\":\"w\",{work}}}\n{program}");
+    let real = after(r#""exec":{"argv":["sh","-c","echo hello > a"],"outputs":{"a":"/a"}}"#);
+    assert!(matches!(Expected::of(Cursor::new(real.clone())), Err(Error::Unpredictable(_))));
+    let found = by_running(real).unwrap();
+    assert!(found.file_bytes == 12 && found.files().all(|file| blake3::hash(b"hello\n") == file.hash));
+    let simulated = after(r#""sim":{"writes":[{"path":"/a","bytes":1}]}"#);
+    assert!(matches!(by_running(simulated), Err(Error::Unrunnable(_))));
+    let failing = after(r#""exec":{"argv":["false"],"outputs":{"a":"/a"}}"#);
+    assert!(matches!(by_running(failing), Err(Error::ProgramFails { .. })));
 }
 
 #[test]

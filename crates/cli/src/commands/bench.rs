@@ -28,7 +28,7 @@ const JOB: &str = "bench";
 /// Time and verify one job on a fresh local cluster, and print the figures as a line of JSON
 #[derive(clap::Args)]
 // A benchmark has the night's own workers, or it would only measure how long its tasks sleep.
-#[command(mut_arg("workers", |flag| flag.default_value("2000")))]
+#[command(mut_arg("workers", |flag| flag.default_value("2000").default_value_if("shape", "programs", "1")))]
 #[command(mut_arg("worker_processes", |flag| flag.default_value("4").help("Processes that host the workers")))]
 pub struct Args {
     /// What kind of job to generate
@@ -158,7 +158,9 @@ async fn bench(
     let even_share = run.report.tasks.checked_div(run.report.partitions.into()).unwrap_or(0);
     let partitions = operator.partitions_used(job, even_share).await?;
     let queries = operator.timings(job).await?;
-    let verification = Verification::of(client, job, Input::open(&file)?, args.allowances.into()).await?;
+    let mut allowances = args.allowances;
+    allowances.run_programs |= args.job.is_none();
+    let verification = Verification::of(client, job, Input::open(&file)?, allowances).await?;
     eprintln!("{verification}");
     let replicas = client.map().partitions.get(&Inode::ROOT.maker()).map_or(1, |first| first.replicas.len());
     let mut figures = figures(args, recipe, &run, replicas, &verification, &queries);

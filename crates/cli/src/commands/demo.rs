@@ -8,7 +8,6 @@ use crate::{Global, block_on, job_file, output};
 use std::env;
 use std::path::{Path, PathBuf};
 use tablestack_client::submit::Pace;
-use tablestack_client::verify::Leniency;
 use tablestack_jobfile::generate::{Recipe, Shape};
 use tablestack_net::Access;
 
@@ -54,7 +53,7 @@ async fn night(cluster: &LocalCluster, global: &Global) -> anyhow::Result<u64> {
     let report = job_file::run(client, &name, Input::open(&file)?, Pace::default(), None).await?;
     report.print(global)?;
     report.outcome()?;
-    let verification = Verification::of(client, &name, Input::open(&file)?, Leniency::default()).await?;
+    let verification = Verification::of(client, &name, Input::open(&file)?, Default::default()).await?;
     if !global.json {
         output::line(&verification)?;
     }

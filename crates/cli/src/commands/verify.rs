@@ -11,6 +11,7 @@ use tablestack_client::Client;
 use tablestack_client::verify::{Leniency, verify};
 use tablestack_jobfile::expected::Expected;
 use tablestack_protocol::Name;
+use tempfile::TempDir;
 
 /// Check a job's results, times and files against its job file
 #[derive(clap::Args)]
@@ -24,7 +25,7 @@ pub struct Args {
     allowances: Allowances,
 }
 
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, Default, clap::Args)]
 pub struct Allowances {
     /// Let tasks have had several attempts, as they may after a fault or a race
     #[arg(long)]
@@ -32,12 +33,9 @@ pub struct Allowances {
     /// Read back only one file in N
     #[arg(long, value_name = "N")]
     sample_files: Option<NonZeroU64>,
-}
-
-impl From<Allowances> for Leniency {
-    fn from(Allowances { allow_reruns, sample_files }: Allowances) -> Leniency {
-        Leniency { allow_reruns, sample_files }
-    }
+    /// Run the job's programs on this machine, with your rights, to learn what they must write
+    #[arg(long)]
+    pub run_programs: bool,
 }
 
 #[derive(Serialize)]
@@ -57,7 +55,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let input = args.source.open()?;
     block_on(async {
         let verification =
-            Verification::of(&global.client().await?, &args.name, input, args.allowances.into()).await?;
+            Verification::of(&global.client().await?, &args.name, input, args.allowances).await?;
         if global.json { output::json(&verification) } else { output::line(&verification) }?;
         verification.outcome()
     })
@@ -69,13 +67,15 @@ impl Verification {
         client: &Client,
         name: &str,
         input: Input,
-        leniency: Leniency,
+        Allowances { allow_reruns, sample_files, run_programs }: Allowances,
     ) -> anyhow::Result<Verification> {
         let job = client.jobs().get(name).await?;
-        let expected = tokio::task::spawn_blocking(|| Expected::of(input)).await?.map_err(job_file::blame)?;
+        let scratch = run_programs.then(|| TempDir::with_prefix("tablestack-verify-")).transpose()?;
+        let compute = move || Expected::running_programs(input, scratch.as_ref().map(|it| it.path().into()));
+        let expected = tokio::task::spawn_blocking(compute).await?.map_err(job_file::blame)?;
         let bar = report::JobBar::new(&job.name);
         let job = client.jobs().wait(&job, move |job| bar.show(job)).await?;
-        let verdict = verify(client, &job, &expected, leniency).await?;
+        let verdict = verify(client, &job, &expected, Leniency { allow_reruns, sample_files }).await?;
         Ok(Verification {
             job: job.name,
             verified: verdict.findings.count == 0,

@@ -58,7 +58,7 @@ fn the_test_vector_gives_its_digest() {
 #[test]
 fn every_shape_is_verified() {
     let cluster = Cluster::start(&[WIDE]);
-    for &shape in Shape::ALL {
+    for &shape in Shape::SIMULATED {
         let tasks = match shape {
             Shape::Bytes => 100,
             Shape::Chain => 200,
@@ -68,6 +68,21 @@ fn every_shape_is_verified() {
         assert_eq!(run(&cluster, shape.name(), &file).ok().json()["done"], tasks);
         verify(&cluster, shape.name(), &file).ok();
     }
+}
+
+#[test]
+fn a_night_of_programs_is_verified_and_other_programs_are_told_from_it() {
+    let (cluster, file) = (Cluster::start(&[]), Recipe::new(Shape::Programs, 120, 1).to_vec());
+    assert_eq!(run(&cluster, "real", &file).ok().json()["done"], 120);
+    let is_verified = |file: &[u8]| {
+        let arguments = ["verify", "-", "--name=real", "--run-programs", "--json"];
+        cluster.run_with_input(&arguments, file).json()["verified"].clone()
+    };
+    assert_eq!(is_verified(&file), true);
+    assert_eq!(
+        is_verified(String::from_utf8(file).unwrap().replace("comm -13", "comm -12").as_bytes()),
+        false
+    );
 }
 
 #[test]

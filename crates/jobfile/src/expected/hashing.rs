@@ -1,12 +1,16 @@
 //! The formulas of `docs/jobs.md`. No message or file is ever kept: its bytes are derived from its
 //! maker's result at the moment when they are hashed.
 
+use super::programs;
+use crate::Error;
 use crate::graph::Index;
 use crate::line::Definition;
 use blake3::Hasher;
 use std::ops::Range;
+use std::path::Path;
 use tablestack_protocol::Name;
 use tablestack_protocol::jobs::Digest;
+use tablestack_protocol::programs::Program;
 use tablestack_protocol::tasks::Work;
 
 pub(super) struct Letter {
@@ -28,6 +32,7 @@ pub(crate) struct ExpectedTask {
 
 pub(super) struct Written {
     pub writer: Index,
+    pub is_programs: bool,
     pub size: u64,
     pub hash: [u8; 32],
 }
@@ -36,6 +41,8 @@ pub(super) struct Written {
 pub(super) struct Known<'a> {
     pub tasks: &'a [ExpectedTask],
     pub written: &'a [Written],
+    /// Where programs are run, if they may be.
+    pub scratch: Option<&'a Path>,
 }
 
 /// A task, with all that it is given. Files are positions in [`Known::written`].
@@ -52,14 +59,15 @@ pub(super) struct Outcome {
     pub result: [u8; 32],
     pub share: Digest,
     pub files: Range<usize>,
-    pub file_hashes: Vec<[u8; 32]>,
+    /// Each with its file's size.
+    pub file_hashes: Vec<([u8; 32], u64)>,
 }
 
 impl Sum {
-    pub fn work_out(mut self, known: &Known) -> Outcome {
+    pub fn work_out(mut self, known: &Known) -> Result<Outcome, Error> {
         let mut hasher = Hasher::new();
         hasher.update(self.task.id.as_bytes()).update(&[0]);
-        match self.task.work {
+        match &self.task.work {
             Work::Sim { .. } => {
                 self.mail.sort_by_key(|letter| known.tasks[letter.sender as usize].id.as_str());
                 self.mail.iter().for_each(|letter| letter.record_into(&mut hasher, known));
@@ -76,20 +84,29 @@ impl Sum {
                 }
                 hasher.update(&state.0);
             }
-            Work::Exec(_) | Work::Python { .. } => unreachable!("programs are never played"),
+            Work::Exec(program) => return self.run(program, hasher, known),
+            Work::Python { .. } => unreachable!("a job file has no functions"),
         }
         let result = hasher.finalize().into();
         let file_hashes = (0..).zip(&known.written[self.files.clone()]).map(|(write, file)| {
             derive_into(hasher.reset(), &result, b'f', write, file.size);
-            hasher.finalize().into()
+            (hasher.finalize().into(), file.size)
         });
-        Outcome {
-            index: self.index,
-            result,
-            share: Digest::of_task(&self.task.id, &result),
-            file_hashes: file_hashes.collect(),
-            files: self.files,
-        }
+        Ok(self.outcome(result, file_hashes.collect()))
+    }
+
+    fn run(&self, program: &Program, mut hasher: Hasher, known: &Known) -> Result<Outcome, Error> {
+        let task = &self.task.id;
+        let scratch = known.scratch.ok_or_else(|| Error::Unpredictable(task.clone()))?;
+        let outputs = programs::run(scratch, task, program, &self.reads, self.files.clone())
+            .map_err(|cause| Error::ProgramFails { task: task.clone(), cause })?;
+        outputs.iter().for_each(|(hash, _)| _ = hasher.update(hash));
+        Ok(self.outcome(hasher.finalize().into(), outputs))
+    }
+
+    fn outcome(&self, result: [u8; 32], file_hashes: Vec<([u8; 32], u64)>) -> Outcome {
+        let share = Digest::of_task(&self.task.id, &result);
+        Outcome { index: self.index, result, share, file_hashes, files: self.files.clone() }
     }
 }
 

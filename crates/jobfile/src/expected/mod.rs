@@ -6,6 +6,7 @@
 //! each other. A job with races has several right answers, of which this finds one.
 
 mod hashing;
+mod programs;
 mod tree;
 
 use crate::block::Block;
@@ -18,10 +19,11 @@ use hashing::{ExpectedTask, Known, Letter, Sum, Written};
 use rayon::prelude::*;
 use std::io::Read;
 use std::mem;
+use std::path::PathBuf;
 use tablestack_protocol::Name;
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::jobs::Digest;
-use tablestack_protocol::tasks::Work;
+use tablestack_protocol::tasks::{Outputs, Work};
 use tree::{Place, Tree};
 
 /// Hashing waits for this many tasks, so that its waves are wide.
@@ -52,12 +54,20 @@ pub struct ExpectedFile {
 
 impl Expected {
     pub fn of(input: impl Read + Send + 'static) -> Result<Expected, Error> {
-        let mut player = Player::default();
+        Expected::running_programs(input, None)
+    }
+
+    /// With a `scratch` folder it runs the job's programs there, with this process's rights, and leaves their outputs.
+    pub fn running_programs(
+        input: impl Read + Send + 'static,
+        scratch: Option<PathBuf>,
+    ) -> Result<Expected, Error> {
+        let mut player = Player { scratch, ..Player::default() };
         for block in source::in_parallel(input, BLOCK_LINES, |text| Block::parse(text, Box::new)) {
             player.add(block?)?;
         }
         player.graph.finish()?;
-        player.hash();
+        player.hash()?;
         player.temporaries.retain(|place| !player.renamed.contains(&place.file));
         player.expected.tree.remove_temporaries(player.temporaries);
         Ok(Expected { indexes: player.graph.into_indexes(), ..player.expected })
@@ -75,7 +85,7 @@ impl Expected {
     /// The files that are there in the end, a directory at a time.
     pub fn files(&self) -> impl Iterator<Item = ExpectedFile> {
         self.tree.files().map(|(path, file)| {
-            let Written { writer, size, hash } = self.written[file];
+            let Written { writer, size, hash, .. } = self.written[file];
             ExpectedFile { path, size, hash, writer }
         })
     }
@@ -94,6 +104,7 @@ impl Expected {
 struct Player {
     expected: Expected,
     graph: Graph,
+    scratch: Option<PathBuf>,
     /// Tasks that have been read but not played, with their receivers.
     waiting: HashMap<Index, (Box<Definition>, Vec<Index>)>,
     mail: HashMap<Index, Vec<Letter>>,
@@ -120,31 +131,50 @@ impl Player {
             let index = self.graph.newly_sound()[position];
             let (definition, receivers) = self.waiting.remove(&index).expect("a sound task is defined");
             let task = definition.id.clone();
-            if let Work::Exec(_) = definition.work {
-                return Err(Error::Unpredictable(task));
-            }
+            self.require_playable(&definition)?;
             self.play(index, definition, &receivers).map_err(|cause| Error::TaskFails { task, cause })?;
             if self.unhashed >= BATCH_TASKS {
-                self.hash();
+                self.hash()?;
             }
         }
         Ok(())
     }
 
+    fn require_playable(&mut self, task: &Definition) -> Result<(), Error> {
+        let (Work::Exec(program), Expected { tree, written, .. }) = (&task.work, &mut self.expected) else {
+            return Ok(());
+        };
+        let has_no_bytes = |path| tree.read(path).is_ok_and(|file| !written[file].is_programs);
+        match self.scratch {
+            None => Err(Error::Unpredictable(task.id.clone())),
+            Some(_) if programs::has_only_files(program) && !task.reads.iter().any(has_no_bytes) => Ok(()),
+            Some(_) => Err(Error::Unrunnable(task.id.clone())),
+        }
+    }
+
     fn play(&mut self, index: Index, task: Box<Definition>, receivers: &[Index]) -> Result<(), FileError> {
-        let Expected { tasks, edges, written, tree, messages, file_bytes, .. } = &mut self.expected;
+        let Expected { tasks, edges, written, tree, messages, .. } = &mut self.expected;
         let (sleep_ms, outputs) = match &task.work {
             Work::Sim { sleep_ms, outputs } => (*sleep_ms, outputs),
             Work::Collect { outputs } => (0, outputs),
-            Work::Exec(_) | Work::Python { .. } => unreachable!("programs are never played"),
+            Work::Exec(program) => (
+                0,
+                &Outputs {
+                    writes: program.outputs.iter().map(|(_, path)| (path.clone(), 0)).collect(),
+                    temporary: program.temporary.clone(),
+                    deletes: program.deletes.clone(),
+                    ..Outputs::default()
+                },
+            ),
+            Work::Python { .. } => unreachable!("a job file has no functions"),
         };
+        let is_programs = matches!(task.work, Work::Exec(_));
         let mail = self.mail.remove(&index).unwrap_or_default();
         let reads = task.reads.iter().map(|path| tree.read(path)).collect::<Result<Vec<_>, _>>()?;
         let first_file = written.len();
         for (path, size) in &outputs.writes {
             tree.write(path, written.len())?;
-            written.push(Written { writer: index, size: *size, hash: [0; 32] });
-            *file_bytes = file_bytes.saturating_add(*size);
+            written.push(Written { writer: index, is_programs, size: *size, hash: [0; 32] });
         }
         for path in &outputs.temporary {
             self.temporaries.push(tree.place_of(path)?);
@@ -174,20 +204,28 @@ impl Player {
         Ok(())
     }
 
-    fn hash(&mut self) {
+    fn hash(&mut self) -> Result<(), Error> {
         let expected = &mut self.expected;
         for wave in self.waves.drain(..) {
-            let known = Known { tasks: &expected.tasks, written: &expected.written };
-            let outcomes: Vec<_> = wave.into_par_iter().map(|sum| sum.work_out(&known)).collect();
-            for outcome in outcomes {
+            let known = Known {
+                tasks: &expected.tasks,
+                written: &expected.written,
+                scratch: self.scratch.as_deref(),
+            };
+            let outcomes: Result<Vec<_>, _> = wave.into_par_iter().map(|sum| sum.work_out(&known)).collect();
+            for outcome in outcomes? {
                 expected.tasks[outcome.index as usize].result = outcome.result;
                 expected.digest.add(outcome.share);
-                for (file, hash) in expected.written[outcome.files].iter_mut().zip(outcome.file_hashes) {
-                    file.hash = hash;
+                for (file, (hash, size)) in
+                    expected.written[outcome.files].iter_mut().zip(outcome.file_hashes)
+                {
+                    (file.hash, file.size) = (hash, size);
+                    expected.file_bytes = expected.file_bytes.saturating_add(size);
                 }
             }
             self.first_wave += 1;
         }
         self.unhashed = 0;
+        Ok(())
     }
 }

@@ -5,6 +5,7 @@
 
 mod hostile;
 mod night;
+mod programs;
 mod script;
 
 use script::Script;
@@ -53,6 +54,12 @@ shapes! {
     Chain "chain" "Deep chains of tasks that do not sleep",
     Renames "renames" "Every task renames a directory",
     Mixed "mixed" "Tasks of mixed widths and priorities",
+    Programs "programs" "A night of real programs, which are a shell and the core utilities",
+}
+
+impl Shape {
+    /// Those that run no program.
+    pub const SIMULATED: &[Shape] = Shape::ALL.split_at(Shape::Programs as usize).0;
 }
 
 impl fmt::Display for Shape {
@@ -117,6 +124,7 @@ impl Recipe {
             Shape::Chain => hostile::chains(&mut script, tasks, self.depth.max(1)),
             Shape::Renames => hostile::renames(&mut script, root, tasks),
             Shape::Mixed => hostile::mixed(&mut script, tasks),
+            Shape::Programs => programs::write(&mut script, root, tasks),
         }?;
         script.finish()
     }

@@ -144,6 +144,12 @@ impl<'a> Script<'a> {
         self.end(format_args!(r#""collect":{{"#))
     }
 
+    /// Ends a task that runs a program.
+    pub fn exec(&mut self, exec: serde_json::Value) -> io::Result<()> {
+        let exec = exec.to_string();
+        self.end(format_args!(r#""exec":{}"#, &exec[..exec.len() - 1]))
+    }
+
     /// A size from `least` to `most` by Zipf's law: the chance of exceeding `n` falls as `1/n`.
     pub fn zipf(&mut self, least: u64, most: u64) -> u64 {
         let chance: f64 = self.random.random_range(least as f64 / (most + 1) as f64..=1.0);

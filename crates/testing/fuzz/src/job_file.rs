@@ -102,7 +102,7 @@ fn submit(chunks: Vec<Chunk>) {
 
 /// A generated job, harmed in a few places.
 pub fn sample(random: &mut SmallRng) -> Vec<u8> {
-    let shape = *Shape::ALL.choose(random).expect("there are shapes");
+    let shape = *Shape::SIMULATED.choose(random).expect("there are shapes");
     let mut file = Recipe::new(shape, 20, random.random()).to_vec();
     if random.random_ratio(1, 4) {
         file.extend(PROGRAM.as_bytes());

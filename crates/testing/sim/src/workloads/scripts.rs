@@ -34,7 +34,7 @@ impl Script {
 /// A job of any shape, of a size that the cluster gets through in some seconds.
 pub fn generated(scenario: &Scenario, random: &mut SmallRng) -> Script {
     loop {
-        let shape = pick(random, Shape::ALL);
+        let shape = pick(random, Shape::SIMULATED);
         let most = match shape {
             Shape::Bytes => 12,
             _ if scenario.heavy => 5000,
