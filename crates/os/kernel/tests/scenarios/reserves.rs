@@ -128,6 +128,16 @@ fn nothing_is_reserved_while_idle_workers_come_from_elsewhere() {
 }
 
 #[test]
+fn a_reserve_is_filled_at_once_if_all_other_partitions_lack_slots_too() {
+    let mut crew = Crew::new();
+    let _: [_; 5] = crew.submit(THERE, 1, 0);
+    crew.wait(1);
+    let tasks: [_; 5] = crew.submit(HERE, 1, 0);
+    crew.hire(HERE, 1, 2);
+    assert_eq!(crew.states(tasks), [Running, Reserved, Reserved, Ready, Ready]);
+}
+
+#[test]
 fn a_reserve_is_bounded_whatever_the_worker_asks_for() {
     let mut crew = Crew::new();
     let tasks: [_; 40] = crew.submit(HERE, 1, 0);

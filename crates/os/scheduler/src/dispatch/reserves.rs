@@ -29,11 +29,17 @@ impl Balancer {
     }
 
     /// Notes that no slot is free for a ready task. Returns whether the task may go into a reserve.
-    fn note_shortage(&mut self, ticks: u64) -> bool {
+    fn note_shortage(&mut self, system: &System) -> bool {
+        let ticks = system.ticks();
         if self.short_at.replace(ticks).is_none_or(|before| ticks - before > SHORTAGE_TICKS) {
             self.put_off_reserving(ticks);
         }
-        ticks >= self.reserves_from
+        // A partition that asks for single slots has none idle, so its answer need not be awaited.
+        let is_short = |other| {
+            let mut requests = self.requests.iter().filter(|it| it.from == other && it.is_live(ticks));
+            requests.any(|it| it.want.width == 1 && it.want.needs.is_empty() && it.want.search.is_none())
+        };
+        ticks >= self.reserves_from || system.format().has::<14>() && system.others_in_use().all(is_short)
     }
 }
 
@@ -63,7 +69,7 @@ impl Scheduler {
     /// A reserve takes every slot that comes free on its worker. So none is filled while a task waits that needs a free
     /// slot: one that is referred to another node, that has been stranded before, or that is overdue.
     pub(super) fn fill_reserves(&mut self, cx: &mut Context, dispatch: &mut Dispatch, turns: &mut Turns) {
-        if turns.is_empty() || !self.balancer.note_shortage(cx.txn.ticks()) || !self.referrals.is_empty() {
+        if turns.is_empty() || !self.balancer.note_shortage(cx.txn) || !self.referrals.is_empty() {
             return;
         }
         let Dispatch { shortage, .. } = dispatch;
