@@ -61,10 +61,47 @@ The partition sees 64 or 1,024 slots, of which only eight can run a function.
 It has two timers, and both are guesses. A task waits 1.5 s, which outlasts a job's slice at the interpreters. The worker doubles what it lends every 2 s, since it cannot know whether programs wait
 for its other slots. So under a backlog of long functions it takes and returns a few tasks every few seconds, and those are stranded: they are not reserved again.
 
+## Fewer exchanges, and fewer trips to the keeper
+
+On these virtual machines a thread that wakes costs 50 to 100 µs, whatever it does. So we counted wake-ups.
+
+| change | how |
+| --- | --- |
+| One question an exchange | The exchange asks partition 0 for the epoch, for all the programs and functions that it reports. Each attempt used to ask |
+| Reports wait while the reserve is deep | For up to 50 ms, and only while the programs that wait would outlast the next departure. The reserve is sized for that |
+| The pace is known at once | `Pace` divided by half a second from the start. It now divides by the time in which the worker had work |
+| Reserves at once | A new shortage waited two ticks for news of idle slots. From format 14 it does not, if every other partition asks for single slots itself |
+| Three trips to the keeper, not five | Inputs have no answers, and travel with the request to run. Up to 64 KiB of outputs come with their sizes |
+| No idle wake-ups | A keeper that waits in `read` is woken when the worker takes its answer, so it waits in `poll`. It holds its pipes' other ends, so an exit wakes it once. A program's first lines gather for 5 ms |
+| The wait for a signal holds no slot | A program that handles SIGTERM, as `sort` does, is believed only after half its time again. The worker now waits for that while it saves the outputs and runs the next program |
+
+They were built together, so each has no figure of its own. Switches of threads for each small `sort` fell from 13.6 to 7.0 in the keepers, and from 15.3 to 6.7 in the stores.
+
+**Figures**, from `bench/programs` on eight cores of a quiet machine, in three alternate runs. *Before* behaves as `ddf19c2d`.
+The new build also had the two changes of [the quiet store](quiet-store.md) that were then dropped.
+
+| tasks a second; `xargs` beside it | before | after | times `xargs` | must reach |
+| --- | --- | --- | --- | --- |
+| `sort` of 4 kB | 1,350, 1,500, 1,686; 1,823 to 1,944 | 1,612, 1,880, 2,049; 1,415 to 1,675 | 0.69 to 0.92, then 1.14 to 1.22 | 1 |
+| `minimap2` | 240, 256, 211; 323 to 423 | 205, 221, 219; 305 to 322 | 0.57 to 0.65, then 0.67 to 0.70 | **0.85** |
+| `sort` of 750 kB | 206, 229, 209; 1,011 to 1,132 | 413, 376, 357; 995 to 1,227 | 0.19 to 0.21, then 0.33 to 0.36 | **0.45** |
+| `sort` of 10 MB | 20, 21, 19; 76 to 100 | 35, 32, 29; 79 to 103 | 0.21 to 0.26, then 0.34 to 0.36 | |
+| the shape `programs`, 4,000 tasks | 917, 1,022, 1,103 | 1,369, 1,228, 1,295 | | |
+
+The host was slower during the new build's runs, as `xargs` shows. Against the other runs of `xargs`, the small `sort` makes 0.83 to 1.12, and **`minimap2` has gained nothing**.
+The small `sort` takes 2.9 to 3.3 ms of CPU, which is 1.25 to 1.5 more than under `xargs`.
+
+**A wrong guess** was that a keeper slows `minimap2`. It has the same page faults and switches there as in a shell, and takes from 17 to 24 ms under `xargs` too.
+
+## A night of programs
+
+`generate programs` writes pipelines of `seq`, `split`, `sort` and `comm`. `verify --run-programs` learns the right outputs by running the programs itself, with none of the worker's code.
+A model of those commands would have been faster, but would verify no other job. It is a flag because it runs a file's commands without a sandbox. The runs above were timed without it.
+
 ## What is left, largest first
 
-1. The stores still spend 3.2 ms on a `minimap2`, and 5 on a large `sort`, whose 16 ms allow at most 500 a second. Each program asks partition 0 for the epoch (`Attempt::wind_up`). One question for each exchange would do. Profile the stores after that.
-2. A new shortage reserves nothing for two ticks, and `Pace` takes half a second to learn a rate. A job of one second loses a fifth to those.
-3. `minimap2` itself takes 20 ms under a keeper and 16.5 under `xargs`. The cause is unknown. Its keeper reads `/proc` every 10 ms, and writes the shared reference of 200 kB anew for each task.
+1. The stores spend 2.9 to 3.6 ms on a `minimap2`, or three quarters of a core. Most of that is [asking for workers](quiet-store.md), and does not depend on the tasks.
+2. A large `sort` takes 16 ms, and the must allows about 13. The program has 5.8, the stores' holders 3.6, the worker 3.4, the keeper 2.3, and the replicas 0.9.
+   About 2 ms of a new worker's share are first touches of memory, while its cache fills with inputs that are read once. A holder copies a block that does not end on a page, for 0.3 ms.
+3. A shared input under 1 MiB is fetched once, but written anew for each task. That costs about 0.3 ms for 200 kB. A kept copy needs a wait for the file system's next tick, which is longer.
 4. Outputs of over 16 MiB keep their slots unless the task states its disk. Long programs have no reserve, so their inputs are not fetched ahead.
-5. Open, append and run could be one round trip to the keeper, and so could size and read.

@@ -45,3 +45,14 @@ The commands now turn huge pages off as they start. That comes after the first a
 
 **Faults**, in one run of the debug build. Four loops submitted 1,244 jobs while each store in turn was killed and started again. No command failed, each job ran once, and none of 180 calls of `squeue` omitted a job.
 The commands are not part of `scripts/faults`.
+
+**Nextflow's rate** is 29 to 34 tasks a second through `sbatch`, against 112 to 135 with its local executor, so 0.25 where 0.6 is wanted. That is for 300 tasks of `echo` on eight quiet cores, in three runs.
+It calls `sbatch` for one task at a time, so a call may take about 10 ms. A traced call took 16:
+
+| ms | for | what would cut it |
+| --- | --- | --- |
+| 6 | loading the binary, most of it 327,000 relocations in the SQL engine's 4 MB of tables | a small binary for these commands, which the kit and the wheel would have to carry |
+| 3.3 | three handshakes, and the map | |
+| 4.4 | the queue, the counter, two questions for the epoch and two commits, one after another | one call that numbers and saves a job |
+
+The stores also spend 26 to 32 ms on each job, on the same cores. The likely cause is that each has another home, which [asks all others for a worker](quiet-store.md). `BeginJob` could let a queue have one home. None of this is built.
