@@ -10,7 +10,7 @@ use crate::transaction::{Changes, Plan, Stop};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::sync::Arc;
-use tablestack_engine::Txn;
+use tablestack_engine::{System, Txn};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::{
@@ -160,7 +160,9 @@ impl Namespace<'_> {
             is_traced,
             dependants,
         } = attempt;
-        let inputs_stand = self.0.names.cache().holds(&inputs.read_set, txn.ticks())
+        // Before format 14, a commit counted as a use of the loans on the way to its inputs.
+        let as_of = if txn.format().has::<14>() { 0 } else { txn.ticks() };
+        let inputs_stand = self.0.names.cache().holds(&inputs.read_set, as_of)
             && !self.0.names.has_expired(inputs.read_set.oldest_walk);
         let writer = (job, TaskRef { partition: txn.here(), number: task });
         let validates_all = txn.format().has::<13>();
@@ -182,6 +184,9 @@ impl Namespace<'_> {
                 false => {
                     invalid = find_changed_input(plan, job, reads(), inputs).map(Unapplied::InputChanged)
                 }
+            }
+            if !is_before14 {
+                plan.forget_uses();
             }
             if validates_all && invalid.is_none() {
                 let refused = ops.clone().filter(is_observation).find(|op| {
@@ -213,7 +218,10 @@ impl Namespace<'_> {
         }
         let planned = planned.map_err(|stop| match stop {
             Stop::Missing(missing)
-                if dependants.clone().is_some_and(|it| are_loans_reused(it, txn.here())) =>
+                if dependants.clone().is_some_and(|it| {
+                    let files = if is_before14 { 1 } else { missing.changed_names().max(1) };
+                    are_loans_reused(it, txn.here(), files)
+                }) =>
             {
                 Stop::Missing(missing.borrowing_all())
             }
@@ -228,8 +236,7 @@ impl Namespace<'_> {
         let directories = changes.directories().take_while(|_| are_walked && parked.is_some());
         let homeward: SmallVec<[_; 4]> =
             changes.removed().chain(directories).take(FILES_SENT_HOME).cloned().collect();
-        let readers =
-            dependants.and_then(|it| readers_of_new_files(&changes, it, txn.here(), parked.is_some()));
+        let readers = dependants.and_then(|it| readers_of_new_files(&changes, it, txn, parked.is_some()));
         let leaving: Vec<_> = changes.files().take_while(|_| readers.is_some()).cloned().collect();
         let remote = self.0.apply(txn, changes).remote;
         self.0.unpark(txn, parked);
@@ -331,18 +338,23 @@ fn find_changed_input<'p>(
 fn readers_of_new_files(
     changes: &Changes,
     dependants: impl Iterator<Item = PartitionId> + Clone,
-    here: PartitionId,
+    system: &System,
     has_borrowed: bool,
 ) -> Option<Vec<PartitionId>> {
-    let files = changes.files().count();
-    let readers = likely_readers(dependants.clone(), here, files);
+    let (files, here) = (changes.files().count(), system.here());
+    let directories = changes.directories().take_while(|_| files > 0 && system.format().has::<14>()).count();
+    let readers = likely_readers(dependants.clone(), here, files + directories);
     let go_home = has_borrowed && files <= FILES_SENT_HOME && !are_mostly_here(dependants, here);
     (!readers.is_empty() || go_home).then_some(readers)
 }
 
-/// Whether a commit's new files will be read here or lent ahead. Its names are then worth a loan, which outlasts it.
-fn are_loans_reused(dependants: impl Iterator<Item = PartitionId> + Clone, here: PartitionId) -> bool {
-    are_mostly_here(dependants.clone(), here) || !likely_readers(dependants, here, 1).is_empty()
+/// Whether a commit's new `files` will be read here or lent ahead. Its names are then worth a loan, which outlasts it.
+fn are_loans_reused(
+    dependants: impl Iterator<Item = PartitionId> + Clone,
+    here: PartitionId,
+    files: usize,
+) -> bool {
+    are_mostly_here(dependants.clone(), here) || !likely_readers(dependants, here, files).is_empty()
 }
 
 fn are_mostly_here(dependants: impl Iterator<Item = PartitionId>, here: PartitionId) -> bool {

@@ -27,7 +27,7 @@ use tablestack_protocol::procedure::{Call, Invocation};
 use tablestack_protocol::procedures::FILES;
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::Work;
-use tablestack_protocol::{JobId, NodeId, PartitionId, SessionId, Stamp, Time, WorkerId, codec};
+use tablestack_protocol::{Format, JobId, NodeId, PartitionId, SessionId, Stamp, Time, WorkerId, codec};
 use tablestack_tables::{DeltaWriter, Persist};
 
 #[global_allocator]
@@ -42,6 +42,7 @@ const ROUNDS_A_DELTA: u64 = 2000 / ROUND_MS;
 const ROUNDS_A_CENSUS: u64 = 100 / ROUND_MS;
 /// It goes on after the last result, until the idle loans of files have gone back.
 const ROUNDS_AFTER: u64 = 3000 / ROUND_MS;
+const BLOCKS_A_STRETCH: usize = 32;
 const JOB: JobId = JobId(1);
 
 #[derive(Default)]
@@ -84,7 +85,21 @@ fn setting(name: &str, default: u16) -> u16 {
     std::env::var(name).map_or(default, |value| value.parse().expect("a number"))
 }
 
+/// The busiest partition's tasks over the mean, in the average stretch of blocks.
+fn unevenness(blocks: &[Placed], partitions: u16) -> String {
+    let busiest = blocks.chunks(BLOCKS_A_STRETCH).map(|stretch| {
+        let mut tasks = BTreeMap::<_, usize>::new();
+        for chunk in stretch.iter().flat_map(|block| &block.chunks) {
+            *tasks.entry(chunk.partition).or_default() += chunk.call.tasks.len();
+        }
+        tasks.into_values().max().unwrap_or(0)
+    });
+    let mean = blocks.iter().map(|block| f64::from(block.tasks)).sum::<f64>() / f64::from(partitions);
+    format!("the busiest partition has {:.2} times the mean", busiest.sum::<usize>() as f64 / mean)
+}
+
 fn main() {
+    Format::CURRENT.agree();
     let (name, file) = job_file();
     let tasks = file.iter().filter(|&&byte| byte == b'\n').count() as u64;
     let count = setting("PARTITIONS", 16);
@@ -93,6 +108,8 @@ fn main() {
     let mut databases: Vec<_> =
         partitions.iter().map(|&partition| Database::new(&OS, partition, map.clone())).collect();
     let mut blocks = whole(JOB, &partitions, parse(&file[..], 4096)).expect("a valid job").into_iter();
+
+    println!("{}", unevenness(blocks.as_slice(), count));
 
     let hop_rounds = u64::from(setting("HOP_MS", 0)) / ROUND_MS;
     let mut cluster = Cluster { partitions: count.into(), hop_rounds, ..Cluster::default() };

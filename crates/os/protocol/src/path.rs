@@ -95,6 +95,18 @@ pub fn split(path: &str) -> Option<(&str, &str)> {
     Some((&path[..slash], &path[slash + 1..])).filter(|(_, name)| !name.is_empty())
 }
 
+/// Like `split('/')`, which is several times slower on parts this short.
+#[inline]
+pub fn parts(text: &str) -> impl Iterator<Item = &str> {
+    let mut rest = Some(text);
+    std::iter::from_fn(move || {
+        let whole = rest?;
+        let end = whole.bytes().position(|byte| byte == b'/').unwrap_or(whole.len());
+        rest = whole.get(end + 1..);
+        Some(&whole[..end])
+    })
+}
+
 /// A directory and all those above it, nearest first. The last is the root, which is empty.
 #[inline]
 pub fn ancestors(directory: &str) -> impl Iterator<Item = &str> {

@@ -8,22 +8,22 @@
 use crate::messages::FileMessage;
 use crate::tables::{Files, Key, Lent, Loan, LoanState, Need};
 use tablestack_engine::Txn;
-use tablestack_protocol::{Inode, Name, PartitionId};
+use tablestack_protocol::{Inode, Name, PartitionId, path};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A file is lent ahead only to a partition that has at least this many readers of it.
 const SEVERAL: usize = 3;
 
 /// The partitions other than `here` that have several of a task's `dependants`, and at least one for each of its
-/// `files`. Those tasks probably read the files, and can start two hops sooner if the names come with the news.
+/// new `names`. Those tasks probably read the files, and can start two hops sooner if the names come with the news.
 pub(crate) fn likely_readers(
     dependants: impl Iterator<Item = PartitionId> + Clone,
     here: PartitionId,
-    files: usize,
+    names: usize,
 ) -> Vec<PartitionId> {
     let elsewhere = dependants.filter(|&partition| partition != here);
-    let least = files.max(SEVERAL);
-    if files == 0 || elsewhere.clone().nth(least - 1).is_none() {
+    let least = names.max(SEVERAL);
+    if names == 0 || elsewhere.clone().nth(least - 1).is_none() {
         return Vec::new();
     }
     let mut partitions: Vec<_> = elsewhere.collect();
@@ -35,7 +35,7 @@ impl Files {
     /// Lends each directory from the root down to `path` to those `readers` that were not lent it lately.
     pub(crate) fn pass_around_directories(&mut self, txn: &mut Txn, path: &str, readers: &[PartitionId]) {
         let mut directory = Inode::ROOT;
-        for name in path.split('/').skip(1) {
+        for name in path::parts(path).skip(1) {
             let key = Key { directory, name: Name::new(name) };
             let node = self.at_hand(txn.here(), &key, Need::Read).and_then(|row| row.node);
             let Some(node) = node.filter(|node| node.is_directory()) else { return };

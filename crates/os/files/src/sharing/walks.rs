@@ -13,7 +13,7 @@ use crate::messages::{FileMessage, Walk};
 use crate::tables::{Demand, Files, Key, Loan, Need, TRAIL_NAMES, Trail, TxnTimestamp};
 use tablestack_engine::Txn;
 use tablestack_protocol::files::Node;
-use tablestack_protocol::{Inode, Name, PartitionId};
+use tablestack_protocol::{Inode, Name, PartitionId, path};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A name or a path that a partition has missed so often lately is worth loans, since a loan serves any number of tasks.
@@ -85,12 +85,13 @@ impl Files {
             self.readers.note_walk(generation(txn), reader, walk.trail.serial);
         }
         let names = std::mem::take(&mut walk.trail.names);
-        let mut rest = names.split('/').skip(walk.trail.inodes.len()).peekable();
+        let mut rest = path::parts(&names).skip(walk.trail.inodes.len()).peekable();
         let mut turn = Turn::Passes;
         while let (Turn::Passes, Some(name)) = (&turn, rest.next()) {
             let key = Key { directory: walk.trail.end(), name: Name::new(name) };
             turn = self.take_step(txn, &mut walk, key, rest.peek().is_none());
         }
+        drop(rest);
         walk.trail.names = names;
         let is_whole = match turn {
             Turn::GoesTo(next) => return txn.send(next, &FileMessage::Walk(walk)),

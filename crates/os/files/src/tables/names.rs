@@ -148,7 +148,7 @@ impl Names {
     /// This covers the walks that are still under way, since their answers come on other streams than a revocation.
     pub(crate) fn revoke(&mut self, inode: Inode) {
         self.revoked.insert(inode, self.last_walk);
-        self.cache.invalidate(&Key::first_in(inode));
+        self.cache.invalidate_walks_to(inode);
     }
 
     pub(crate) fn expire_walks(&mut self, last: u64) {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use std::iter::successors;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::{Inode, PartitionId, Time};
+use tablestack_protocol::{Inode, PartitionId, Time, path};
 use tablestack_tables::{Tables, Tree};
 
 /// The most names that one walk follows.
@@ -41,15 +41,15 @@ pub struct Step<'a> {
 impl Trail {
     pub fn steps(&self) -> impl Iterator<Item = Step<'_>> {
         let directories = [self.start].into_iter().chain(self.inodes.iter().copied());
-        directories.zip(self.names.split('/')).take(TRAIL_NAMES).enumerate().map(|(at, (directory, name))| {
-            Step {
+        directories.zip(path::parts(&self.names)).take(TRAIL_NAMES).enumerate().map(
+            |(at, (directory, name))| Step {
                 directory,
                 name,
                 inode: self.inodes.get(at).copied().filter(|_| self.noted >> at & 1 == 1),
                 file: self.file.as_ref().filter(|_| at + 1 == self.inodes.len()),
                 serial: self.serial,
-            }
-        })
+            },
+        )
     }
 
     /// The directory in which the walk goes on.

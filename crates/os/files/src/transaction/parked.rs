@@ -64,6 +64,10 @@ impl Missing {
         }
     }
 
+    pub fn changed_names(&self) -> usize {
+        self.changed.len()
+    }
+
     /// Has the changed names borrowed like the others, so that they can stay here afterwards.
     pub fn borrowing_all(mut self) -> Missing {
         self.changed.clear();

@@ -7,6 +7,7 @@ use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::limits::TICK;
+use tablestack_protocol::programs::Program;
 use tablestack_protocol::tasks::{NewTask, Outputs, Spec, Submit, TaskState, Work};
 
 /// The homes of `a` and `b`, and of `c` and `f`.
@@ -63,7 +64,11 @@ impl Walker {
     }
 
     fn submit(&mut self, path: &str, outputs: Outputs) {
-        let work = Encoded::new(&Work::Sim { sleep_ms: 0, outputs });
+        self.submit_work(path, Work::Sim { sleep_ms: 0, outputs });
+    }
+
+    fn submit_work(&mut self, path: &str, work: Work) {
+        let work = Encoded::new(&work);
         let spec = Spec { reads: [path].into_iter().collect(), work, ..Spec::default() };
         let tasks = vec![NewTask { number: 0, id: "reader".into(), slots: 1, spec }];
         let submit = Submit { job: JOB, reuses: false, chunk: 0, tasks, edges: Vec::new() };
@@ -110,6 +115,16 @@ fn a_deep_path_takes_a_hop_for_each_home_and_no_loan_and_its_bits_expire() {
 fn a_file_that_its_reader_will_delete_comes_with_the_walk() {
     let walker = &mut Walker::new(3);
     walker.start(Outputs { deletes: vec![PATH.parse().unwrap()], ..Outputs::default() });
+    walker.report(vec![FileOp::Delete { path: PATH.parse().unwrap(), recursive: true }]);
+    assert_eq!(walker.task(), (TaskState::Done, 1));
+}
+
+#[test]
+fn so_does_a_file_that_a_program_will_delete() {
+    let walker = &mut Walker::new(3);
+    let program = Program { deletes: vec![PATH.parse().unwrap()], ..Program::default() };
+    walker.submit_work(PATH, Work::Exec(Box::new(program)));
+    walker.scenario.drain(&walker.all());
     walker.report(vec![FileOp::Delete { path: PATH.parse().unwrap(), recursive: true }]);
     assert_eq!(walker.task(), (TaskState::Done, 1));
 }

@@ -83,6 +83,7 @@ impl Scheduler {
             given: &part.given,
             is_reused: matches!(&finished.outcome, Some(Outcome::Sealed(sealed)) if sealed.is_reused),
         });
+        let format = cx.txn.format();
         let attempt = Attempt {
             job: lease.job,
             task: lease.task,
@@ -99,7 +100,7 @@ impl Scheduler {
                 || part.reuses && part.growth.is_in_use(),
             reuse,
             is_traced: is_traced(cx.txn, pending, finished.outcome.as_ref()),
-            dependants: is_done.then(|| pending.dependants().map(|task| task.partition)),
+            dependants: is_done.then(|| pending.dependants_places(format)),
         };
         let staged = self.staged.of(session, lease_id, finished);
         let has_succeeded = finished.has_succeeded();

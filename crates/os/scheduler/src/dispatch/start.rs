@@ -11,7 +11,7 @@ use tablestack_protocol::codec;
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::programs::Program;
 use tablestack_protocol::tasks::{Kind, Spec, TaskState, Work};
-use tablestack_protocol::{JobId, PartitionId, Path, SessionId, TaskNumber, WorkerId};
+use tablestack_protocol::{Format, JobId, PartitionId, Path, SessionId, TaskNumber, WorkerId};
 
 /// How many tasks may be fetching their inputs, however many slots are free.
 const MAX_FETCHING: u64 = 4096;
@@ -238,7 +238,8 @@ impl PartMut<'_> {
             is_program,
             outputs: &outputs,
         };
-        match cx.files.find_inputs(cx.txn, starter, reads, || consumed_paths(&pending.spec)) {
+        let format = cx.txn.format();
+        match cx.files.find_inputs(cx.txn, starter, reads, || consumed_paths(&pending.spec, format)) {
             Ok(inputs) => Some(Found::Inputs(inputs)),
             Err(Unapplied::Parked(_)) => Some(Found::Parked),
             Err(Unapplied::Refused(error)) => {
@@ -276,7 +277,8 @@ impl PartMut<'_> {
     ) -> Option<u32> {
         let (_, pending) = self.unfinished(number)?;
         let reads = self.reads(number, pending);
-        cx.files.expect_outputs(cx.txn, reads, pending.dependants().map(|task| task.partition));
+        let dependants = pending.dependants_places(cx.txn.format());
+        cx.files.expect_outputs(cx.txn, reads, dependants);
         let messages =
             if pending.spec.in_steps { self.set_aside_for_step(number)? } else { pending.unread() };
         self.count_attempt(number);
@@ -331,14 +333,17 @@ impl Part {
 }
 
 /// The paths that a task has declared it will move or delete.
-fn consumed_paths(spec: &Spec) -> Vec<Path> {
+fn consumed_paths(spec: &Spec, format: Format) -> Vec<Path> {
     match Kind::of(&spec.work)
-        .filter(|&kind| kind == Kind::Sim && spec.section.is_none())
+        .filter(|&kind| {
+            (kind == Kind::Sim || kind == Kind::Exec && format.has::<14>()) && spec.section.is_none()
+        })
         .map(|_| spec.work.decode())
     {
         Some(Ok(Work::Sim { outputs, .. })) => {
             outputs.renames.into_iter().map(|(from, _)| from).chain(outputs.deletes).collect()
         }
+        Some(Ok(Work::Exec(program))) => program.deletes,
         _ => Vec::new(),
     }
 }

@@ -16,7 +16,7 @@ use tablestack_protocol::limits::{MAX_LOSSES, POISON_LOSSES};
 use tablestack_protocol::resources::Needs;
 use tablestack_protocol::steering::Steering;
 use tablestack_protocol::tasks::{Spec, TaskRefs, TaskState, Terms};
-use tablestack_protocol::{Name, Since, TaskNumber, TaskRef, Time, WorkerId};
+use tablestack_protocol::{Format, Name, PartitionId, Since, TaskNumber, TaskRef, Time, WorkerId};
 use tablestack_tables::{Cell, Column, Kind, Row};
 use triomphe::Arc;
 
@@ -351,6 +351,14 @@ impl Pending {
     /// Everything that waits for it.
     pub(crate) fn dependants(&self) -> impl Iterator<Item = &TaskRef> + Clone {
         self.followers.iter().chain(&self.spec.receivers)
+    }
+
+    /// The partition of each dependant. From format 14 on, a run of messages to one task counts once.
+    pub(crate) fn dependants_places(&self, format: Format) -> impl Iterator<Item = PartitionId> + Clone {
+        let (mut last, counts_repeats) = (None, !format.has::<14>());
+        self.dependants()
+            .filter(move |&task| last.replace(task) != Some(task) || counts_repeats)
+            .map(|task| task.partition)
     }
 }
 

@@ -98,7 +98,7 @@ pub(crate) struct Plan<'a, 'p> {
     refusal: Option<FileError>,
     /// The directory that was resolved last. Neighbouring paths mostly share theirs.
     last_directory: (&'p str, Inode),
-    /// Whether the plan has removed a name or begun a watch. The path cache knows nothing of those changes.
+    /// Whether the plan has removed a directory's name or begun a watch. The path cache knows nothing of those changes.
     avoids_path_cache: bool,
     /// Whether the plan has gone through a watched directory. `last_directory` may then be behind a watch that a write
     /// must end.
@@ -205,6 +205,12 @@ impl<'a, 'p> Plan<'a, 'p> {
     /// Counts steps that need not be planned this time.
     pub fn pass_over(&mut self, steps: usize) {
         self.steps += steps;
+    }
+
+    /// Has the steps so far leave no trace, so that it makes no difference whether they were planned or passed over.
+    pub fn forget_uses(&mut self) {
+        self.changes.loans_used.clear();
+        self.last_directory = ("", Inode::ROOT);
     }
 
     /// Reads the file at `path`, which is an input of a task of `job`. A task's inputs must be the plan's first steps. If this
@@ -411,7 +417,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         self.touch(Touched::Moved, to, &node);
         self.note_name(&source);
         self.note_name(&target);
-        self.change_paths(source, None);
+        self.remove(source, &node);
         self.changes.rows.insert(target, Some(node));
         Ok(())
     }
@@ -423,7 +429,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         }
         self.note_name(&key);
         self.note_removal(path, &node);
-        self.change_paths(key, None);
+        self.remove(key, &node);
         self.changes.deleted.push(node);
         Ok(())
     }

@@ -67,7 +67,7 @@ impl<'p> Plan<'_, 'p> {
                 break;
             }
         }
-        for part in directory[end..].split('/').skip(1) {
+        for part in path::parts(&directory[end..]).skip(1) {
             end += 1 + part.len();
             // A trail comes before a loan, or a loan that arrived after the start would count as used only where the read set is lost.
             if let Some((next, step)) = self.follow_trail(inode, part).filter(|(_, step)| step.file.is_none())
@@ -145,6 +145,13 @@ impl<'p> Plan<'_, 'p> {
             self.changes.loans_used.push(key.clone());
         }
         Ok(node.map(|node| Found { node: node.clone(), fresh_until }))
+    }
+
+    pub(super) fn remove(&mut self, key: Key, node: &Node) {
+        match node.is_directory() {
+            true => self.change_paths(key, None),
+            false => self.changes.rows.insert(key, None),
+        }
     }
 
     /// Changes a row that paths may lead through, so that they must be looked up afresh.

@@ -48,7 +48,9 @@ impl<'a> Plan<'a, '_> {
     pub(super) fn miss_way(&mut self, key: Key, path: &str, from: usize, needs: (Need, Need)) {
         let rest = &path[from..];
         // A walk gets one more name than it can follow, so that it takes no directory for the path's end.
-        let names = rest.match_indices('/').nth(TRAIL_NAMES).map_or(rest, |(end, _)| &rest[..end]);
+        let slashes = rest.bytes().enumerate().filter(|&(_, byte)| byte == b'/');
+        let beyond = slashes.take_while(|_| rest.len() > 2 * TRAIL_NAMES).nth(TRAIL_NAMES);
+        let names = beyond.map_or(rest, |(end, _)| &rest[..end]);
         let has_room = self.is_reading || self.left_out == 0 && self.missing.ways.len() < MAX_INTENTS;
         if !self.may_walk || !has_room || self.step_to(key.directory, &key.name).is_some() {
             let need = if rest.len() == key.name.len() { needs.1 } else { needs.0 };
