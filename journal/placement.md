@@ -1,10 +1,10 @@
 # Where a task goes
 
-> Since then, a task [follows its outputs](placing-writers.md) before its neighbours, and a partition that is behind [gets less](sparing.md). The table is from before both.
+> Since then, a task [follows its names](following-names.md) before its group and its neighbours, and a partition that is behind [gets less](sparing.md). The table is from before both.
 
 **Problem.** Mail, dependencies and names are cheapest within a partition, but a partition is one thread,
 and samples differ a thousandfold in size. The submitter must choose as it streams, in any order of lines,
-and choose alike when it resumes. `crates/jobfile/src/placement.rs` has the rules.
+and choose alike when it resumes. `crates/jobfile/src/placement` has the rules.
 
 **Measured** with the `survey` example, on 2M tasks and 16 partitions. Each cell has the share of messages
 that cross partitions, and then the busiest partition's load over the mean, averaged over stretches of

@@ -1,6 +1,6 @@
 # A task is placed where its first output will be
 
-> Since then, the planner [looks ahead](looking-ahead.md) to a task's own line.
+> Since then, the planner [looks ahead](looking-ahead.md) to a task's own line, and in a large job [all of a task's names count](following-names.md).
 
 **Problem.** With [copies](copies-and-seals.md), reading a name on another partition was cheap, but making one there still cost a loan. So a task should sit with its outputs
 rather than its inputs.

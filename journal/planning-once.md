@@ -35,5 +35,5 @@ The change to lending ahead does not alter the messages of `skewed-shuffle` or `
 - *Loans only after seven misses*, instead of three, gave more messages in six shapes of eight.
 - The benchmark had been running format 12. The first column still does.
 
-**What stands in the way.** A third of what is left is `Tree::find`, at about a microsecond for each cold search. A foreign read needs about ten, and no step has more than two.
+**What stands in the way.** A third of what is left is `Tree::find`, at about a microsecond for each cold search. By the code, a foreign read needs about ten, and no step has more than two.
 Sorting an entry's walks would not help, since their keys are far apart. Prefetching them as a group might save a tenth of the kernel's time, which is a twentieth of a store's. A shuffle's other half is the bytes of its paths, which are logged in the task, the report and each walk.

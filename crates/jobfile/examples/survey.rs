@@ -79,7 +79,7 @@ fn plan(file: &str, partitions: u16, mut take: impl FnMut(Placed)) -> Result<u64
     let mut planner = Planner::new(JobId(1), &(0..partitions).map(PartitionId).collect::<Vec<_>>());
     for block in parse_in_parallel(File::open(file)?, BLOCK_LINES) {
         planner
-            .add(block?, &Advice { spared: Vec::new(), may_wait: true, used: Vec::new() })?
+            .add(block?, &Advice { may_wait: true, follows_names: true, ..Advice::default() })?
             .into_iter()
             .for_each(&mut take);
     }

@@ -38,6 +38,8 @@ pub(crate) struct Mentioned {
     pub times: u32,
     /// Whether those tasks are of more than one group.
     pub across_groups: bool,
+    /// Its group, if the block has its line.
+    group: Option<Key>,
     last_after_by: Option<u32>,
 }
 
@@ -123,18 +125,24 @@ impl<T> Block<T> {
     /// Whether the groups tell anything: that tasks of one are tied by the graph, or write in one directory.
     /// They are believed unless there is ample evidence to the contrary.
     fn has_telling_groups(&self) -> bool {
-        let mut groups = vec![None; self.names.len()];
-        self.tasks.iter().for_each(|task| groups[task.name as usize] = task.group);
         let (mut edges, mut writers, mut last_writers) =
             (Pairs::default(), Pairs::default(), HashMap::default());
         for (task, group) in self.tasks.iter().filter_map(|task| Some((task, task.group?))) {
             let others = self.after(task).iter().chain(self.receivers(task));
-            others.filter_map(|&other| groups[other as usize]).for_each(|other| edges.count(group == other));
+            others
+                .filter_map(|&other| self.names[other as usize].group)
+                .for_each(|other| edges.count(group == other));
             if let Some(other) = task.output.and_then(|output| last_writers.insert(output.directory, group)) {
                 writers.count(group == other);
             }
         }
         edges.all < AMPLE_EDGES || edges.are_often_within() || writers.are_often_within()
+    }
+
+    /// The tasks of its own group and block that `task` comes after or sends to.
+    pub fn ties_within_group(&self, task: &Ties) -> impl Iterator<Item = Local> {
+        let others = self.after(task).iter().chain(self.receivers(task));
+        others.copied().filter(|&other| self.names[other as usize].group == task.group)
     }
 
     /// The tasks that `task` comes after, each once.
@@ -155,6 +163,7 @@ impl<T> Block<T> {
         let position = Some(self.tasks.len() as u32);
         let group = line.group.as_deref().map(Key::of);
         let name = self.local(&line.definition.id, locals);
+        self.names[name as usize].group = group;
         let start = self.lists.len();
         for Id(earlier) in &line.after {
             let earlier = self.mention(earlier, group, locals);
@@ -198,6 +207,7 @@ impl<T> Block<T> {
                 first_by: self.tasks.len() as u32,
                 times: 0,
                 across_groups: false,
+                group: None,
                 last_after_by: None,
             });
             self.names.len() as Local - 1

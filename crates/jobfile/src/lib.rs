@@ -29,6 +29,7 @@ pub mod plan;
 mod reach;
 mod source;
 pub mod threads;
+mod usage;
 
 pub use exec::parse_exec;
 pub use flaw::{Error, Flaw, Problem};

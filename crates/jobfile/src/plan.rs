@@ -12,6 +12,7 @@ use crate::needs::require_known;
 use crate::outside::{OUTSIDE_FORMAT, transfers};
 use crate::placement::{Placement, Position, TaskAddress};
 use crate::source::{self, Text};
+use crate::usage::{Usage, UsageBuilder};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use std::io::{self, Read};
@@ -49,6 +50,7 @@ pub struct Parsed {
     pub hash: BlockHash,
     pub bytes: usize,
     block: Block<NewTask>,
+    usage: Usage,
     has_needs: bool,
 }
 
@@ -125,7 +127,9 @@ pub fn parse_in_parallel(
 /// Makes a block's tasks, complete but for their own places and their receivers'.
 fn prepare(text: &Text, cutting: Cutting) -> Parsed {
     let (mut works, mut ends) = (Vec::with_capacity(text.len() / 2), Vec::with_capacity(text.line_count));
+    let mut usage = UsageBuilder::default();
     let mut block = Block::parse(text, |task| {
+        usage.add(&task);
         cutting.encode(&task.work, &mut works);
         ends.push(works.len());
         let (priority, retries, in_steps) =
@@ -140,7 +144,7 @@ fn prepare(text: &Text, cutting: Cutting) -> Parsed {
         task.spec.work = Encoded::from_bytes(works.slice(mem::replace(&mut start, end)..end));
     }
     let has_needs = block.payloads.iter().any(|task| !task.spec.needs.is_empty());
-    Parsed { hash: text.hash(), bytes: text.len(), block, has_needs }
+    Parsed { hash: text.hash(), bytes: text.len(), block, usage: usage.finish(), has_needs }
 }
 
 /// Plans a whole file, and spares nobody.
@@ -150,8 +154,9 @@ pub fn whole(
     blocks: impl Iterator<Item = io::Result<Parsed>>,
 ) -> Result<Vec<Placed>, Error> {
     let (mut planner, mut placed) = (Planner::new(job, partitions), Vec::new());
+    let advice = Advice { may_wait: true, follows_names: true, ..Advice::default() };
     for block in blocks {
-        placed.extend(planner.add(block?, &Advice { spared: Vec::new(), may_wait: true, used: Vec::new() })?);
+        placed.extend(planner.add(block?, &advice)?);
     }
     planner.finish()?;
     Ok(placed)
@@ -179,13 +184,17 @@ impl Planner {
     }
 
     /// Takes the file's next block, and returns those that can now be sent. After a flaw the planner is of no more use.
-    pub fn add(&mut self, Parsed { block, bytes, .. }: Parsed, advice: &Advice) -> Result<Vec<Placed>, Flaw> {
+    pub fn add(
+        &mut self,
+        Parsed { block, usage, bytes, .. }: Parsed,
+        advice: &Advice,
+    ) -> Result<Vec<Placed>, Flaw> {
         let indexes = self.graph.add(&block)?;
         self.placement.use_only(&advice.used);
         if !self.lookahead.is_long() {
             self.placement.spare(&advice.spared, block.tasks.len());
         }
-        self.placement.define(&block, &indexes, self.graph.len());
+        self.placement.define(&block, advice.follows_names.then_some(&usage), &indexes, self.graph.len());
         self.lookahead.hold(Held { block, indexes, bytes }, advice.may_wait);
 
         let mut placed = Vec::new();

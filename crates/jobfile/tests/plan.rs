@@ -1,5 +1,6 @@
 //! A plan says what its file says, is always the same, and is local and even in any order of lines.
 
+use serde_json::json;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Cursor};
 use tablestack_jobfile::generate::{Recipe, Shape};
@@ -120,7 +121,7 @@ fn a_change_of_plan_has_a_new_version() {
         let after = if task > 0 { format!(r#""0","{}""#, task / 3) } else { String::new() };
         format!(r#"{{"id":"{task}",{group}"after":[{after}],"sim":{{}}}}"#) + "\n"
     };
-    assert_eq!((PLAN_VERSION, &hash_of_plan(line)[..16]), (5, "1e0f6a7b967c41fa"));
+    assert_eq!((PLAN_VERSION, &hash_of_plan(line, false)[..16]), (5, "1e0f6a7b967c41fa"));
 }
 
 #[test]
@@ -129,13 +130,31 @@ fn so_has_a_change_in_where_writers_go() {
         let path = format!("/{}/{task}", task.trailing_zeros());
         format!(r#"{{"id":"{task}","sim":{{"writes":[{{"path":"{path}","bytes":1}}]}}}}"#) + "\n"
     };
-    assert_eq!((PLAN_VERSION, &hash_of_plan(line)[..16]), (5, "222633352aa731b7"));
+    assert_eq!((PLAN_VERSION, &hash_of_plan(line, false)[..16]), (5, "222633352aa731b7"));
 }
 
-fn hash_of_plan(line: impl Fn(u32) -> String) -> String {
+#[test]
+fn so_has_a_change_in_how_tasks_follow_their_names() {
+    let line = |task: u32| {
+        let path = |task: u32| format!("/{}/{task}", if task % 5 == 0 { 0 } else { task / 40 });
+        let earlier = Vec::from_iter((1..=task % 5).filter_map(|back| task.checked_sub(back * back * 13)));
+        let (after, reads): (Vec<_>, Vec<_>) = earlier.iter().map(|&it| (it.to_string(), path(it))).unzip();
+        let deletes = &reads[..reads.len() / 4];
+        let sim = json!({"reads": reads, "writes": [{"path": path(task), "bytes": 1}], "deletes": deletes});
+        json!({"id": task.to_string(), "group": (task % 13).to_string(), "after": after, "sim": sim})
+            .to_string()
+            + "\n"
+    };
+    assert_eq!((PLAN_VERSION, &hash_of_plan(line, true)[..16]), (5, "bc10e6bb069b9844"));
+}
+
+fn hash_of_plan(line: impl Fn(u32) -> String, follows_names: bool) -> String {
     let (file, mut hasher) = ((0..20_000).map(line).collect::<String>(), blake3::Hasher::new());
     for file in [file.as_bytes(), &reversed(file.as_bytes())] {
-        for Chunk { partition, call, .. } in plan(parse(file, 1000), 4) {
+        let advice = Advice { may_wait: true, follows_names, ..Advice::default() };
+        let mut planner = Planner::new(JOB, &partitions(4));
+        let blocks = parse(file, 1000).flat_map(|block| planner.add(block.unwrap(), &advice).unwrap());
+        for Chunk { partition, call, .. } in blocks.flat_map(|block| block.chunks) {
             let tasks: Vec<_> = call.tasks.iter().map(|task| (task.number, &task.id)).collect();
             hasher.update(&codec::encode(&(partition, call.chunk, tasks, &call.edges)));
         }
@@ -198,10 +217,7 @@ fn a_block_from_a_pipe_is_not_held_and_lets_go_of_those_before_it() {
     let file = Recipe::new(Shape::Shuffled, 5000, 1).to_vec();
     let (mut planner, mut blocks) = (Planner::new(JOB, &partitions(4)), parse(&file[..], 100).flatten());
     let mut add = |may_wait| {
-        planner
-            .add(blocks.next().unwrap(), &Advice { spared: Vec::new(), may_wait, used: Vec::new() })
-            .unwrap()
-            .len()
+        planner.add(blocks.next().unwrap(), &Advice { may_wait, ..Advice::default() }).unwrap().len()
     };
     assert_eq!([true, true, false, false].map(&mut add), [0, 0, 3, 1]);
 }
@@ -230,8 +246,11 @@ fn a_partition_is_given_little_while_it_is_spared_and_does_not_make_up_for_it() 
     let (mut planner, mut given) = (Planner::new(JOB, &partitions(4)), [[0; 4]; 2]);
     for (number, block) in parse(&file[..], 4096).enumerate() {
         let half = usize::from(number >= 26);
-        let advice =
-            Advice { spared: if half == 0 { vec![0] } else { Vec::new() }, may_wait: true, used: Vec::new() };
+        let advice = Advice {
+            spared: if half == 0 { vec![0] } else { Vec::new() },
+            may_wait: true,
+            ..Advice::default()
+        };
         let placed = planner.add(block.unwrap(), &advice).unwrap();
         for chunk in placed.into_iter().flat_map(|block| block.chunks) {
             given[half][usize::from(chunk.partition.0 - 1)] += chunk.call.tasks.len();
@@ -258,7 +277,7 @@ fn a_job_keeps_to_the_partitions_that_it_uses_and_is_even_on_them_after_each_cha
         let file = Recipe::new(shape, 200_000, 1).to_vec();
         let (mut planner, mut blocks) = (Planner::new(JOB, &partitions(8)), parse(&file[..], 4096).flatten());
         for used in [vec![5, 2], vec![999], vec![0, 7, 3]] {
-            let (advice, mut given) = (Advice { spared: Vec::new(), may_wait: true, used }, [0; 8]);
+            let (advice, mut given) = (Advice { may_wait: true, used, ..Advice::default() }, [0; 8]);
             let placed = blocks.by_ref().take(16).flat_map(|block| planner.add(block, &advice).unwrap());
             for chunk in placed.flat_map(|block| block.chunks) {
                 given[usize::from(chunk.partition.0 - 1)] += chunk.call.tasks.len();

@@ -27,6 +27,8 @@ const SHORTEST_LEAD: usize = 8 << 20;
 const LONGEST_LEAD: usize = 256 << 20;
 /// Two round trips, and room to grow when the pins are what holds the submitter back.
 const ROUND_TRIPS_AHEAD: usize = 4;
+/// A smaller job would fit on a partition or two. It does not follow its names, so that its groups spread.
+const SMALL_JOB_TASKS: u64 = 4096;
 
 pub(super) enum Pinned {
     Block(Box<Parsed>, Advice, Ahead),
@@ -68,6 +70,7 @@ impl Lead {
 type Unpinned = Option<(Parsed, Ahead)>;
 
 pub(super) struct Pinner<'a> {
+    client: &'a Client,
     saver: PinSaver<'a>,
     job: JobId,
     next_block: u32,
@@ -88,6 +91,7 @@ impl<'a> Pinner<'a> {
     ) -> Self {
         let lead = Arc::new(watch::Sender::new(Lead { read: 0, placed: 0, limit: SHORTEST_LEAD }));
         Pinner {
+            client,
             saver,
             job: job.id,
             next_block: 0,
@@ -152,7 +156,9 @@ impl<'a> Pinner<'a> {
         let estimate = if last { Some(self.estimator.tasks_read()) } else { estimate };
         let Outlook { spared, rate, .. } = self.outlook.borrow().clone();
         let used = self.breadth.choose(estimate, rate, self.estimator.line_bytes());
-        let advice = Advice { spared, may_wait: !self.is_pipe, used };
+        let is_large = estimate.unwrap_or(self.estimator.tasks_read()) >= SMALL_JOB_TASKS;
+        let follows_names = is_large && self.client.format().has::<14>();
+        let advice = Advice { spared, may_wait: !self.is_pipe, used, follows_names };
         PinBlocks { job: self.job, from, hashes, advice, last, estimate }
     }
 }

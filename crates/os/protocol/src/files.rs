@@ -930,6 +930,16 @@ impl Spread {
     /// A directory may spread once other partitions have made so many of its names.
     pub const AFTER_VISITS: u32 = 1024;
 
+    /// Whether a directory is considered for spreading at this visit.
+    pub fn is_due(visits: u32) -> bool {
+        visits >= Spread::AFTER_VISITS && visits.is_power_of_two()
+    }
+
+    /// A directory with more names than this does not spread, since every partition keeps four bytes for each that stays.
+    pub fn most_staying(visits: u32) -> usize {
+        (2 * visits as usize).min(64 << 10)
+    }
+
     pub fn home(&self, directory: Inode, name: &str) -> PartitionId {
         let hash = stable_hash(name);
         if self.stays(hash as u32) {

@@ -59,6 +59,9 @@ pub struct Advice {
     /// The partitions that the job needs at present. An empty list stands for all.
     #[serde(with = "Since::<12>")]
     pub used: Positions,
+    /// Whether its tasks go where most of their names are, rather than by their groups and first outputs.
+    #[serde(with = "Since::<14>")]
+    pub follows_names: bool,
 }
 
 /// Pins the hashes of blocks `from..`, or checks them against those pinned before. The answer is the advice for each

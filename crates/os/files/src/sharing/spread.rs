@@ -18,9 +18,6 @@ use tablestack_protocol::files::Spread;
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::{Inode, PartitionId};
 
-/// A directory with more names than this does not spread, since every partition keeps four bytes for each that stays.
-const MAX_STAYING: usize = 64 << 10;
-
 impl Files {
     /// Notes that another partition has borrowed a name that does not exist yet.
     pub(crate) fn count_visit(&mut self, txn: &mut Txn, directory: Inode) {
@@ -33,9 +30,7 @@ impl Files {
         // A request may arrive after its directory has been purged, and nothing would undo a spread then.
         let Some(visits) = self.visits.get_mut(&directory) else { return };
         *visits = visits.saturating_add(1);
-        let visits = *visits;
-        if visits >= Spread::AFTER_VISITS && visits.is_power_of_two() && !self.roll_calls.contains(&directory)
-        {
+        if Spread::is_due(*visits) && !self.roll_calls.contains(&directory) {
             let others: Vec<_> = txn.others_in_use().collect();
             others.iter().for_each(|&other| txn.send(other, &FileMessage::RollCall(directory)));
             self.roll_calls.insert(directory, others);
@@ -54,7 +49,7 @@ impl Files {
 
     fn spread_if_worthwhile(&mut self, txn: &mut Txn, directory: Inode) {
         let Some(&visits) = self.visits.get(&directory) else { return };
-        let limit = MAX_STAYING.min(2 * visits as usize);
+        let limit = Spread::most_staying(visits);
         let staying = self.hashes_in_use(directory, limit + 1);
         if staying.len() <= limit {
             self.spread(txn, directory, staying);

@@ -57,7 +57,7 @@ fn only_the_seal_says_when_a_job_is_done() {
 fn a_resumed_submission_is_told_who_was_spared_the_first_time() {
     let mut scenario = with_an_open_job();
     let mut pin = |blocks, spared| {
-        let advice = Advice { spared, may_wait: true, used: Vec::new() };
+        let advice = Advice { spared, may_wait: true, ..Advice::default() };
         let answer = scenario.call(MAP, PinBlocks { hashes: vec![[1; 16]; blocks], advice, ..pin(0, None) });
         let pinned: Vec<Advice> = codec::decode(&answer.ok()?).unwrap();
         Some(pinned.into_iter().map(|advice| advice.spared).collect::<Vec<_>>())

@@ -4,35 +4,38 @@
 //! Mail, dependencies and names are cheapest within a partition, and a partition is one thread. So
 //! tasks that belong together stay together, but only up to a bound, beyond which they spread:
 //!
-//! 1. A task that writes into a directory which has [spread](Spread) goes to the home of its file's name.
+//! 1. A task goes where [most of its names](by_names) are, since a name elsewhere costs much more than mail. In a small
+//!    job only [its first output](first_output) counts.
 //! 2. A group's first [`GROUP_TASKS`] tasks go to its home, the partition that had the least when the
 //!    group was first seen.
-//! 3. Any other task goes to where the first writer of its output's directory went, for its first
-//!    [`DIRECTORY_TASKS`] writers. To make a name elsewhere costs much more than to read one, or to send mail.
-//! 4. Failing that, it joins a neighbour in the graph, unless [`FOLLOWERS`] tasks have done so already.
+//! 3. Failing that, a task joins a neighbour in the graph, unless [`FOLLOWERS`] tasks have done so already.
 //!    So chains stay, and fan-outs spread.
-//! 5. The rest go to the partition that has the least, in short runs.
+//! 4. The rest go to the partition that has the least, in short runs.
 //!
 //! A partition that is behind with its work may be *spared* a block. It is charged its share all the same.
-//! A job may also *use* only some of its partitions. The others get tasks only by the first three rules.
+//! A job may also *use* only some of its partitions. The others get tasks only by the first two rules.
 //!
 //! Groups are only a hint, and are ignored in a block whose ties plainly cut across them. An overloaded
-//! partition gets nothing by the first four rules. `journal/placement.md` has the figures.
+//! partition gets nothing by the first three rules. `journal/placement.md` has the figures.
 
-use crate::block::{Block, Local, Mentioned, Output, Ties};
+mod by_names;
+mod clans;
+mod first_output;
+mod homes;
+
+use crate::block::{Block, Local, Mentioned, Ties};
 use crate::graph::Index;
 use crate::names::{Key, Names};
-use tablestack_protocol::files::Spread;
+use crate::usage::Usage;
+use first_output::{DIRECTORIES, Directory};
+use homes::Homes;
 use tablestack_protocol::limits::MAX_TASK_NUMBER;
 
 const GROUP_TASKS: u32 = 2048;
-const DIRECTORY_TASKS: u32 = 512;
 const FOLLOWERS: u8 = 16;
 /// A task's first prerequisite may be one that the whole job shares.
 const PREREQUISITES_TRIED: usize = 4;
 const LONGEST_RUN: u64 = 32;
-/// How many directories are remembered. A newcomer takes the place of whatever was there.
-const DIRECTORIES: usize = 1 << 15;
 
 /// A position in the job's list of partitions.
 pub(crate) type Position = u16;
@@ -60,19 +63,10 @@ struct Group {
     tasks: u32,
 }
 
-/// What the kernel will probably make of a directory, judging by the tasks that write their first files there.
-#[derive(Clone, Copy)]
-struct Directory {
-    key: Key,
-    maker: Position,
-    writers: u32,
-    /// How many of them are on other partitions than its maker.
-    visits: u32,
-}
-
 pub(crate) struct Placement {
     standings: Vec<Standing>,
     groups: Names<Group>,
+    homes: Homes,
     directories: Vec<Option<Directory>>,
     /// How many tasks each partition has, which is also its next task's number.
     numbers: Vec<u32>,
@@ -94,6 +88,7 @@ impl Placement {
         Placement {
             standings: Vec::new(),
             groups: Names::default(),
+            homes: Homes::default(),
             directories: vec![None; DIRECTORIES],
             numbers: vec![0; partitions],
             loads: vec![0; partitions],
@@ -106,11 +101,18 @@ impl Placement {
         }
     }
 
-    /// Places the tasks that the block defines.
-    pub fn define<T>(&mut self, block: &Block<T>, indexes: &[Index], known_tasks: usize) {
+    /// Places the tasks that the block defines: by their names, if its `usage` is given.
+    pub fn define<T>(
+        &mut self,
+        block: &Block<T>,
+        usage: Option<&Usage>,
+        indexes: &[Index],
+        known_tasks: usize,
+    ) {
         self.standings.resize(known_tasks, Standing::Unmentioned);
-        for task in &block.tasks {
-            self.place_defined(block, task, indexes);
+        match usage {
+            Some(usage) => self.place_by_names(block, usage, indexes),
+            None => block.tasks.iter().for_each(|task| self.place_by_first_output(block, task, indexes)),
         }
         for (name, &index) in block.names.iter().zip(indexes) {
             if let standing @ Standing::Unmentioned = &mut self.standings[index as usize] {
@@ -170,34 +172,17 @@ impl Placement {
         self.numbers.iter().copied().max().unwrap_or(0)
     }
 
-    fn place_defined<T>(&mut self, block: &Block<T>, task: &Ties, indexes: &[Index]) {
-        let index = indexes[task.name as usize];
-        let earlier_place = self.address(index).map(|place| place.position);
-        let fixed = earlier_place.or_else(|| match task.output {
-            Some(output) => self.spread_home(output),
-            // It makes no name, so its mail and its edges are all that can cross.
-            None => self.follow_awaiter(index),
-        });
-        let home = task.group.and_then(|group| self.join_group(group, fixed));
-        let position = fixed
-            .or(home)
-            .or_else(|| self.directory_home(task.output?))
-            .or_else(|| self.follow_awaiter(index))
-            .or_else(|| self.follow_neighbour(block, task, indexes))
-            .unwrap_or_else(|| self.next_in_run());
-        if earlier_place.is_none() {
-            self.put(index, position);
-        }
-        if let Some(output) = task.output {
-            self.count_writer(output.directory, position);
-        }
-    }
-
     fn address(&self, index: Index) -> Option<TaskAddress> {
         match self.standings[index as usize] {
             Standing::Placed(address) => Some(address),
             Standing::Unmentioned | Standing::Awaited { .. } => None,
         }
+    }
+
+    fn follow_or_run<T>(&mut self, block: &Block<T>, task: &Ties, indexes: &[Index]) -> Position {
+        self.follow_awaiter(indexes[task.name as usize])
+            .or_else(|| self.follow_neighbour(block, task, indexes))
+            .unwrap_or_else(|| self.next_in_run())
     }
 
     fn follow_awaiter(&mut self, index: Index) -> Option<Position> {
@@ -209,27 +194,6 @@ impl Placement {
         let first_to_mention = &block.tasks[block.names[task.name as usize].first_by as usize];
         let neighbours = block.after(task).iter().take(PREREQUISITES_TRIED).chain([&first_to_mention.name]);
         neighbours.map(|&local: &Local| indexes[local as usize]).find_map(|other| self.follow(other))
-    }
-
-    fn directory(&self, key: Key) -> Option<Directory> {
-        self.directories[key.slot(DIRECTORIES)].filter(|directory| directory.key == key)
-    }
-
-    fn spread_home(&self, output: Output) -> Option<Position> {
-        let Directory { writers, visits, .. } = self.directory(output.directory)?;
-        let home = Spread::position(output.name_hash, self.loads.len()) as Position;
-        (visits > Spread::AFTER_VISITS && visits >= writers / 2 && !self.is_overloaded(home)).then_some(home)
-    }
-
-    fn directory_home(&self, output: Output) -> Option<Position> {
-        let Directory { maker, writers, .. } = self.directory(output.directory)?;
-        (writers < DIRECTORY_TASKS && !self.is_overloaded(maker)).then_some(maker)
-    }
-
-    fn count_writer(&mut self, key: Key, at: Position) {
-        let known = self.directory(key).unwrap_or(Directory { key, maker: at, writers: 0, visits: 0 });
-        let (writers, visits) = (known.writers + 1, known.visits + u32::from(at != known.maker));
-        self.directories[key.slot(DIRECTORIES)] = Some(Directory { writers, visits, ..known });
     }
 
     /// Places a task whose own line is still to come.
@@ -278,7 +242,11 @@ impl Placement {
 
     /// Whether a partition is ahead of the mean by more than one whole group and a thirty-second.
     fn is_overloaded(&self, position: Position) -> bool {
-        let excess = self.loads[position as usize].saturating_sub(GROUP_TASKS);
+        self.is_ahead_by(position, GROUP_TASKS)
+    }
+
+    fn is_ahead_by(&self, position: Position, tasks: u32) -> bool {
+        let excess = self.loads[position as usize].saturating_sub(tasks);
         u64::from(excess) * self.used.len() as u64 > self.placed + self.placed / 32
     }
 
