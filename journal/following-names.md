@@ -34,6 +34,20 @@ The choice is pinned with each block, as `Advice::follows_names`. So a submissio
 Twenty other shapes changed by -25 to +3%. The shuffles of 32 and of 8,000 came from a throwaway script, and were not used in fitting.
 **The price** is balance. The busiest partition may be 2,048 tasks ahead, as with groups, and now is in jobs that have none: 1.44 times the mean in so short an `ungrouped`, against 1.09. The submitter keeps a table of 20 MB.
 
+**On a quiet machine** of 32 cores, `ef09bce7`, which behaves as `ddf19c2d`, ran in turn with this change, [the next](planning-once.md) and all others since. Each cell has three verified runs on tmpfs, with a new seed and no reruns.
+
+| | thousand tasks a second: before | after | medians: times before; of the night | store µs a task: before | after |
+| --- | --- | --- | --- | --- | --- |
+| `night`, 1.2M | 218, 269, 227 | 252, 230, 235 | 1.04 | 82, 62, 76 | 64, 72, 71 |
+| `overwriting`, 500,000 | 55, 76, 60 | 133, 132, 127 | 2.2; 0.56 | 322, 239, 299 | 90, 99, 97 |
+| `skewed-shuffle`, 600,000 | 108, 102, 95 | 130, 119, 100 | 1.16; 0.51 | 154, 166, 185 | 141, 158, 179 |
+| `all-to-all`, 300,000 | 53, 61, 50 | 72, 56, 59 | **1.12; 0.25** | 333, 296, 358 | 223, 274, 270 |
+| scattered deletions, 300,000 | 62, 58, 50 | 68, 57, 54 | **0.99; 0.24** | 265, 295, 310 | 242, 291, 308 |
+
+**The last two miss the target**, and `skewed-shuffle` meets it only in the median. `overwriting` is twenty tasks deep, so its sleeps now probably set its rate. The submitter's time rose by a third or more in the last four.
+The two that miss kept only about 20 of the 32 cores busy, and their rates swung between 20,000 and 120,000 from second to second. A task cost the stores about a third more there than on eight saturated cores.
+So they probably wait, and pay for small entries. That was not traced. The suspects are the partition that is the home of a stage's directory, the bounds on tasks that fetch (`fetches_enough`), and the submitter's window with lines of 1 to 2 kB.
+
 **What failed**, in the order in which it was tried.
 
 | rule | what went wrong | cure |

@@ -1,6 +1,6 @@
 # Names leave the commit: claims and handles
 
-**Status.** This is a design. Its first stage is [a patch](spikes/names.patch), and is not in the product.
+**Status.** This is a design. Its first stage is [a patch](spikes/names.patch), and is not in the product. [Placing tasks with their names](following-names.md) and [planning less](planning-once.md) were built instead.
 
 **Problem.** Partitions negotiate at run time what the job file already says. For each foreign input a task is planned, parked, sent on a [walk](walks.md), queued again and planned again, and the home keeps a reader bit.
 These are the stores' µs a task in one profile each, after [inputs were enclosed](enclosing-inputs.md). The machine's load was over 120.
@@ -88,7 +88,7 @@ Shapes whose only reader deletes the file gain least: the walk already brings an
 
 ## Checks
 
-The simulator's `--remakes` was written first, and is in the patch too. It can be applied alone. Half of its jobs overwrite, swap, delete and remake a few names, with their lines in any order, and with conflicts ordered only through other tasks. They must give the one right digest.
+The simulator's `--remakes` was written first. It is in the product now, so leave `crates/testing/sim` and `docs` out when you apply the patch. Half of its jobs overwrite, swap, delete and remake a few names, with their lines in any order, and with conflicts ordered only through other tasks. They must give the one right digest.
 The others are melees beside a client that replaces their files and swaps their directories. In half of those the job itself only adds names. Tasks and client together must be linearizable.
 
 ## Next steps
