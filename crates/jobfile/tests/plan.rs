@@ -136,7 +136,7 @@ fn so_has_a_change_in_where_writers_go() {
 #[test]
 fn so_has_a_change_in_how_tasks_follow_their_names() {
     let line = |task: u32| {
-        let path = |task: u32| format!("/{}/{task}", if task % 5 == 0 { 0 } else { task / 40 });
+        let path = |task: u32| format!("/{}/{task}", if task.is_multiple_of(5) { 0 } else { task / 40 });
         let earlier = Vec::from_iter((1..=task % 5).filter_map(|back| task.checked_sub(back * back * 13)));
         let (after, reads): (Vec<_>, Vec<_>) = earlier.iter().map(|&it| (it.to_string(), path(it))).unzip();
         let deletes = &reads[..reads.len() / 4];
