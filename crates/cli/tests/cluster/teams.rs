@@ -83,3 +83,26 @@ fn tasks_start_only_where_their_scratch_room_is_free() {
     eventually("a third starts", || session.query("select sum(attempts) from tasks") == "3");
     assert_eq!(session.query("select count(*) from leases"), "2");
 }
+
+#[test]
+fn commands_and_refusals_are_events_with_who_asked_and_repeats_are_not() {
+    let cluster = Cluster::with_teams(&["--workers=0"]);
+    cluster.with_job("submit", "job", [json!({"id": "task", "sim": {}})]).ok();
+    let [admin, bob] = ["access.toml", "bob.toml"].map(|it| cluster.access(it).credential().unwrap());
+    cluster.run(&["credentials", "revoke", "cy"]).ok();
+    cluster.run(&["sql", "call pause_job('job')"]).ok();
+    for _ in 0..5 {
+        run_as(&cluster, "bob", &["team", "set", "speech", "--weight=9"]).fails(1, "may not");
+        run_as(&cluster, "bob", &["job", "cancel", "job"]).fails(1, "belongs to");
+        run_as(&cluster, "bob", &["sql", "call cancel_job('job')"]).fails(1, "belongs to");
+    }
+    let mut session = cluster.session();
+    let commands = "select string_agg(detail, ', ' order by at) from events where kind = 'command'";
+    assert_eq!(session.query(commands), format!("revoked by {admin}, called by {admin}"));
+    let of_bob =
+        format!("from events where kind = 'refused' and subject = '{bob}' and detail not like '%times)'");
+    eventually("each reason is there", || {
+        session.query(&format!("select count(distinct detail) {of_bob}")) == "3"
+    });
+    assert!(session.query(&format!("select count(*) {of_bob}")).parse::<u32>().unwrap() < 15);
+}

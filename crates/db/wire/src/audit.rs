@@ -4,23 +4,15 @@ use crate::Name;
 use crate::roles::Credential;
 use serde::{Deserialize, Serialize};
 
-/// A partition keeps the latest events of each ring apart, so that a flood of one sort pushes out no other.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ring {
-    /// Requests and tasks that lacked a right.
-    Refusals,
-    /// What operators have done.
-    Commands,
-}
-
+/// A request that a store has dealt with outside any partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Note {
-    pub ring: Ring,
     pub caller: Credential,
+    /// Whether it lacked a right. Otherwise it was carried out.
+    pub is_refusal: bool,
     pub what: Name,
 }
 
-/// Records what has happened at a store, outside any partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteEvents(pub Vec<Note>);
 

@@ -84,7 +84,16 @@ macro_rules! vital_and_idempotent {
     )*};
 }
 vital_and_idempotent!(Deliver, Trim, TendMap, OpenEpoch, AnnounceUnsureSave, HoldUnsureSaves, ReserveRoom);
-vital_and_idempotent!(PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, CommitRestore);
+vital_and_idempotent!(PinBytes, UnpinBytes, CloseForRestore, CommitRestore);
+
+impl Call for OpenBackupEpoch {
+    const IDEMPOTENT: bool = true;
+    const SIGNED: bool = true;
+
+    fn class(&self) -> Class {
+        Class::Vital
+    }
+}
 
 impl Call for RaiseFormat {
     const IDEMPOTENT: bool = true;
@@ -198,6 +207,8 @@ impl Call for ReportHoldings {
 }
 
 impl Call for SetHolderState {
+    const SIGNED: bool = true;
+
     fn class(&self) -> Class {
         Class::Vital
     }

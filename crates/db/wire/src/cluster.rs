@@ -90,6 +90,18 @@ pub enum StoreState {
     Removed,
 }
 
+impl StoreState {
+    /// What an operator has done who sets it.
+    pub fn as_command(self, accepts_loss: bool) -> &'static str {
+        match self {
+            StoreState::Active => "undrained",
+            StoreState::Draining => "drained",
+            StoreState::Removed if accepts_loss => "removed by force",
+            StoreState::Removed => "removed",
+        }
+    }
+}
+
 /// How long ago the map partition's leader heard from a store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Health {

@@ -77,9 +77,9 @@ const map = new Loop([partitionsPanel], () => live.PARTITIONS, ([partitions]) =>
 
 const rest = new Loop(
   Object.values(otherPanels),
-  () => ["begin", live.NOW, live.activityQuery(span), live.jobsQuery(), live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS, live.ABSENT_HOLDERS, LOST_NODES,
+  () => ["begin", live.NOW, live.activityQuery(span), live.jobsQuery(), live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS, live.ABSENT_HOLDERS, LOST_NODES, live.TEAMS,
     ...(Date.now() < volumes.dueAt ? [] : [live.VOLUMES]), ...day.queriesIfDue(), "commit"].join(";\n"),
-  ([[{ now }], activity, jobs, workers, events, failing, misfits, holders, lost, ...seldom], askedAt) => {
+  ([[{ now }], activity, jobs, workers, events, failing, misfits, holders, lost, teams, ...seldom], askedAt) => {
     if (seldom.length >= 2) day.draw(now, ...seldom.splice(-2));
     const [counted] = seldom;
     if (counted?.length) volumes = { ...counted[0], dueAt: Date.now() + counted[0].volumes / 20 };
@@ -90,6 +90,7 @@ const rest = new Loop(
     live.drawActivity(activity, moment(now), span, workers);
     live.drawJobs(jobs, moment(now));
     live.drawWorkers(workers);
+    live.drawTeams(teams, rest.panels);
     live.drawEvents(events);
     failures.follow(failing, askedAt);
   },

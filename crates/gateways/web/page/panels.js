@@ -3,7 +3,7 @@
 // None of these queries reads a task's row, so they cost the same however many tasks there are.
 
 import { Chart } from "./chart.js";
-import { Panel, clock, count, duration, empty, make, moment, progressBar, quote, total, whole, withCancelled } from "./kit.js";
+import { Panel, bytes, clock, count, duration, empty, make, moment, progressBar, quote, total, whole, withCancelled } from "./kit.js";
 
 /** Partitions close a second at their next tick, so the last ones are not yet whole. */
 const UNFINISHED_SECONDS = 2;
@@ -27,6 +27,8 @@ const search = make("input", { type: "search", placeholder: "Find a job", ariaLa
 export const jobsQuery = () => `select job, state, tasks, sealed, expected_tasks, done, running, failed, skipped, cancelled,
   submitted_at, finished_at, submitter_lost, sum(case when state = 'running' then 1 else 0 end) over () as all_running, count(*) over () as all_jobs
 from jobs ${search.value && `where strpos(job, ${quote(search.value)}) > 0 `}order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
+
+export const TEAMS = "select team, weight, slots, max_slots, directory, max_bytes, is_full from teams order by slots desc, team";
 
 export const MISFITS = "select job, task, reason, count(*) over () as jobs from misfits order by job limit 1";
 
@@ -128,6 +130,25 @@ export function drawWorkers(groups) {
   const legend = make("p.legend", "idle", make("i.ramp"), "full", each > 1 && make("span", `a square is ${each} workers`));
   const grid = make("div.cells", { style: { "--side": `${side}px` } }, cells);
   panels.workers.show(note, all ? [grid, legend] : empty("No workers. Start one with tablestack worker."));
+}
+
+/** A cluster without teams has no panel for them. It joins the `live` ones when it is first needed. */
+export function drawTeams(teams, live) {
+  if (!panels.teams && teams.length) {
+    panels.partitions.element.before(make("section", { id: "teams", ariaLabel: "Teams" }));
+    live.push((panels.teams = new Panel("teams")));
+    panels.teams.query = TEAMS;
+  }
+  const room = ({ directory, max_bytes, is_full }) =>
+    directory && max_bytes !== null && make(is_full ? "span.bad" : "span.quiet", `${is_full ? "full at" : "up to"} ${bytes(max_bytes)}`);
+  const row = (team) =>
+    make("tr",
+      make("td.name", { title: team.team }, team.team),
+      make("td.number.quiet", `weight ${whole(team.weight)}`),
+      make("td.number.counts", whole(team.slots), make("span.quiet", team.max_slots === null ? " slots" : ` of ${count(team.max_slots, "slot")}`)),
+      make("td.fill.clip", team.directory ?? ""),
+      make("td.number", room(team) || ""));
+  panels.teams?.show(count(teams.length, "team"), make("table", teams.map(row)));
 }
 
 export function drawEvents(events) {

@@ -53,6 +53,7 @@ impl Run<Cluster> for AddStore {
             health: Health::Silent,
             ..store
         };
+        txn.log_command("command", joined.name.clone(), "added");
         map.stores.insert(node, joined);
         txn.commit_map(map);
         Ok(node)
@@ -74,6 +75,7 @@ impl Run<Cluster> for SetStoreState {
         }
 
         store.state = self.state;
+        txn.log_command("command", store.name.clone(), self.state.as_command(self.accepts_loss));
         txn.commit_map(map);
         Ok(())
     }
@@ -109,10 +111,10 @@ impl Run<Cluster> for SetReplicas {
             MapRefusal::TooManyReplicas { replicas, stores },
         )?;
         (map.copies, map.chosen_volume_copies) = (self.replicas, Some(self.volume_copies));
-        txn.log_event(
+        txn.log_command(
             "replicas_set",
             "cluster",
-            format!("{replicas}, and {} of large files", self.volume_copies),
+            &format!("{replicas}, and {} of large files, set", self.volume_copies),
         );
         txn.commit_map(map);
         Ok(())
@@ -123,8 +125,11 @@ impl Run<Cluster> for Revoke {
     fn run(self, _: &mut Cluster, txn: &mut Txn) -> Result<(), Refusal> {
         txn.require_kind(PartitionKind::Map)?;
         let mut map = txn.map().clone();
-        map.revoked.insert(self.0);
+        let is_new = map.revoked.insert(self.0);
         ensure(map.revoked.len() <= MAX_REVOKED, AdminMisuse::TooManyRevoked)?;
+        if is_new {
+            txn.log_command("command", self.0.to_string(), "revoked");
+        }
         txn.commit_map(map);
         Ok(())
     }

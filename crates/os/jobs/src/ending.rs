@@ -3,7 +3,6 @@
 //! A retry begins a new *round*, and only reports of the current round count.
 
 use crate::messages::{PartOrder, PartReport, Progressed, Tally};
-use crate::steering::log_command;
 use crate::tables::{JobRow, Jobs};
 use tablestack_engine::{Handle, OrBroken, Run, Sender, Txn};
 use tablestack_protocol::cluster::PartitionKind;
@@ -25,7 +24,7 @@ impl Run<Jobs> for StopJob {
         row.end(txn, state);
         row.may_reopen = state == JobState::Cancelled && txn.format().has::<14>();
         if row.may_reopen {
-            log_command(txn, "job_steered", &row.job.name, "cancelled");
+            txn.log_command("job_steered", row.job.name.clone(), "cancelled");
             row.tell_parts(txn, PartOrder::Cancel(self.job));
         } else {
             row.tell_parts(txn, PartOrder::Stop(self.job, state));
@@ -53,7 +52,7 @@ impl Run<Jobs> for RetryJob {
         row.may_reopen = false;
         row.steer(txn, |steering| steering.paused = false);
         row.follow_team(txn);
-        log_command(txn, "job_steered", &row.job.name, "retried");
+        txn.log_command("job_steered", row.job.name.clone(), "retried");
         let round = row.round;
         row.tell_parts(txn, PartOrder::Retry { job: self.job, round });
         // Its program may be gone, and then nobody would close it.
@@ -74,7 +73,7 @@ impl Run<Jobs> for RemoveJob {
         ensure(job.state != JobState::Running, JobRefusal::Is(job.state))?;
 
         let name = job.name.clone();
-        log_command(txn, "job_steered", &name, "removed");
+        txn.log_command("job_steered", name.clone(), "removed");
         // A task may have referred to a partition that is not the job's, which then has a part too.
         for partition in txn.map().of_kind(PartitionKind::Work).collect::<Vec<_>>() {
             txn.send(partition, &PartOrder::Remove(self.job));

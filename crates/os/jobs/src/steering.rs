@@ -36,7 +36,7 @@ impl Run<Jobs> for SteerJob {
             Change::Resume => "resumed".into(),
             Change::Priority(priority) => format!("given priority {priority}"),
         };
-        log_command(txn, "job_steered", &row.job.name, &what);
+        txn.log_command("job_steered", row.job.name.clone(), &what);
         Ok(row.job.steering.version)
     }
 }
@@ -77,7 +77,7 @@ impl Run<Jobs> for SetTeam {
         let what = format!(
             "set to weight {weight}, slots {slots}, priority {priority}, bytes {bytes}, directory {directory}"
         );
-        log_command(txn, "team_changed", &self.name, &what);
+        txn.log_command("team_changed", self.name.clone(), &what);
         Ok(team)
     }
 }
@@ -129,7 +129,7 @@ impl Run<Jobs> for JoinTeam {
         }
         map.teams.rows.entry(self.team.clone()).or_default();
         jobs.commit_teams(txn, map)?;
-        log_command(txn, "team_changed", &self.team, &format!("given the member {}", self.credential));
+        txn.log_command("team_changed", self.team.clone(), &format!("given the member {}", self.credential));
         Ok(())
     }
 }
@@ -138,13 +138,6 @@ fn map_for_teams(txn: &Txn) -> Result<ClusterMap, Refusal> {
     txn.require_kind(PartitionKind::Map)?;
     ensure(txn.format().has::<14>(), SteeringRefusal::NeedsUpgrade)?;
     Ok(txn.map().clone())
-}
-
-/// Records what the caller has done, and who that is.
-pub(crate) fn log_command(txn: &mut Txn, kind: &'static str, subject: &Name, what: &str) {
-    if let Some(caller) = txn.caller().filter(|_| txn.format().has::<14>()) {
-        txn.log_event(kind, subject.clone(), format!("{what} by {caller}"));
-    }
 }
 
 impl Jobs {

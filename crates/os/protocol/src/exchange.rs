@@ -266,6 +266,9 @@ pub struct Assignment {
     pub given: Box<[Path]>,
     #[serde(with = "Since::<14>")]
     pub rights: Option<Box<JobRights>>,
+    /// Its team has a ceiling on slots, which the task uses up while it waits. So it goes before others of its priority.
+    #[serde(with = "Since::<14>")]
+    pub is_capped: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,6 +27,8 @@ view! {
         max_priority: Integer = row.team.max_priority?,
         /// Its ceiling on `bytes`.
         max_bytes: Integer = row.team.max_bytes?,
+        /// Whether its directory is taken for full, by the last count.
+        is_full: Boolean = row.is_full,
         /// The directory that is its own.
         directory: Text = row.directory.as_ref()?,
         /// The credentials that belong to it, and are not revoked.
@@ -39,6 +41,7 @@ struct Row {
     team: Team,
     slots: u64,
     bytes: u64,
+    is_full: bool,
     directory: Option<String>,
     members: usize,
 }
@@ -57,8 +60,9 @@ async fn gather(wanted: &Wanted) -> Result<Vec<Row>> {
             _ => 0,
         };
         let slots = busy.iter().filter_map(|(_, slots)| slots.get(name)).sum();
+        let is_full = teams.directories.values().any(|it| it.team == *name && it.is_full);
         let members = teams.members.values().filter(|&of| of == name).count();
-        rows.push(Row { name: name.clone(), team, slots, bytes, directory, members });
+        rows.push(Row { name: name.clone(), team, slots, bytes, is_full, directory, members });
     }
     Ok(rows)
 }

@@ -17,7 +17,8 @@ pub struct Reserve {
 
 impl Reserve {
     pub fn add(&mut self, assignment: Assignment, now: Instant) {
-        let place = self.waiting.partition_point(|(other, _)| other.priority >= assignment.priority);
+        let rank = |task: &Assignment| (task.priority, task.is_capped);
+        let place = self.waiting.partition_point(|(other, _)| rank(other) >= rank(&assignment));
         self.waiting.insert(place, (assignment, now + RESERVE_PATIENCE));
         self.next_review.get_or_insert(now + RESERVE_PATIENCE);
     }

@@ -144,6 +144,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         given: Box::default(),
         lineage: None,
         rights: None,
+        is_capped: false,
         needs: Default::default(),
     };
     let (from, upto, assignments) = (lease_ids.start, lease_ids.end, lease_ids.map(assignment).collect());

@@ -50,7 +50,7 @@ impl Run<Builtin> for UnpinBytes {
 
 impl Run<Builtin> for OpenBackupEpoch {
     fn run(self, builtin: &mut Builtin, txn: &mut Txn) -> Result<Epoch, Refusal> {
-        OpenEpoch.run(builtin, txn)
+        OpenEpoch.run(builtin, txn).inspect(|_| txn.log_command("command", "backup", "begun"))
     }
 }
 

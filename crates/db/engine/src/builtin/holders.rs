@@ -96,6 +96,7 @@ impl Run<Builtin> for SetHolderState {
         if state == StoreState::Removed && row.state != state && !accepts_loss {
             txn.require_drained(holder, &row.name, row.state)?;
         }
+        txn.log_command("command", row.name.clone(), state.as_command(accepts_loss));
         txn.commit_holder(holder, Holder { state, ..row });
         Ok(())
     }

@@ -19,7 +19,7 @@ use crate::txn::SystemMessage;
 use crate::txn::repair::Reference;
 use crate::volumes::balancing::BALANCE_TICKS;
 use crate::{Handle, Occasion, Query, Run, Sender, Service, Stored, System, Txn};
-use tablestack_wire::audit::NoteEvents;
+use tablestack_wire::audit::{Note, NoteEvents};
 use tablestack_wire::backup::{
     CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, PlanRestore, UnpinBytes,
 };
@@ -253,7 +253,12 @@ impl Run<Builtin> for RaiseFormat {
 impl Run<Builtin> for NoteEvents {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<(), Refusal> {
         ensure(txn.format().has::<14>(), Misuse::NoSuchProcedure)?;
-        self.0.into_iter().for_each(|note| txn.audit(note));
+        for Note { caller, is_refusal, what } in self.0 {
+            match is_refusal {
+                true => txn.log_refusal(caller, what),
+                false => txn.log_command_of(caller, "command", what, "called"),
+            }
+        }
         Ok(())
     }
 }

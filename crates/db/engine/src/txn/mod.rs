@@ -7,14 +7,13 @@ mod holders;
 mod map;
 pub(crate) mod repair;
 
-use crate::events::Event;
+use crate::events::{self, Event};
 use crate::{Message, System};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::ops::Deref;
 use std::sync::Arc;
 use tablestack_tables::{Sweep, Swelling};
-use tablestack_wire::audit::{Note, Ring};
 use tablestack_wire::builtin::BUILTIN;
 use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::content::{Address, Extent};
@@ -136,25 +135,40 @@ impl Txn {
 
     /// Adds a row to the table of events. `kind` is a word or two in snake case.
     pub fn log_event(&mut self, kind: &'static str, subject: impl Into<Name>, detail: impl Into<Name>) {
-        let event = Event {
-            at: self.now(),
-            kind: Name::new_static(kind),
-            subject: subject.into(),
-            detail: detail.into(),
-        };
-        self.system.events.add(None, event);
+        let event = self.event(kind, subject.into(), detail.into());
+        events::add(&mut self.system.events.rows, event);
     }
 
-    /// Records who has asked for what.
-    pub fn audit(&mut self, Note { ring, caller, what }: Note) {
-        let kind = Name::new_static(match ring {
-            Ring::Refusals => "refused",
-            Ring::Commands => "command",
-        });
-        if self.format().has::<14>() {
-            let event = Event { at: self.now(), kind, subject: caller.to_string().into(), detail: what };
-            self.system.events.add(Some(ring), event);
+    /// Records what the caller of a [signed](tablestack_wire::procedure::Call::SIGNED) call has done, and who that is.
+    pub fn log_command(&mut self, kind: &'static str, subject: impl Into<Name>, what: &str) {
+        if let Some(caller) = self.caller() {
+            self.log_command_of(caller, kind, subject.into(), what);
         }
+    }
+
+    pub(crate) fn log_command_of(
+        &mut self,
+        caller: Credential,
+        kind: &'static str,
+        subject: Name,
+        what: &str,
+    ) {
+        if self.format().has::<14>() {
+            let event = self.event(kind, subject, format!("{what} by {caller}").into());
+            self.system.events.add_command(caller.role, event);
+        }
+    }
+
+    /// Records that a request or a task has lacked a right.
+    pub fn log_refusal(&mut self, caller: Credential, why: Name) {
+        if self.format().has::<14>() {
+            let event = self.event("refused", caller.to_string().into(), why);
+            self.system.events.add_refusal(event);
+        }
+    }
+
+    fn event(&self, kind: &'static str, subject: Name, detail: Name) -> Event {
+        Event { at: self.now(), kind: Name::new_static(kind), subject, detail }
     }
 
     /// Has the leader [push](crate::Service::pushes) to a subscriber once this entry has run. If several steps ask for

@@ -26,7 +26,7 @@ view! {
 }
 
 view! {
-    /// The last 2,048 events of each partition, and as many of the kinds `refused` and `command`, whose subject is who asked.
+    /// The last 2,048 events of each partition, and as many refusals and operators' commands, which name who asked. Repeated refusals are summed up each minute.
     EVENTS = "events", scanned(plan_events, events) |row: (PartitionId, &Event)| {
         /// When it happened.
         at: Timestamp = row.1.at,

@@ -68,6 +68,7 @@ impl TableProvider for Provider {
         };
         if shape.schema == SYS && wanted.viewer().await?.is_some() {
             let why = format!("{shape} has rows of other teams' directories; use the views, or ask an admin");
+            wanted.snapshot.cluster.note(true, why.clone()).await;
             return Err(Error::Forbidden(why).into());
         }
         let schema = shape.arrow_schema(&wanted.columns);

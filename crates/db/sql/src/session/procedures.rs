@@ -18,8 +18,16 @@ pub async fn call(
     let name = call.name.to_string().to_lowercase();
     let procedure = catalog.procedures().iter().find(|procedure| procedure.name == name);
     let (procedure, argument) = procedure.zip(only_argument(call)).ok_or_else(|| unknown(catalog))?;
-    caller.role.require_for(procedure.stands_for).map_err(|refusal| Error::Forbidden(refusal.to_string()))?;
-    (procedure.run)(cluster, caller, &argument).await
+    let outcome = match caller.role.require_for(procedure.stands_for) {
+        Ok(()) => (procedure.run)(cluster, caller, &argument).await,
+        Err(refusal) => Err(Error::Forbidden(refusal.to_string())),
+    };
+    match &outcome {
+        Ok(()) => cluster.note(false, format!("{name}({argument:?})")).await,
+        Err(Error::Forbidden(why)) => cluster.note(true, format!("{name}: {why}")).await,
+        Err(_) => {}
+    }
+    outcome
 }
 
 /// How each procedure is called, in a phrase, if there is any.

@@ -14,6 +14,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 use tablestack_driver::{Driver, Options};
 use tablestack_net::{Access, AccessError, Connector};
+use tablestack_wire::audit::{Note, NoteEvents};
 use tablestack_wire::cluster::{ClusterMap, HoldUnsureSaves};
 use tablestack_wire::roles::Credential;
 use tablestack_wire::{Epoch, Name, NodeId, PartitionId, Refusal, Time, codec};
@@ -30,6 +31,8 @@ const BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
 const LATELY: Duration = Duration::from_secs(5);
 /// Half of the time for which a partition holds unsure saves back, so that a silent one does not use up the others' holds.
 const RENEW_WITHIN: Duration = Duration::from_millis(500);
+
+const NOTE_BYTES: usize = 300;
 
 /// A partition's count of unsafe recoveries, and of unsure saves. A recovery can set the second back.
 type UnsureSaves = (u32, u64);
@@ -105,6 +108,16 @@ impl Cluster {
     pub(crate) fn work_for(&self, caller: Credential) {
         self.peers.work_for(caller.role);
         *lock(&self.caller) = Some(caller);
+    }
+
+    /// Has `events` say what the session's caller has done, or was refused. That must not make the statement fail.
+    pub(crate) async fn note(&self, is_refusal: bool, what: String) {
+        let (Some(caller), Ok(driver)) = (self.caller(), self.driver().await) else { return };
+        if driver.map().format().has::<14>() {
+            let what = what[..what.floor_char_boundary(NOTE_BYTES)].into();
+            let note = NoteEvents(vec![Note { caller, is_refusal, what }]);
+            _ = timeout(HOLD_WITHIN, driver.call(PartitionId::MAP, note)).await;
+        }
     }
 
     pub(crate) fn caller(&self) -> Option<Credential> {

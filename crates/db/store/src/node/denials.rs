@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use tablestack_driver::Driver;
-use tablestack_wire::audit::{Note, NoteEvents, Ring};
+use tablestack_wire::audit::{Note, NoteEvents};
 use tablestack_wire::roles::Credential;
 use tablestack_wire::{Format, PartitionId};
 use tokio::sync::Notify;
@@ -48,7 +48,7 @@ impl Denials {
             }
             let (due, now) = (self.due(), Instant::now());
             let note = |((caller, words), times): &((Credential, String), u64)| Note {
-                ring: Ring::Refusals,
+                is_refusal: true,
                 caller: *caller,
                 what: if *times > 1 { format!("{words} ({times} times)") } else { words.clone() }.into(),
             };

@@ -14,6 +14,7 @@ tablestack_wire::procedures! {
 
 impl Call for AddStore {
     const IDEMPOTENT: bool = true;
+    const SIGNED: bool = true;
 
     fn class(&self) -> Class {
         Class::Vital
@@ -21,12 +22,16 @@ impl Call for AddStore {
 }
 
 impl Call for SetStoreState {
+    const SIGNED: bool = true;
+
     fn class(&self) -> Class {
         Class::Vital
     }
 }
 
 impl Call for SetReplicas {
+    const SIGNED: bool = true;
+
     fn class(&self) -> Class {
         Class::Vital
     }
@@ -34,6 +39,7 @@ impl Call for SetReplicas {
 
 impl Call for Revoke {
     const IDEMPOTENT: bool = true;
+    const SIGNED: bool = true;
 
     fn class(&self) -> Class {
         Class::Vital

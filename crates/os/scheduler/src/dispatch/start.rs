@@ -94,6 +94,7 @@ impl Scheduler {
         let messages = part.begin_attempt(cx, number, id.worker, is_reserved)?;
         part.count_lease(place.slots, is_reserved);
         part.last_lease = serial;
+        let is_capped = part.steering.terms.max_slots.is_some();
         part.read_bytes =
             inputs.files.iter().fold(part.read_bytes, |sum, it| sum.saturating_add(it.1.size()));
         self.leases_granted = serial;
@@ -115,7 +116,7 @@ impl Scheduler {
             messages,
             finished: None,
         };
-        session.add_lease(lease, place.priority.0, cx.txn.now());
+        session.add_lease(lease, place.priority.0, is_capped, cx.txn.now());
         notify(cx.txn, id, lease_id);
         Some(Start::Leased)
     }

@@ -112,6 +112,7 @@ impl Scheduler {
             reuses: part.reuses,
             given: part.given.as_slice().into(),
             rights: None,
+            is_capped: part.steering.terms.max_slots.is_some(),
             lineage: part.seal(lease.task).map(Box::new),
         })
     }

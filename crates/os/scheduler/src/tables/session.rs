@@ -107,6 +107,9 @@ pub(crate) struct Reservation {
     lease_id: LeaseId,
     slots: u32,
     priority: i8,
+    /// See [`Assignment::is_capped`](tablestack_protocol::exchange::Assignment::is_capped).
+    #[serde(with = "Since::<14>")]
+    is_capped: bool,
 }
 
 impl gaps::Waiting for Reservation {
@@ -275,12 +278,16 @@ impl Session {
     }
 
     /// `lease` must have the session's next lease id.
-    pub(crate) fn add_lease(&mut self, lease: Lease, priority: i8, now: Time) {
+    pub(crate) fn add_lease(&mut self, lease: Lease, priority: i8, is_capped: bool, now: Time) {
         self.next_lease_id = lease.lease_id + 1;
         if lease.is_reserved {
-            let place = self.reservations.partition_point(|other| other.priority >= priority);
-            self.reservations
-                .insert(place, Reservation { lease_id: lease.lease_id, slots: lease.slots, priority });
+            let place = self
+                .reservations
+                .partition_point(|other| (other.priority, other.is_capped) >= (priority, is_capped));
+            self.reservations.insert(
+                place,
+                Reservation { lease_id: lease.lease_id, slots: lease.slots, priority, is_capped },
+            );
             self.reserved += lease.slots;
         } else {
             self.busy += lease.slots;

@@ -5,7 +5,6 @@
 
 use crate::tables::{Part, Scheduler};
 use tablestack_engine::{System, Txn};
-use tablestack_protocol::audit::{Note, Ring};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::programs::Program;
@@ -80,7 +79,7 @@ impl Part {
     fn object(&self, txn: &mut Txn, outcome: Result<(), Bar>) -> Option<String> {
         let words = outcome.err()?.to_string();
         if let Some(caller) = self.owner.0 {
-            txn.audit(Note { ring: Ring::Refusals, caller, what: format!("for a task: {words}").into() });
+            txn.log_refusal(caller, format!("for a task: {words}").into());
         }
         Some(words)
     }
