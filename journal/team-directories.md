@@ -1,54 +1,55 @@
 # A team's own directory
 
-**This is a design. None of it is built**, and `team set` has no `--directory` and no `--bytes`. A check of paths alone would stop every command that we ship,
-and would not stop a changed client. Users would take it for a boundary, so we did not land it alone.
+One submitter could read and delete another's files. A check of paths alone would stop the commands that we ship, and no changed client, since most routes name their target by a number.
 
-## The routes
-
-| route | names its target by | what a stranger can do today |
+| route | names its target by | now |
 | --- | --- | --- |
-| `Transact`, most steps | a path | anything |
-| `Peek`, `InDirectory`, `List`, `DateDirectory`, `GetDirectoryTimes`, the locks | an inode | Inodes count up, so a stranger can list and change any directory without passing its top. A partition does not know a directory's ancestors |
-| `Fetch` | an extent of a blob log | Read every small file, [by guessing checksums](checks.md#reading-by-guessing-checksums) |
-| `LocateBlocks`, then `Get` | an upload's number | Read every large file |
-| SQL | `files`, `directories`, `blocks.bytes`, `lineage`, `sys.*` | Read names, addresses and bytes |
-| a task | its reads, its commit's steps, and what its worker looks up for it | The worker acts with its own credential |
-| logs, Python values, commands | a job | Read whatever a team's task has printed or returned |
-| `--reuse`, temporary outputs | a path, in a commit | Replace or delete through a job |
+| most steps of `Transact` | a path | The store's guard refuses it before the log |
+| `Peek`, `InDirectory`, `List`, a directory's times, `SetLocks` | an inode | needs a ticket |
+| `Fetch` | an extent, [whose checksum can be guessed](checks.md#reading-by-guessing-checksums) | needs a ticket |
+| `LocateBlocks`, `NoteBlocks`, linking an upload | an upload's number | needs a ticket |
+| `Get`, at a store or a separate holder | a place | needs a ticket, which covers the block's pieces too |
+| a task | its reads, its program's folders and its commit's steps | The scheduler checks them by the same functions, with the partition's copy of the map |
+| what a function opens | a path, which its worker asks for | The worker first asks the guard in the job's name |
+| logs, values, errors, lineage | a job | The read is signed, and the viewer must be able to read all that the job can |
+| SQL | anything | Views leave out closed paths and jobs, and `sys` is refused |
+| copies of outside outputs | `/.outside/…` | A team keeps its own under its directory, which also counts their bytes |
 
-## The design
-
-**Who may.** `ClusterMap::teams` already tells every store a credential's team. Add `directory` to `Team`, and one function, `Teams::admits(team, first_component)`.
-A path is lexical, since only a mount follows links, and it does so by asking again. The root cannot be moved or deleted, and a team's directory itself is covered by its own name.
-
-**Paths.** Check them where the store weighs a request, in `sockets/clients.rs`. That is before the log, so replicas need not agree on the map's version.
-`Call` and `Read` get a method that lists the paths. The store logs a refusal as an event, at a bounded rate. `team set` waits until every store has the map, as `credentials revoke` does.
-
-**Tasks.** Put the directories that are closed to a job into its `Steering`, and check them in `Plan`, where each first component is resolved for a start or a commit. Steering is in the log, so that is deterministic.
-A part must start nothing until its job's announcement has come, because a growing job's share can overtake it. A worker lists input folders itself, so the start must also check the folders and outputs in the program's description.
-
-**Inodes and bytes.** Three options:
+## Numbers
 
 | option | why, or why not |
 | --- | --- |
-| The directory's team in each inode's row | A rename into or out of the directory must rewrite a tree, or be refused like one across file systems. It does nothing for bytes |
-| Encrypt a team's files, as [messages are](private-content.md) | It covers `Fetch`, `Get` and `blocks.bytes` with no change at holders. But existing files must be rewritten, and each writer must know beforehand where its file will go |
-| **The store signs what it hands out** | Once any directory is closed, each `Node` in an answer to a submitter carries a MAC over the caller's team, the inode and the content. A request by inode, extent or upload must show it. `LocateBlocks` signs each place. Stores and holders check without a lookup |
+| The team in each inode's row | Closing an existing directory must rewrite its tree. It does nothing for bytes |
+| Encrypt a team's files, as [messages are](private-content.md) | Existing files must be rewritten, and each writer must know beforehand where its file will go |
+| Each request also gives the path, and the store looks that up | A lookup for each read, and an open file no longer survives a move |
+| A ticket inside each `Node` | A node grows from 56 to 64 bytes in every cluster, and every pattern on `Content` changes |
+| **Tickets beside the frames** | No row changes, and no caller knows of them. The driver keeps the last million, and a client that lacks one looks the path up again |
 
-The key can derive from the stores' secret, which passwords already do, and must reach separate holders. Signing the version of the teams' directories too ends all older signatures when one changes; the mount must then look its inodes up again.
-Whoever has seen a file keeps its signature after the file is moved into a closed directory. That is like an open descriptor on Unix.
+A ticket is a keyed hash. It is not bound to a caller, since whoever could pass it on could pass on the bytes.
+Tickets for bytes never end, because bytes never change. Those for directories end whenever any team gets a directory.
 
-**SQL.** A query's process must get its caller's team. `directories`, `files`, `blocks`, `locks` and `lineage` leave out closed paths, and `sys.*` is refused to submitters once any directory is closed.
-The dashboard's link has an observer's password, so a submitter must no longer be able to get one.
+A ticket must also end when its directory moves into a team's. To end all tickets at each such move would let one team make every mount look its directories up again, ten times a second.
+So that move is refused, as across file systems. Files move freely.
 
-**Jobs.** Logs, values and command lines of a team's jobs must be closed to other teams too, or they leak what the files hold.
+We first meant to derive the key from the stores' credential. Stores would then disagree while that is replaced, and holders would need another way to get it. So it is in the map, and submitters get the map without it.
 
-## What it will not cover
+The guard decodes an answer to find its numbers, so it must know which procedure gave it. Three ways around that came up in the design:
 
-Observers, workers, holders and admins still read everything. A program runs as its worker's user unless the worker has `--run-as`, and then still beside other teams' programs and their cached inputs.
-So teams that distrust each other need workers of their own. Mailboxes, and the names of top-level directories, jobs and tasks, stay open to all.
+- Two requests with one id. A guarded connection's ids must rise.
+- The saved answer of an earlier call, which may have a closed directory's node. So a stranger's `Stat` of the directory itself is refused, and a mount makes up an entry of mode 0. A call from before the last closing gets no ticket for a directory.
+- The saved answer of *another procedure* under the same call id, read as nodes. We found no call of a submitter whose answer has enough chosen bytes for that. **Nothing enforces this for a procedure that is added later.**
+
+`FindConflict` and `HasHadWriter` need no ticket. They tell whether an inode number is locked.
 
 ## The ceiling on bytes
 
-No partition knows under which top-level directory its names lie. The cheapest way that we found is a periodic query of `files`, whose result sets an `is_full` flag in the map.
-The check of paths then refuses steps for which `makes_names` holds, and lets deletions through. The team passes its ceiling by what it writes in one period.
+No partition knows under which directory of the root its names lie, and a deleted tree is freed by inode. A sum kept by commits would need the team in every row.
+So the leader of partition 0 queries `teams.bytes`, and sets a flag in the map when a directory fills or empties. It rests ten times as long as the query took, and at least half a second.
+
+The guard and the commits refuse by that flag, and refuse a single file that is larger than the whole ceiling. A refused upload has already been sent.
+
+## Refusals in `events`
+
+A store sees every refusal in the connection's outbox. It tells partition 0 of the first of each kind at once, and sums up the repeats each minute. A reason names no path, so the kinds are few, and all may read them.
+Refusals and operators' commands each have a ring of their own. Otherwise 2,048 tiny jobs would push them out.
+Separate holders log no refusal. The events of an upgrade, a restore and an unsafe recovery do not say who asked.
