@@ -23,7 +23,7 @@ pub fn count_in_background(access: Access, sessions: Sessions, store: Instrument
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let keep_counting = move || {
         runtime.block_on(async {
-            let (mut client, mut rest) = (None, LEAST_REST);
+            let (mut client, mut rest, mut took) = (None, LEAST_REST, Duration::ZERO);
             loop {
                 tokio::time::sleep(std::mem::replace(&mut rest, LEAST_REST)).await;
                 let Some(map) = store.map_if_leading().filter(|map| has_ceiling(&map.teams)) else {
@@ -31,7 +31,11 @@ pub fn count_in_background(access: Access, sessions: Sessions, store: Instrument
                 };
                 let began = Instant::now();
                 match count(&access, &sessions, &mut client, &map.teams).await {
-                    Ok(()) => rest = LEAST_REST.max(began.elapsed() * REST_FACTOR),
+                    Ok(()) => {
+                        // One count may have been slow because of a failover.
+                        let before = std::mem::replace(&mut took, began.elapsed());
+                        rest = LEAST_REST.max(took.min(before) * REST_FACTOR);
+                    }
                     Err(error) => tracing::debug!("cannot count the teams' bytes: {error:#}"),
                 }
             }

@@ -5,6 +5,7 @@
 //! for all, the partitions take turns.
 
 use serde::{Deserialize, Serialize};
+use tablestack_protocol::PartitionId;
 
 /// For how long a partition keeps its allowance while others have none.
 const TURN_TICKS: u64 = 30;
@@ -38,13 +39,13 @@ impl Allowance {
     /// A partition's next allowance. `others` are those of the same team on the other partitions.
     pub fn next(
         last: Option<Allowance>,
-        need: Need,
-        others: &[Allowance],
+        (here, need): (PartitionId, Need),
+        others: &[(PartitionId, Allowance)],
         ceiling: u64,
         ticks: u64,
     ) -> Allowance {
         let demand = |need: &Need| need.held.saturating_add(need.queued_slots).min(ceiling);
-        let all = demand(&need) + others.iter().map(|other| demand(&other.need)).sum::<u64>();
+        let all = demand(&need) + others.iter().map(|(_, other)| demand(&other.need)).sum::<u64>();
         let need = Need { width: demand(&need).min(LEAST_SLOTS).max(need.width), ..need };
         let share = (ceiling * demand(&need)).div_ceil(all.max(1)).max(need.width);
 
@@ -53,9 +54,12 @@ impl Allowance {
             Some(last) if ticks < last.since + TURN_TICKS => 0,
             _ => ticks,
         };
-        let taken = others.iter().map(|other| match other.is_starved() && other.since < waits_since {
-            true => other.claimed.max(other.need.width),
-            false => other.claimed,
+        // Two that have waited equally long must not each keep a part.
+        let taken = others.iter().map(|&(of, other)| {
+            match other.is_starved() && (other.since, of) < (waits_since, here) {
+                true => other.claimed.max(other.need.width),
+                false => other.claimed,
+            }
         });
         let slots = share.min(ceiling.saturating_sub(taken.sum()));
         let claimed = slots.max(need.held).max(last.map_or(0, |last| last.slots));

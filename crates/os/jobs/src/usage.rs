@@ -92,8 +92,9 @@ impl Jobs {
             let need = needs.get(team).copied().or(last.filter(|it| it.slots > 0).map(|_| Need::default()));
             let Some((ceiling, need)) = terms.max_slots.zip(need) else { continue };
             let others = allowances.iter_from(&(team.clone(), PartitionId::default()));
-            let others = Vec::from_iter(others.map_while(|((of, _), other)| (of == team).then_some(*other)));
-            let next = Allowance::next(last, need, &others, ceiling.into(), txn.ticks());
+            let others =
+                Vec::from_iter(others.map_while(|((of, at), it)| (of == team).then_some((*at, *it))));
+            let next = Allowance::next(last, (to, need), &others, ceiling.into(), txn.ticks());
             allowances.insert((team.clone(), to), next);
             granted.insert(team.clone(), next.slots);
         }

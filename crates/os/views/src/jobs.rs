@@ -8,9 +8,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use tablestack_engine::Database;
 use tablestack_protocol::jobs::{Job, JobState, Progress};
+use tablestack_protocol::teams::Bar;
 use tablestack_protocol::{JobId, Name, PartitionId};
 use tablestack_sql::view::Wanted;
-use tablestack_sql::{GlobalSnapshot, Question, Result, view};
+use tablestack_sql::{Error, GlobalSnapshot, Question, Result, view};
 
 view! {
     /// One row for each job that has not been removed.
@@ -121,6 +122,16 @@ pub async fn wanted_jobs(wanted: &Wanted) -> Result<Vec<Job>> {
         jobs.retain(|job| viewer.sees_work_of(&job.owner.party(&job.steering)));
     }
     Ok(jobs)
+}
+
+/// Like [`wanted_jobs`], for a view in which no rows would say that the job had done nothing.
+pub async fn wanted_jobs_or_refusal(wanted: &Wanted) -> Result<Vec<Job>> {
+    let jobs = wanted_jobs(wanted).await?;
+    let is_closed = jobs.is_empty()
+        && wanted.keys.text("job").is_some()
+        && wanted.viewer().await?.is_some()
+        && !named_jobs(wanted).await?.is_empty();
+    if is_closed { Err(Error::Forbidden(Bar::Job.to_string())) } else { Ok(jobs) }
 }
 
 /// The names of all jobs that have not been removed.

@@ -252,6 +252,7 @@ fn a_task_has_its_jobs_rights_and_what_it_prints_is_its_teams() {
     for words in [["task", "log", "hers", "task"], ["task", "explain", "hers", "fails"]] {
         cluster.run_as("bob", &words).fails(1, "closed to you");
     }
+    cluster.run_as("bob", &["job", "explain", "hers"]).fails(1, "closed to you");
     let views =
         cluster.values_for("bob", "select distinct table_name from columns where table_schema = 'public'");
     let check = || {

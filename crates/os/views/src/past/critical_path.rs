@@ -72,7 +72,7 @@ struct Row {
 
 async fn rows(wanted: &Wanted) -> Result<Vec<Row>> {
     let mut rows = Vec::new();
-    for job in jobs::wanted_jobs(wanted).await? {
+    for job in jobs::wanted_jobs_or_refusal(wanted).await? {
         let path = walk(wanted, &job).await?;
         let mut questions = BTreeMap::<PartitionId, Timings>::new();
         for (task, _) in &path {
