@@ -54,7 +54,7 @@ A partition starts a team's tasks only within an allowance, and partition 0 gran
 We first divided the ceiling in proportion to the backlogs. On a real cluster with four workers and tasks of 100 ms, a team with a ceiling of 10 then held 1.4 slots: most allowances of one slot lay where no worker was.
 Now an allowance has at least 32 slots, or the whole ceiling, and partitions take turns. A partition with less counts as starved, or the allowances crumble again at each handover.
 It also keeps enough workers for its allowances. The team then held 7.8 of its 10 slots with tasks of 1 s, but **still only 1.8 with tasks of 100 ms**.
-We have not found out why. We suspect that its tasks wait in reserves behind the other team's, where they use up the allowance.
+Its tasks waited in reserves behind the other team's, where they used up the allowance. [They now go first](bugs/open/short-tasks-use-little-of-a-teams-ceiling.md).
 
 ## Left open
 

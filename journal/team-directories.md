@@ -10,10 +10,10 @@ One submitter could read and delete another's files. A check of paths alone woul
 | `LocateBlocks`, `NoteBlocks`, linking an upload | an upload's number | needs a ticket |
 | `Get`, at a store or a separate holder | a place | needs a ticket, which covers the block's pieces too |
 | a task | its reads, its program's folders and its commit's steps | The scheduler checks them by the same functions, with the partition's copy of the map |
-| what a function opens | a path, which its worker asks for | The worker first asks the guard in the job's name |
+| what a function opens | a path, which its worker asks for | The worker asks in the job's name, always. At first it did so only if some directory was closed when the task began |
 | logs, values, errors, lineage | a job | The read is signed, and the viewer must be able to read all that the job can |
 | SQL | anything | Views leave out closed paths and jobs, and `sys` is refused |
-| copies of outside outputs | `/.outside/…` | A team keeps its own under its directory, which also counts their bytes |
+| copies of outside outputs | `/.outside/…` | It is closed to all submitters, and only a program's commit may write there. We first kept a team's copies in its directory. An earlier job of another team could then replace a later job's object, and a job lost its copies when its team got the directory |
 
 ## Numbers
 

@@ -8,6 +8,7 @@ On a full cluster, a team with a ceiling on slots gets few of them for very shor
 
     the team has held 2.3 of its 10 slots
 
-**Likely cause.** Its tasks wait in reserves behind the other owner's, and use up its allowance there.
+**Cause.** Its tasks waited in reserves behind the other owner's, and used up its allowance there. They now go first, which gave 3.8 and 4.6 slots, with a debug build on a busy machine.
+Samples then showed 7 to 9 slots while one partition had the whole allowance, and 0 to 5 while it passed from one to another.
 
-**Not fixed.** [Larger allowances](../../shares-of-slot-time.md#ceilings-on-slots) helped little.
+**Not fixed.** [Larger allowances](../../shares-of-slot-time.md#ceilings-on-slots) helped little. Partitions that have waited equally long no longer split the allowance.

@@ -110,7 +110,8 @@ impl Merge<'_> {
         if matches!(&self.cursors[..], [maker] if maker.is_vouched_for) {
             return Ok(());
         }
-        let is_gone = self.client.files().is_deleted(self.directory).await?;
+        let (files, directory) = (self.client.files(), self.directory);
+        let is_gone = files.with_ticket(Some(path), || files.is_deleted(directory)).await?;
         // After an unsafe recovery, a maker may not know a directory that still has its name.
         if is_gone && self.client.files().stat(path).await?.inode != self.directory {
             return Err(Error::refused(FileError::Changed(path.to_string())));

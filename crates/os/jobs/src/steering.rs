@@ -5,12 +5,13 @@ use crate::tables::{JobRow, Jobs};
 use tablestack_engine::{Run, Txn};
 use tablestack_protocol::cluster::{ClusterMap, PartitionKind};
 use tablestack_protocol::jobs::{JobRefusal, JobState};
+use tablestack_protocol::outside::COPIES;
 use tablestack_protocol::roles::Role;
 use tablestack_protocol::steering::{
     Change, JoinTeam, MAX_MEMBERS, MAX_TEAMS, MAX_WEIGHT, NoteBytes, PRIORITIES, SetTeam, SteerJob, Steering,
     SteeringMisuse, SteeringRefusal,
 };
-use tablestack_protocol::teams::{Directory, Team, Teams, TicketKey};
+use tablestack_protocol::teams::{Directory, Team, Teams, TicketKey, top_of};
 use tablestack_protocol::{Name, Refusal, Time, ensure};
 
 impl Run<Jobs> for SteerJob {
@@ -60,6 +61,7 @@ impl Run<Jobs> for SetTeam {
             Some(None) => map.teams.directories.retain(|_, it| it.team != self.name),
             None => {}
         }
+        close_copies(&mut map.teams);
         let own = map.teams.directories.iter_mut().find(|(_, it)| it.team == self.name);
         let directory = own.map(|(name, directory)| {
             directory.is_full &= !has_more_room;
@@ -101,6 +103,17 @@ fn close(
             teams.closed_at = now.max(Time(teams.closed_at.0.saturating_add(1)));
             Ok(())
         }
+    }
+}
+
+/// The copies of outside outputs may be any team's, so they are closed to all while some team has a directory.
+fn close_copies(teams: &mut Teams) {
+    teams.directories.remove(top_of(COPIES));
+    if !teams.directories.is_empty() {
+        // No team's name has a space.
+        teams
+            .directories
+            .insert(top_of(COPIES).into(), Directory { team: "of admins".into(), is_full: false });
     }
 }
 

@@ -23,8 +23,8 @@ use crate::outside::OutsideAccess;
 use crate::programs::Log;
 use crate::resources::{Amounts, Needs, Usage};
 use crate::seals::{Seal, SealedResult};
-use crate::steering::JobRights;
 use crate::tasks::{TaskRefs, Work};
+use crate::teams::Party;
 use crate::{Format, JobId, LeaseId, Name, PartitionId, Path, SessionId, Since, TaskNumber, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -264,8 +264,9 @@ pub struct Assignment {
     /// See [`GivePaths`](crate::remnants::GivePaths).
     #[serde(with = "Since::<14>")]
     pub given: Box<[Path]>,
+    /// For a function: whose rights it has to the files that it opens.
     #[serde(with = "Since::<14>")]
-    pub rights: Option<Box<JobRights>>,
+    pub rights: Option<Box<Party>>,
     /// Its team has a ceiling on slots, which the task uses up while it waits. So it goes before others of its priority.
     #[serde(with = "Since::<14>")]
     pub is_capped: bool,

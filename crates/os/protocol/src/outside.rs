@@ -7,7 +7,7 @@ use std::fmt;
 use std::str::FromStr;
 
 /// An output is committed below this directory before it is exported.
-pub(crate) const COPIES: &str = "/.outside";
+pub const COPIES: &str = "/.outside";
 const S3: &str = "s3://";
 const FILE: &str = "file://";
 /// A worker's prefix, and a folder that a task needs, are labels that begin with this. No user's label has a space.
@@ -93,12 +93,6 @@ impl Url {
     /// The cluster's copy of an output that goes here.
     pub fn copy(&self) -> Path {
         copy_of(&self.0).expect("it was checked when the URL was made")
-    }
-
-    /// The same for a team's task. A team that has a directory keeps its copies there.
-    pub fn copy_for(&self, team_directory: Option<&Name>) -> Path {
-        let within = |top| Path::of_any_length(&format!("/{top}{}", self.copy())).ok();
-        team_directory.and_then(within).unwrap_or_else(|| self.copy())
     }
 
     /// The label of a worker that reaches this folder.

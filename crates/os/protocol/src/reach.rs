@@ -35,6 +35,7 @@ impl<C> FileOp<C> {
             FileOp::Rename { from, to, .. } if top_of(from.as_str()) != top_of(to.as_str()) => {
                 reach(Reach::Room(to.as_str(), 0))
             }
+            FileOp::Copy { to, .. } => reach(Reach::Room(to.as_str(), 0)),
             _ => {}
         }
     }

@@ -3,7 +3,7 @@
 
 use crate::outside::COPIES;
 use crate::roles::Credential;
-use crate::teams::{Party, Team, TicketKey};
+use crate::teams::{Team, TicketKey};
 use crate::{JobId, Name, Path};
 use serde::{Deserialize, Serialize};
 use tablestack_wire::refusals;
@@ -84,14 +84,6 @@ pub struct SetTeam {
 /// Tells how many bytes have been counted in some teams' directories, by the directories' names.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteBytes(pub Vec<(Name, u64)>);
-
-/// What a worker must know of a job's team, once any team has a directory.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct JobRights {
-    pub party: Party,
-    /// The team's own.
-    pub directory: Option<Name>,
-}
 
 /// Puts a submitter's credential into a team for good, and makes the team if it is new.
 #[derive(Clone, Debug, Serialize, Deserialize)]

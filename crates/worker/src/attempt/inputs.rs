@@ -18,7 +18,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use tablestack_client::content::batch_len;
 use tablestack_client::{Error, Result, cipher};
-use tablestack_protocol::Inode;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::content::{Content, Striped};
 use tablestack_protocol::encrypted::ContentKey;
@@ -26,10 +25,7 @@ use tablestack_protocol::exchange::{Input, Particulars};
 use tablestack_protocol::files::{FileError, FileOp, Node, Transact};
 use tablestack_protocol::limits::{BLOCK_BYTES, CALL_BYTES, PAGE_ROWS};
 use tablestack_protocol::mail::{Body, Message, ReadMail};
-use tablestack_protocol::outside::Url;
 use tablestack_protocol::sections::ReadSection;
-use tablestack_protocol::steering::JobRights;
-use tablestack_protocol::teams::{Party, top_of};
 use tablestack_protocol::{PartitionId, Path, Refusal};
 
 /// How many pages of mail are asked for at a time.
@@ -61,27 +57,13 @@ impl Attempt {
         self.node_from(FileOp::Stat { path }).await
     }
 
-    /// Where the task's job keeps the cluster's copy of an output that goes to `url`.
-    pub fn copy_of(&self, url: &Url) -> Path {
-        url.copy_for(self.assignment.rights.as_ref().and_then(|rights| rights.directory.as_ref()))
-    }
-
-    /// Asks the stores whether the task's job may reach a path that the task has not named.
-    pub async fn require_open(&self, path: &Path) -> Result<()> {
-        let Some(JobRights { party: party @ Party::Team(_), directory }) = self.assignment.rights.as_deref()
-        else {
-            return Ok(());
-        };
-        let top = top_of(path.as_str());
-        if top.is_empty() || directory.as_deref() == Some(top) {
-            return Ok(());
-        }
-        let peek = FileOp::Peek { directory: Inode::ROOT, name: top.into() };
-        let client = self.workshop.client.hasty().acting_for(party.clone());
-        match client.call(self.partition, Transact { ops: vec![peek] }).await {
-            Err(error) if error.bar().is_some() => Err(Error::refused(FileError::Closed(error.to_string()))),
-            outcome => outcome.map(drop),
-        }
+    /// A client for the paths that a function names as it goes. The stores hold those to the rights of its job.
+    pub fn client_for_task(&self) -> tablestack_client::Client {
+        let client = &self.workshop.client;
+        self.assignment
+            .rights
+            .as_deref()
+            .map_or_else(|| client.clone(), |party| client.acting_for(party.clone()))
     }
 
     /// Begins a [watch](FileOp::Watch) on the directory at `path`, if there is one.
@@ -95,7 +77,7 @@ impl Attempt {
     }
 
     async fn node_from(&self, step: FileOp) -> Result<Option<Node>> {
-        match self.workshop.client.hasty().call(self.partition, Transact { ops: vec![step] }).await {
+        match self.client_for_task().hasty().call(self.partition, Transact { ops: vec![step] }).await {
             Err(error) if matches!(error.named(), Some(FileError::NotFound(_))) => Ok(None),
             nodes => Ok(nodes?.pop().flatten()),
         }

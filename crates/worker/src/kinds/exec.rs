@@ -39,7 +39,7 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     let Program { command, inputs, mut outputs, input_folders, deletes, outside, .. } = program;
     let outside = outside.map_or_else(Transfers::default, |it| *it);
     if !outside.outputs.is_empty() {
-        outputs.extend(outside.outputs.iter().map(|(name, url)| (name.clone(), attempt.copy_of(url))));
+        outputs.extend(outside.outputs.iter().map(|(name, url)| (name.clone(), url.copy())));
         outputs.sort_by(|(one, _), (other, _)| one.cmp(other));
     }
     let names = inputs.iter().chain(outputs.iter().chain(&input_folders).map(|(name, _)| name));

@@ -42,7 +42,7 @@ pub async fn clear_copies(
             continue;
         }
         let within = match node.is_directory() {
-            true => list_within(attempt.client(), &attempt.copy_of(&url), node.inode).await?,
+            true => list_within(attempt.client(), &url.copy(), node.inode).await?,
             false => Tree::new(),
         };
         let nodes = || within.values().chain([&node]);
@@ -53,8 +53,8 @@ pub async fn clear_copies(
         }
         let unexported = nodes().filter(|it| !it.is_directory() && it.exported().is_none());
         rivals.extend(unexported.filter_map(Node::first_job));
-        attempt.add_step(FileOp::Expect { path: attempt.copy_of(&url), inode: node.inode }).await?;
-        attempt.delete(attempt.copy_of(&url)).await?;
+        attempt.add_step(FileOp::Expect { path: url.copy(), inode: node.inode }).await?;
+        attempt.delete(url.copy()).await?;
     }
     Ok(rivals.pop_first())
 }
@@ -62,7 +62,7 @@ pub async fn clear_copies(
 /// The copy of `url`, or a file that has the place of a folder above it.
 async fn in_the_way(attempt: &Attempt, mut url: Url) -> Result<Option<(Url, Node)>, AttemptError> {
     loop {
-        match attempt.look_up(attempt.copy_of(&url)).await {
+        match attempt.look_up(url.copy()).await {
             Err(error) if matches!(error.named(), Some(FileError::NotADirectory(_))) && !url.is_top() => {
                 url = url.parent()
             }
@@ -92,11 +92,11 @@ pub async fn run(attempt: &mut Attempt, urls: Vec<Url>) -> Result<Outcome, Attem
     };
     let (exported, is_reused) = (files.len(), attempt.assignment.reuses && files.is_empty());
     for Exported { url, inode, .. } in &files {
-        attempt.add_step(FileOp::Expect { path: attempt.copy_of(&url), inode: *inode }).await?;
+        attempt.add_step(FileOp::Expect { path: url.copy(), inode: *inode }).await?;
     }
     for Exported { url, imprint, version, .. } in files {
         let imprint = Box::new(Imprint { exported: Some(stable_hash(&version)), ..imprint });
-        attempt.add_step(FileOp::Seal { path: attempt.copy_of(&url), imprint }).await?;
+        attempt.add_step(FileOp::Seal { path: url.copy(), imprint }).await?;
         attempt.note_access(OutsideAccess { wrote: true, url, version, copy: None }).await?;
     }
     let captured = |text: String| Captured { size: text.len() as u64, kept: text.into() };
@@ -118,15 +118,14 @@ struct Exported {
 async fn export_all(attempt: &Attempt, urls: Vec<Url>) -> Result<Vec<Exported>, Setback> {
     let mut files = Vec::new();
     for url in urls {
-        let gone =
-            || AttemptError::Failed(format!("{} was removed before its export", attempt.copy_of(&url)));
+        let gone = || AttemptError::Failed(format!("{} was removed before its export", url.copy()));
         let node = find_copy(attempt, &url).await?.ok_or_else(gone)?;
         if !node.is_directory() {
             files.push((url, node));
             continue;
         }
         outside_of(attempt)?.make_folder(&url).await?;
-        for (suffix, node) in list_within(attempt.client(), &attempt.copy_of(&url), node.inode).await? {
+        for (suffix, node) in list_within(attempt.client(), &url.copy(), node.inode).await? {
             if !node.is_directory() {
                 let unfit = |why| AttemptError::Failed(format!("cannot export {suffix:?} to {url}: {why}"));
                 files.push((url.join(&suffix).map_err(unfit)?, node));
@@ -142,9 +141,7 @@ async fn export(attempt: &Attempt, url: Url, node: Node) -> Result<Exported, Set
     let (outside, imprint) = (outside_of(attempt)?, node.sealed().map(|it| it.imprint));
     let (Some(content), Some(imprint @ Imprint { hash: Some(hash), .. })) = (node.content.clone(), imprint)
     else {
-        return Err(
-            AttemptError::Failed(format!("{} is not as its program left it", attempt.copy_of(&url))).into()
-        );
+        return Err(AttemptError::Failed(format!("{} is not as its program left it", url.copy())).into());
     };
     let before = outside.find(&url).await?;
     let over = before.as_ref().map(|found| found.object.version.clone());

@@ -86,7 +86,7 @@ pub fn outside_of(attempt: &Attempt) -> Result<Arc<dyn Outside>, AttemptError> {
 
 /// The cluster's copy of what a task has made for `url`.
 pub async fn find_copy(attempt: &Attempt, url: &Url) -> Result<Option<Node>, AttemptError> {
-    match attempt.look_up(attempt.copy_of(&url)).await {
+    match attempt.look_up(url.copy()).await {
         // A file is in the way of the path.
         Err(error) if error.named::<FileError>().is_some() => Ok(None),
         node => Ok(node?),
@@ -166,7 +166,7 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<Input, Set
     }
     let mut copies = Tree::new();
     if let Some(top) = copy.filter(Node::is_directory) {
-        copies = list_within(attempt.client(), &attempt.copy_of(&url), top.inode).await?;
+        copies = list_within(attempt.client(), &url.copy(), top.inode).await?;
         copies.insert(String::new(), top);
     }
     // An export deletes nothing, so an output folder's URL may also hold what an earlier job left there.

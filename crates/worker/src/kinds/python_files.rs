@@ -134,7 +134,8 @@ impl Opened {
 
     /// Returns the encoded answer. An outage ends the attempt, since a function might take an error for a missing file.
     pub async fn look(&mut self, attempt: &Attempt, path: Path, look: Look) -> Result<Bytes, AttemptError> {
-        let (client, number) = (attempt.client(), attempt.assignment.inputs.len() + self.files.len());
+        let (client, number) =
+            (attempt.client_for_task(), attempt.assignment.inputs.len() + self.files.len());
         let seen = |name, node: &Node| Seen {
             name,
             size: node.content.as_ref().map(|content| content.size()),
@@ -143,7 +144,6 @@ impl Opened {
         };
         let (mut listing, mut found_node, mut nodes) = (None, None, Vec::new());
         let found = async {
-            attempt.require_open(&path).await?;
             let mut all = Vec::new();
             if let Look::Within = look {
                 let watched = match Format::agreed().has::<13>() && path != Path::root() {
@@ -185,6 +185,7 @@ impl Opened {
                 return Err(AttemptError::Failed(why));
             }
             Ok(all) => Ok((number as u32, all)),
+            Err(error) if error.bar().is_some() => Err(FileError::Closed(error.to_string())),
             Err(error) => match error.named().ok_or(error)? {
                 // A function that caught this would get a result that depends on when the other job deletes the file.
                 refusal @ FileError::Temporary { .. } => {

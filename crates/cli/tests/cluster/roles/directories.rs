@@ -290,6 +290,7 @@ fn a_team_at_its_ceiling_on_bytes_is_told_so_and_can_delete() {
         cluster.run_as("ann", &["fs", "put", &local, &to]).stderr.contains(full)
     });
     cluster.run_as("ann", &["fs", "mv", "/open/large", "/vision/large"]).fails(1, full);
+    cluster.run_as("ann", &["fs", "cp", "/open/large", "/vision/large"]).fails(1, full);
     let writes = |to: &str| [json!({"id": "task", "sim": {"writes": [{"path": to, "bytes": 9}]}})];
     cluster.job_of("ann", "hers", &writes("/vision/made")).fails(1, "");
     assert!(cluster.explain("hers", "task")["error"].as_str().unwrap().contains(full));

@@ -112,7 +112,7 @@ impl Scheduler {
             cx.files.unpark(cx.txn, finished.parked);
             return Some(Err(lost));
         }
-        if let Some(objection) = part.objection_to_commit(cx.txn, ops.clone()) {
+        if let Some(objection) = part.objection_to_commit(cx.txn, &pending.spec, ops.clone()) {
             cx.files.unpark(cx.txn, finished.parked);
             return Some(Err(Unapplied::Objection(objection)));
         }

@@ -8,7 +8,7 @@ use tablestack_engine::{Recall, System};
 use tablestack_protocol::exchange::{Assignment, Assignments, Input, Particulars, StepInput};
 use tablestack_protocol::limits::{ASSIGNMENTS_BYTES, CALL_BYTES};
 use tablestack_protocol::mail::Body;
-use tablestack_protocol::tasks::{Spec, TaskRefs};
+use tablestack_protocol::tasks::{Kind, Spec, TaskRefs};
 use tablestack_protocol::{Format, LeaseId, SessionId, codec};
 
 /// About what an assignment, a receiver or an input adds to a frame, apart from its bytes.
@@ -31,10 +31,6 @@ impl Scheduler {
         let mut room = PUSH_BYTES;
         let encode = |mut group: Assignments| {
             group.has_separate_holders = system.has_separate_holders();
-            if !system.map().teams.directories.is_empty() {
-                let rights = |job| self.parts.get(&job)?.rights(system).map(Box::new);
-                group.assignments.iter_mut().for_each(|it| it.rights = rights(it.job));
-            }
             let enclosed = enclose_inputs(&mut group, recall, &mut room);
             let listed: usize = group.assignments.iter().map(size_of_assignment).sum();
             let mut push = Vec::with_capacity(ROW_BYTES + listed + enclosed);
@@ -111,7 +107,7 @@ impl Scheduler {
             needs: lease.needs.clone(),
             reuses: part.reuses,
             given: part.given.as_slice().into(),
-            rights: None,
+            rights: (Kind::of(&pending.spec.work) == Some(Kind::Python)).then(|| Box::new(part.party())),
             is_capped: part.steering.terms.max_slots.is_some(),
             lineage: part.seal(lease.task).map(Box::new),
         })

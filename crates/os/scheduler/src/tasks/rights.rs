@@ -7,10 +7,11 @@ use crate::tables::{Part, Scheduler};
 use tablestack_engine::{System, Txn};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::FileOp;
+use tablestack_protocol::outside::COPIES;
 use tablestack_protocol::programs::Program;
 use tablestack_protocol::roles::Credential;
-use tablestack_protocol::steering::JobRights;
-use tablestack_protocol::teams::{Bar, Party};
+use tablestack_protocol::tasks::{Kind, Spec};
+use tablestack_protocol::teams::{Bar, Party, top_of};
 use tablestack_protocol::{JobId, Refusal};
 
 impl Scheduler {
@@ -23,15 +24,8 @@ impl Scheduler {
 }
 
 impl Part {
-    fn party(&self) -> Party {
+    pub(crate) fn party(&self) -> Party {
         self.owner.party(&self.steering)
-    }
-
-    /// `None` while no team has a directory.
-    pub(crate) fn rights(&self, system: &System) -> Option<JobRights> {
-        let teams = &system.map().teams;
-        let directory = || teams.directory_of(&self.steering.team).cloned();
-        (!teams.directories.is_empty()).then(|| JobRights { party: self.party(), directory: directory() })
     }
 
     /// Whether anybody must not learn what its tasks print.
@@ -62,11 +56,19 @@ impl Part {
     pub(crate) fn objection_to_commit<'p>(
         &self,
         txn: &mut Txn,
+        spec: &Spec,
         ops: impl Iterator<Item = &'p FileOp<Content>>,
     ) -> Option<String> {
         let teams = Some(&txn.map().teams).filter(|teams| !teams.directories.is_empty())?;
         let (party, mut outcome) = (self.party(), Ok(()));
-        for op in ops {
+        // A program's start has checked the paths that it names. So any among the copies is that of one of its URLs.
+        let is_program = Kind::of(&spec.work) == Some(Kind::Exec);
+        let is_copy = |op: &&FileOp<_>| {
+            is_program
+                && op.paths().next().is_some()
+                && op.paths().all(|it| top_of(it.as_str()) == top_of(COPIES))
+        };
+        for op in ops.filter(|op| !is_copy(op)) {
             op.reach(Content::size, &mut |reach| {
                 if outcome.is_ok() {
                     outcome = teams.admit(&party, reach, |_| true);
