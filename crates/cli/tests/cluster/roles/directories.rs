@@ -230,10 +230,11 @@ fn a_task_has_its_jobs_rights_and_what_it_prints_is_its_teams() {
     for (number, task) in tries.into_iter().enumerate() {
         assert_eq!(cluster.job_of("bob", &format!("try-{number}"), &[task]).code, Some(1));
     }
-    let errors = cluster.values_for("bob", "select distinct left(error, 30) from tasks");
+    let errors =
+        cluster.values_for("bob", "select count(*) from tasks where error like '/% belongs to team %'");
     assert_eq!(
         (errors, cluster.values_for("bob", "select count(*) from logs")),
-        (vec![json!(CLOSED)], vec![json!(0)])
+        (vec![json!(8)], vec![json!(0)])
     );
     assert_eq!(cluster.values_for("ann", "select count(*) from files where path like '/vision/%'"), [2]);
 
