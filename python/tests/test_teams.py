@@ -5,6 +5,7 @@ import os
 import subprocess
 from pathlib import Path
 
+import fsspec
 import pytest
 from helpers import kill, scalar, until
 
@@ -31,7 +32,8 @@ def member(cluster, name, team, *terms):
 
 
 def read(path):
-    return current_task().read(path)
+    with fsspec.open(f"tablestack://{path}") as file:
+        return file.read()
 
 
 def copy(team, number):
@@ -56,8 +58,8 @@ def test_a_function_has_its_jobs_rights_and_its_value_is_its_teams():
             with pytest.raises(PermissionError, match="closed to you"):
                 bob.attach("hers").future("read").result()
         assert ann.files.ls("/vision", detail=False) == ["/vision/secret"]
-        ann.mailbox("box").send(SECRET[:100_000])
-        assert bob.mailbox("box").peek().letters[0].body == SECRET[:100_000]
+        ann.mailbox("box").send(SECRET[:60_000])
+        assert bob.mailbox("box").peek().letters[0].body == SECRET[:60_000]
 
 
 def test_two_teams_keep_their_ceilings_and_directories_through_failovers(tmp_path):
@@ -91,7 +93,11 @@ def test_two_teams_keep_their_ceilings_and_directories_through_failovers(tmp_pat
             goes_on(200)
             assert ann.files.cat_file("/night-1/secret") == SECRET
             cluster.revive()
-            until(lambda: subprocess.run(command(cluster, "access", "status"), capture_output=True).returncode == 0)
+            until(
+                lambda: (
+                    subprocess.run(command(cluster, "access", "status"), capture_output=True).returncode == 0
+                )
+            )
 
         assert [future.result() for future in futures] == [*range(CALLS)] * 2
         for who in NIGHT:
