@@ -99,10 +99,9 @@ fn commands_and_refusals_are_events_with_who_asked_and_repeats_are_not() {
     let mut session = cluster.session();
     let commands = "select string_agg(detail, ', ' order by at) from events where kind = 'command'";
     assert_eq!(session.query(commands), format!("revoked by {admin}, called by {admin}"));
-    let of_bob =
-        format!("from events where kind = 'refused' and subject = '{bob}' and detail not like '%times)'");
+    let of_bob = format!("from events where kind = 'refused' and subject = '{bob}'");
     eventually("each reason is there", || {
-        session.query(&format!("select count(distinct detail) {of_bob}")) == "3"
+        session.query(&format!("select count(distinct split_part(detail, ' (', 1)) {of_bob}")) == "3"
     });
     assert!(session.query(&format!("select count(*) {of_bob}")).parse::<u32>().unwrap() < 15);
 }
