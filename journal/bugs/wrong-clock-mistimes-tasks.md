@@ -16,3 +16,14 @@ In the simulator, work that was timed by a clock that was [a day ahead](task-end
 
 **Cost.** 32 bytes for each report in a worker's memory. A time is still off by what the worker's clock has drifted since it last heard a store, which it does twice a second.
 A clock that is set back by less than a task has run takes that much off the task.
+
+## The second rule moved a right start
+
+Seed 393 of the simulator, one of 420, failed `verify` with `Overfull`. Only the recorded times overlapped: the simulator watches the real starts and stops, and found the slot shared by nobody. That build did not vacate slots yet.
+
+A task began at 20.949 s, as the last one in its slot ended, and was cut off for 12 s. The stores were braking their clock, so the worker's ran 0.9 s ahead, and was set back.
+The whole span was then placed anew by the worker's own clock, which moved the start to 19.441 s.
+
+Now a start that is not in the future stays, and only the end is placed anew. It moves only as far as the task's `sleep_ms` demands. The test is `piece::tests::long_work_keeps_its_start_if_the_clusters_clock_has_fallen_behind`.
+
+Times can still overlap if a clock is set back between a task's end and its report, by more than the task has run beyond its `sleep_ms`. The cluster's clock then has no room for the work, and only holding the report back would make some.

@@ -33,6 +33,8 @@ pub struct Receipt {
     /// A program or function may have heard, by ways of its own, of what others have saved. No snapshot may have its
     /// result without that.
     pub has_hidden_causes: bool,
+    /// The least time that the work was to take.
+    pub length: Duration,
     pub _room: Room,
     pub _uploads: Option<Arc<Uploads>>,
     pub _listed: Option<Box<Listed>>,
@@ -75,15 +77,20 @@ pub fn pack(pieces: Vec<Piece>) -> Packed {
 }
 
 /// Work that seems to end after `now` was timed by a clock that has since been set back. It is placed anew, by how long
-/// ago it was done.
+/// ago it was done. But a start that is not in the future stays if it can. The slot's last task keeps its times, and
+/// the cluster's clock may have run more slowly than this machine's since then.
 pub fn redate(reports: &mut [Report], receipts: &[Receipt], now: Time) {
     let own_now = Instant::now();
     for (report, receipt) in reports.iter_mut().zip(receipts) {
         if let (Some(worked), Some(span)) = (&mut report.worked, &receipt.span)
             && worked.started_at.after(Duration::from_micros(worked.micros)) > now
         {
-            worked.started_at = now.before(own_now - span.start);
-            worked.micros = (span.end - span.start).as_micros() as u64;
+            let ended_at = now.before(own_now - span.end);
+            worked.started_at = match worked.started_at <= now {
+                true => worked.started_at.min(ended_at.before(receipt.length)),
+                false => ended_at.before(span.end - span.start),
+            };
+            worked.micros = ended_at.since(worked.started_at).as_micros() as u64;
         }
     }
 }
@@ -141,5 +148,24 @@ mod tests {
         assert_eq!((sound.started_at, sound.micros), (Time(997 * SECOND), 7));
         assert_eq!((first.micros, second.started_at.0 - first.started_at.0), (SECOND, SECOND));
         assert!(second.started_at.0 + second.micros <= now.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn long_work_keeps_its_start_if_the_clusters_clock_has_fallen_behind() {
+        let (start, seconds) = (Instant::now(), Duration::from_secs);
+        tokio::time::advance(seconds(13)).await;
+        let at = |second| Time::default().after(seconds(second));
+        // The slot's last task ended at 20. Since then this machine has counted 13 s, and the cluster 11.
+        let redated = |length| {
+            let mut piece = Piece::ending(0, 0, Outcome::Returned);
+            piece.report.worked = Some(Worked { started_at: at(20), micros: 12_000_000, usage: None });
+            (piece.receipt.span, piece.receipt.length) = (Some(start..start + seconds(12)), length);
+            let mut packed = pack(vec![piece]);
+            redate(&mut packed.reports, &packed.receipts, at(31));
+            let Worked { started_at, micros, .. } = packed.reports[0].worked.unwrap();
+            started_at..started_at.after(Duration::from_micros(micros))
+        };
+        assert_eq!(redated(seconds(1)), at(20)..at(30));
+        assert_eq!(redated(seconds(11)), at(19)..at(30));
     }
 }

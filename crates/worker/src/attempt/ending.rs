@@ -34,7 +34,7 @@ impl Ending {
         worked.usage = self.usage.as_deref().copied();
         self.piece.report.worked = Some(worked);
         let took = Duration::from_micros(worked.micros).min(span.end - span.start);
-        self.piece.receipt.span = Some(span);
+        (self.piece.receipt.span, self.piece.receipt.length) = (Some(span), self.length);
         self.length.saturating_sub(took)
     }
 
