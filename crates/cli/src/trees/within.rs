@@ -2,7 +2,9 @@
 
 use super::stored::{self, DIRECTORIES_AT_ONCE};
 use super::tally::Tally;
+use anyhow::bail;
 use futures::{StreamExt, TryStreamExt, stream};
+use std::collections::BTreeSet;
 use tablestack_client::Client;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::Node;
@@ -14,12 +16,23 @@ pub async fn copy(client: &Client, from: &Path, inode: Inode, to: &Path) -> anyh
     let (tally, files) = (Tally::new(), client.files());
     let on_gone = |path: &Path, error| tally.failed(path.as_str().as_ref(), error);
     let listed = stored::list(client, (from.clone(), inode), |_| true, on_gone).await?;
+    let target_of = |path: &Path| {
+        let suffix = path.as_str()[from.as_str().len()..].trim_start_matches('/');
+        format!("{}/{suffix}", to.as_str().trim_end_matches('/'))
+    };
+    // A file could be replaced before it has been copied.
+    let sources =
+        BTreeSet::from_iter(listed.iter().filter(|it| !it.1.is_directory()).map(|it| it.0.as_str()));
+    if let Some(target) = listed.iter().map(|it| target_of(&it.0)).find(|it| sources.contains(it.as_str())) {
+        bail!(
+            "{target} is among the files to copy, and the copy would replace it; copy to another directory"
+        );
+    }
     let size = |node: &Node| node.content.as_ref().map_or(0, Content::size);
     tally.bar.set_length(listed.iter().map(|(_, node)| size(node)).sum());
     files.make_directory(to, true).await?;
     let copy_one = async |(path, node): (Path, Node)| {
-        let suffix = path.as_str()[from.as_str().len()..].trim_start_matches('/');
-        let target = format!("{}/{suffix}", to.as_str().trim_end_matches('/')).parse::<Path>()?;
+        let target = target_of(&path).parse::<Path>()?;
         let bytes = size(&node);
         let copied = match node.is_directory() {
             true => files.make_directory(&target, true).await,

@@ -37,6 +37,22 @@ fn a_copy_shares_its_bytes_and_outlives_its_source() {
 }
 
 #[test]
+fn a_recursive_copy_replaces_none_of_its_own_sources() {
+    let cluster = Cluster::start(&["--partitions=2", "--workers=0"]);
+    let files = ["/a/x", "/a/s/x", "/a/s/s/x"];
+    files.iter().for_each(|path| cluster.put(path, path.as_bytes()));
+    for (from, to) in [("/a", "/a/s"), ("/a/s", "/a"), ("/a", "/a")] {
+        cluster.run(&["fs", "cp", "-r", from, to]).fails(1, "is among the files to copy");
+    }
+    cluster.run(&["fs", "cp", "-r", "/a", "/a/new"]).ok();
+    for path in files {
+        for copy in [path, &path.replace("/a", "/a/new")] {
+            assert_eq!(cluster.run(&["fs", "get", copy, "-"]).ok().stdout, path.as_bytes());
+        }
+    }
+}
+
+#[test]
 fn a_task_may_read_a_copy_of_the_output_that_it_replaces() {
     let cluster = Cluster::start(&["--partitions=2", "--workers=1"]);
     cluster.put("/in", b"a");
