@@ -20,8 +20,7 @@ The price is a second task, and a copy in the cluster under `/.outside` until it
 
 **Order between jobs.** The copy is the authority, so objects carry no job number. An export notes the URL's version, uploads, checks that the copy is unchanged, and publishes with `If-Match`.
 `object_store` has no conditional `CompleteMultipartUpload`, so a second client adds that header.
-An ETag is a hash of the bytes, so a later job that restores the old bytes would leave a paused export's condition true. A program that clears an unexported copy notes that (`first_displaced`), and its export then uses another number of parts than the object has, which changes the ETag.
-One hole is left: an attempt pauses between its check and its publishing, for as long as it takes to lose its lease, for a second attempt to export, and for a later job to restore exactly the bytes from before.
+That is not enough, since an ETag is a hash of the bytes. So an export also [revokes the upload before it](bugs/late-export-replaces-restored-bytes.md).
 
 **Readers in the same job.** `after` names the program, not its export. Giving the export the user's id would have fixed that, but `task log` would then show the wrong task. So a reader takes its own job's copy from the cluster, until that is exported.
 A first version merged the copies into the URL's listing. Since an export deletes nothing, a reader then saw files that an earlier run had left in an output folder. An output folder now hides the listing below it.

@@ -198,7 +198,7 @@ impl Remote {
         tag: &str,
         over: Option<String>,
     ) -> anyhow::Result<()> {
-        let origin = Origin { size, tag: tag.into(), time: Time(0), unlike: None };
+        let origin = Origin { size, tag: tag.into(), time: Time(0), needs_ticket: false };
         match self.reach.find(url).await? {
             // The answer to an earlier try was lost.
             Some(found) if found.is_copy_of(&origin) => return Ok(()),

@@ -17,6 +17,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, UNIX_EPOCH};
 use tablestack_protocol::Time;
 use tablestack_protocol::limits::BLOCK_BYTES;
@@ -174,18 +175,41 @@ impl Disk {
         let make = || {
             let folder = self.make_folder(path_of(&url).parent().ok_or(ErrorKind::IsADirectory)?)?;
             let folder = File::open(handle(&folder))?;
-            let path =
-                handle(&folder).join(format!("{DRAFT}{:032x}", SmallRng::from_os_rng().random::<u128>()));
+            let number = SmallRng::from_os_rng().random();
+            let path = draft_in(&folder, number);
             // A file without a name leaves nothing when its worker is killed. NFS has no such files.
             let flags = OFlags::TMPFILE | OFlags::WRONLY | OFlags::CLOEXEC;
-            let file = match rustix::fs::openat(&folder, ".", flags, Mode::from(0o666)) {
-                Ok(file) => file.into(),
-                Err(_) => File::create_new(&path)?,
+            let (file, is_named) = match rustix::fs::openat(&folder, ".", flags, Mode::from(0o666)) {
+                Ok(file) => (file.into(), false),
+                Err(_) => (File::create_new(&path)?, true),
             };
-            Ok(Draft { folder, file, path, url: url.clone(), time: origin.time })
+            Ok(Draft {
+                folder,
+                file,
+                number,
+                path,
+                is_named: AtomicBool::new(is_named),
+                url: url.clone(),
+                time: origin.time,
+            })
         };
         make().map(|draft| Drafted(Arc::new(draft))).map_err(|error| explain(&url, error))
     }
+
+    /// A draft is named once, so without that name it can never be renamed.
+    pub fn revoke(&self, url: &Url, ticket: &str) -> Result<()> {
+        let (Ok(number), Some((folder, _))) = (ticket.parse(), self.look(&url.parent())?) else {
+            return Ok(());
+        };
+        match fs::remove_file(draft_in(&folder, number)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(explain(url, error)),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn draft_in(folder: &File, number: u128) -> PathBuf {
+    handle(folder).join(format!("{DRAFT}{number:032x}"))
 }
 
 /// The version is checked after the read, since a writer changes a file's times before its bytes.
@@ -203,7 +227,10 @@ pub struct Drafted(Arc<Draft>);
 struct Draft {
     folder: File,
     file: File,
+    number: u128,
     path: PathBuf,
+    /// Whether it has ever had that path.
+    is_named: AtomicBool,
     url: Url,
     time: Time,
 }
@@ -233,6 +260,14 @@ impl Upload for Drafted {
         .await
     }
 
+    async fn ticket(&mut self) -> Result<Option<String>> {
+        self.with(|draft| {
+            draft.take_mode_of(draft.target().metadata().ok());
+            draft.name().map(|()| Some(draft.number.to_string()))
+        })
+        .await
+    }
+
     async fn publish(self: Box<Self>, over: Option<String>) -> Result<String> {
         let published = self.with(move |draft| draft.publish(over)).await?;
         published.ok_or_else(|| OutsideError::Changed(self.0.url.clone()))
@@ -240,9 +275,25 @@ impl Upload for Drafted {
 }
 
 impl Draft {
-    /// `None` if the name has another version than `over`.
+    fn target(&self) -> PathBuf {
+        handle(&self.folder).join(path_of(&self.url).file_name().unwrap_or_default())
+    }
+
+    /// A private file stays private. Not every disk has modes.
+    fn take_mode_of(&self, target: Option<Metadata>) {
+        let _ = target.map(|it| self.file.set_permissions(Permissions::from_mode(it.mode() & 0o777)));
+    }
+
+    fn name(&self) -> io::Result<()> {
+        if !self.is_named.swap(true, SeqCst) {
+            linkat(CWD, handle(&self.file), CWD, &self.path, AtFlags::SYMLINK_FOLLOW)?;
+        }
+        Ok(())
+    }
+
+    /// `None` if the name has another version than `over`, or the draft has been revoked.
     fn publish(&self, over: Option<String>) -> io::Result<Option<String>> {
-        let target = handle(&self.folder).join(path_of(&self.url).file_name().unwrap_or_default());
+        let target = self.target();
         // The lock keeps other exports from coming between the look and the rename. Not every disk has locks.
         let _ = self.folder.lock();
         let now = match target.metadata() {
@@ -252,12 +303,12 @@ impl Draft {
         if now.as_ref().map(version) != over {
             return Ok(None);
         }
-        // A private file stays private. Not every disk has modes.
-        let _ = now.map(|now| self.file.set_permissions(Permissions::from_mode(now.mode() & 0o777)));
-        if !self.path.exists() {
-            linkat(CWD, handle(&self.file), CWD, &self.path, AtFlags::SYMLINK_FOLLOW)?;
+        self.take_mode_of(now);
+        self.name()?;
+        match fs::rename(&self.path, target) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            renamed => renamed?,
         }
-        fs::rename(&self.path, target)?;
         let _ = self.folder.unlock();
         self.folder.sync_all()?;
         Ok(Some(version(&self.file.metadata()?)))

@@ -104,4 +104,12 @@ impl Outside for Reach {
             (url, false) => Box::new(blocking(move || disk.upload(url, origin)).await?),
         })
     }
+
+    async fn revoke(&self, url: &Url, ticket: String) -> Result<()> {
+        let (buckets, disk) = (self.buckets.clone(), self.disk.clone());
+        match self.admit(url)? {
+            (url, true) => spawn(async move { buckets.revoke(&url, ticket).await }).await,
+            (url, false) => blocking(move || disk.revoke(&url, &ticket)).await,
+        }
+    }
 }

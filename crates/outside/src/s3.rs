@@ -6,9 +6,11 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, FuturesOrdered};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use http::header::{HeaderMap, IF_MATCH, IF_NONE_MATCH};
+use http::header::{HeaderName, HeaderValue, IF_MATCH, IF_NONE_MATCH};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
-use object_store::client::{HttpClient, HttpConnector, HttpError, ReqwestConnector};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{
@@ -18,7 +20,7 @@ use object_store::{
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 use std::{iter, mem};
 use tablestack_protocol::Time;
@@ -41,6 +43,8 @@ const TAG: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("tablestac
 pub struct Buckets {
     settings: AmazonS3Builder,
     stores: BTreeMap<String, AmazonS3>,
+    /// All uploads are completed over its connections.
+    completer: Arc<OnceLock<HttpClient>>,
 }
 
 impl Buckets {
@@ -66,7 +70,7 @@ impl Buckets {
         if is_plain {
             settings = settings.with_allow_http(true);
         }
-        let mut buckets = Buckets { settings, stores: BTreeMap::new() };
+        let mut buckets = Buckets { settings, stores: BTreeMap::new(), completer: Arc::default() };
         for prefix in prefixes {
             let Place::S3 { bucket, .. } = prefix.place() else { continue };
             if !has_keys {
@@ -134,6 +138,14 @@ impl Buckets {
         store.delete(&key).await.map_err(|error| explain(url, &error))
     }
 
+    pub async fn revoke(&self, url: &Url, id: MultipartId) -> Result<()> {
+        let (store, key, _) = self.locate(url)?;
+        match store.abort_multipart(&key, &id).await {
+            Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(explain(url, &error)),
+        }
+    }
+
     pub fn read(self: Arc<Self>, object: Object) -> impl Stream<Item = Result<Bytes>> {
         let (size, object) = (object.size, Arc::new(object));
         let ranges =
@@ -173,12 +185,12 @@ impl Buckets {
     pub async fn upload(self: Arc<Self>, url: Url, origin: Origin) -> Result<Parts> {
         let (store, key, _) = self.locate(&url)?;
         let (store, attributes) = (store.clone(), Attributes::from_iter([(TAG, origin.tag)]));
-        let (mut id, part_bytes) = (None, part_bytes(origin.size, origin.unlike.as_deref()));
-        if part_bytes.is_some() {
+        let mut id = None;
+        if origin.size > PART_BYTES || origin.needs_ticket {
             let options = PutMultipartOptions { attributes: attributes.clone(), ..Default::default() };
             id = Some(store.create_multipart_opts(&key, options).await.map_err(|it| explain(&url, &it))?);
         }
-        let part_bytes = part_bytes.unwrap_or(PART_BYTES) as usize;
+        let part_bytes = PART_BYTES.max(origin.size.div_ceil(MOST_PARTS)) as usize;
         let (filling, sending, sent) = Default::default();
         Ok(Parts {
             buckets: self,
@@ -196,25 +208,13 @@ impl Buckets {
     }
 }
 
-/// `None` if the object is sent whole. An ETag is a hash of the bytes, and ends in the number of parts if there were any.
-/// So only another number makes sure of another ETag than `unlike`.
-fn part_bytes(size: u64, unlike: Option<&str>) -> Option<u64> {
-    let parts_of = |e_tag: &str| e_tag.trim_matches('"').rsplit_once('-')?.1.parse::<u64>().ok();
-    let usual = (size > PART_BYTES).then(|| PART_BYTES.max(size.div_ceil(MOST_PARTS)));
-    match usual.map(|bytes| size.div_ceil(bytes)) {
-        parts if unlike.map(parts_of) != Some(parts) => usual,
-        None => Some(PART_BYTES),
-        Some(parts) => Some(size.div_ceil(parts - 1)),
-    }
-}
-
 pub struct Parts {
     buckets: Arc<Buckets>,
     store: AmazonS3,
     url: Url,
     key: Path,
     attributes: Attributes,
-    /// An object of one part has none, and is sent when it is published.
+    /// Without one, the object is sent whole when it is published.
     id: Option<MultipartId>,
     part_bytes: usize,
     filling: Vec<Bytes>,
@@ -255,8 +255,9 @@ impl Parts {
                 let settings =
                     self.buckets.settings.clone().with_bucket_name(self.buckets.locate(&self.url)?.2);
                 let settings = settings.with_credentials(self.store.credentials().clone());
-                let store =
-                    settings.with_http_connector(WithHeaders(HeaderMap::from_iter([(name, value)]))).build();
+                let store = settings
+                    .with_http_connector(WithHeader(self.buckets.completer.clone(), name, value))
+                    .build();
                 let store = store.map_err(|error| explain(&self.url, &error))?;
                 store.complete_multipart(&self.key, &id, mem::take(&mut self.sent)).await
             }
@@ -266,7 +267,7 @@ impl Parts {
                 self.id = None;
                 Ok(result.e_tag.unwrap_or_default())
             }
-            // The object was deleted, or a repeated request has found the upload completed.
+            // The object was deleted, the upload was revoked, or a repeated request has found the upload completed.
             Err(Error::NotFound { .. }) if self.id.is_some() => Err(OutsideError::Changed(self.url.clone())),
             Err(error) => Err(explain(&self.url, &error)),
         }
@@ -293,6 +294,10 @@ impl Upload for Parts {
         self.send(0).await
     }
 
+    async fn ticket(&mut self) -> Result<Option<String>> {
+        Ok(self.id.clone())
+    }
+
     async fn publish(self: Box<Self>, over: Option<String>) -> Result<String> {
         spawn(self.finish(over)).await
     }
@@ -307,12 +312,23 @@ impl Drop for Parts {
     }
 }
 
-#[derive(Debug)]
-struct WithHeaders(HeaderMap);
+#[derive(Clone, Debug)]
+struct WithHeader(Arc<OnceLock<HttpClient>>, HeaderName, HeaderValue);
 
-impl HttpConnector for WithHeaders {
+impl HttpConnector for WithHeader {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        ReqwestConnector::default().connect(&options.clone().with_default_headers(self.0.clone()))
+        if self.0.get().is_none() {
+            let _ = self.0.set(ReqwestConnector::default().connect(options)?);
+        }
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for WithHeader {
+    async fn call(&self, mut request: HttpRequest) -> std::result::Result<HttpResponse, HttpError> {
+        request.headers_mut().insert(self.1.clone(), self.2.clone());
+        self.0.get().expect("`connect` has set it").execute(request).await
     }
 }
 

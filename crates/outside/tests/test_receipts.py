@@ -7,7 +7,7 @@ import uuid
 
 import pytest
 from conftest import eventually
-from test_tasks import LARGE, Delayer, submit, task
+from test_tasks import LARGE, REFUSED, Delayer, submit, task
 
 
 def held_reader(cluster, gate, inputs, output):
@@ -96,13 +96,12 @@ def test_a_delayed_export_loses_to_a_later_job_that_restores_the_old_bytes(bare,
         assert delayer.holds.wait(120)
         workers.append(subprocess.Popen(bare.command("worker", "--name=prompt", *flags)))
         bare.run(usual)
-        delayer.released.set()
+        assert delayer.release() in REFUSED
         bare("job", "wait", old)
     finally:
         for worker in workers:
             worker.kill()
         delayer.shutdown()
-    assert b"HTTP/1.1 412" in delayer.answers
     assert bucket.get("out") == bytes(size)
 
 

@@ -235,6 +235,19 @@ def test_the_alignment_example_runs_outside(cluster, place, tmp_path):
     subprocess.run([example / "compare", tmp_path / "serial.bam", tmp_path / "aligned.bam"], check=True)
 
 
+def whole_request(data, client):
+    """With it, a request can arrive even if its sender has been stopped."""
+    head, _, body = data.partition(b"\r\n\r\n")
+    length = re.search(rb"(?i)content-length: (\d+)", head)
+    while length and len(body) < int(length[1]) and (more := client.recv(1 << 20)):
+        body += more
+    return head + b"\r\n\r\n" + body
+
+
+# The upload has been revoked, or the object is no longer the one that it was to replace.
+REFUSED = 404, 412
+
+
 class Delayer(socketserver.ThreadingTCPServer):
     """Stands before S3, and holds back each request that would publish an object."""
 
@@ -248,6 +261,12 @@ class Delayer(socketserver.ThreadingTCPServer):
         self.s3, self.holds, self.released, self.answers = s3, threading.Event(), threading.Event(), []
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
+    def release(self):
+        """Returns the status with which S3 answers the request that was held."""
+        self.answers.clear()
+        self.released.set()
+        return int(eventually(lambda: self.answers)[0].split()[1])
+
     def finish_request(self, client, _):
         host, port = self.s3.address.split(":")
         with socket.create_connection((host, int(port))) as server, contextlib.suppress(OSError):
@@ -260,6 +279,7 @@ class Delayer(socketserver.ThreadingTCPServer):
                 if ready is server:
                     self.answers.append(data[:12])
                 elif re.match(self.held, data):
+                    data = whole_request(data, client)
                     self.holds.set()
                     self.released.wait()
                 self.sent_bytes += len(data) * (ready is client)
@@ -279,13 +299,12 @@ def test_a_delayed_export_does_not_replace_a_later_jobs_object(bare, s3, bucket,
         assert delayer.holds.wait(120)
         workers.append(subprocess.Popen(bare.command("worker", "--name=prompt", *flags)))
         bare.run([task("t", "echo new >out", outputs=outputs)])
-        delayer.released.set()
+        assert delayer.release() in REFUSED
         bare("job", "wait", old)
     finally:
         for worker in workers:
             worker.kill()
         delayer.shutdown()
-    assert b"HTTP/1.1 412" in delayer.answers
     assert bucket.get("out") == b"new\n"
 
 

@@ -44,12 +44,12 @@ pub struct Found {
 #[derive(Clone, Debug)]
 pub struct Origin {
     pub size: u64,
-    /// An object keeps it. One whose tag begins with this has the same bytes.
+    /// An object keeps it. One with the same tag has the same bytes.
     pub tag: String,
     /// A file keeps this instead.
     pub time: Time,
-    /// A version that the upload must not be given, though it may have that version's bytes.
-    pub unlike: Option<String>,
+    /// Even a small object must then have a [ticket](Upload::ticket).
+    pub needs_ticket: bool,
 }
 
 /// All that a folder holds, at any depth.
@@ -70,6 +70,8 @@ pub trait Outside: Send + Sync {
     /// S3 has no folders, so there it does nothing.
     async fn make_folder(&self, url: &Url) -> Result<()>;
     async fn upload(&self, url: &Url, origin: &Origin) -> Result<Box<dyn Upload>>;
+    /// Makes sure that the upload with this [ticket](Upload::ticket) is never published, unless it has been.
+    async fn revoke(&self, url: &Url, ticket: String) -> Result<()>;
 }
 
 /// Nobody sees it until it is published. Dropping it discards it.
@@ -78,6 +80,8 @@ pub trait Upload: Send {
     async fn append(&mut self, bytes: Bytes) -> Result<()>;
     /// Comes after the last bytes, and leaves little for [`publish`](Upload::publish) to do.
     async fn flush(&mut self) -> Result<()>;
+    /// The name by which anybody can [revoke](Outside::revoke) it. An object that is sent in one request has none.
+    async fn ticket(&mut self) -> Result<Option<String>>;
     /// Atomically replaces the version `over`, or fills a free name. Returns the new version.
     async fn publish(self: Box<Self>, over: Option<String>) -> Result<String>;
 }
@@ -92,7 +96,7 @@ impl Object {
 impl Found {
     pub fn is_copy_of(&self, origin: &Origin) -> bool {
         let is_file = matches!(self.object.url.place(), tablestack_protocol::outside::Place::File(_));
-        let is_tagged = self.tag.as_ref().is_some_and(|tag| tag.starts_with(&origin.tag));
+        let is_tagged = self.tag.as_ref() == Some(&origin.tag);
         let is_marked = if is_file { self.object.time == origin.time } else { is_tagged };
         is_marked && self.object.size == origin.size
     }

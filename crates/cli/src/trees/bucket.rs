@@ -132,7 +132,7 @@ impl<'a> Transfer<'a> {
     async fn get_file(&self, path: &Path, node: &Node, url: &Url) -> anyhow::Result<Option<u64>> {
         let content = node.content.clone().context("it is no file")?;
         let tag = blake3::hash(&codec::encode(&(&content, node.inode, node.created_at))).to_string();
-        let origin = Origin { size: content.size(), tag, time: node.created_at, unlike: None };
+        let origin = Origin { size: content.size(), tag, time: node.created_at, needs_ticket: false };
         let before = self.remote.reach.find(url).await?;
         if before.as_ref().is_some_and(|found| found.is_copy_of(&origin)) {
             return Ok(self.skip(origin.size));

@@ -95,6 +95,13 @@ impl Url {
         copy_of(&self.0).expect("it was checked when the URL was made")
     }
 
+    /// Where an export notes the upload that it is about to publish here.
+    pub fn ticket(&self) -> Path {
+        format!("{COPIES}/tickets/{}", blake3::hash(self.0.as_bytes()))
+            .parse()
+            .expect("a hash is a good name")
+    }
+
     /// The label of a worker that reaches this folder.
     pub fn label(&self) -> Name {
         format!("{REACH}{self}/").into()

@@ -76,6 +76,11 @@ impl Attempt {
         self.node_from(FileOp::WatchNames { path }).await
     }
 
+    /// Changes files at once, whatever becomes of the attempt.
+    pub async fn transact(&self, ops: Vec<FileOp>, blob: bytes::Bytes) -> Result<Vec<Option<Node>>> {
+        self.workshop.client.call_with(self.partition, Transact { ops }, blob).await
+    }
+
     async fn node_from(&self, step: FileOp) -> Result<Option<Node>> {
         match self.client_for_task().hasty().call(self.partition, Transact { ops: vec![step] }).await {
             Err(error) if matches!(error.named(), Some(FileError::NotFound(_))) => Ok(None),

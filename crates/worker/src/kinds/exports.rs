@@ -2,8 +2,8 @@
 //!
 //! The program commits each as a file of the cluster, its URL's [copy](Url::copy), which only a later job can replace. A
 //! task of its own then exports that copy: it notes the version at the URL, uploads, checks that the copy is still the
-//! same, and publishes only over the version that it noted. A later job that publishes after the check has changed that
-//! version, so no export replaces a later job's object, however long it was paused.
+//! same, and publishes only over the version that it noted. That alone would not keep out an export that was paused after
+//! its check, since a later job may bring the same bytes back, and with them the same ETag. [Tickets](super::tickets) do.
 //!
 //! The export's commit frees the copy's bytes. It leaves an empty *receipt*, which has the program's seal and the version
 //! that was published.
@@ -11,6 +11,7 @@
 use super::derived::hasher_of;
 use super::imports::{Setback, find_copy, outside_of};
 use super::input_folders::{Tree, list_within};
+use super::tickets::Ticket;
 use crate::attempt::{Attempt, AttemptError};
 use crate::outside::{Origin, OutsideError};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -30,7 +31,7 @@ const WINDOW: usize = 4;
 const LOOKS: usize = 16;
 
 /// Has the commit delete what earlier jobs have left in the way of the new copies. Returns the first of those jobs whose
-/// export may still be on its way.
+/// copy was not exported yet.
 pub async fn clear_copies(
     attempt: &mut Attempt,
     outputs: &[(String, Url)],
@@ -143,14 +144,21 @@ async fn export(attempt: &Attempt, url: Url, node: Node) -> Result<Exported, Set
     else {
         return Err(AttemptError::Failed(format!("{} is not as its program left it", url.copy())).into());
     };
+    let require_current = async || match find_copy(attempt, &url).await? {
+        Some(now) if now.inode == node.inode => Ok(()),
+        _ => Err(Setback::from(OutsideError::Changed(url.clone()))),
+    };
+    if let Some(earlier) = Ticket::find(attempt, &url).await? {
+        // Otherwise it may be a later job's.
+        require_current().await?;
+        outside.revoke(&url, earlier.text.clone()).await?;
+        earlier.remove(attempt).await?;
+    }
     let before = outside.find(&url).await?;
     let over = before.as_ref().map(|found| found.object.version.clone());
     let tag = blake3::Hash::from(hash).to_string();
-    let mut origin = Origin { size: content.size(), tag, time: node.created_at, unlike: None };
-    // An earlier job's export may be about to publish over this version, so that must go even if it has the right bytes.
-    if imprint.first_displaced.is_some() {
-        origin = Origin { tag: format!("{}-{}.", origin.tag, node.inode.0), unlike: over.clone(), ..origin };
-    }
+    // A request that only fills a free name replaces nothing, however late it comes.
+    let origin = Origin { size: content.size(), tag, time: node.created_at, needs_ticket: over.is_some() };
     if let Some(found) = before.filter(|found| found.is_copy_of(&origin)) {
         return Ok(Exported { url, inode: node.inode, imprint, version: found.object.version });
     }
@@ -164,9 +172,21 @@ async fn export(attempt: &Attempt, url: Url, node: Node) -> Result<Exported, Set
             Err(error) => break Err(AttemptError::of_reading(error, &url)),
         }
     };
-    if find_copy(attempt, &url).await?.is_none_or(|now| now.inode != node.inode) {
-        return Err(OutsideError::Changed(url).into());
+    if let Err(error) = read {
+        require_current().await?;
+        return Err(error.into());
     }
-    read?;
-    Ok(Exported { url, inode: node.inode, imprint, version: upload.publish(over).await? })
+    let ticket = match upload.ticket().await? {
+        Some(text) => Some(Ticket::post(attempt, &url, text).await?),
+        None => None,
+    };
+    // If the publishing fails, its request may yet arrive, so the ticket stays.
+    let published = match require_current().await {
+        Ok(()) => Ok(upload.publish(over).await?),
+        Err(setback) => Err(setback),
+    };
+    if let Some(ticket) = ticket {
+        ticket.remove(attempt).await?;
+    }
+    Ok(Exported { url, inode: node.inode, imprint, version: published? })
 }

@@ -18,6 +18,7 @@ mod reuse;
 mod sights;
 mod sim;
 mod symptoms;
+mod tickets;
 
 use crate::attempt::{Attempt, AttemptError, saving};
 use std::mem;
