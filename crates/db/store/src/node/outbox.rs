@@ -39,8 +39,10 @@ pub struct Outbox {
     overflowed: Notify,
     /// By the ids of the requests that have yet to be answered.
     handouts: Mutex<BTreeMap<u64, Handout>>,
-    on_refusal: OnceLock<Box<dyn Fn(&Refusal) + Send + Sync>>,
+    on_refusal: OnceLock<Watcher>,
 }
+
+type Watcher = Box<dyn Fn(&Refusal) + Send + Sync>;
 
 /// Makes the tickets for an answer.
 pub type Handout = Box<dyn FnOnce(&[u8]) -> Vec<(Label, Ticket)> + Send>;
@@ -58,7 +60,7 @@ impl Outbox {
         Arc::new(Outbox { state, idle_bytes, budget, filled, emptied, overflowed, handouts, on_refusal })
     }
 
-    pub fn watch_refusals(&self, watcher: Box<dyn Fn(&Refusal) + Send + Sync>) {
+    pub fn watch_refusals(&self, watcher: Watcher) {
         self.on_refusal.get_or_init(|| watcher);
     }
 
