@@ -9,7 +9,7 @@ Most figures are single runs on a busy machine, and none is from separate machin
 
 | name | state |
 | --- | --- |
-| `second-drain-misses-a-last-copy` | **Fix this first.** It is a loss, `ddf19c2d` has it too, and it has had no attempt: [its file](bugs/open/second-drain-misses-a-last-copy.md) |
+| `second-drain-misses-a-last-copy` | **Fix this first.** It is a loss, `ddf19c2d` has it too, and it has had no attempt: [its file](bugs/second-drain-misses-a-last-copy.md) |
 | `live-pid-lock-looks-stale` | Two attempts failed, so the guard wins: [its file](bugs/open/live-pid-lock-looks-stale.md) |
 | `copied-credential-not-hidden` | No guard holds without `--run-as` |
 | `retired-stores-revive`, `directory-lock-covers-only-the-mount` | They have no whole fix. The first now also covers a grown cluster's first store, started from a folder that is older than `replicas set`. That case has no script and no attempt |

@@ -45,7 +45,12 @@ impl Blocks {
         let (holder, outbox, role) = (self.holding.holder.clone(), self.outbox.clone(), self.role);
         tokio::spawn(async move {
             let tell = |tell| outbox.send(&Response { stamp: Stamp::default(), tell });
-            let answer = holder.serve(role, ask, |it| std::future::ready(tell(it))).await;
+            let answer = holder
+                .serve(role, ask, |it| {
+                    tell(it);
+                    std::future::ready(())
+                })
+                .await;
             tell(Tell::Answer { id, answer });
             drop((own, shared));
         });

@@ -24,8 +24,10 @@ use tablestack_protocol::mail::Body;
 use tablestack_protocol::tasks::Work;
 
 const ALL: [usize; 4] = [0, 1, 2, 3];
+type Names = &'static [&'static str];
+
 /// Each task's id, the values that it takes, the tasks that it only comes after, and the file that it writes.
-const TASKS: [(&str, &[&str], &[&str], Option<&str>); 6] = [
+const TASKS: [(&str, Names, Names, Option<&str>); 6] = [
     ("source", &[], &[], Some("/source")),
     ("pure", &[], &[], None),
     ("middle", &["source", "pure"], &[], None),

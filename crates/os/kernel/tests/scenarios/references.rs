@@ -25,7 +25,7 @@ const EMPTIED: &str =
     "loans second_hand_names parked_transactions sessions staged_effects outbox_batches fragments";
 /// Their rows own no `Content`.
 const WITHOUT_REFERENCES: &str = "\
-    activity activity_totals awaited_turns blobs blocks claims crowded_mailboxes dedup dedup_changes \
+    activity activity_totals awaited_turns blobs blocks claims commands refusals crowded_mailboxes dedup dedup_changes \
     dedup_lookups deferred_tasks directory_times directory_visits empty_parts events file_locks \
     full_partitions guarded_paths held_slots held_turns held_up_askers held_up_names inbound_streams \
     incomplete_tasks job_names job_numbers jobs lent_names lock_leases past_locks locking lock_requests mail mailboxes \
