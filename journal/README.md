@@ -75,6 +75,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Thrashing](thrashing.md) | Tasks look for names no faster than their homes answer, and cold fetches share reader threads | rivals |
 | [Enclosing inputs](enclosing-inputs.md) | A leader fetches its tasks' foreign inputs in batches | measured |
 | [Handles](handles.md) | A design by which names leave the commit. Its first stage is a patch | measured |
+| [Following names](following-names.md) | A task goes where most of its names are | measured |
+| [Planning once](planning-once.md) | A commit need not look up its inputs again | measured |
 | [The night's cost](night-cost.md) | A loaded thread's messages all gather, and a worker wakes once for many tasks | measured |
 | [Pacing by delay](pacing-by-delay.md) | Every submitter yields to late stores. A congestion window cost too much | rivals |
 
@@ -156,6 +158,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [The number of replicas](number-of-replicas.md) | It changes by joint consensus, and a new cluster's stores form groups | a model and the simulator |
 | [Even leaders](even-leaders.md) | Leaderships pass along alternating paths | rivals |
 | [Stripes](stripes.md) | One whole copy and a parity stripe | a model and the simulator |
+| [Crowds](crowds.md) | A file that all machines read is passed on by up to 256 holders | measured |
+| [Busy holders](busy-holders.md) | A writer's patience follows what all holders but the last take | measured |
 | [The bad night](bad-night.md) | One script for one machine or many, and what its first runs showed | measured |
 
 ## SQL and watching
@@ -221,6 +225,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Readers of a busy log](mount-readers-of-busy-logs.md) | A file that Linux may take for too long gives no more pages | rivals |
 | [A function's values](python-values.md) | Sealed files in memory, mapped by each task; small values come with their task | measured |
 | [Short programs](short-programs.md) | A program's files move while others run | measured |
+| [A quiet store](quiet-store.md) | What it spends, and two changes that gained too little | measured |
 | [S3 and shared disks](outside.md) | An output is committed in the cluster, and then exported | reasoning |
 
 ## Checking

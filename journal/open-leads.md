@@ -4,10 +4,18 @@ Models that read the code, the manual and this journal listed these flaws. Some 
 None has a script, and none is fixed. Each is to end as a fix, as a real try that shows that it does not happen, or as [a known issue](../README.md#known-issues).
 [The check for 0.2](runs/release-check.md) has a few smaller findings. The leads about losses and wrong answers [have been settled](leads-settled.md).
 
+## An answer may be wrong
+
+| lead | what may happen |
+| --- | --- |
+| `set-back-clock-overlaps-tasks` | If the cluster's clock is set back between a task's end and its report, [its recorded times can overlap another's](bugs/wrong-clock-mistimes-tasks.md#the-second-rule-moved-a-right-start), and `verify` then says `Overfull`. The work does not overlap. From reading. |
+
 ## Somebody may get in
 
 | lead | what may happen |
 | --- | --- |
+| `rescued-directory-is-open` | A team's directory that an unsafe recovery rescues into the root is open to all. |
+| `closed-team-shows-more-than-listed` | `files.writer` and `jobs.error` show a team's task ids to others, and a lock that a stranger took before the directory was closed still blocks the team. |
 | `revoked-store-fools-clients` | A revoked store's file can pose as a store to [clients whose files are older than the revocation](bugs/revoked-store-fools-clients.md). |
 | `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
 | `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
@@ -28,9 +36,13 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `restart-of-stores-loses-live-workers` | After a restart of all stores, each worker opens up to seven connections. On four cores, [490 tasks of 2,000 workers ran again](without-partition-0.md); on eight, none. |
 | `starved-nodes-rerun-tasks` | On machines that are [far short of cores](where-the-time-goes.md#a-thousand-nodes-at-b7b1f2df), workers lose their leases, and a task that loses six fails. |
 | `zone-cut-returns-tasks` | When one of three or four zones is cut off, writers try its holders one by one until they are known to be silent, and [give their tasks back](where-the-time-goes.md#the-bad-night). |
+| `stripes-are-slow-on-uneven-machines` | On 216 machines with broken links the true bytes made [94 tasks a second each](where-the-time-goes.md#the-true-bytes-at-842bd6b7), where release 0.2 once made 130, and `verify` did not end in 90 s. |
+| `saturated-stores-delay-tasks` | On eight saturated cores the slowest 1% wait [3.7 to 5.5 s](night-cost.md), against 1 to 2 s at `ddf19c2d`. |
+| `first-closing-fails-uploads` | Large uploads that are under way fail once when a cluster's first team directory is set. |
+| `full-team-cannot-shrink-a-file` | A team at its ceiling cannot replace a file by a smaller one. On a mount, the `rm` after a refused save gives `EIO`. |
 | `get-of-a-growing-log-fails` | `fs get` of a log to which a mount appends said "deleted or replaced while it was being read" in 5 of 2,357 reads. |
 | `readers-resume-late` | With three of a stripe's holders down, waiting tasks resumed 14 s after one was back. `task explain` meanwhile blamed the stores. |
-| `worker-outlives-its-local-cluster` | Four workers outlived the clusters of Python's tests, on a very busy machine. SIGTERM ended them. The cause is unknown. |
+| `worker-outlives-its-local-cluster` | If a local cluster's folder or program is deleted while it runs, `down` cannot stop it, and [its workers go on](bugs/worker-outlives-its-local-cluster.md). |
 | `mapped-reader-of-a-busy-log-gets-sigbus` | A read-only map of a log that two machines append to got SIGBUS in several runs, also in format 13. |
 | `users-mount-gives-a-map-sigbus` | On a mount that is not root's, a map with no open descriptor gets `SIGBUS` once a lock has shown a shorter version. From reading. |
 | `one-end-changes-all-waiting-rows` | A store can take [twice its memory limit](bugs/one-end-changes-all-waiting-rows.md) when millions of tasks wait. `run` submits only a little ahead, and so avoids it. |

@@ -1,20 +1,24 @@
 # Open work
 
 Each target, its latest figure, and what is left. *Before* is `ddf19c2d`. Format 14 is not released.
-Most figures are single runs on a busy machine, and none is from separate machines.
+Most figures are single runs on a busy machine. [Where the time goes](where-the-time-goes.md) has those from separate machines.
+
+## First
+
+1. **Run the true bytes against *before* on the same machines**, 16 and then 64. The one run of them with stripes on real machines [was slow](where-the-time-goes.md#the-true-bytes-at-842bd6b7), on a broken network.
+2. **Run the night on sixteen stores against *before*.** It was 0.93 x, before [the changes to its cost](night-cost.md).
+3. Repeat [the recorded check](checks.md), with its new scenario `stripes`.
 
 ## Losses and wrong answers
 
-[The README](../README.md#known-issues) lists each, with a script. Every earlier lead [is settled](leads-settled.md).
+[The README](../README.md#known-issues) lists each, with a script. [The open leads](open-leads.md) have one more about recorded times, and two about teams.
 
 | name | state |
 | --- | --- |
-| `second-drain-misses-a-last-copy` | **Fix this first.** It is a loss, `ddf19c2d` has it too, and it has had no attempt: [its file](bugs/second-drain-misses-a-last-copy.md) |
+| `preempted-reader-may-see-padding` | It was forced on an emulated Linux with `preempt=full`, and has had no attempt. Try direct I/O for `O_RDWR` handles |
 | `live-pid-lock-looks-stale` | Two attempts failed, so the guard wins: [its file](bugs/open/live-pid-lock-looks-stale.md) |
 | `copied-credential-not-hidden` | No guard holds without `--run-as` |
-| `retired-stores-revive`, `directory-lock-covers-only-the-mount` | They have no whole fix. The first now also covers a grown cluster's first store, started from a folder that is older than `replicas set`. That case has no script and no attempt |
-
-The first table of [the open leads](open-leads.md) has three new ones without a script. **They go ahead of all speed work:** `unreached-finalizer-loses-its-bytes`, `preempted-reader-may-see-padding` and `forced-removal-leaves-one-copy`.
+| `retired-stores-revive`, `directory-lock-covers-only-the-mount` | They have no whole fix. The first also covers a grown cluster's first store, started from an image of its whole disk |
 
 Until `tablestack upgrade`, the stores act as in format 13. The fixes of temporary outputs, remnants, ids, moves and partition 0 therefore begin with the upgrade.
 
@@ -36,16 +40,12 @@ Until `tablestack upgrade`, the stores act as in format 13. The fixes of tempora
 
 ### What has not been checked
 
-- No tester has tried teams, steering, outside data, lineage, `replicas set`, locality, enclosed inputs or functions' values. Nor has one tried the changes for partition 0 and [thrashing](thrashing.md), or the latest fixes of the mount's padding and of finalizers.
-- [The recorded check](checks.md) has not been repeated since those changes, but for the short form in `scripts/test`.
-- A model that read the changed checks found these **less strict** than at `ddf19c2d`. They need tightening:
-  - The fault trials' `documents.rs` excuses a rewrite's `ESTALE` by any overlapping rival, and accepts an empty file during or after a failed rewrite. That follows the mount's new rule. `doctored.rs` has lost its demands for a prompt refusal and about a rival rewrite.
-  - The histories' mount writes by renaming, so no overwrite in place is recorded. Their judge excuses a named probe while its sender's partition is down.
-  - The simulator's `replicas.rs` skips its comparison at term 0 if the format differs from the first.
-  - The test of an owner that would outlive Python's exit has lost its gzip case, and its comparison with a local disk.
-- The tests of teams and steering have not run twenty times each. `million-reads-never-start` was fixed without a test.
-- Two failures of the simulator are [open leads](open-leads.md): `resumed-submission-fails-during-a-raise` and `forced-removal-leaves-one-copy`.
-- Nextflow, Cromwell and Toil have not run on the new `srun`. The mount has run only on Linux 6.18, and Python only as 3.11.
+- Models that did not write them have tested stripes, teams' directories and steering, outside data, lineage and `fs cp`. The test of stripes had no network partitions, and came before the changes for busy holders and crowds. That of teams had no Python, mailboxes or dashboard.
+- No tester has tried the fixes that followed: exports' tickets, the closing of `/.outside`, and reading a copy back before fewer copies let the others go. Nor has one tried the overlap of programs and their files, freed results, placement by names, or the changes for partition 0 and [thrashing](thrashing.md).
+- The simulator has no exports and no teams' rights, and seldom reaches placement by names. Nothing checks that followers keep taking deltas in every shape.
+- Most new tests have not run twenty times. `million-reads-never-start` was fixed without a test, and so was `ConsumeMail` during a raise.
+- `format13::a_backup_goes_on` timed out once at a load of 548, and was not looked into.
+- Exports have not run on AWS or NFS. Cromwell and Toil have not run on the new `srun`. Python has run only as 3.11.
 
 ### What the fixes cost
 
@@ -61,85 +61,83 @@ Until `tablestack upgrade`, the stores act as in format 13. The fixes of tempora
 | `scripts/quick` after an edit of the scheduler; of the store | 120 s | 44 s; 29 s, before the new features |
 | a release binary after those edits | 90 s | 59 s; 43 s, likewise |
 | the README's first command | 240 s | 218 s, likewise |
-| `scripts/test` with warm dependencies | 15 minutes | 711 s, likewise. From nothing it now takes 1,006 s |
-| whole runs that have passed in a row | 3 | 0. The latest, at `ed1efec1`, failed three tests, which have been mended. The cluster tests then failed once, by `second-drain-misses-a-last-copy` |
+| `scripts/test` with warm dependencies | 15 minutes | 711 s, likewise |
+| whole runs that have passed in a row | 3 | RUNS |
 
-[Three sleeps](named-steps.md#load) still stand for events. The binary's and the extension's features [are not unified](build-times.md#not-done), so `cargo build -p tablestack` builds DataFusion anew.
+[Three sleeps](named-steps.md#load) still stand for events. `cargo build -p tablestack` [builds DataFusion anew](build-times.md#not-done), and `cargo test -p tablestack-net` does not compile alone.
 
 ## The bad night
 
-[Its script](bad-night.md) has run only on one machine, at a quarter of the capacity. That run was verified.
+It has run [once on a thousand nodes](where-the-time-goes.md#the-bad-night), for 240 s, and without a verdict.
 
 | | must reach | latest |
 | --- | --- | --- |
-| its end | 25% later | not measured at 80% of the capacity, or on a thousand nodes |
-| longest stall; reruns on live workers | 2 s; none | 1.1 s by a count that was too lax and has been tightened, so measure it again; none |
-| p99 wait; an urgent task | 100 ms; 1 s | 23 ms; 0.25 s |
-| twice the capacity | 90% | [77 to 82%](pacing-by-delay.md) |
+| its end | 25% later | 18% later than its pace, with faults 2.5 times as often |
+| longest stall; reruns on live workers | 2 s; none | not measured; **4,928**, at the zone's loss. A stripe now leaves out a failing zone, which has not run there |
+| p99 wait; an urgent task | 100 ms; 1 s | 23 ms; 0.25 s, on one machine at a quarter of its capacity |
+| twice the capacity | 90% | [97%](pacing-by-delay.md#on-sixteen-stores), on sixteen stores |
 | rebuilding a store; a holder | 30% of the disk | 125 MB/s, which is 6% of tmpfs; not begun |
 
-[`replicas set N`](number-of-replicas.md) and placement in groups are done. After a restart of all stores, 2,000 workers still open 12,000 connections.
+Machines that are far short of cores still lose workers, and can fail tasks. After a restart of all stores, 2,000 workers still open 12,000 connections.
 `slow-disks-rerun-tasks`, `shuffled-job-stalls-stores-short-of-memory` and `wide-senders-double-a-stores-memory` are open, and seven nights have not been run.
 
 ## The bytes run
 
-These are from network namespaces, with the folders in memory.
+These are from [sixteen network namespaces](locality.md) with links of 800 Mbit/s, and the folders in memory.
 
-| | must reach | on main | with [the patch for stripes](stripes.md) |
+| | must reach | before | latest |
 | --- | --- | --- | --- |
-| bytes sent for each byte written, a fair night | 2.0 | [2.11 with free slots; 2.8 under a backlog](locality.md) | 1.85 to 2.23, without locality |
+| bytes sent for each byte written: a night with files cut to 4 MB; a shuffle | 2.0; 2.4 | 3.07; 3.13 | 1.66 to 1.86; 2.03 |
+| tasks a second | 1.4 x | 612 | 1,265 and 1,350 |
 | bytes on disk | 2.4 | 3.0 | 2.30 |
-| tasks a second | 1.4 x | no gain | 1.4 x on thin links, in one pair |
+| CPU of holders and workers: full links; a real disk and free links | 0.7 x | 10.3; 7.0 ms | 5.7 to 6.7; **7.2 to 7.7 ms** |
+| CPU of the stores | 0.6 x | | no fair pair |
+| [one file for 32 machines](crowds.md), of 400 MiB and not 2 GB | 3 x | | 1.96 x |
 
-The patch is whole, but has had no tester and no long sweep. Its journal file has the steps for merging it.
-Not begun: a shuffle's figure, the CPU of holders, workers and stores, a file that every machine reads, and why few large files became slower. On saturated links a quarter of all blocks are [sent twice](locality.md#why-a-backlog-defeats-it).
+[What stands in the way](busy-holders.md#where-the-cpu-goes) is the cost of each request, and the whole copy's trip through TLS to its own machine. A `sim` task also keeps its slot while it saves.
+Files under 64 KiB still have three copies. Repair is not many to many. Why few large files became slower in format 13 is unknown.
 
 ## The rate run
 
-No target is met.
-
 | | must reach | latest |
 | --- | --- | --- |
-| store and worker CPU a task; the night's rate | 0.6 x, 0.75 x; 1.4 x | unchanged as far as measured: about 62 µs, 30 µs and 270,000 a second. The night has not been timed against *before* since teams and lineage |
-| other shapes | half the night, or 2 x | [Enclosed inputs](enclosing-inputs.md) give a shuffle 1.5 x. `overwriting` costs the stores 190 µs, and `monorepo` 228 |
-| the operator's query | 100 ms | [194 to 233 ms](pacing-by-delay.md) |
+| store CPU a task; worker CPU | 0.6 x; 0.75 x | [0.84 to 1.0 x; 0.80 to 0.92 x](night-cost.md) |
+| one machine | 1.4 x | 0.98 to 1.16 x |
+| sixteen stores | 1.5 x | 0.93 x, or 310,000 a second, before those changes |
+| [other shapes](following-names.md), times *before* and as a share of the night | 2 x, or 0.5 | `overwriting` 2.2 and 0.56; `skewed-shuffle` 1.16 and 0.51; **`all-to-all` 1.12 and 0.25; scattered deletions 0.99 and 0.24** |
+| the operator's query | 100 ms | 730 ms on sixteen stores, as before. [Pacing cost too much rate](pacing-by-delay.md#on-sixteen-stores) |
 
-[Handles](handles.md) are designed, and their first stage is a patch whose gain is within the noise. Flat exchanges, columns and the split of `Scheduler` are not begun.
+The night's profile is flat: names, deltas and the system take half. On machines, the stores also send and write five times the payload. The two slow shapes leave a third of the cores idle, and nobody has traced what they wait for.
+Flat exchanges, columns, [handles](handles.md) and the split of `Scheduler` are not built.
 
 ## Real tasks
 
-These are three runs on eight quiet cores. The musts are multiples of the peers' earlier figures, since Ray did not run beside them.
-
-| tasks a second | before this work | must reach | latest |
+| [programs](short-programs.md), times `xargs`; three runs on eight cores | before | must reach | latest |
 | --- | --- | --- | --- |
-| empty functions | 8,800 | 14,200 | 9,560 to 10,830 |
-| a graph of them | 2,780 | 8,340 | 6,700 to 7,350 |
-| a chain | 104 | 406 | 156 to 175 |
-| a result of 1 MB; of 100 MB | 196; 2.6 | 430; 6.8 | 181 to 198; 2.8 |
-| 100 MB to 100 tasks | 7.6 | 175 | 176 to 195 |
-| calls submitted | 9,200 | 37,000 | 11,700 to 15,000, with workers on the same cores |
+| `sort` of 4 kB | 0.81 | 1 | 1.14 to 1.22; 0.83 to 1.12 against the quicker runs of `xargs` |
+| `minimap2` | 0.61 | 0.85 | 0.67 to 0.70, with no gain in the rate itself |
+| `sort` of 750 kB | 0.20 | 0.45 | 0.33 to 0.36 |
+| [Nextflow through `sbatch`](slurm-commands.md), times its local executor | 0.23 | 0.6 | 0.25 |
 
-[The journal](python-values.md) has the next steps. Results are not freed yet, and a value is kept once for each worker process, not for each machine.
+| [functions](python-values.md) a second; medians of three on a busy machine | on disk | on tmpfs | Ray beside them | must reach, times Ray |
+| --- | --- | --- | --- | --- |
+| empty ones | 9,372 | 10,949 | 3,977 | 3 |
+| a graph | 6,694 | 6,695 | 3,477 | 2 |
+| a chain | 195 | 488 | 296 | 0.7 |
+| a result of 1 MB; of 100 MB | 279; 3.9 | 303; 4.4 | 448; 17.9 | 0.6; 0.15 |
+| calls submitted, with workers on the same cores | 26,075 | 25,735 | 13,128 | 5 |
 
-Programs are as slow on main as before. [A patch](short-programs.md) overlaps them with their files, and mends `urgent-call-waits-in-a-worker` and `late-worker-gets-no-functions`, which both fail on main.
-
-| times `xargs` | must reach | with the patch |
-| --- | --- | --- |
-| `sort` of 4 kB | 1, at 2.8 ms of CPU | 0.92, at 2.96 ms |
-| `minimap2` | 0.85 | 0.60 |
-| `sort` of 750 kB | 0.45 | 0.31 |
-
-A quiet store is not made cheaper yet. A hop of a chain of `sim` tasks takes 1.6 ms, and costs the three stores 1.2 ms of CPU, 25 switches of threads and 45 system calls. No function stands out in its profile. At rest they use 0.1 cores.
-Nextflow's rate and a night of real programs are not begun.
+The load slowed Ray too, so measure these again on quiet cores. 100 MB to 100 tasks met its target earlier, at 176 to 195 a second. An executor uses at most 16 partitions, and a value is kept once for each worker process.
+[A quiet store](quiet-store.md) is no cheaper for a chain. A night of real programs makes 1,300 tasks a second on eight cores, and its figure is not in the README yet. `late-mount-is-unreadable-under-landlock` still shows.
 
 ## Teams, outside data and lineage
 
-| | done | left |
-| --- | --- | --- |
-| [teams](shares-of-slot-time.md) | pause, resume, priority, retry after a cancellation, shares, ceilings on slots and priority, `disk_mb` | [Teams' directories](team-directories.md), `--bytes`, refusals in `events`, the dashboard's panel, two teams through failovers, `short-tasks-use-little-of-a-teams-ceiling` |
-| [outside data](outside.md) | inputs, exports, `fs put` and `get`, backups, `--idle-exit`, the scaler | A copy that moves no bytes, and backups that resume. Copies under `/.outside` are never freed, and would be open to every team. A large input reaches 0.75 of s5cmd in a debug build, against 0.8 |
-| [lineage](lineage.md) | lineage, `job explain`, `job timeline`, `history`, the dashboard | Functions' values. Two million tasks take 9 s to explain, and 38 s for a timeline. A lookup among ten million was timed only in the tables. Two faults of the dashboard remain |
+| | left |
+| --- | --- |
+| [teams](team-directories.md) | Shares through failovers are not tested. `short-tasks-use-little-of-a-teams-ceiling`: a team gets 28 to 46% of its ceiling, and a tester saw 15 to 26% with tasks of 50 to 200 ms. SQL's refusals, upgrades and restores name nobody in `events`. The dashboard's panel has not been seen in a browser |
+| [outside data](outside.md) | Exports' tickets are not timed, and have had no tester. Only `task log` names an outage. A bucket's backup needs room in `$TMPDIR` |
+| [lineage](lineage.md) | The planted input and slow worker were found among 660 programs, not 100,000. A lookup among ten million was timed only in the tables. The browser tests have no proxy and no real cut, and nobody has looked at the screenshots again |
 
 ## The release
 
-Not begun. The manual is over its length.
+Not begun. The manual has 74,000 words with its generated references, and is far over its length.

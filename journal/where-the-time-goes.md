@@ -15,6 +15,7 @@ A disk wrote a burst of 2 GB at 2.6 GB/s or more. Their processors differ by up 
 | the rate run, full size | `ddf19c2d` | 125 s | 34 s | 3.6 | computed and sent |
 | | `b7b1f2df` | 141 s | 34 s | 4.1 | computed and sent |
 | the true bytes, 1/160 of the night | `b7b1f2df` | 55 s | 19 s | 2.9 | sent |
+| the true bytes, a tenth of the night | `842bd6b7` | 198 s | 40 s | 4.9 | not measured; tasks waited in full slots |
 
 ## The rate run at `b7b1f2df`
 
@@ -99,6 +100,32 @@ Three stores, and 29 machines with a holder and a worker of 64 slots. It was ver
 
 The tail is 0.7 s. The machines sent at three quarters of their links' speed, so they must send less. A task also kept its slot while it sent, for 234 ms beyond its sleep, and the slots were 87% full.
 The machines with the most stolen time ran half as many tasks as the others, and ended with them.
+
+## The true bytes at `842bd6b7`
+
+This build has stripes, and the changes for locality and busy holders. The plan was the whole night, as eighty jobs on 232 machines, with sixteen stores of 8 cores and four submitters. **Three things went wrong.**
+
+- Seventeen machines could not be set up, two stores among them. Those two were replaced, and then lacked links to up to thirty machines for much of the run. 216 machines took part, and some of them lacked links too.
+- At the rate that this gave, the night would have cost more machine time than we had to spare. We stopped after eight jobs.
+- We gave the machines back before noticing that their counters had not been fetched. So what they did with their time, and the bytes that they sent, are unknown.
+
+**The limit is 40 s**: 1.25 times 3.05 TB over 216 links of 440 MB/s. The slots need 32 s. Four million tasks took 198 s, which is 20,200 a second, or 94 for each machine. Five ran again, with one lost worker.
+The operator's query was right 178 times of 178. **The run is not verified**: no `verify` had ended when we stopped, about 90 s after the first began.
+
+| seconds until | half of the machines | 90% | the last |
+| --- | --- | --- | --- |
+| running | 187.6 | 189.5 | 197.6 |
+
+| a task's ms | mean | median | p99 |
+| --- | --- | --- | --- |
+| ready to leased | 2,963 | 149 | 47,663 |
+| leased to started | 91 | 56 | 391 |
+| started to ended | 490 | 403 | 1,931 |
+| ended to recorded | 67 | 54 | 256 |
+
+Every slot was leased whenever we looked, and a task held its slot for 380 ms beyond its sleep. Half of the large inputs were read locally, as before those changes. The slowest machine ran a ninth of the median one's tasks.
+**This may be a regression.** Release 0.2 made 130 tasks a second on each of 256 sound machines, and `b7b1f2df` 157 on each of 29. A stripe waits for the slowest of six holders, where copies waited for three, and a writer is now more patient.
+The broken links are the other suspect. Only a run against `ddf19c2d` on the same machines can tell.
 
 ## A thousand nodes at `b7b1f2df`
 
