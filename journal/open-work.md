@@ -43,6 +43,7 @@ Until `tablestack upgrade`, the stores act as in format 13. The fixes of tempora
 - Models that did not write them have tested stripes, teams' directories and steering, outside data, lineage and `fs cp`. The test of stripes had no network partitions, and came before the changes for busy holders and crowds. That of teams had no Python, mailboxes or dashboard.
 - No tester has tried the fixes that followed: exports' tickets, the closing of `/.outside`, and reading a copy back before fewer copies let the others go. Nor has one tried the overlap of programs and their files, freed results, placement by names, or the changes for partition 0 and [thrashing](thrashing.md).
 - The simulator has no exports and no teams' rights, and seldom reaches placement by names. Nothing checks that followers keep taking deltas in every shape.
+- `a_holder_on_the_writers_machine_makes_no_other_seem_slow` may pass without its fix, since its limit was raised. The simulator's `--gathering` now always has the rule for loaded threads, so the other case gets less cover.
 - Most new tests have not run twenty times. `million-reads-never-start` was fixed without a test, and so was `ConsumeMail` during a raise.
 - `format13::a_backup_goes_on` timed out once at a load of 548, and was not looked into.
 - Exports have not run on AWS or NFS. Cromwell and Toil have not run on the new `srun`. Python has run only as 3.11.

@@ -120,6 +120,12 @@ def test_an_owner_that_would_outlive_pythons_exit_ends_its_file(cluster, tmp_pat
     assert WRAPPERS[wrapped](cluster.files.cat(f"/{name}")) == b"whole"
 
 
+def test_an_owner_that_sys_keeps_ends_its_file(cluster, name):
+    source = SOURCE.format(library=LIBRARY, wrapped="file", owner=f"{OWNERS['list']}; sys.kept = out")
+    run(source, f"tablestack:///{name}")
+    assert cluster.files.cat(f"/{name}") == b"whole"
+
+
 def test_an_object_that_a_thread_still_uses_is_not_finalized(cluster, name):
     busy = """
 class Busy(Listed):
