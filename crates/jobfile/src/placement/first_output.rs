@@ -4,6 +4,7 @@
 //! A task that writes into a directory which has [spread](Spread) goes to the home of its file's name, whatever its group.
 //! A task that has no place in a group goes where the directory's first writer went, for its first [`DIRECTORY_TASKS`] writers.
 
+use super::writers::{DIRECTORIES, Directory};
 use super::{Placement, Position};
 use crate::block::{Block, Output, Ties};
 use crate::graph::Index;
@@ -11,18 +12,6 @@ use crate::names::Key;
 use tablestack_protocol::files::Spread;
 
 const DIRECTORY_TASKS: u32 = 512;
-/// How many directories are remembered. A newcomer takes the place of whatever was there.
-pub(super) const DIRECTORIES: usize = 1 << 15;
-
-/// What the kernel will probably make of a directory, judging by the tasks that write their first files there.
-#[derive(Clone, Copy)]
-pub(super) struct Directory {
-    key: Key,
-    maker: Position,
-    writers: u32,
-    /// How many of them are on other partitions than its maker.
-    visits: u32,
-}
 
 impl Placement {
     pub(super) fn place_by_first_output<T>(&mut self, block: &Block<T>, task: &Ties, indexes: &[Index]) {

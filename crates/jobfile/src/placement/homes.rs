@@ -3,9 +3,10 @@
 //! A name's home is the partition that made its directory, unless that has [spread](Spread). All this is only a guess from
 //! the order of the lines. A wrong one costs messages between partitions, and nothing else.
 
-use super::Position;
+use super::position::Position;
 use crate::names::Key;
 use crate::usage::{Act, Usage, Use};
+use std::collections::BTreeMap;
 use tablestack_protocol::files::Spread;
 
 /// How many directories are remembered. A newcomer takes the place of whatever was there.
@@ -60,7 +61,8 @@ impl Directory {
 
 #[derive(Default)]
 pub(super) struct Homes {
-    directories: Vec<Option<Directory>>,
+    /// By their slots.
+    directories: BTreeMap<usize, Directory>,
     /// The present block's, in the order of its [`Usage`].
     at_hand: Vec<Option<Directory>>,
     tasks: u64,
@@ -68,14 +70,14 @@ pub(super) struct Homes {
 
 impl Homes {
     pub fn begin_block(&mut self, usage: &Usage) {
-        self.directories.resize(DIRECTORIES, None);
-        let known = |&key: &Key| self.directories[key.slot(DIRECTORIES)].filter(|it| it.key == key);
+        let known =
+            |&key: &Key| self.directories.get(&key.slot(DIRECTORIES)).copied().filter(|it| it.key == key);
         self.at_hand.extend(usage.directories.iter().map(known));
     }
 
     pub fn end_block(&mut self) {
         for directory in self.at_hand.drain(..).flatten() {
-            self.directories[directory.key.slot(DIRECTORIES)] = Some(directory);
+            self.directories.insert(directory.key.slot(DIRECTORIES), directory);
         }
     }
 

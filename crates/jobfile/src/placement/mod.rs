@@ -22,23 +22,24 @@ mod by_names;
 mod clans;
 mod first_output;
 mod homes;
+mod position;
+mod writers;
+
+pub(crate) use position::Position;
 
 use crate::block::{Block, Local, Mentioned, Ties};
 use crate::graph::Index;
 use crate::names::{Key, Names};
 use crate::usage::Usage;
-use first_output::{DIRECTORIES, Directory};
 use homes::Homes;
 use tablestack_protocol::limits::MAX_TASK_NUMBER;
+use writers::{DIRECTORIES, Directory};
 
 const GROUP_TASKS: u32 = 2048;
 const FOLLOWERS: u8 = 16;
 /// A task's first prerequisite may be one that the whole job shares.
 const PREREQUISITES_TRIED: usize = 4;
 const LONGEST_RUN: u64 = 32;
-
-/// A position in the job's list of partitions.
-pub(crate) type Position = u16;
 
 #[derive(Clone, Copy)]
 pub(crate) struct TaskAddress {

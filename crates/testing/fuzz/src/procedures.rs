@@ -5,6 +5,7 @@ use serde::Deserialize;
 use tablestack_engine::Listed;
 use tablestack_kernel::OS;
 use tablestack_protocol::admin::{AddStore, Revoke, SetReplicas, SetStoreState};
+use tablestack_protocol::audit::NoteEvents;
 use tablestack_protocol::backup::{
     CloseForRestore, CommitRestore, LocatePlace, OpenBackupEpoch, PinBytes, PlanRestore, UnpinBytes,
 };
@@ -33,7 +34,7 @@ use tablestack_protocol::membership::TendMap;
 use tablestack_protocol::procedure::{CallId, Invocation, Opened, Procedure};
 use tablestack_protocol::remnants::GivePaths;
 use tablestack_protocol::sections::ReadSection;
-use tablestack_protocol::steering::{AwaitSteering, HoldTask, JoinTeam, SetTeam, SteerJob};
+use tablestack_protocol::steering::{AwaitSteering, HoldTask, JoinTeam, NoteBytes, SetTeam, SteerJob};
 use tablestack_protocol::streams::{Deliver, Trim};
 use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
 use tablestack_protocol::volumes::{
@@ -80,7 +81,7 @@ any_of!(Call:
     PinBytes, UnpinBytes, OpenBackupEpoch, CloseForRestore, PlanRestore, CommitRestore, ReserveRoom,
     RaiseFormat, GivePaths,
     ConsumeMail, OpenOrResumeJob, RelayPins, CloseRelay, SetReplicas,
-    SteerJob, SetTeam, JoinTeam, HoldTask
+    SteerJob, SetTeam, JoinTeam, HoldTask, NoteEvents, NoteBytes
 );
 any_of!(Read:
     AwaitAnswer, GetMap, GetEpoch, GetJob, ListJobs, ListTasks, ExplainTask, ReadMail, Receive, List,

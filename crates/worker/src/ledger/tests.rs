@@ -254,7 +254,7 @@ fn only_the_reports_of_long_tasks_gather_and_they_leave_just_before_the_leaders_
 
 #[test]
 fn a_report_lets_at_most_two_departures_pass_and_none_if_a_brief_task_has_ended() {
-    for (has_brief_task, departures) in [(false, 2), (true, 0)] {
+    for (has_brief_task, wait) in [(false, 2 * GATHER + GATHER / 2), (true, LINGER / 2)] {
         let (mut scenario, session) = Scenario::running(0..SLOTS - 1);
         scenario.pass(24 * GATHER);
         (0..4).for_each(|lease_id| scenario.finish(session, lease_id));
@@ -262,7 +262,7 @@ fn a_report_lets_at_most_two_departures_pass_and_none_if_a_brief_task_has_ended(
             scenario.on_assignments(assignments(session, SLOTS - 1..SLOTS));
             scenario.finish(session, SLOTS - 1);
         }
-        scenario.pass(departures * GATHER + GATHER / 2);
+        scenario.pass(wait);
         assert!(scenario.send().is_none());
         scenario.pass(GATHER / 4);
         assert!(scenario.send().is_some());

@@ -89,6 +89,8 @@ fn every_recipe_finds_what_is_stuck_while_a_partition_is_down() {
         let leases = "select task from leases where partition_id = 3 order by 1";
         session.await_rows(leases, "first\nsave\nsecond");
         session.await_rows("select sum(slots) from leases where partition_id = 3", "2");
+        // The worker wants a reserve for a while after `save` has ended, and the next task would go into it.
+        session.await_rows("select max(reserve) from sys.sessions where partition_id = 3", "0");
         submit(&cluster, job, 3, "next", nap());
         submit(&cluster, job, 4, "publish", Spec { after: 1, ..nap() });
         submit(&cluster, job, 5, "report", Spec { messages: 2, ..nap() });

@@ -1,0 +1,2 @@
+/// A position in the job's list of partitions.
+pub(crate) type Position = u16;
