@@ -36,7 +36,7 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `restart-of-stores-loses-live-workers` | After a restart of all stores, each worker opens up to seven connections. On four cores, [490 tasks of 2,000 workers ran again](without-partition-0.md); on eight, none. |
 | `starved-nodes-rerun-tasks` | On machines that are [far short of cores](where-the-time-goes.md#a-thousand-nodes-at-b7b1f2df), workers lose their leases, and a task that loses six fails. |
 | `zone-cut-returns-tasks` | When one of three or four zones is cut off, writers try its holders one by one until they are known to be silent, and [give their tasks back](where-the-time-goes.md#the-bad-night). |
-| `stripes-are-slow-on-uneven-machines` | On 216 machines with broken links the true bytes made [94 tasks a second each](where-the-time-goes.md#the-true-bytes-at-842bd6b7), where release 0.2 once made 130, and `verify` did not end in 90 s. |
+| `stripes-are-slow-on-uneven-machines` | On 216 machines with broken links the true bytes made [94 tasks a second each](where-the-time-goes.md#the-true-bytes-at-842bd6b7), where release 0.2 once made 130. On 32 sound ones they are faster than at `ddf19c2d`. |
 | `saturated-stores-delay-tasks` | On eight saturated cores the slowest 1% wait [3.7 to 5.5 s](night-cost.md), against 1 to 2 s at `ddf19c2d`. |
 | `first-closing-fails-uploads` | Large uploads that are under way fail once when a cluster's first team directory is set. |
 | `full-team-cannot-shrink-a-file` | A team at its ceiling cannot replace a file by a smaller one. On a mount, the `rm` after a refused save gives `EIO`. |

@@ -5,7 +5,7 @@ Most figures are single runs on a busy machine. [Where the time goes](where-the-
 
 ## First
 
-1. **Run the true bytes against *before* on the same machines**, 16 and then 64. The one run of them with stripes on real machines [was slow](where-the-time-goes.md#the-true-bytes-at-842bd6b7), on a broken network.
+1. **Run the true bytes against *before* on 64 machines or more.** They are 1.2 to 1.3 x on 32, but the one run on 216 [was slow](where-the-time-goes.md#the-true-bytes-at-842bd6b7), on a broken network. The whole night of 30 TB has not run with stripes.
 2. **Run the night on sixteen stores against *before*.** It was 0.93 x, before [the changes to its cost](night-cost.md).
 3. Repeat [the recorded check](checks.md), with its new scenario `stripes`.
 
@@ -63,7 +63,7 @@ Until `tablestack upgrade`, the stores act as in format 13. The fixes of tempora
 | a release binary after those edits | 90 s | 59 s; 43 s, likewise |
 | the README's first command | 240 s | 218 s, likewise |
 | `scripts/test` with warm dependencies | 15 minutes | 711 s, likewise |
-| whole runs that have passed in a row | 3 | RUNS |
+| whole runs that have passed in a row | 3 | 0. The latest, at `3353bf4a`, took 1,140 s from nothing and failed five tests, which have been mended |
 
 [Three sleeps](named-steps.md#load) still stand for events. `cargo build -p tablestack` [builds DataFusion anew](build-times.md#not-done), and `cargo test -p tablestack-net` does not compile alone.
 
@@ -84,7 +84,8 @@ Machines that are far short of cores still lose workers, and can fail tasks. Aft
 
 ## The bytes run
 
-These are from [sixteen network namespaces](locality.md) with links of 800 Mbit/s, and the folders in memory.
+[On 32 real machines](where-the-time-goes.md#against-ddf19c2d-on-32-sound-machines) 1.64 bytes are sent for each, against 2.86. The rate is **1.18 to 1.30 x**, the CPU of holders and workers **0.93 x**, and that of the stores 0.66 x at 3,900 tasks a second.
+The table is from [sixteen network namespaces](locality.md) with links of 800 Mbit/s, and the folders in memory.
 
 | | must reach | before | latest |
 | --- | --- | --- | --- |

@@ -5,6 +5,7 @@
 1. At its full 40 million tasks on 2,000 workers, how far is the rate run from the least time of its machines? Are they busy, waiting, or held up by a tail?
 2. The same for the true bytes, before and after stripes.
 3. Does the bad night hold on a thousand nodes, at four fifths of their capacity? What breaks first?
+4. Added after a slow run on a broken network: on sound machines, are stripes slower than `ddf19c2d`?
 
 **Method.** [`bench/time-sheet`](../bench/README.md#time-sheet) reads Linux's counters on every machine each second, and asks SQL for the tasks' times. Each table is one run, with three replicas, fsync, TLS and the operator's query.
 The machines are virtual, with 4 cores each. Their network is a tunnel that runs on those cores, and is nearly all of *others' CPU*. With plain TCP among sixteen, each sent and received 440 MB/s (260 to 600) for 2.4 cores.
@@ -15,6 +16,8 @@ A disk wrote a burst of 2 GB at 2.6 GB/s or more. Their processors differ by up 
 | the rate run, full size | `ddf19c2d` | 125 s | 34 s | 3.6 | computed and sent |
 | | `b7b1f2df` | 141 s | 34 s | 4.1 | computed and sent |
 | the true bytes, 1/160 of the night | `b7b1f2df` | 55 s | 19 s | 2.9 | sent |
+| the true bytes, 1/200 of the night, on slower machines | `ddf19c2d` | 67 s | 13 s | 5.0 | computed and sent |
+| | `842bd6b7` | 51 s; 56 s | 13 s | 3.8; 4.2 | computed and sent |
 | the true bytes, a tenth of the night | `842bd6b7` | 198 s | 40 s | 4.9 | not measured; tasks waited in full slots |
 
 ## The rate run at `b7b1f2df`
@@ -124,8 +127,51 @@ The operator's query was right 178 times of 178. **The run is not verified**: no
 | ended to recorded | 67 | 54 | 256 |
 
 Every slot was leased whenever we looked, and a task held its slot for 380 ms beyond its sleep. Half of the large inputs were read locally, as before those changes. The slowest machine ran a ninth of the median one's tasks.
-**This may be a regression.** Release 0.2 made 130 tasks a second on each of 256 sound machines, and `b7b1f2df` 157 on each of 29. A stripe waits for the slowest of six holders, where copies waited for three, and a writer is now more patient.
-The broken links are the other suspect. Only a run against `ddf19c2d` on the same machines can tell.
+**We feared a regression.** Release 0.2 made 130 tasks a second on each of 256 sound machines, and `b7b1f2df` 157 on each of 29. A stripe waits for the slowest of six holders, where copies waited for three, and a writer is now more patient.
+The broken links and slower processors are the other suspects. The next runs show no regression on 32 machines. On 216 that is still unknown.
+
+### Against `ddf19c2d`, on 32 sound machines
+
+There were three stores. Some of these machines had older processors, and their links were not measured, so **the limit of 13 s** assumes the others' 440 MB/s. The builds ran one job file in turn: new, old, new.
+
+| | tasks a second | sent for each byte | packets a task | CPU a task: holders and workers; stores |
+| --- | --- | --- | --- | --- |
+| `842bd6b7` | 3,895, and 3,545 | 1.64 | 46 | 10.7 ms; 750 µs |
+| `ddf19c2d` | 2,993 | 2.86 | 63 | 11.5 ms; 1,140 µs |
+
+That is 1.30 and 1.18 times the rate. Only the last run was verified. That took 56 s, and we had cut the others off at 40. So the slow `verify` above was probably no fault. These are the first run's tables.
+
+200,000 tasks and 151 GB took 51.4 s, or 3,895 tasks a second. Tasks held 83% of the slots' time. The machines sent 1242.5 kB and 45.56 packets a task, or 1.64 for each byte written, and read 70% of large inputs locally.
+
+| seconds until | half of the machines | 90% | the last | which was |
+| --- | --- | --- | --- | --- |
+| submitting | 0.8 | 0.8 | 0.8 | node35 |
+| running | 48.8 | 49.7 | 51.4 | node32 |
+| recording | 50.8 | 51.4 | 51.4 | store-1 |
+
+| a task's ms | mean | median | p99 |
+| --- | --- | --- | --- |
+| ready to leased | 1852 | 87 | 36666 |
+| leased to started | 93 | 62 | 391 |
+| started to ended | 416 | 307 | 2002 |
+| ended to recorded | 54 | 47 | 168 |
+
+| machines, to the 90% | computing | our system calls | others' CPU | stolen | idle for the disk | idle | least idle | disk busy | MB/s sent: mean; most | received | written |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 with store | 16% | 10% | 21% | 7% | 4% | 42% | 39% | 34% | 11; 12 | 11; 11 | 19; 21 |
+| 32 with holder and worker | 17% | 17% | 31% | 8% | 10% | 17% | 8% | 63% | 160; 196 | 159; 191 | 236; 266 |
+| 1 with submitter | 0% | 0% | 2% | 0% | 0% | 98% | 98% | 0% | 0; 0 | 0; 0 | 0; 0 |
+
+| µs a task | running | waiting for a core |
+| --- | --- | --- |
+| holder/sockets | 6042.4 | 22890.2 |
+| worker/workers | 4614.4 | 2257.0 |
+| store/replicas | 554.2 | 366.1 |
+| store/writer | 131.0 | 103.2 |
+| store/sockets | 67.0 | 100.8 |
+
+**The bottleneck has moved from the links to the cores.** The machines send 43% less for each task, and only 160 MB/s, but are as busy as before. The tunnel still takes 31% of them, for 46 packets a task, and a holder's threads wait four times as long for a core as they run.
+The tail is 1.7 s. What stands in the way is the number of requests and packets, which [convoys](busy-holders.md#convoys-which-are-not-in) would cut, and the slots that tasks hold while they save.
 
 ## A thousand nodes at `b7b1f2df`
 
