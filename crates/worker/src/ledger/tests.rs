@@ -254,13 +254,18 @@ fn only_the_reports_of_long_tasks_gather_and_they_leave_just_before_the_leaders_
 
 #[test]
 fn a_report_lets_at_most_two_departures_pass_and_none_if_a_brief_task_has_ended() {
-    for (has_brief_task, wait) in [(false, 2 * GATHER + GATHER / 2), (true, LINGER / 2)] {
+    let cases =
+        [(false, false, 2 * GATHER + GATHER / 2), (true, false, LINGER / 2), (true, true, GATHER / 2)];
+    for (has_brief_task, long_one_ends_last, wait) in cases {
         let (mut scenario, session) = Scenario::running(0..SLOTS - 1);
         scenario.pass(24 * GATHER);
         (0..4).for_each(|lease_id| scenario.finish(session, lease_id));
         if has_brief_task {
             scenario.on_assignments(assignments(session, SLOTS - 1..SLOTS));
             scenario.finish(session, SLOTS - 1);
+        }
+        if long_one_ends_last {
+            scenario.finish(session, 4);
         }
         scenario.pass(wait);
         assert!(scenario.send().is_none());
