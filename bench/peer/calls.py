@@ -95,6 +95,11 @@ def empty(system: System, count: int) -> Figures:
     return figures
 
 
+def one_by_one(system: System, count: int) -> None:
+    for number in range(count):
+        assert system.gather([system.submit(same, number)]) == [number]
+
+
 def layers(width: int, system: System, count: int) -> None:
     futures = expected = list(range(1, width + 1))
     for _ in range(count // width):
@@ -117,6 +122,7 @@ def shared(system: System, count: int) -> None:
 SYSTEMS = {"tablestack": on_tablestack, "ray": on_ray, "dask": on_dask}
 # Each with its count of calls or arrays, and whether `--tasks` scales that.
 SHAPES: dict[str, tuple[Callable[[System, int], Figures | None], int, bool]] = {
+    "one_by_one": (one_by_one, 200, False),
     "chain": (functools.partial(layers, 1), 300, False),
     "empty": (empty, 40_000, True),
     "graph": (functools.partial(layers, 200), 20_000, True),
@@ -152,11 +158,17 @@ def main() -> None:
     parser.add_argument("--system", choices=SYSTEMS, required=True)
     parser.add_argument("--tasks", type=int, default=40_000, help="how many empty calls; the graph has half")
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=list(SHAPES))
+    parser.add_argument(
+        "--client-cores", type=int, nargs="+", help="where this program moves after the start"
+    )
     args = parser.parse_args()
     with harness.sandbox() as folder, SYSTEMS[args.system](folder) as system:
         # Every interpreter starts, and imports numpy.
         system.gather([system.submit(nap) for _ in range(64)])
         passed_on(80, system, 500)
+        for thread in psutil.Process().threads() if args.client_cores else []:
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(thread.id, args.client_cores)
         figures = {shape: measure(system, shape, args.tasks) for shape in args.shapes}
     common.report(figures)
 

@@ -137,8 +137,7 @@ def trial(options, folder, name, stores):
         recorder,
         options.seed,
         f"{options.store_flags} {scenario.flags}",
-        scenario.on_volume,
-        scenario.replicas,
+        scenario,
     )
     with open(f"{folder}/plan.json", "w") as file:
         json.dump(dict(binary=options.binary, url=cluster.must("sql --url").strip()), file)

@@ -26,7 +26,8 @@ def ip(host):
 
 
 def on(machine):
-    return [] if machine == HUB else ["nsenter", f"--net=/run/netns/h{machine}"]
+    path = f"/run/netns/h{machine}"
+    return ["nsenter", f"--net={path}"] if os.path.exists(path) else []
 
 
 def sh(script, stdin=None):
@@ -34,7 +35,10 @@ def sh(script, stdin=None):
 
 
 class Network:
-    def __init__(self):
+    """In a flat one, all addresses are on the hub's loopback, and nothing can be cut."""
+
+    def __init__(self, is_flat):
+        self.is_flat = is_flat
         self.hosts, self.rules, self.lock = [HUB], {}, threading.Lock()
         sh(
             f"mkdir -p /run/netns && mount -t tmpfs none /run/netns && ip link set lo up &&"
@@ -44,6 +48,8 @@ class Network:
     def add(self, host, machine=None):
         """The machine takes that host's address, also from another machine."""
         machine = machine or host
+        if self.is_flat:
+            return sh(f"ip address add {ip(host)} dev lo")
         sh(
             f"ip netns add h{machine} && ip link add v{machine} up type veth peer eth0 netns h{machine} &&"
             f"ip route replace {ip(host)} dev v{machine} && ip -n h{machine} -batch -",
@@ -155,19 +161,20 @@ class Process:
 class Cluster:
     """Each store's folder is copied when it is `bootstrapped`, and `early` in its first life, as machine images would be."""
 
-    def __init__(self, folder, binary, stores, recorder, seed, flags="", on_volume=False, replicas=3):
+    def __init__(self, folder, binary, stores, recorder, seed, flags, scenario):
         self.folder, self.binary, self.recorder, self.flags = folder, binary, recorder, flags.split()
-        self.network, self.stores, self.last_host, self.seed = Network(), [], 0, seed
+        self.network, self.stores, self.last_host, self.seed = Network(scenario.is_flat), [], 0, seed
         self.random, self.ghosts, self.hub, self.mounts = random.Random(seed), [], [], []
-        self.holders = []
+        self.holders, self.bucket = [], None
         self.network.add(LAPTOP)
         [os.mkdir(f"{folder}/data/{kind}") for kind in ("stores", "workers", "mounts")]
-        self.volume = Volume(f"{folder}/data/stores") if on_volume else None
+        self.volume = Volume(f"{folder}/data/stores") if scenario.on_volume else None
         self.access = os.environ["TABLESTACK_CLUSTER"] = f"{folder}/keys/access.toml"
         initial = " ".join(f"--store {ip(host + 1)}:{PORT}" for host in range(stores))
         self.must(
             f"init --dir {folder}/keys {initial} --partitions {PARTITIONS}",
-            f"--replicas={replicas}",
+            f"--replicas={scenario.replicas}",
+            *(f"--zone={zone}" for zone in scenario.zones),
         )
         for number in range(1, stores + 1):
             subprocess.run(
@@ -231,7 +238,7 @@ class Cluster:
 
     def start_clients(self):
         self.mounts = self.mounts or [self.new_mount(number) for number in range(2)]
-        self.hub = [self.new_client(HUB, role).start() for role in ("work", "use_mounts")]
+        self.hub = [self.new_client(HUB, role).start() for role in ("work", "use_mounts", "overwrite")]
         for store in self.stores:
             store.client = self.new_client(store.host).start()
 

@@ -74,6 +74,8 @@ def holders(cluster: Cluster, options: argparse.Namespace, draw: random.Random) 
 
 def stripes(cluster: Cluster, options: argparse.Namespace, draw: random.Random) -> None:
     harm_holders(cluster, options, draw, STRIPE_HOSTS, zones=len(STRIPE_HOSTS))
+    widest = cluster.rows("select max(width) from volumes")
+    cluster.expect("coverage", "the widest stripe", widest, [["4"]])
 
 
 def harm_holders(

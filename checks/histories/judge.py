@@ -8,11 +8,13 @@ import bisect
 import errno
 import itertools
 import math
+import re
+import zlib
 from collections import Counter, defaultdict
 
 from cluster import HUB
 from promises import CHECKS, KNOWN_ISSUES, OCCASIONAL, label
-from record import NO_ROOM
+from record import ALONE, NO_ROOM, SHARED, pack
 
 ACCOUNTS, OPENING_BALANCE, TOKENS, LEAVES = 6, 100, 4, 4
 REASSIGN_S = 10 + 1  # The promise, and a second for the function's interpreter to start.
@@ -22,7 +24,7 @@ GIVING_UP = ("Unavailable", "OutcomeUnknown", f"OSError: [Errno {errno.EBUSY}]")
 ROOM_S = 10  # For a store to find that its disk has room again.
 FAILOVER_S = 3  # A query may be lost with the store that it was sent to.
 NEEDED = "submit run results tallies program outputs cancel retry archive archives claims author pair nest traces".split()
-NEEDED += "resubmit rmdir journal ledger book grow late_read post print".split()
+NEEDED += "resubmit rmdir journal ledger book grow late_read post print overwrite reread".split()
 STEADY = (
     "send look step put get mv snapshot query claim append".split()
 )  # These must also succeed after the last fault.
@@ -78,6 +80,7 @@ class Judge:
             self.minority,
             self.liveness,
             self.roles,
+            self.exports,
             self.sights,
             self.coverage,
         ]:
@@ -101,7 +104,7 @@ class Judge:
             elif op.f == "command":
                 check = (
                     "members"
-                    if op.command.startswith("node")
+                    if op.command.startswith(("node", "replicas"))
                     else "night"
                     if "night-" in op.command
                     else "no-error"
@@ -151,6 +154,8 @@ class Judge:
                 "coverage",
                 f"no {f} succeeded after the last fault",
             )
+        if "zones" in self.exercises:
+            self.demand(sum(op.is_struck for op in self.ok["move"]) > 2, "coverage", "few faults met a move")
         self.demand(any(op.file > 1 for op in self.ok["pair"]), "coverage", "no query saw an author at work")
         for check in sorted(CHECKS.keys() - OCCASIONAL | self.exercises):
             self.demand(self.judged[check], "coverage", f"{check} had nothing to judge")
@@ -296,6 +301,21 @@ class Judge:
                 op,
             )
 
+    def backed_up(self, box, vector):
+        """How many of the original's letters a restored mailbox surely has. It also got the credits that were on their way."""
+        sent = {
+            letter
+            for source in self.letters
+            for count, step in self.changes["consumed", source]
+            for _, letter in step.sends
+            if count <= vector["consumed", source]
+        }
+        late = [n for n, letter in enumerate(self.letters[box], 1) if letter in sent]
+        arrived = vector["arrived", box]
+        return bisect.bisect_left(
+            range(arrived), arrived, key=lambda n: n + len(late) - bisect.bisect_right(late, n)
+        )
+
     def snapshots(self):
         seen = []
         for op in self.ok["snapshot"]:
@@ -341,8 +361,10 @@ class Judge:
             shown, hidden = [], []
             for counter, its in changes.items():
                 edge = bisect.bisect_right(its, vector[counter], key=lambda it: it[0])
-                shown += [change for _, change in its[max(edge - 8, 0) : edge]]
                 hidden += [change for _, change in its[edge : edge + 8]]
+                if hasattr(op, "is_copy") and counter[0] == "arrived":
+                    edge = bisect.bisect_right(its, self.backed_up(counter[1], vector), key=lambda it: it[0])
+                shown += [change for _, change in its[max(edge - 8, 0) : edge]]
             latest = max((change.t0 for change in shown), default=0)
             pairs = [(a, b) for a in hidden if by(a) < latest for b in shown if by(a) < b.t0]
             for check, bad in (
@@ -409,30 +431,53 @@ class Judge:
                         reads[writers[0].id].append(op)
         self.zones(puts, reads)
 
-    def overwrites(self) -> None:
+    def overwrites(self, key: int) -> None:
         """An overwrite empties the file and then fills it. It is refused only if the other mount has filled it meanwhile."""
-        writes, reads = {op.id: op for op in self.all["overwrite"]}, defaultdict(list)
+        writes, reads = {op.id: op for op in self.all["overwrite"] if op.key == key}, defaultdict(list)
+        saved = [op for op in writes.values() if op.res == "ok"]
+        rereads = [op for op in self.all["reread"] if op.key == key]
 
         def overlapping(op):
             ends = lambda it: it.t1 if it.res in ("ok", "refused") else math.inf
             return [it for it in writes.values() if it is not op and it.t0 < op.t1 and op.t0 < ends(it)]
 
-        def may_be_empty(read):
-            """One without an answer may have left the file empty, until a later one has filled it."""
-            filled = max((it.t0 for it in self.ok["overwrite"] if it.t1 < read.t0), default=None)
-            return filled is None or any(it.t1 + LATE_S > filled for it in overlapping(read))
+        def unfinished(read):
+            """One without an answer may have left the file so, until a later one has filled it."""
+            filled = max((it.t0 for it in saved if it.t1 < read.t0), default=-math.inf)
+            return [it for it in overlapping(read) if it.t1 + LATE_S > filled]
 
-        for op in self.all["overwrite"]:
+        def may_be_empty(read):
+            return not any(it.t1 < read.t0 for it in saved) or unfinished(read)
+
+        def is_true_start(read, write):
+            """The save of another file of its process saves as much of an overwrite as has been written."""
+            start = pack(write.id, write.size)[:-1][: read.part["length"]]
+            is_start = read.part == dict(length=len(start), crc=zlib.crc32(start))
+            return key == SHARED and is_start and write in unfinished(read)
+
+        def may_have_saved(write):
+            """A refused one has saved its start at most, and one within a page is never split."""
+            return write.res != "refused" or (key == SHARED and write.size > 4096)
+
+        for op in writes.values():
             if op.res == "refused":
-                has_rival = any(it.mount != op.mount and it.res != "refused" for it in overlapping(op))
+                has_rival = any(it.mount != op.mount and may_have_saved(it) for it in overlapping(op))
                 self.demand(has_rival, "register", "an overwrite was refused for no rival", op)
-        for op in self.all["reread"]:
+        for op in rereads:
             if op.res == "refused":
                 self.demand(may_be_empty(op), "register", "a file that nobody was changing was not read", op)
             elif op.res == "ok" and op.value is None:
                 self.demand(may_be_empty(op), "register", "the file was empty, and nobody had emptied it", op)
             elif op.res == "ok" and self.demand(op.value in writes, "register", "nobody wrote that", op):
-                reads[op.value].append(op)
+                write, is_part = writes[op.value], hasattr(op, "part")
+                if is_part:
+                    self.demand(is_true_start(op, write), "register", "it is not a whole version", write, op)
+                if not is_part or write.res != "refused":  # Its start may be saved, and the rest refused.
+                    reads[op.value].append(op)
+        self.demand(saved and any(reads.values()), "coverage", f"no overwrite of file {key} was read")
+        self.figures["reads of the start of an overwrite"] = sum(
+            hasattr(op, "part") for op in self.ok["reread"]
+        )
         self.zones(writes, reads)
 
     def zones(self, puts, reads):
@@ -545,7 +590,8 @@ class Judge:
 
     def mounts(self):
         self.appends("append", "journal", "append")
-        self.overwrites()
+        self.overwrites(ALONE)
+        self.overwrites(SHARED)
         for op in self.ok["rmdir"]:
             self.demand(op.made == op.exists != op.removed, "rmdir", "not exactly one has won", op)
 
@@ -610,6 +656,24 @@ class Judge:
             self.demand(op.code != 2, "coverage", "the intruder's command is malformed", op)
         for op in self.ok["traces"]:
             self.demand(not op.intruded, "roles", "an intruder's directory exists", op)
+
+    def exports(self):
+        """A job's `own` is what its winning attempt wrote. The jobs of one call are in the order of their submission."""
+        for op in self.ok["exports"]:
+            owns = [job["own"] for job in op.jobs]
+            places = [owns.index(it) if it and it in owns else -1 for it in op.sights]
+            what = f"the object was {op.sights}, and the jobs wrote {owns}"
+            self.demand(min(places) >= 0 and places == sorted(places), "exports", what, op)
+            self.demand(places[-1] == len(owns) - 1, "exports", what, op)
+            for n, job in enumerate(op.jobs):
+                if job["code"] == 0:
+                    fits = job["at_end"] in owns[n:] and job["copy"] == job["own"] is not None
+                else:
+                    fits = n < len(owns) - 1 and "later job" in str(job["errors"])
+                self.demand(fits, "exports", f"a job ended with {job}, among {owns}")
+                staged = "/.outside/" + re.sub(":/+", "/", op.url)
+                due = [["wrote", path] for path in (staged, f"/{job['name']}/small") if job["own"]]
+                self.demand(job["lineage"] == due, "lineage", f"the record of {job} is not {due}")
 
     def leases(self):
         runs, slowest = group(self.all["run"], lambda op: op.task), []

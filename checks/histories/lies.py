@@ -1,12 +1,14 @@
 """Tells one lie at a time in an honest record. The check that it names must complain more than it did."""
 
 import copy
+import zlib
 from collections import Counter
 from types import SimpleNamespace
 
 from cluster import HUB
 from judge import Judge
 from promises import CHECKS, label
+from record import ALONE, SHARED, pack
 
 
 class Liar:
@@ -30,6 +32,18 @@ class Liar:
 
     def change(self, f, where=lambda op: True, **changes):
         vars(self.take(f, where)).update(changes)
+
+    def read_part(self, key, skip=0, delay=0):
+        """With no `skip` and no `delay`, it is the true start of an overwrite that is under way."""
+        write = self.take("overwrite", lambda op: op.key == key and op.size > 5000)
+        part = dict(length=4096, crc=zlib.crc32(pack(write.id, write.size)[skip : skip + 4096]))
+        times = dict(t0=write.t1 + delay, t1=write.t1 + 2 * delay) if delay else {}
+        self.add(write, id="lie", f="reread", value=write.id, part=part, **times)
+
+    def refuse_both(self, key, size):
+        for mount in range(2):
+            changes = dict(id=f"lie{mount}", t0=-2, t1=-1, res="refused", key=key, size=size, mount=mount)
+            self.add(self.take("overwrite"), **changes)
 
     def swap_sends(self):
         one = self.take("send", lambda op: op.host == HUB)
@@ -131,7 +145,8 @@ class Liar:
 
 
 SIGHTS = """others-go-on deleting transfer restored forced wiretap stranger steady rights secrets buried
-    priority wide duels backup evicted cramped shared-blobs clone upgrade""".split()
+    priority wide duels backup evicted cramped shared-blobs clone upgrade
+    two-holders zones teams ceilings pause shapes values""".split()
 LIES = [
     (
         "mail-saved",
@@ -157,6 +172,11 @@ LIES = [
         "a stale read of an overwritten file",
         lambda it: it.again_later("reread", lambda op: op.value),
     ),
+    ("register", "a part of an overwrite is not its start", lambda it: it.read_part(SHARED, skip=1)),
+    ("register", "a finished overwrite is read in part", lambda it: it.read_part(SHARED, delay=1e-6)),
+    ("register", "a process's only file is read in part", lambda it: it.read_part(ALONE)),
+    ("register", "two short overwrites refuse each other", lambda it: it.refuse_both(SHARED, 10)),
+    ("register", "two lone overwrites refuse each other", lambda it: it.refuse_both(ALONE, 2_300_000)),
     ("register", "damaged bytes", lambda it: it.change("get", value="damaged")),
     ("rename", "two renames of one name both win", lambda it: it.add(it.take("mv"), id="lie")),
     ("rename", "a stale listing", lambda it: it.again_later("ls", lambda op: op.tokens)),
@@ -244,6 +264,22 @@ LIES = [
     ("others-go-on", "a partition with a majority stalls", Liar.stall_beside_outage),
     ("step-atomic", "a step outlasts the restore that took it back", Liar.undo_a_step),
     *[(check, "something else is seen", lambda it, check=check: it.other_sight(check)) for check in SIGHTS],
+    (
+        "exports",
+        "a losing attempt's object is seen",
+        lambda it: it.take("exports").sights.insert(0, "lie 12"),
+    ),
+    (
+        "exports",
+        "an earlier job replaces a later one's object",
+        lambda it: it.take("exports", lambda op: len(set(op.sights)) > 1).sights.reverse(),
+    ),
+    (
+        "exports",
+        "a job is done before its export",
+        lambda it: it.take("exports").jobs[-1].update(at_end=None),
+    ),
+    ("lineage", "a record is lost", lambda it: it.take("exports").jobs[-1]["lineage"].pop()),
     ("export", "`COPY` loses its rows", lambda it: it.change("export", copied=[])),
     ("roles", "an observer writes", lambda it: it.change("intrusion", code=0)),
     (

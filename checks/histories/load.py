@@ -17,7 +17,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import tablestack
 from cluster import HERE, HUB, PARTITIONS, SQL_PORT, ip
-from record import NO_ROOM, Recorder
+from record import ALONE, NO_ROOM, SHARED, Recorder, pack
 
 ACCOUNTS, OPENING_BALANCE = [f"bank{n}" for n in range(6)], 100
 REGISTERS, TOKENS, PARENTS, TALLIES, LEAVES = 4, 4, 6, 3, 4
@@ -31,12 +31,6 @@ SNAPSHOT = {
         group by worker) l on l.worker = w.worker where w.busy <> coalesce(l.leased, 0) or w.busy > w.slots""",
     "leases": "select count(*) from (select 1 from leases where job is not null group by job, task having count(*) > 1)",
 }
-
-
-def pack(text, size):
-    """Bytes that say what they are, so that any damage shows."""
-    head = f"{text}|{size}|".encode()
-    return head + (head * (size // len(head) + 1))[:size]
 
 
 def unpack(data):
@@ -586,23 +580,27 @@ class Load:
         else:
             self.call("get", read, number, key=key, mount=number)
 
-    def overwriter(self, number: int) -> None:
+    def overwriter(self, number: int, key: int) -> None:
         """A file that both mounts overwrite in place, and that is therefore empty now and then."""
-        id, path = self.recorder.new_id(), self.mounted(number, "/overwritten")
+        id, path = self.recorder.new_id(), self.mounted(number, f"/overwritten{key}")
+        size = self.random.choice([10, 10, 90_000, 2_300_000])
 
         def write() -> None:
             with open(path, "wb") as file:
-                file.write(pack(id, self.random.choice([10, 10, 90_000, 2_300_000])))
+                file.write(pack(id, size))
 
-        def read() -> dict[str, str | None]:
+        def read() -> dict[str, object]:
             with open(path, "rb") as file:
                 data = file.read()
-            return dict(value=unpack(data) if data else None)
+            if not data or not unpack(data).startswith("damaged"):
+                return dict(value=unpack(data) if data else None)
+            named = data[:200].decode(errors="replace").split("|")[0]
+            return dict(value=named, part=dict(length=len(data), crc=zlib.crc32(data)))
 
         if self.random.random() < 0.4:
-            self.call("overwrite", write, number, id, key=0, mount=number)
+            self.call("overwrite", write, number, id, key=key, size=size, mount=number)
         else:
-            self.call("reread", read, number, key=0, mount=number)
+            self.call("reread", read, number, key=key, mount=number)
 
     def appender(self, number):
         """Some lines are longer than a page, at whose end Linux splits a write."""
@@ -651,13 +649,14 @@ class Load:
     def use_mounts(self):
         """In a process that starts no other, since a child would save each open file when it closes its copy."""
         self.repeat(
-            [
-                (it, 0.3, number)
-                for it in (self.mount_user, self.overwriter, self.appender)
-                for number in range(2)
-            ]
+            [(it, 0.3, number) for it in (self.mount_user, self.appender) for number in range(2)]
+            + [(self.overwriter, 0.3, number, SHARED) for number in range(2)]
             + [(self.remover, 0.5)]
         )
+
+    def overwrite(self):
+        """In a process of its own, since a save first saves what its process has so far written to other files."""
+        self.repeat([(self.overwriter, 0.3, number, ALONE) for number in range(2)])
 
     def submitter(self):
         id, log = self.recorder.new_id(), f"{self.folder}/record/runs.jsonl"

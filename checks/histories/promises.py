@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-# known_issues.py sees to it that these scripts are exactly the issues that the README lists.
+# known_issues.py sees to it that these scripts are exactly the issues that the documents list.
 KNOWN_ISSUES = [path.stem for path in (Path(__file__).resolve().parents[1] / "known").rglob("*-*")]
 
 CHECKS = {
@@ -90,7 +90,7 @@ CHECKS = {
     "wiretap": ("S5", "the network reads nothing, replays nothing, and changes bytes to no effect"),
     "stranger": (
         "S5 S10",
-        "a stranger gets `/health`, and nothing else; a store's own port takes no TLS 1.2",
+        "a stranger gets only `/health` and a fixed page; a store's own port takes no TLS 1.2",
     ),
     "steady": ("C20", "with no fault, no partition has an election"),
     "rights": ("S3", "each role may do just what its table says"),
@@ -114,6 +114,24 @@ CHECKS = {
     ),
     "clone": ("C37", "a second process on a copy of a holder's folder ends, and the first goes on"),
     "upgrade": ("C36", "`upgrade` is refused beside an older process, and otherwise raises the format"),
+    "two-holders": (
+        "D13 D25 F25",
+        "a striped file, or its copy, is read though two of its holders are destroyed",
+    ),
+    "zones": (
+        "C52 C79 C82 C83",
+        "a zone is lost in mid-move, and replicas end apart and in the number that was set",
+    ),
+    "teams": ("S34", "a stranger reads and changes nothing in a team's directory, and a member does"),
+    "ceilings": ("J107 S35", "a team keeps to its slots, and a full one is refused and can delete"),
+    "pause": ("J9 J105", "no task begins in a paused or cancelled job, which then ends right"),
+    "exports": (
+        "J102",
+        "an object is always a winning attempt's, whole, and never an earlier job's again",
+    ),
+    "lineage": ("J104", "a program that is done has one record of what it wrote, and another has none"),
+    "shapes": ("B15 J108 J109", "jobs that are placed by their names, and short programs, pass `verify`"),
+    "values": ("P21 P40 P41", "a large value reaches all its readers whole, and none sees another's writes"),
     "export": ("Q14 Q15", "in one transaction, `COPY` and `= ANY` give the rows of the plain query"),
     "roles": ("S1 S2", "neither an observer nor a revoked credential can write"),
     "coverage": (
@@ -155,6 +173,15 @@ OCCASIONAL = {
     "shared-blobs",
     "clone",
     "upgrade",
+    "two-holders",
+    "zones",
+    "teams",
+    "ceilings",
+    "pause",
+    "exports",
+    "lineage",
+    "shapes",
+    "values",
 }
 
 

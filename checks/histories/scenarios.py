@@ -1,5 +1,6 @@
 """What is done to one cluster. Each scenario has its own, so that one broken promise does not hide the others."""
 
+import argparse
 import contextlib
 import glob
 import json
@@ -14,17 +15,22 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 from urllib.request import Request, urlopen
 
+import exports
 import faults
 import rules
+import shapes
+import teams
 from backups import back_up_and_restore
 from cluster import HTTP_PORT, ip, sh
 from cramped import cramped
 from duels import overtaken, rewritten, rings, task
 from holders import holders, stripes
 from members import change_members, haunt, join, remove
+from pairs import pairs
 from undoing import Heirlooms, forced, restored
 from upgraded import upgraded
 from wiretap import wiretap
+from zones import ZONES, zones
 
 
 def mixed(cluster, options, draw):
@@ -78,6 +84,28 @@ def beside(play, *chores):
         [it.result() for it in loops]
 
     return both
+
+
+def dealt(*names):
+    """As `mixed`, with the same stores throughout, for half as long, and with only these faults if any are named.
+
+    On a volume, it ends with two power cuts.
+    """
+
+    def play(cluster, options, draw):
+        changes = dict(fixed_members=True, seconds=options.seconds / 2, only=names or options.only)
+        mixed(cluster, argparse.Namespace(**vars(options) | changes), draw)
+        in_turn(*["power_cut"] * 2 * bool(cluster.volume))(cluster, options, draw)
+
+    return play
+
+
+def exported(harm, *chores):
+    def play(cluster, options, draw):
+        exports.open_outside(cluster)
+        beside(harm, *[exports.exporter] * 4, *chores)(cluster, options, draw)
+
+    return play
 
 
 def small_files(cluster, options, draw):
@@ -183,10 +211,13 @@ class Scenario(NamedTuple):
     on_volume: bool = False
     replicas: int = 3
     undoes: bool = False  # It takes history back, and so runs its nights itself.
+    zones: str = ""  # A letter for each store.
+    is_flat: bool = False
 
 
 MILD = "night writes-go-on queries-go-on no-rerun"
 EVICTING = "--dead-after 8 --evict-above 1M"
+WORKER_FAULTS = ["kill_worker", "pause_worker", "cut_worker"]
 SCENARIOS = {
     "mixed": Scenario(mixed, [3, 5], "night"),
     "mild": Scenario(
@@ -242,6 +273,36 @@ SCENARIOS = {
     "full": Scenario(in_turn(*["full_disk"] * 3, "one_short"), [3], "room deleting", on_volume=True),
     "holders": Scenario(holders, [3], "night", on_volume=True),
     "stripes": Scenario(stripes, [3], "night", on_volume=True),
+    "pairs": Scenario(pairs, [3], "night two-holders"),
+    "zones": Scenario(
+        zones,
+        [len(ZONES)],
+        "night zones members minority writes-go-on",
+        "--dead-after 3000 --catch-up-rate 4M",
+        zones=ZONES,
+    ),
+    "cut_off": Scenario(in_turn(*["isolate", "unplug"] * 3), [3], "night minority writes-go-on"),
+    "teams": Scenario(
+        beside(dealt(), teams.trespass, teams.ceilings, teams.steering),
+        [3],
+        "night teams ceilings pause",
+        on_volume=True,
+    ),
+    "exports": Scenario(
+        exported(dealt(*faults.ALL, *WORKER_FAULTS * 3)),
+        [3],
+        "night exports lineage",
+        on_volume=True,
+    ),
+    "bucket": Scenario(
+        exported(dealt("kill", "pause", "kill_all", *WORKER_FAULTS[:2] * 2), exports.bucket_down),
+        [3],
+        "night exports lineage",
+        is_flat=True,
+    ),
+    "shapes": Scenario(
+        beside(dealt(), shapes.by_names, shapes.programs, shapes.values), [3], "night shapes values"
+    ),
     "cramped": Scenario(cramped, [3], "night cramped clone"),
     "duels": Scenario(beside(mixed, *[rings, overtaken, rewritten] * 3), [3], "night duels"),
     "backups": Scenario(beside(mixed, back_up_and_restore), [3], "night backup"),

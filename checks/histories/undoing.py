@@ -127,12 +127,17 @@ def forced(cluster, options, draw):
     heirlooms = Heirlooms(cluster, "forced")
     cluster.insist("exec --no-wait --name doomed -- sleep 1000")
     time.sleep(10)
-    with faults.round_of(cluster, ["unsafe_recovery"]):
+    with contextlib.ExitStack() as recovery:
+        recovery.enter_context(faults.round_of(cluster, ["unsafe_recovery"]))
         lost = force(cluster, draw)
-    heirlooms.look("after an unsafe recovery")
-    state = cluster.rows("select state from jobs where job = 'doomed'")
-    cluster.expect("forced", "the state of a job that was running", state, [["cancelled"]])
-    [join(cluster) for _ in lost]
+        if can_heal := len(cluster.stores) >= 3:
+            recovery.close()  # The survivors must become healthy before any store joins.
+        heirlooms.look("after an unsafe recovery")
+        state = cluster.rows("select state from jobs where job = 'doomed'")
+        cluster.expect("forced", "the state of a job that was running", state, [["cancelled"]])
+        if not can_heal:
+            cluster.expect_exit("forced", "status", 1)
+        [join(cluster) for _ in lost]
     cluster.insist("node settle")
     cluster.stop_clients(cluster.clients())
     time.sleep(3)  # For the messages that are on their way.

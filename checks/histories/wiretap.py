@@ -125,8 +125,12 @@ def call_as_stranger(cluster, url, address):
             http.client.HTTPSConnection(address, HTTP_PORT, timeout=30, context=tls)
         ) as web:
             web.request(method, path, "select * from files" if method == "POST" else None)
-            allowed = [200] if path == "/health" else [401, 403]
-            cluster.expect("stranger", f"the status of {method} {path}", web.getresponse().status, *allowed)
+            answer, allowed = web.getresponse(), [200] if path in ("/health", "/") else [401, 403]
+            cluster.expect("stranger", f"the status of {method} {path}", answer.status, *allowed)
+            if path == "/":
+                with open(cluster.binary, "rb") as file:
+                    is_fixed = answer.read() in file.read()
+                cluster.expect("stranger", "whether the dashboard's page is a constant", is_fixed, True)
     for flags in (dict(password="guess"), dict(sslmode="disable")):
         is_in = False
         with contextlib.suppress(psycopg.OperationalError):

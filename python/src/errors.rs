@@ -71,7 +71,6 @@ fn errno(refusal: &Refusal) -> Option<Errno> {
     if let Some(bar) = refusal.bar() {
         return Some(match bar {
             Bar::Closed { .. } | Bar::Job => Errno::EACCES,
-            Bar::Full { .. } => Errno::EDQUOT,
             Bar::NoTicket => Errno::ESTALE,
         });
     }
@@ -86,6 +85,7 @@ fn errno(refusal: &Refusal) -> Option<Errno> {
         FileError::IntoItself { .. } | FileError::Root => Errno::EINVAL,
         FileError::Changed(_) => Errno::ESTALE,
         FileError::Temporary { .. } => Errno::EPERM,
+        FileError::Full { .. } => Errno::EDQUOT,
         FileError::Closed(_) => Errno::EACCES,
         FileError::IntoTeams { .. } => Errno::EXDEV,
     })

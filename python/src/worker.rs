@@ -30,8 +30,9 @@ pub struct Worker {
     owed: u64,
 }
 
-/// A task's id, attempt and slots; its call; the size of each of its reads; and its values, if they have come with it.
-type Task<'py> = (String, u32, u32, Bound<'py, PyBytes>, Vec<u64>, Option<Vec<Bound<'py, PyBytes>>>);
+/// A task's id, attempt and slots; its call; the size of each of its reads; its values, if they have come with it;
+/// and the cluster's format.
+type Task<'py> = (String, u32, u32, Bound<'py, PyBytes>, Vec<u64>, Option<Vec<Bound<'py, PyBytes>>>, u8);
 
 #[derive(FromPyObject)]
 enum Returned<'py> {
@@ -162,9 +163,9 @@ impl Worker {
             if self.reader.fill_buf()?.is_empty() { Ok(None) } else { self.hear().map(Some) }
         });
         match next? {
-            Some(ToInterpreter::Run { id, attempt, slots, call, sizes, values }) => {
+            Some(ToInterpreter::Run { id, attempt, slots, call, sizes, values, format }) => {
                 let values = values.map(|all| all.iter().map(|value| PyBytes::new(python, value)).collect());
-                Ok(Some((id.into(), attempt, slots, PyBytes::new(python, &call), sizes, values)))
+                Ok(Some((id.into(), attempt, slots, PyBytes::new(python, &call), sizes, values, format.0)))
             }
             _ => Ok(None),
         }

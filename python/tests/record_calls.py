@@ -1,10 +1,12 @@
-"""Made `format13_calls.bin`, when it was run with the package of format 13. It stands for users' stored tasks."""
+"""Makes `formatNUMBER_calls.bin`, with the package of that format's release. Those stand for users' stored tasks."""
 
 import pickle
 import random
 import sys
 import zlib
 from pathlib import Path
+
+import numpy
 
 import tablestack
 from tablestack import calls, pickling
@@ -44,6 +46,7 @@ def make_calls():
         "constant": (len, (bytes(5000),), {}),
         "state": (count, (Sample(), 10), {}),
         "pieces": (count, (large, 20), {"again": large}),
+        "array": (lambda it: int(it.sum()), (numpy.arange(10_000),), {}),
         "references": (sizes.get, (MISSING,), {}),
         "callback": (lambda it: MISSING and it(), (lambda limit=MISSING: limit is MISSING,), {}),
         **{f"draw/{n}": (lambda it: (RNG.random(), it()), (draw_other,), {}) for n in range(2)},
@@ -57,22 +60,23 @@ class Recorder:
     def add_constant(self, id, bytes):
         self.constants.append((id, bytes))
 
-    def add(self, id, what, after, needs):
-        self.tasks.append((id, what, after))
-
 
 if __name__ == "__main__":
     recorder = Recorder()
-    caller = calls.Caller(recorder, lambda it: it.id if isinstance(it, tablestack.TaskId) else None)
+    caller = calls.Caller(
+        recorder, lambda it: it.id if isinstance(it, tablestack.TaskId) else None, b"", False
+    )
     for id, (function, args, kwargs) in make_calls().items():
-        caller.call(id, caller.function(function), args, kwargs, calls.DEFAULTS)
+        (call, _), after = caller.call(function, args, kwargs, calls.DEFAULTS)
+        recorder.tasks.append((id, call, after))
     with tablestack.LocalCluster(stores=1) as cluster, cluster.executor() as job:
         for constant in recorder.constants:
             job._native.add_constant(*constant)
-        for task in recorder.tasks:
-            job._native.add(*task, calls.DEFAULTS.needs)
+        for id, call, after in recorder.tasks:
+            job._native.add(id, (call, []), after, calls.DEFAULTS.needs)
         results = {id: job.future(id).result() for id, *_ in recorder.tasks}
     recorded = {"python": sys.version_info[:2], "results": results, **vars(recorder)}
-    recorded["exception"] = pickling.dump_value(Rejected("s1"))
+    recorded["exception"] = pickling.dump_in_one_pickle(Rejected("s1"))
+    recorded["value"] = pickling.dump_value((numpy.arange(10_000), lambda it: it + 1))
     Path(sys.argv[1]).write_bytes(zlib.compress(pickle.dumps(recorded)))
     print(results)

@@ -301,8 +301,11 @@ def test_a_map_with_a_buffer_never_ends_short_in_silence(cluster):
         list(short)
 
 
-def test_the_calls_that_format_13_has_stored_still_run(executor):
-    recorded = pickle.loads(zlib.decompress(Path(__file__).with_name("format13_calls.bin").read_bytes()))
+@pytest.mark.parametrize("format", [13, 14])
+def test_the_calls_that_a_released_format_has_stored_still_run(executor, format):
+    recorded = pickle.loads(
+        zlib.decompress(Path(__file__).with_name(f"format{format}_calls.bin").read_bytes())
+    )
     if recorded["python"] != sys.version_info[:2]:
         pytest.skip("the recorded bytecode is of another Python")
     for constant in recorded["constants"]:
@@ -312,3 +315,6 @@ def test_the_calls_that_format_13_has_stored_still_run(executor):
     assert {id: executor.future(id).result() for id in recorded["results"]} == recorded["results"]
     error = tablestack.unpickling.load_value(recorded["exception"])
     assert (type(error).__name__, error.args, error.sample) == ("Rejected", ("s1 is rejected",), "s1")
+    if format > 13:
+        array, increment = tablestack.unpickling.load_value(recorded["value"])
+        assert list(array) == list(range(10_000)) and increment(1) == 2

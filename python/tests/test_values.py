@@ -233,6 +233,22 @@ def test_only_a_named_job_keeps_the_links_of_a_chain_and_a_maps_results(cluster,
         assert errors.count(None) == (16 if is_named else 1) and len(errors) == 16
 
 
+def test_futures_may_be_dropped_while_their_job_is_being_removed(cluster, monkeypatch):
+    fetch = tablestack.futures._Unfetched.fetch
+
+    def drop_and_fetch(value):
+        made.clear()
+        # This returns once all that is to be freed has been.
+        executor._native.stop_releasing()
+        fetch(value)
+
+    with cluster.executor() as executor:
+        made = [executor.submit(numpy.ones, LONG) for _ in range(3)]
+        assert executor.submit(len, made).result() == 3
+        monkeypatch.setattr(tablestack.futures._Unfetched, "fetch", drop_and_fetch)
+    assert not made
+
+
 def test_a_forked_child_frees_nothing(cluster):
     source = """
         import numpy, os, tablestack

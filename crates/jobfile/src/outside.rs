@@ -54,9 +54,9 @@ impl Export {
         if id.len() > longest {
             return Err(format!("the id of a task with a URL among its outputs has at most {longest} bytes"));
         }
-        let exports = Vec::from_iter(outputs.iter().map(|(_, url)| url.clone()));
+        let exports = outputs.clone();
         // The arguments are only for people to read.
-        let argv = vec!["export".into(), exports[0].to_string()];
+        let argv = vec!["export".into(), exports[0].1.to_string()];
         let outside = Some(Box::new(Transfers { exports, ..Transfers::default() }));
         let program =
             Program { command: Command { argv, ..Command::default() }, outside, ..Program::default() };

@@ -296,7 +296,7 @@ impl Worker {
                 }
                 let envelope = Envelope { blob, proof, can_wait };
                 let redate =
-                    |it: &mut Exchange| piece::redate(&mut it.reports, &receipts, client.stamp().time);
+                    |it: &mut Exchange| piece::redate(&mut it.reports, &receipts, client.steady_time());
                 let renewals = client.send_dated(partition, exchange, envelope, redate).await?;
                 workshop.watchdogs.renewed(session, sent_at);
                 receipts.into_iter().for_each(|receipt| receipt.confirm());

@@ -164,7 +164,7 @@ def _account_of(error: BaseException) -> tuple[str, bytes]:
     summary = summary[:_SUMMARY_CHARACTERS]
     try:
         # A task's `SystemExit` must not end the program that waits for it.
-        pickled = pickling.dump_value(error) if isinstance(error, Exception) else b""
+        pickled = pickling.dump_in_one_pickle(error) if isinstance(error, Exception) else b""
     except Exception:
         pickled = b""
     return f"{summary}\n{text[-_TRACEBACK_CHARACTERS:]}", pickle.dumps((summary, text, pickled))
@@ -212,7 +212,7 @@ class _Interpreter:
             leftovers.exit_without_them()
 
     def _run(
-        self, next_task: tuple[str, int, int, bytes, list[int], list[bytes] | None]
+        self, next_task: tuple[str, int, int, bytes, list[int], list[bytes] | None, int]
     ) -> tuple[str | None, bytes | int]:
         """Returns the task's error, if any, and its value."""
         error: str | None = None
@@ -235,7 +235,14 @@ class _Interpreter:
         return error, value
 
     def _call(
-        self, id: str, attempt: int, slots: int, pickled: bytes, sizes: list[int], values: list[bytes] | None
+        self,
+        id: str,
+        attempt: int,
+        slots: int,
+        pickled: bytes,
+        sizes: list[int],
+        values: list[bytes] | None,
+        format: int,
     ) -> bytes | int:
         worker, call = self._worker, read_row(pickled)
         self._kills_leftovers = call.kills_leftovers
@@ -250,7 +257,10 @@ class _Interpreter:
         del load
         self._hooks.adopt_package_of(function)
         self._threads.watch()
-        value = pickling.dump_value(function(*args, **kwargs), self._file_for_result)
+        if format < 14:
+            value: bytes | int = pickling.dump_in_one_pickle(function(*args, **kwargs))
+        else:
+            value = pickling.dump_value(function(*args, **kwargs), self._file_for_result)
         if not call.kills_leftovers and leftovers.must_be_joined() and os.getpid() == self._process:
             self._is_spent = True
             self._threads.watch()

@@ -355,6 +355,8 @@ class Job(Submitter, concurrent.futures.Executor):
             if state == "cancelled":
                 self._native.cancel()
             self._await_end()
+        # A value that another thread frees meanwhile could not be fetched.
+        self._native.stop_releasing()
         self._resolver.fetch_large()
         self._is_being_removed = True
         self._native.remove()

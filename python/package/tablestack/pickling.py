@@ -136,6 +136,13 @@ class _DataPickler(_Pickler):
         return 0 if isinstance(item, _DEFINITIONS) else None
 
 
+class _PlainPickler(_Pickler):
+    """Leaves code to cloudpickle."""
+
+    def reducer_override(self, item: Any) -> Any:
+        return NotImplemented if type(item) is CodeType else super().reducer_override(item)
+
+
 @dataclass
 class _Reference:
     """Loads as the object at this place in the memo of the function's pickle."""
@@ -210,6 +217,14 @@ def dump_value(value: object, open_file: Callable[[], IO[bytes] | None] = lambda
         return packer.finish(pickle.dumps(value, _PROTOCOL))
     _Pickler(file := io.BytesIO(), None, packer.keeps_in_pickle).dump(value)
     return packer.finish(file.getvalue())
+
+
+def dump_in_one_pickle(value: object) -> bytes:
+    """A value as formats before 14 have it. Until `tablestack upgrade`, a worker or a program of theirs may load it."""
+    if value is None:
+        return b""
+    _PlainPickler(file := io.BytesIO()).dump(value)
+    return file.getvalue()
 
 
 def stand_in_for_task(position: int) -> Any:

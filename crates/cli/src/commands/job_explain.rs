@@ -11,11 +11,10 @@ const MOST_STRAGGLERS: usize = 100;
 const SHOWN: usize = 20;
 
 pub fn queries(job: &Job) -> [String; 5] {
-    let (submitted_at, job) = (output::timestamp(job.submitted_at), quote(&job.name));
+    let job = quote(&job.name);
     let worst = format!(
         "from stragglers where job = {job} order by has_peers desc, run_ms - usual_ms desc, task limit {MOST_STRAGGLERS}"
     );
-    let sum = |from: &str, to: &str| format!("coalesce(sum(date_part('epoch', {to} - {from})), 0) * 1000");
     [
         format!("select * from critical_path where job = {job} order by position"),
         format!("select * {worst}"),
@@ -28,13 +27,7 @@ pub fn queries(job: &Job) -> [String; 5] {
              where job = {job} and has_peers and step not like '%>export' group by worker order by excess_ms desc"
         ),
         format!(
-            "select count(*) as done,\n  {} as tasks_ms,\n  {} as slots_ms,\n  {} as inputs_ms,\n  {} as work_ms,\n  {} as commit_ms\n\
-             from tasks where job = {job} and state = 'done'",
-            sum(&format!("timestamptz '{submitted_at}'"), "ready_at"),
-            sum("ready_at", "leased_at"),
-            sum("leased_at", "started_at"),
-            sum("started_at", "ended_at"),
-            sum("ended_at", "finished_at"),
+            "select done, tasks_ms, slots_ms, inputs_ms, work_ms, commit_ms from job_times where job = {job}"
         ),
     ]
 }
@@ -76,6 +69,13 @@ pub async fn run(job: &Job, global: &Global) -> anyhow::Result<()> {
         ["position", "task", "state", "worker", retries, slots, inputs, work, commit],
         &longest,
     )?;
+    let guesses = path.iter().filter(|row| row["certain"] == false).count();
+    if guesses > 0 {
+        output::line(format_args!(
+            "{guesses} of its {} tasks may not be true prerequisites: `sim` tasks keep no edges, and others ended at the same instant",
+            path.len()
+        ))?;
+    }
     section(
         "Stragglers",
         ["task", "state", "worker", "attempt", "run_ms", "usual_ms", "has_peers"],

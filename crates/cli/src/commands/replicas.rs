@@ -43,6 +43,9 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
                 return Err(Exit::Failed.because("this needs format 14; run `tablestack upgrade` first"));
             }
             let volume_copies = large_files.unwrap_or(map.volume_copies().max(replicas.min(USUAL_COPIES)));
+            if replicas < map.copies {
+                node::read_back(global, &client, &map).await?;
+            }
             client.call(PartitionId::MAP, SetReplicas { replicas, volume_copies }).await?;
             explaining(&global.access()?, node::settle(global)).await?;
         }

@@ -64,7 +64,12 @@ impl Survey {
         );
         let set_aside =
             self.set_aside.iter().map(|it| format!("worker {} is set aside: {}", it.worker, it.why));
-        let alerts = self.alerts.iter().map(|it| format!("{} ({}): {}", it.subject, it.kind, it.detail));
+        let mut subjects = BTreeMap::<_, Vec<&str>>::new();
+        self.alerts
+            .iter()
+            .for_each(|it| subjects.entry((&it.kind, &it.detail)).or_default().push(&it.subject));
+        let alerts =
+            subjects.iter().map(|((kind, detail), all)| format!("{} ({kind}): {detail}", all.join(", ")));
         let lost = self.partitions.iter().filter_map(PartitionView::warning_of_loss);
         lost.chain(full)
             .chain(declining)

@@ -7,6 +7,9 @@ use tablestack_protocol::cluster::{
     self, Alert, ClusterMap, Protection, ReplicaRole, StoreState, StoreStatus,
 };
 
+/// No more holders than this are named for one trouble.
+const NAMED: usize = 3;
+
 #[derive(Default, Serialize)]
 pub struct VolumesView {
     pub count: u64,
@@ -73,19 +76,45 @@ impl VolumesView {
         let filling = (unsettled > 0 && !self.lacks_holders).then(|| {
             format!("{unsettled} of {count} volumes lack a copy, share a zone or are moving; if that lasts, see the table `holders`")
         });
-        let silent =
-            self.silent_holders.iter().map(|it| format!("{it} does not answer, and may hold volumes"));
-        let checking = self.checking_holders.iter().map(|it| format!("{it} is verifying its volumes"));
+        let silent = of_each(&self.silent_holders, "does not answer, and may hold volumes");
+        let checking = of_each(&self.checking_holders, "is verifying its volumes");
         let unconfirmed = self
             .unconfirmed
             .iter()
             .map(|why| format!("cannot tell whether the volumes have their copies: {why}"));
-        silent.chain(checking).chain(filling).filter(|_| count > 0).chain(unconfirmed).collect()
+        silent.into_iter().chain(checking).chain(filling).filter(|_| count > 0).chain(unconfirmed).collect()
     }
 
     pub(super) fn warning(&self) -> Option<String> {
         let count = self.unsettled;
         self.lacks_holders
             .then(|| format!("{count} volumes have too few copies; they need holders to copy to"))
+    }
+}
+
+/// A line for each of a few holders, or one line for many.
+fn of_each(names: &[String], what: &str) -> Vec<String> {
+    if names.len() <= NAMED {
+        return names.iter().map(|name| format!("{name} {what}")).collect();
+    }
+    vec![format!("each of {} holders ({}, ...) {what}", names.len(), names[..NAMED].join(", "))]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_silent_holders_share_one_line() {
+        let troubles = |count: usize| {
+            let silent_holders = (1..=count).map(|number| format!("h{number}")).collect();
+            VolumesView { count: 1, silent_holders, ..VolumesView::default() }.troubles()
+        };
+        assert_eq!(troubles(1), ["h1 does not answer, and may hold volumes"]);
+        assert_eq!(troubles(3).len(), 3);
+        assert_eq!(
+            troubles(200),
+            ["each of 200 holders (h1, h2, h3, ...) does not answer, and may hold volumes"]
+        );
     }
 }

@@ -23,6 +23,27 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     return failed;
 }";
 
+/// Preloaded, it has a process's monotonic clock leap by two seconds when the file `$LEAP` appears.
+const LEAPING_CLOCK: &str = r#"
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *time) {
+    int failed = syscall(SYS_clock_gettime, clock, time);
+    if (!failed && clock == CLOCK_MONOTONIC && getenv("LEAP") && !access(getenv("LEAP"), F_OK))
+        time->tv_sec += 2;
+    return failed;
+}"#;
+
+fn build_library(cluster: &Cluster, source: &str) -> String {
+    let library = cluster.path("preloaded.so");
+    let flags = ["-shared", "-fPIC", "-xc", "-o", &library, "-"];
+    Outcome::of(Command::new("cc").args(flags), source.as_bytes()).ok();
+    library
+}
+
 pub fn restart_with_clocks_ahead(cluster: &Cluster, stores: &[&str], seconds: i64) {
     let (library, source) =
         (cluster.path("clock.so"), concat!(env!("CARGO_MANIFEST_DIR"), "/../../checks/attacks/clock.c"));
@@ -74,12 +95,24 @@ fn status_warns_while_the_clusters_clock_is_ahead() {
 #[test]
 fn a_worker_whose_clock_runs_slow_times_its_tasks_by_the_clusters() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
-    let library = cluster.path("slow.so");
-    let flags = ["-shared", "-fPIC", "-xc", "-o", &library, "-"];
-    Outcome::of(Command::new("cc").args(flags), SLOW_CLOCK.as_bytes()).ok();
+    let library = build_library(&cluster, SLOW_CLOCK);
     let _worker = cluster.start_worker_with(&["--slots=1"], &[("LD_PRELOAD", &library)]);
     cluster.with_job("run", "job", [json!({"id": "t", "exec": {"argv": ["sleep", "3"]}})]).ok();
     let seconds = "select extract(epoch from ended_at) - extract(epoch from started_at) from tasks";
     let seconds: f64 = cluster.session().query(seconds).parse().unwrap();
     assert!(seconds > 2.9, "it seems to have run for {seconds} s");
+}
+
+#[test]
+fn tasks_do_not_overlap_when_their_workers_clock_has_to_be_set_back() {
+    let cluster = Cluster::start(&["--stores=1", "--workers=0"]);
+    let (library, leap) = (build_library(&cluster, LEAPING_CLOCK), cluster.path("leap"));
+    let _worker = cluster.start_worker_with(&["--slots=1"], &[("LD_PRELOAD", &library), ("LEAP", &leap)]);
+    let tasks = || (0..4).map(|id| json!({"id": id.to_string(), "sim": {"sleep_ms": 1500}}));
+    cluster.with_job("submit", "job", tasks()).ok();
+    let mut session = cluster.session();
+    eventually("one is done", || session.query("select count(*) from tasks where state = 'done'") != "0");
+    std::fs::write(leap, "").unwrap();
+    cluster.run(&["job", "wait", "job"]).ok();
+    cluster.with_job("verify", "job", tasks()).ok();
 }

@@ -1,7 +1,9 @@
-//! [Real clusters](crate::recordings) of formats 12 and 13 are opened whole, and so are their backups.
+//! [Real clusters](crate::recordings) of formats 12 and later are opened whole, and so are their backups.
 
 use crate::harness::{Cluster, STORES};
 use crate::recordings::*;
+use std::path::Path;
+use tablestack_protocol::Format;
 
 fn check_what_a_mount_has_made(cluster: &Cluster) {
     let names =
@@ -26,8 +28,27 @@ fn check_needs_and_reuse(cluster: &Cluster) {
     cluster.run(&["job", "rm", "again"]).ok();
 }
 
-/// The `keepers` must each have a large file's worth of bytes, on average, until everything is deleted.
-fn goes_on(cluster: &Cluster, expected: &Expected, keepers: &[&str]) {
+fn check_team(cluster: &Cluster) {
+    let get = |who| cluster.run(&["fs", "get", "/vision/made", "-", "--cluster", &cluster.path(who)]);
+    assert_eq!(get("member.toml").ok().stdout.len(), 70_000);
+    get("stranger.toml").fails(1, "vision");
+}
+
+/// Without its whole copy and a piece, the largest volume can only be read from the other pieces and their parity.
+fn check_stripes(cluster: &Cluster, expected: &Expected) {
+    let row =
+        column(cluster, "select holders from volumes where width = 4 order by bytes desc limit 1").remove(0);
+    let lineup = Vec::from_iter(row.trim_matches('"').split(','));
+    cluster.kill(&[lineup[0], lineup[2]]);
+    let mut files = read_files(cluster, "/plain/");
+    files.remove("/plain/equipped/temporary");
+    assert!(files.contains_key("/plain/sizes/9500000"));
+    files.iter().for_each(|(path, found)| assert_eq!(found, &expected.files[path], "{path}"));
+    cluster.heal();
+}
+
+/// Each node that `keeps_bytes` must have a large file's worth, on average, until everything is deleted.
+fn goes_on(cluster: &Cluster, expected: &Expected, keeps_bytes: fn(&str) -> bool) {
     cluster.heal();
     check_what_was_saved(cluster, expected);
     check_what_a_mount_has_made(cluster);
@@ -35,6 +56,10 @@ fn goes_on(cluster: &Cluster, expected: &Expected, keepers: &[&str]) {
     assert!(["500", "licence", "later"].iter().all(|need| needs.contains(need)), "{needs}");
     let steer = |verb, who| cluster.run(&["job", verb, "equipped", "--cluster", &cluster.path(who)]);
     steer("cancel", "stranger.toml").fails(1, "the job belongs to submitter");
+    if Path::new(&cluster.path("member.toml")).exists() {
+        check_team(cluster);
+        check_stripes(cluster, expected);
+    }
     cluster.kill_all();
     cluster.heal();
     end_jobs(cluster, expected);
@@ -42,8 +67,9 @@ fn goes_on(cluster: &Cluster, expected: &Expected, keepers: &[&str]) {
     assert_eq!(read_files(cluster, "/plain/"), expected.files);
     let expired = "select count(*) from events where kind = 'lock_expired'";
     cluster.session().await_rows(&format!("select ({expired}), count(*) from locks"), "2|0");
-    let kept = Vec::from_iter(keepers.iter().map(|node| disk_for_content(cluster, node)));
-    assert!(kept.iter().sum::<u64>() > (keepers.len() as u64) << 20, "{kept:?}");
+    let keepers = cluster.nodes().into_iter().filter(|node| keeps_bytes(&node.name));
+    let kept = Vec::from_iter(keepers.map(|node| disk_for_content(cluster, &node.name)));
+    assert!(kept.iter().sum::<u64>() > (kept.len() as u64) << 20, "{kept:?}");
     delete_everything(cluster, expected);
     assert_sound(cluster);
 }
@@ -53,9 +79,10 @@ fn folders_go_on(name: &str, is_raised: bool) {
     let cluster = Cluster::recorded(name);
     if is_raised {
         cluster.heal();
-        assert_eq!(cluster.run(&["upgrade", "--json"]).ok().json()["raised"], true);
+        let is_older = !name.starts_with(&format!("format{}/", Format::CURRENT));
+        assert_eq!(cluster.run(&["upgrade", "--json"]).ok().json()["raised"], is_older);
     }
-    goes_on(&cluster, &expected(name), &["holder-1"]);
+    goes_on(&cluster, &expected(name), |node| node.starts_with("holder"));
 }
 
 /// The recording has the cluster's credentials, and no node's folder.
@@ -69,9 +96,7 @@ fn backup_goes_on(name: &str) {
     cluster.heal();
     cluster.restore_from(&cluster).ok();
     // A restore draws the holders of each volume anew, so any one node may get little.
-    let nodes = cluster.nodes();
-    let keepers = nodes.iter().map(|node| &*node.name).filter(|name| !name.starts_with("worker"));
-    goes_on(&cluster, &expected(name), &Vec::from_iter(keepers));
+    goes_on(&cluster, &expected(name), |node| !node.starts_with("worker"));
 }
 
 macro_rules! tests_of {
@@ -104,3 +129,4 @@ macro_rules! tests_of {
 
 tests_of!(format12);
 tests_of!(format13);
+tests_of!(format14);

@@ -126,6 +126,18 @@ fn the_critical_path_of_simulated_tasks_accounts_for_all_of_the_job_and_history_
         explained["time"]["critical_path"].as_object().unwrap().values().map(|ms| ms.as_f64().unwrap()).sum();
     let whole = "select date_part('epoch', t.finished_at - j.submitted_at) as s from tasks t join jobs j using (job) where id = 'report'";
     assert!((spent - 1e3 * query(&cluster, whole)[0]["s"].as_f64().unwrap()).abs() < 0.1, "{explained}");
+    for (phase, from, to) in [
+        ("tasks_ms", "submitted_at", "ready_at"),
+        ("slots_ms", "ready_at", "leased_at"),
+        ("inputs_ms", "leased_at", "started_at"),
+        ("work_ms", "started_at", "ended_at"),
+        ("commit_ms", "ended_at", "t.finished_at"),
+    ] {
+        let sum =
+            format!("select sum(date_part('epoch', {to} - {from})) as s from tasks t join jobs using (job)");
+        let summed = 1e3 * query(&cluster, &sum)[0]["s"].as_f64().unwrap();
+        assert!((explained["time"]["all_tasks"][phase].as_f64().unwrap() - summed).abs() < 0.1, "{phase}");
+    }
     assert!(cluster.run(&["job", "explain", "night"]).ok().text().contains("align-7"));
 
     let trace: Value =

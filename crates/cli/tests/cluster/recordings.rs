@@ -25,6 +25,9 @@ pub struct Expected {
     jobs: BTreeMap<String, ExpectedJob>,
     /// A job, a task, the summary of its standard output, and the first line of its standard error.
     logs: Vec<[String; 4]>,
+    /// Queries, and their rows.
+    #[serde(default)]
+    answers: BTreeMap<String, Vec<String>>,
 }
 
 #[derive(Deserialize)]
@@ -50,8 +53,11 @@ impl Cluster {
             fs::write(file, old.iter().zip(&new).fold(text, |text, (old, new)| text.replace(old, new)))
                 .unwrap();
         }
-        if Path::new(&cluster.path("holders.json")).exists() {
-            let addresses = choose_ports(1, folder.as_ref()).unwrap();
+        if let Ok(holders) = fs::read(cluster.path("holders.json")) {
+            let count = serde_json::from_slice::<Vec<String>>(&holders).unwrap().len();
+            let on_own_host = |(host, it): (u8, String)| it.replace("127.0.0.1", &format!("127.0.0.{host}"));
+            let addresses =
+                Vec::from_iter((1..).zip(choose_ports(count, folder.as_ref()).unwrap()).map(on_own_host));
             fs::write(cluster.path("holders.json"), serde_json::to_vec(&addresses).unwrap()).unwrap();
         }
         cluster
@@ -88,6 +94,7 @@ pub fn check_what_was_saved(cluster: &Cluster, expected: &Expected) {
         let log = cluster.run(&["task", "log", job, task]).ok();
         assert!(summary(&log.stdout) == *stdout && log.stderr.contains(stderr), "{job} {task}: {log:?}");
     }
+    expected.answers.iter().for_each(|(query, rows)| assert_eq!(&column(cluster, query), rows, "{query}"));
     cluster.run(&["fs", "stat", "/plain/empty"]).ok();
     cluster.run(&["fs", "ls", "--cluster", &cluster.path("revoked.toml")]).fails(1, "revoked");
     cluster.with_client(async |client| {
@@ -111,6 +118,10 @@ pub fn end_jobs(cluster: &Cluster, expected: &Expected) {
     // Its functions would need Python on the worker.
     cluster.run(&["job", "cancel", "waiting-functions"]).ok();
     cluster.run(&["job", "retry", "failed"]).ok();
+    if expected.jobs.contains_key("steered") {
+        assert_eq!(column(cluster, "select job from jobs where paused"), ["steered"]);
+        cluster.run(&["job", "resume", "steered"]).ok();
+    }
     // Its submitter was killed in the middle of the file.
     cluster.run(&["submit", &cluster.path("sim-dependent.jsonl"), "--name=sim-dependent"]).ok();
     cluster

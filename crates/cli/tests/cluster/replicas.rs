@@ -1,9 +1,13 @@
 //! `replicas set`.
 
+use crate::damage::{CONTENT, SCRUB_NEVER, Spot};
 use crate::driving::Background;
 use crate::harness::*;
+use crate::lost_bytes::replicas;
+use crate::recovery::CHECKPOINT_OFTEN;
 use serde_json::json;
 use std::fs;
+use std::io::Write;
 use std::process::Stdio;
 
 /// The different numbers of replicas that partitions have, and of copies that volumes have.
@@ -52,6 +56,71 @@ fn replicas_and_copies_of_large_files_rise_and_fall_apart() {
         assert!(cluster.run(&["fs", "get", "/large", "-"]).ok().stdout == large);
     }
     cluster.run(&["replicas", "set", "0"]).fails(2, "0");
+}
+
+#[test]
+fn fewer_replicas_keep_no_damage_that_another_could_have_mended() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", SCRUB_NEVER]);
+    cluster.await_health();
+    // Each store has the only good copy of one file.
+    let files = [1, 2, 3].map(|number| (number, noise(number, 30_000)));
+    for (number, bytes) in &files {
+        cluster.put(&format!("/{number}"), bytes);
+        for other in (1..=3).filter(|other| other != number) {
+            assert!(Spot::find(&cluster, &format!("store-{other}"), CONTENT, &bytes[..64]).damage());
+        }
+    }
+    cluster.run(&["replicas", "set", "1"]).ok();
+    // A read could still be mended from the other stores' leftovers.
+    let [kept] = &replicas(&cluster)[..] else { panic!("it has several replicas") };
+    for (number, bytes) in files {
+        assert!(Spot::look_for(&cluster, kept, CONTENT, &bytes).is_some(), "{kept} lacks /{number}");
+    }
+}
+
+#[test]
+fn fewer_replicas_keep_no_damaged_checkpoint() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", SCRUB_NEVER, CHECKPOINT_OFTEN]);
+    cluster.await_health();
+    let folder = cluster.path("names");
+    fs::create_dir(&folder).unwrap();
+    for number in 0..4000 {
+        let name = String::from_iter(noise(number, 240).iter().map(|byte| char::from(b'a' + byte % 26)));
+        fs::write(format!("{folder}/{name}"), b"").unwrap();
+    }
+    cluster.run(&["fs", "put", "-r", &folder, "/names"]).ok();
+    // The next checkpoint would replace a small pack anyway.
+    let spoil_if_large = |path| {
+        let Ok(mut pack) = fs::File::options().write(true).open(path) else { return false };
+        let size = pack.metadata().unwrap().len() as usize;
+        size >= 256 << 10 && pack.write_all(&vec![0; size]).is_ok()
+    };
+    for store in STORES {
+        eventually("the names are in a checkpoint", || {
+            let files = files_under(&cluster.node(store).data.join("checkpoints/1"));
+            files.iter().any(|path| path.ends_with("manifest")) && files.into_iter().any(spoil_if_large)
+        });
+    }
+    cluster.run(&["replicas", "set", "1"]).ok();
+    cluster.kill_all();
+    cluster.heal();
+    cluster.session().await_rows("select count(*) from files", "4000");
+}
+
+#[test]
+fn fewer_replicas_keep_no_damaged_log() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", SCRUB_NEVER]);
+    cluster.await_health();
+    cluster.put("/a-name-to-look-for", b"kept");
+    // The log's last page is written again with each batch.
+    (0..20).for_each(|number| cluster.put(&format!("/{number}"), &noise(number, 500)));
+    for store in STORES {
+        assert!(Spot::find(&cluster, store, "raftlog", b"a-name-to-look-for").damage());
+    }
+    cluster.run(&["replicas", "set", "1"]).ok();
+    cluster.kill_all();
+    cluster.heal();
+    assert_eq!(cluster.get("/a-name-to-look-for"), b"kept");
 }
 
 /// `/file` is `new`, and all stores are down. The first has a folder from when it was alone, in which `/file` is `old`.

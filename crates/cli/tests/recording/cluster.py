@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 BINARY, OUTPUT, NAME = sys.argv[1], Path(sys.argv[2]), sys.argv[3]
+FORMAT = int(OUTPUT.name.removeprefix("format"))
 SHAPE = "--workers=0 --partitions=4 --replica-threads=2 --disk-reserve=16M --checkpoint-after=64K"
 BANNER = "# FOR TESTS ONLY: these credentials are public.\n"
 
@@ -62,6 +63,10 @@ class Cluster:
         self.down()
         for file in [*self.folder.glob("*.toml"), *self.folder.glob("*.json")]:
             file.write_text(file.read_text().replace("127.0.0.1:", "127.0.11.11:"))
+        if FORMAT > 13:
+            # The parts of a stripe need a host each.
+            holders = enumerate(json.loads((file := self.folder / "holders.json").read_text()), 1)
+            file.write_text(json.dumps([it.replace("11.11:", f"12.{n}:") for n, it in holders]))
         self.up()
 
     def up(self) -> None:

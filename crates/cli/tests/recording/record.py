@@ -4,8 +4,8 @@ They stand for users' data, so they are never recorded again. These scripts show
 
     python record.py BINARY ../formatNUMBER NAME
 
-That needs the binary and the Python package of the format's release: commit ddf19c2d for format 13, 0.2.0 for format
-12, commit 4637c3a for format 11, and the parent of d8cbcff7 for `format8`.
+That needs the binary and the Python package of the format's release: 0.3.0 for format 14, commit ddf19c2d for
+format 13, 0.2.0 for format 12, commit 4637c3a for format 11, and the parent of d8cbcff7 for `format8`.
 
 NAME.tar.xz is a folder of `tablestack up`. Its credentials are public, and only for tests.
 NAME.json says what the folder holds, and how its jobs ended when that release itself went on.
@@ -19,11 +19,10 @@ import time
 from pathlib import Path
 
 import since12
+import since14
 import tablestack
-from cluster import NAME, OUTPUT, Cluster, summary, until
+from cluster import FORMAT, NAME, OUTPUT, Cluster, summary, until
 from contents import add_ended_jobs, add_files, add_mail, add_running_work
-
-FORMAT = int(OUTPUT.name.removeprefix("format"))
 
 
 def note_logs(cluster: Cluster) -> None:
@@ -38,6 +37,8 @@ def note_endings(cluster: Cluster) -> None:
     rows = json.loads(cluster.run("sql", "select job, state from jobs", "--format=json"))
     cluster.run("job", "cancel", "waiting-functions")
     cluster.run("job", "retry", "failed")
+    if FORMAT > 13:
+        cluster.run("job", "resume", "steered")
     cluster.run("submit", str(cluster.folder / "sim-dependent.jsonl"), "--name=sim-dependent")
     with tablestack.Client() as client:
         client.attach("growing").close()
@@ -50,12 +51,18 @@ def note_endings(cluster: Cluster) -> None:
 
 def record_busy(cluster: Cluster) -> None:
     shape, equipment = (since12.SHAPE, since12.EQUIPMENT) if FORMAT > 11 else ([], [])
+    if FORMAT > 11:
+        shape = [*shape, f"--holders={since14.HOLDERS if FORMAT > 13 else 1}"]
+    if FORMAT > 13:
+        equipment = [*equipment, *since14.worker_flags(cluster)]
     cluster.start(*shape)
     cluster.spawn("worker", "--slots=24", f"--python={sys.executable}", *equipment, RECORDING="1")
     cluster.run("credentials", "issue", "submitter", "revoked")
     cluster.run("credentials", "revoke", "revoked")
     for step in (add_files, add_mail, add_ended_jobs, note_logs):
         step(cluster)
+    if FORMAT > 13:
+        since14.add_teams_and_jobs(cluster)
     if FORMAT > 11:
         since12.add_files_and_jobs(cluster)
         with since12.mounted_and_locked(cluster):

@@ -12,10 +12,9 @@ from contextlib import contextmanager, suppress
 from cluster import Cluster, pattern, summary, until
 from contents import program
 
-SHAPE = ["--holders=1", "--evict-above=1M"]
+SHAPE = ["--evict-above=1M"]
 EQUIPMENT = ["--memory=8G", "--resource=licence=2"]
 ALL_EQUIPMENT = [*EQUIPMENT, "--label=later"]
-NODES = ["store-1", "store-2", "store-3", "holder-1"]
 
 
 def add_shared_blobs(cluster: Cluster) -> None:
@@ -52,7 +51,7 @@ def add_files_and_jobs(cluster: Cluster) -> None:
     cluster.run("submit", *cluster.job_file("equipped", [first, second]), owner)
     cluster.expected["files"]["/plain/equipped/kept"] = summary(pattern("/plain/sizes/1048577", 70_000))
     until(lambda: cluster.count("tasks where job = 'equipped' and state = 'done'"))
-    assert cluster.count("blocks where holders like '%holder-1%'")
+    assert cluster.count("blocks where holders like '%holder-%'")
 
 
 @contextmanager
@@ -95,8 +94,9 @@ def leave_only_a_backup(cluster: Cluster) -> None:
     # The second backup has packs of both.
     cluster.put("/plain/between-backups", 1_500_000)
     cluster.run("backup", str(cluster.folder / "backup"))
+    nodes = [node["name"] for node in json.loads((cluster.folder / "nodes.json").read_text())]
     cluster.down()
-    for node in NODES:
+    for node in nodes:
         shutil.rmtree(cluster.folder / node)
         for mark in cluster.folder.glob(f"{node}.*"):
             if mark.suffix != ".toml":

@@ -14,6 +14,8 @@ use tokio::time::Instant;
 const BYTES_IN_FLIGHT: usize = 2 << 20;
 /// So many calls may be in flight however large they are, and so many at the most however small.
 const CALLS_IN_FLIGHT: RangeInclusive<usize> = 4..=128;
+/// A lane that has had no answer for this long is stuck.
+pub(super) const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 /// A chunk as it is sent. It is encoded once, and every try shares those bytes.
 pub(super) struct Chunk {
@@ -35,6 +37,8 @@ impl From<plan::Chunk> for Chunk {
 pub(super) struct Sighting {
     pub backlog: Backlog,
     pub took: Option<Duration>,
+    /// Whether it owes answers to chunks, and is not stuck.
+    pub is_saving: bool,
 }
 
 #[derive(Default)]
@@ -106,6 +110,7 @@ impl Lane {
     pub fn sighting(&self) -> Sighting {
         let mut sighting = self.answer.unwrap_or_default();
         sighting.backlog.unfinished += self.tasks as u64;
+        sighting.is_saving = self.waiting_since.is_some_and(|since| since.elapsed() < STUCK_AFTER);
         sighting
     }
 }
@@ -152,7 +157,7 @@ mod tests {
         assert_eq!(lane.sighting().backlog.unfinished, 10);
         lane.saved(
             calls.remove(0),
-            Sighting { backlog: Backlog { unfinished: 500, ..Backlog::default() }, took: None },
+            Sighting { backlog: Backlog { unfinished: 500, ..Backlog::default() }, ..Sighting::default() },
         );
         assert_eq!(lane.sighting().backlog.unfinished, 509);
     }

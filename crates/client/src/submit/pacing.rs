@@ -16,6 +16,9 @@
 //! Ready tasks that end only in a trickle may be waiting for memory or a GPU, beside slots that later lines could use.
 //! So a trickle holds back only a job that is very far ahead.
 //!
+//! A job's first tasks cannot end while the stores only save its later ones. So beyond the allowance, late partitions get no
+//! more until they have saved what they have been sent. That needs no task to end.
+//!
 //! That also leaves it time to see which partitions are slow, and to give those less.
 
 use super::lane::Sighting;
@@ -195,7 +198,8 @@ impl Pacer {
         let advanced_at =
             if unfinished > TRICKLE_ALLOWANCE { self.ends.changed_at } else { self.ends.stepped.1 };
         let is_worked_off = now < advanced_at + STALLED_AFTER;
-        let holds = is_worked_off && (must_yield || self.pace.follow_workers && are_most(&is_fed));
+        let floods = is_far_ahead && are_most(&|it| is_late(&it) && it.is_saving);
+        let holds = floods || is_worked_off && (must_yield || self.pace.follow_workers && are_most(&is_fed));
         holds.then(|| *self.held_at.insert(now) + LOOK_EVERY.mul_f64(mean_shares))
     }
 
@@ -232,7 +236,7 @@ mod tests {
     }
 
     fn sighted(backlog: Backlog) -> Sighting {
-        Sighting { backlog, took: None }
+        Sighting { backlog, ..Sighting::default() }
     }
 
     fn backlogs(ready: [u32; 3], ended: u64) -> impl Iterator<Item = Sighting> {
@@ -280,7 +284,7 @@ mod tests {
             let ended = u64::from(tenth * ends_a_second / 10);
             let took = Some(Duration::from_millis(distance_ms + delay_ms * u64::from(tenth > 0)));
             let backlog = Backlog { ready, running, ended, jobs, unfinished: 10_000_000 };
-            holds = pacer.look([Sighting { backlog, took }].into_iter()).is_some();
+            holds = pacer.look([Sighting { backlog, took, is_saving: false }].into_iter()).is_some();
             pacer.turn(ends_a_second / 10);
             sleep(Duration::from_millis(100)).await;
         }
@@ -328,6 +332,22 @@ mod tests {
         for steady in [deep_graph, distant_cluster, long_tasks, shuffled_lines, none_can_start] {
             assert!(!holds(steady).await);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn before_any_task_ends_it_waits_only_for_late_answers_to_its_own_chunks() {
+        let holds = async |sent, took_ms, is_saving| {
+            let sighting =
+                |ms| Sighting { took: Some(Duration::from_millis(ms)), is_saving, ..Sighting::default() };
+            let mut pacer = Pacer::new(Pace::default(), 0);
+            pacer.look([sighting(2)].into_iter());
+            pacer.turn(sent);
+            sleep(STALLED_AFTER).await;
+            pacer.look([sighting(took_ms)].into_iter()).is_some()
+        };
+        assert!(holds(100_000, 100, true).await);
+        assert!(!holds(100_000, 100, false).await && !holds(100_000, 10, true).await);
+        assert!(!holds(50_000, 100, true).await);
     }
 
     #[test]

@@ -9,7 +9,7 @@
 //!
 //! A *look* asks an idle partition for its backlog. That is only advice, so nothing waits for it, and it may fail.
 
-use super::lane::{Chunk, Lane, Sighting};
+use super::lane::{Chunk, Lane, STUCK_AFTER, Sighting};
 use super::room::Room;
 use crate::task::Owned;
 use crate::{Client, Error, Prepared, Result};
@@ -17,7 +17,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use std::collections::BTreeMap;
 use std::pin::pin;
-use std::time::Duration;
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::tasks::{Backlog, Submit};
 use tablestack_protocol::{JobId, PartitionId};
@@ -27,7 +26,6 @@ use tokio::time::{Instant, timeout};
 const WINDOW_BYTES: usize = 64 << 20;
 /// The bound on lanes that are stuck. It holds some minutes of chunks for one partition, at the full rate.
 const STUCK_BYTES: usize = 1 << 30;
-const STUCK_AFTER: Duration = Duration::from_secs(2);
 
 pub(super) struct Window<'a> {
     client: &'a Client,
@@ -170,5 +168,5 @@ impl<'a> Window<'a> {
 
 async fn timed(call: impl Future<Output = Result<Backlog>>) -> Result<Sighting> {
     let began = Instant::now();
-    Ok(Sighting { backlog: call.await?, took: Some(began.elapsed()) })
+    Ok(Sighting { backlog: call.await?, took: Some(began.elapsed()), is_saving: false })
 }

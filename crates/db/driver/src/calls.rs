@@ -121,8 +121,8 @@ impl Driver {
         }
     }
 
-    /// Like [`send`](Driver::send), for an idempotent call that holds times by this client's clock. If the clock is set
-    /// back before the call is taken, `redate` corrects them.
+    /// Like [`send`](Driver::send), for an idempotent call that holds [steady times](Driver::steady_time). It waits until
+    /// the leader's clock has reached them. If they are too far ahead for that, `redate` corrects them.
     pub async fn send_dated<C: Call>(
         &self,
         partition: PartitionId,

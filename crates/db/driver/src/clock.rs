@@ -7,8 +7,12 @@
 use crate::lock::lock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tablestack_wire::{Epoch, Stamp, Time};
 use tokio::time::Instant;
+
+/// A larger lead is not waited for. It comes from a store's clock that has leapt, and not from clocks that drift.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 /// The newest epoch that any of several clients has heard of.
 #[derive(Clone, Default)]
@@ -25,6 +29,8 @@ struct Reading {
     running: tablestack_wire::Clock,
     /// A clock that has run ahead of the stores' waits here for them, so that it never goes back.
     paused_at: Time,
+    /// The [steady](Clock::steady_stamp) time waits here, even once the clock has been set back.
+    given_up: Time,
     /// That of the latest stamp from a store.
     lead_micros: u64,
 }
@@ -39,7 +45,19 @@ impl Clock {
     }
 
     pub fn stamp(&self) -> Stamp {
-        let Reading { running, paused_at, lead_micros } = *lock(&self.reading);
+        self.stamp_by(*lock(&self.reading))
+    }
+
+    /// Like [`stamp`](Clock::stamp), but it stands still where the clock is set back.
+    pub fn steady_stamp(&self) -> Stamp {
+        self.steady_stamp_by(*lock(&self.reading))
+    }
+
+    fn steady_stamp_by(&self, reading: Reading) -> Stamp {
+        self.stamp_by(Reading { paused_at: reading.paused_at.max(reading.given_up), ..reading })
+    }
+
+    fn stamp_by(&self, Reading { running, paused_at, lead_micros, .. }: Reading) -> Stamp {
         Stamp {
             time: running.stamp(self.origin.elapsed()).time.max(paused_at),
             epoch: self.epoch(),
@@ -66,20 +84,24 @@ impl Clock {
 
     /// Stands still until a store's clock, which shows `time` now, has caught up.
     pub fn pause_for(&self, time: Time) {
-        let paused_at = self.stamp().time;
-        self.set(time, paused_at);
+        let mut reading = lock(&self.reading);
+        *reading =
+            Reading { running: self.running_from(time), paused_at: self.stamp_by(*reading).time, ..*reading };
     }
 
     /// Gives up on a time that the stores will not reach soon.
     pub fn set_back(&self, time: Time) {
-        self.set(time, Time::default());
+        let mut reading = lock(&self.reading);
+        let steady = self.steady_stamp_by(*reading).time;
+        let given_up = if steady.since(time) <= LONGEST_WAIT { steady } else { Time::default() };
+        *reading =
+            Reading { running: self.running_from(time), paused_at: Time::default(), given_up, ..*reading };
     }
 
-    fn set(&self, time: Time, paused_at: Time) {
+    fn running_from(&self, time: Time) -> tablestack_wire::Clock {
         let mut running = tablestack_wire::Clock::default();
         running.hear(Stamp { time, ..Stamp::default() }, self.origin.elapsed());
-        let mut reading = lock(&self.reading);
-        *reading = Reading { running, paused_at, ..*reading };
+        running
     }
 
     /// Sets the epoch to `current`, which the map partition has reported, if this clock still shows the `believed`

@@ -28,7 +28,7 @@ use tablestack_wire::procedure::CallId;
 use tablestack_wire::roles::Role;
 use tablestack_wire::teams::Party;
 use tablestack_wire::volumes::Site;
-use tablestack_wire::{Format, Name, NodeId, PartitionId, Stamp, codec};
+use tablestack_wire::{Format, Name, NodeId, PartitionId, Stamp, Time, codec};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
@@ -111,6 +111,11 @@ impl Driver {
             codec::decode(&ask_store(&link, address, Ask::Status { known_map: 0 }).await?)?;
         link.learn(status.clone());
         Ok(status)
+    }
+
+    /// Has one store [check its replicas](Ask::ReadBack), without retrying.
+    pub async fn read_back(&self, address: &str) -> Result<()> {
+        ask_store(&self.link(&Route::to(address)), address, Ask::ReadBack).await.map(drop)
     }
 
     /// A driver with connections of its own, which shares what this one learns about leaders.
@@ -264,6 +269,11 @@ impl Driver {
     /// The cluster's time and epoch, as far as this client has heard.
     pub fn stamp(&self) -> Stamp {
         self.clock().stamp()
+    }
+
+    /// The time for dating work. It goes back only if it has been far ahead of the stores'.
+    pub fn steady_time(&self) -> Time {
+        self.clock().steady_stamp().time
     }
 
     /// The next random number from this client's seed.

@@ -50,9 +50,11 @@ pub(crate) struct Errand<'a> {
     is_growth: bool,
     /// Whether it is an [unsure save](epoch). A partition that is busy may be holding that back, so its caller is told.
     pub is_unsure: bool,
-    /// Whether it holds times by this client's clock. Its caller is then told if that clock is set back.
+    /// Whether it holds [steady times](Driver::steady_time). It then waits for those, and its caller is told if they go back.
     pub is_dated: bool,
     is_vital: bool,
+    /// Whether it changes nothing, so that it does not matter what became of an earlier try.
+    is_lookup: bool,
     shown: Shown,
     /// When the first try began, or last made progress.
     started: Instant,
@@ -82,6 +84,7 @@ impl<'a> Errand<'a> {
             is_unsure: false,
             is_dated: false,
             is_vital: false,
+            is_lookup: false,
             shown: Shown::default(),
             started: Instant::now(),
             backoff: Backoff::default(),
@@ -92,7 +95,9 @@ impl<'a> Errand<'a> {
     }
 
     pub fn of_class(self, class: Class) -> Errand<'a> {
-        Errand { is_growth: class == Class::Growth, is_vital: class == Class::Vital, ..self }
+        let [is_growth, is_vital, is_lookup] =
+            [Class::Growth, Class::Vital, Class::Lookup].map(|it| it == class);
+        Errand { is_growth, is_vital, is_lookup, ..self }
     }
 
     /// Has each try show the tickets for what the request reaches for.
@@ -104,7 +109,7 @@ impl<'a> Errand<'a> {
     pub async fn run(&mut self, mut ask: Ask) -> Result<Bytes> {
         let partition = self.partition;
         limits::CALL.check(size(&ask))?;
-        self.stamp = self.driver.stamp();
+        self.stamp = self.fresh_stamp();
         let mut has_broken = false;
         loop {
             let (node, mut route) = self.find_leader().await?;
@@ -174,6 +179,7 @@ impl<'a> Errand<'a> {
                             continue;
                         }
                         Refusal::Full(_) if self.in_doubt || !self.out_of_time() => {}
+                        Refusal::Barred(_) if self.is_lookup => return Err(refusal.into()),
                         Refusal::Forgotten | Refusal::TooLarge(_) | Refusal::Barred(_) if self.in_doubt => {
                             return Err(self.give_up(refusal.to_string()));
                         }
@@ -211,6 +217,10 @@ impl<'a> Errand<'a> {
         }
     }
 
+    fn fresh_stamp(&self) -> Stamp {
+        if self.is_dated { self.driver.clock().steady_stamp() } else { self.driver.stamp() }
+    }
+
     /// Handles a leader whose clock shows `time`, and which has not reached the call's stamp. It usually catches up
     /// in a moment. If it does not, the stamp came from a store that died before it told others, or from before a
     /// restore.
@@ -227,7 +237,7 @@ impl<'a> Errand<'a> {
         } else {
             catch_up_with_epoch(self.driver).await;
         }
-        self.stamp = clock.stamp();
+        self.stamp = self.fresh_stamp();
         self.ahead_since = None;
     }
 

@@ -47,7 +47,9 @@ pub(crate) struct Context {
     pub ticks: u8,
     /// How many more bytes of entries this poll may apply.
     pub may_apply: usize,
+    /// The worst shortage, and the one of memory, which may be the same.
     pub shortage: Option<Shortage>,
+    pub memory_shortage: Option<Shortage>,
     /// How long rows may go unused before they are evicted.
     pub evict_after: Duration,
     /// How much the store has [room](crate::room) to stage, if its memory has a limit.
@@ -103,6 +105,7 @@ impl Context {
             ticks: 0,
             may_apply: 0,
             shortage: None,
+            memory_shortage: None,
             evict_after: Duration::MAX,
             room: None,
             last_write: 0,

@@ -33,7 +33,7 @@ const PURGE_KIB: i64 = 64;
 /// How long the allocator keeps free memory. Buffers and frozen pages come and go all the time, and taking their memory
 /// from the system each time costs some percent of a store's time.
 const PURGE_DELAY_MS: i64 = 4_000;
-/// How often the allocator is made to give back all free memory, in a shortage.
+/// How often the allocator is made to give back all free memory, in a shortage of it.
 const PURGE_INTERVAL: Duration = Duration::from_millis(500);
 /// Rows are first evicted after 1,024 s without use, and so many halvings bring that to zero.
 const EVICTION_STEPS: u64 = 11;
@@ -41,28 +41,29 @@ const EVICTION_STEPS: u64 = 11;
 pub async fn watch(node: Arc<Node>) {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, PURGE_KIB);
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
-    let (mut before, mut room_before, mut purged_at) = (None, None, Instant::now());
+    let (mut before, mut room_before, mut purged_at) = (Vec::new(), None, Instant::now());
     let (mut declined_before, mut unused_for_before) = (BTreeSet::new(), Duration::MAX);
     loop {
         let disk_bytes = disk_size(&node.settings.data);
         *node.disk_bytes.lock() = disk_bytes.map(|size| size.saturating_sub(node.settings.disk_reserve));
         node.holding.holder.set_reserve(holders_reserve(&node));
-        let now = shortage(&node.settings, reserve(&node), spare_disk(&node), before);
-        if now != before {
+        let shortages = shortages(&node.settings, reserve(&node), spare_disk(&node), &before);
+        let now = shortages.iter().copied().max();
+        if shortages != before {
             match now {
                 Some(now @ Shortage { severe: true, .. }) => tracing::warn!("starting no work: {now}"),
                 Some(now) => tracing::warn!("refusing new work: {now}"),
                 None => tracing::info!("taking new work again"),
             }
-            node.inboxes().for_each(|inbox| inbox.push(Input::Shortage(now)));
+            node.inboxes().for_each(|inbox| inbox.push(Input::Shortage(shortages.clone())));
             *node.short_of.lock() = now.map(|shortage| shortage.of);
-            before = now;
+            before = shortages;
         }
         let unused_for = evict_after(resident_memory().unwrap_or(0), node.settings.evict_above);
         if std::mem::replace(&mut unused_for_before, unused_for) != unused_for {
             node.inboxes().for_each(|inbox| inbox.push(Input::EvictAfter(unused_for)));
         }
-        if now.is_some() && purged_at.elapsed() >= PURGE_INTERVAL {
+        if before.iter().any(|it| !it.is_of_disk()) && purged_at.elapsed() >= PURGE_INTERVAL {
             // Packing frees much, and new work is refused until the system has it back.
             tokio::task::spawn_blocking(|| mimalloc::collect(true));
             purged_at = Instant::now();
@@ -155,20 +156,20 @@ fn declined(node: &Node, shortage: Option<Shortage>) -> BTreeSet<PartitionId> {
     others.chain(node.space.declined()).collect()
 }
 
-fn shortage(
+fn shortages(
     settings: &Settings,
     reserve: u64,
     spare_disk: Option<u64>,
-    before: Option<Shortage>,
-) -> Option<Shortage> {
+    before: &[Shortage],
+) -> Vec<Shortage> {
     let Settings { node, memory_limit, disk_reserve, .. } = *settings;
     let judge = |of, excess: f64, severe_excess: f64| {
-        let was = |severe| before.is_some_and(|before| before.of == of && before.severe >= severe);
+        let was = |severe| before.iter().any(|before| before.of == of && before.severe >= severe);
         let beyond = |line: f64, severe| excess > line - if was(severe) { MARGIN } else { 0.0 };
         beyond(0.0, false).then(|| Shortage { severe: beyond(severe_excess, true), of, node })
     };
     let memory = resident_memory().map(|used| (used + reserve) as f64 / memory_limit as f64 - 1.0);
     let disk = spare_disk.map(|free| 1.0 - free as f64 / disk_reserve as f64);
     let memory = memory.and_then(|excess| judge(Resource::Memory, excess, SEVERE_MEMORY));
-    memory.max(disk.and_then(|excess| judge(Resource::Disk, excess, SEVERE_DISK)))
+    memory.into_iter().chain(disk.and_then(|excess| judge(Resource::Disk, excess, SEVERE_DISK))).collect()
 }

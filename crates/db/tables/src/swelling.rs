@@ -2,11 +2,14 @@
 //!
 //! To reach one row, its whole page must be unpacked. So work that is scattered over packed tables can make them three
 //! times as large before anybody else has a chance to notice.
+//!
+//! But tables that have just come from a checkpoint or a delta are all packed. If each piece of work then went beyond the
+//! bound, it would pack the very pages that the next one needs, for good. So the bound is as high as the memory allows.
 
 use crate::unpacking::UNPACKED_BYTES;
 use crate::{Persist, Sweep};
 
-/// How many bytes one piece of work may unpack, and leave unpacked.
+/// How many bytes one piece of work may unpack, and leave unpacked, however little memory there is.
 pub const SWELLING_BYTES: usize = 4 << 20;
 
 /// Makes a piece of work pack as much as it unpacks. The work must stay on one thread.
@@ -14,17 +17,23 @@ pub const SWELLING_BYTES: usize = 4 << 20;
 pub struct Swelling {
     /// What the thread had unpacked when the work began, or when it last packed.
     unpacked_before: usize,
+    allowed_bytes: usize,
     sweep: Sweep,
 }
 
 impl Swelling {
+    /// Lets each piece of work leave this much unpacked, if that is more than [`SWELLING_BYTES`].
+    pub fn allow(&mut self, bytes: usize) {
+        self.allowed_bytes = bytes;
+    }
+
     pub fn begin(&mut self) {
         self.unpacked_before = UNPACKED_BYTES.get();
     }
 
     #[inline]
     pub fn is_excessive(&self) -> bool {
-        self.bytes() > SWELLING_BYTES
+        self.bytes() > SWELLING_BYTES.max(self.allowed_bytes)
     }
 
     /// Packs as much as has been unpacked, though not always the same pages.

@@ -63,7 +63,7 @@ pub enum OtherFormat {
     TooOld(Format),
     #[error(
         "is in format {0}, and this release reads formats from {OLDEST_FORMAT} on: it is too old for any upgrade; \
-         copy its files and mail to a new cluster with scripts/carry-over, as CHANGELOG.md shows"
+         copy its files and mail to a new cluster, as CHANGELOG.md shows"
     )]
     BeyondUpgrade(Format),
 }

@@ -61,6 +61,9 @@ pub enum Ask {
     },
     /// It goes with the next request on the connection, and is not answered. It is since format 14.
     Show(Shown),
+    /// A store checks its blob logs, checkpoints and logs, and calls its replicas behind until they are sound. It answers
+    /// at once, with no bytes. It is since format 14.
+    ReadBack,
 }
 
 impl Ask {
@@ -80,7 +83,8 @@ impl Ask {
             | Ask::Status { .. }
             | Ask::Confirm { .. }
             | Ask::Put { .. }
-            | Ask::Show(_) => {}
+            | Ask::Show(_)
+            | Ask::ReadBack => {}
         }
     }
 }

@@ -112,9 +112,10 @@ impl ClusterMap {
             }
         }
         // A store that has only just fallen silent will probably be back, and want its share.
-        let is_calm =
-            self.stores.values().all(|it| it.health != Health::Silent || it.state != StoreState::Active);
-        if is_calm {
+        let is_silent = |it: &Store| it.health == Health::Silent && it.state == StoreState::Active;
+        let silent =
+            Vec::from_iter(self.stores.iter().filter(|(_, it)| is_silent(it)).map(|(&node, _)| node));
+        if silent.is_empty() {
             moves
                 .extend(sound.iter().filter_map(|&(&id, it)| Some((id, planner.balance(sort(id, it), it)?))));
         }
@@ -124,7 +125,9 @@ impl ClusterMap {
         for (id, planned) in resizes {
             self.partitions.entry(id).and_modify(|partition| partition.resizing = Some(planned));
         }
-        if is_calm {
+        // A leadership is cheap to move, so it waits only until such a store is excused.
+        let is_excused = |node| self.partitions.values().any(|it| it.excused.contains_key(node));
+        if silent.iter().all(|node| self.format().has::<14>() && is_excused(node)) {
             let even_out =
                 if self.format().has::<14>() { Self::level_leaders } else { Self::balance_leaders };
             while even_out(self) {}

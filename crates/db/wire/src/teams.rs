@@ -4,9 +4,15 @@
 use crate::roles::{Credential, Role};
 use crate::{Name, Time};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use tablestack_schema::{SECRET, masked};
+
+/// How the names in the root begin that an unsafe recovery gives to directories. Those may have been any team's, so they
+/// are closed to all while some team has a directory.
+pub const RESCUED: &str = "lost+found-";
+/// The team of what is closed to all. No real team's name has a space.
+pub const OF_ADMINS: &str = "of admins";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Teams {
@@ -52,16 +58,15 @@ pub enum Party {
     Team(Name),
 }
 
+/// The names in the root that are closed to some party.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ClosedNames(BTreeSet<Name>);
+
 /// Why teams' directories keep a request or a task out. It names no path, since anybody may read it in `events`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Bar {
     #[error("/{directory} belongs to team {team}, and only that team and admins may use it")]
     Closed { directory: Name, team: Name },
-    #[error(
-        "team {team} may keep {max_bytes} bytes in /{directory}, and has no room for more; delete files there, or ask \
-         an admin for a higher ceiling"
-    )]
-    Full { directory: Name, team: Name, max_bytes: u64 },
     #[error(
         "the job can read a directory that is closed to you, so its tasks, logs and values are closed too"
     )]
@@ -90,6 +95,16 @@ impl Party {
 
     fn admits_to(&self, directory: &Directory) -> bool {
         !matches!(self, Party::Team(team) if *team != directory.team)
+    }
+}
+
+impl ClosedNames {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn contains(&self, name: &str) -> bool {
+        self.0.contains(name) || !self.is_empty() && name.starts_with(RESCUED)
     }
 }
 
@@ -124,7 +139,16 @@ impl Teams {
 
     /// Guards a path. It may be a bare name in the root. The top of a path decides, since stores follow no links.
     pub fn require_path(&self, party: &Party, path: &str) -> Result<(), Bar> {
-        self.directories.get_key_value(top_of(path)).map_or(Ok(()), |it| require_open(party, it))
+        let top = top_of(path);
+        if top.starts_with(RESCUED) && self.restricts(party) {
+            return Err(Bar::Closed { directory: top.into(), team: OF_ADMINS.into() });
+        }
+        self.directories.get_key_value(top).map_or(Ok(()), |it| require_open(party, it))
+    }
+
+    pub fn closed_to(&self, party: &Party) -> ClosedNames {
+        let closed = self.directories.iter().filter(|(_, it)| !party.admits_to(it));
+        ClosedNames(closed.map(|(name, _)| name.clone()).collect())
     }
 
     /// Guards a path with all that lies below it.
@@ -134,19 +158,6 @@ impl Teams {
 
     fn require_all(&self, party: &Party) -> Result<(), Bar> {
         self.directories.iter().try_for_each(|it| require_open(party, it))
-    }
-
-    /// Guards a path that is to get at least so many more bytes.
-    pub fn require_room(&self, party: &Party, path: &str, bytes: u64) -> Result<(), Bar> {
-        let Some((name, Directory { team, is_full })) = self.directories.get_key_value(top_of(path)) else {
-            return Ok(());
-        };
-        match self.ceiling_of(name) {
-            Some(max_bytes) if *party != Party::Trusted && (*is_full || bytes > max_bytes) => {
-                Err(Bar::Full { directory: name.clone(), team: team.clone(), max_bytes })
-            }
-            _ => Ok(()),
-        }
     }
 
     /// Guards what a job's tasks have printed, returned or named. The viewer must be able to read all that the job can.

@@ -39,7 +39,7 @@ fn only_the_formats_from_the_oldest_to_the_current_are_read() {
 
 #[test]
 fn each_old_format_is_refused_with_advice_that_works_for_it() {
-    for (format, advice) in [(6, "carry-over"), (7, "carry-over"), (8, "4637c3a"), (10, "4637c3a")] {
+    for (format, advice) in [(6, "new cluster"), (7, "new cluster"), (8, "4637c3a"), (10, "4637c3a")] {
         assert!(Format(format).check().unwrap_err().to_string().contains(advice), "{format}");
     }
 }

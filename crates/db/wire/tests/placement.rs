@@ -125,6 +125,25 @@ fn a_silent_store_is_waited_for_and_a_dead_one_is_not() {
 }
 
 #[test]
+fn a_silent_stores_leaderships_are_shared_out_once_it_is_excused() {
+    let mut map = bootstrap("aa ab ac ad", 23);
+    map.raise(Format::CURRENT);
+    settle(&mut map);
+    edit(&mut map, 2).health = Health::Silent;
+    settle(&mut map);
+    let (replicas, leaderships) = loads(&map);
+    assert!(leaderships[1] > 0);
+    let (&partition, it) = map.partitions.iter().find(|(_, it)| it.is_on(NodeId(2))).unwrap();
+    let (configuration, absent) = (it.configuration, Some(NodeId(2)));
+    map.advance(MoveReport { partition, configuration, absent, ..MoveReport::default() });
+    map.plan();
+    let (replicas_after, leaderships) = loads(&map);
+    assert_eq!((replicas_after, leaderships[1]), (replicas, 0));
+    // The map partition is not evened out with the others.
+    assert!([0, 2, 3].iter().all(|&store| (7..=9).contains(&leaderships[store])), "{leaderships:?}");
+}
+
+#[test]
 fn a_dead_store_keeps_its_replicas_while_there_is_nowhere_else() {
     let mut map = bootstrap("aa ab ac", 5);
     edit(&mut map, 1).health = Health::Dead;

@@ -90,7 +90,6 @@ impl Failure {
         match error {
             Error::Refused(Refusal::Full(_)) => Errno::ENOSPC,
             Error::Refused(Refusal::Barred(bar)) => match *bar {
-                Bar::Full { .. } => Errno::EDQUOT,
                 Bar::NoTicket => Errno::ESTALE,
                 Bar::Closed { .. } | Bar::Job => Errno::EACCES,
             },
@@ -124,6 +123,7 @@ fn of_file(error: &FileError) -> Errno {
         FileError::NotEmpty(_) => Errno::ENOTEMPTY,
         FileError::TooLate | FileError::NotAnOutput(_) | FileError::NotExtensible(_) => Errno::EIO,
         FileError::Special { .. } => Errno::EINVAL,
+        FileError::Full { .. } => Errno::EDQUOT,
         FileError::Closed(_) => Errno::EACCES,
         FileError::IntoTeams { .. } => Errno::EXDEV,
     }

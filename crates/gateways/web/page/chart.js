@@ -10,9 +10,9 @@ export class Chart {
   #values = [];
   #first = 0;
 
-  /** It has a value for every `step` seconds. */
-  constructor(panel, step = 1) {
-    Object.assign(this, { panel, step });
+  /** It has a value for every `step` seconds, whose time `label` puts in words. */
+  constructor(panel, step = 1, label = clock) {
+    Object.assign(this, { panel, step, label });
     const svg = document.createElementNS(SVG, "svg");
     svg.setAttribute("viewBox", "0 0 1000 100");
     svg.setAttribute("preserveAspectRatio", "none");
@@ -42,7 +42,7 @@ export class Chart {
     this.figure.textContent = whole(headline ?? latest);
     this.aside.textContent = aside ? aside(latest) : `peak ${whole(peak)}`;
     this.scale.replaceChildren(...[top, top / 2, 0].map((value) => make("span", compact(value))));
-    this.times.replaceChildren(...[0, last / 2, last].map((at) => make("span", clock(first + at * this.step))));
+    this.times.replaceChildren(...[0, last / 2, last].map((at) => make("span", this.label(first + at * this.step))));
     if (!this.times.isConnected) this.panel.body.replaceChildren(...this.parts);
   }
 
@@ -50,7 +50,7 @@ export class Chart {
     const share = Math.min(Math.max((x - left) / width, 0), 1);
     const at = Math.round(share * (this.#values.length - 1));
     this.cursor.style.setProperty("--at", share);
-    this.cursor.replaceChildren(make("span", make("b", whole(this.#values[at])), ` at ${clock(this.#first + at * this.step)}`));
+    this.cursor.replaceChildren(make("span", make("b", whole(this.#values[at])), ` at ${this.label(this.#first + at * this.step)}`));
     this.cursor.hidden = false;
   }
 }

@@ -8,7 +8,8 @@ const REST_MS = 30_000;
 
 const panel = new Panel("day");
 panel.confirm(Infinity);
-const chart = new Chart(panel, 60);
+const dayAndMinute = new Intl.DateTimeFormat("en-GB", { weekday: "short", hour: "2-digit", minute: "2-digit" });
+const chart = new Chart(panel, 60, (seconds) => dayAndMinute.format(seconds * 1000));
 panel.query = `select at, sum(slot_seconds) / 60 as busy, sum(tasks_done) as done, sum(tasks_failed) as failed
 from history where at > now() - interval '1 day' group by at order by at`;
 const LOST = "select count(*) as minutes from node_history where at > now() - interval '1 day' and condition = 'lost'";
@@ -27,6 +28,6 @@ export function draw(now, minutes, [lost]) {
   const byMinute = new Map(minutes.map((row) => [moment(row.at), row.busy]));
   const values = Array.from({ length: MINUTES + 1 }, (_, at) => byMinute.get(first + 60 * at) ?? 0);
   const tasks = `${count(total(minutes, (row) => row.done), "task")} done, ${whole(total(minutes, (row) => row.failed))} failed`;
-  chart.draw(first, values, () => `busy slots at the peak · ${tasks}`, Math.max(...values));
+  chart.draw(first, values, () => `busy slots in the busiest minute · ${tasks}`, Math.max(...values));
   panel.note.textContent = `as of ${clock(moment(now))}`;
 }

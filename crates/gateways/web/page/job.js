@@ -4,7 +4,7 @@
 // job's tasks, so they rest between passes, and read only one partition of a large job.
 
 import * as details from "./steps.js";
-import { LOST_NODES, Panel, ask, bytes, clock, command, duration, make, moment, progressBar, quote, records, whole, withCancelled } from "./kit.js";
+import { LOST_NODES, Panel, ask, bytes, clock, command, duration, make, moment, progressBar, quote, records, stateOf, whole, withCancelled } from "./kit.js";
 import { Console } from "./tools.js";
 
 const REST_MS = 2000;
@@ -19,7 +19,7 @@ const byId = (id) => document.getElementById(id);
 const progress = new Panel("progress");
 const queryConsole = new Console();
 
-progress.query = `select state, tasks, sealed, expected_tasks, done, running, failed, skipped, cancelled, file_bytes,
+progress.query = `select state, paused, tasks, sealed, expected_tasks, done, running, failed, skipped, cancelled, file_bytes,
   submitted_at, submitted_by, coalesce(finished_at, now()) as until, submitter_lost, error
 from jobs where job = ${job}`;
 const MISFIT = `select task, reason from misfits where job = ${job}`;
@@ -38,7 +38,7 @@ function notify(kind, ...parts) {
 }
 
 function drawProgress(row, misfit, lost) {
-  Object.assign(byId("state"), { className: `pill ${row.state}`, textContent: row.state });
+  Object.assign(byId("state"), { className: `pill ${stateOf(row)}`, textContent: stateOf(row) });
   const all = row.expected_tasks ?? row.tasks;
   const others = ["running", "failed", "skipped", "cancelled"].filter((state) => row[state] > 0).map((state) => `, ${whole(row[state])} ${state}`);
   const began = moment(row.submitted_at);

@@ -149,6 +149,9 @@ export const count = (number, noun) => `${whole(number)} ${noun}${number === 1 ?
 export const total = (rows, value) => rows.reduce((sum, row) => sum + value(row), 0);
 /** A timestamp's text, in seconds since 1970. */
 export const moment = (text) => Date.parse(text.replace(" ", "T").replace(/([+-]\d\d)$/, "$1:00")) / 1000;
+/** A paused job's `state` is still `running`. */
+export const stateOf = ({ state, paused }) => (state === "running" && paused ? "paused" : state);
+
 export const clock = (seconds) => new Date(seconds * 1000).toLocaleTimeString("en-GB");
 
 export function bytes(size) {

@@ -3,7 +3,7 @@
 // None of these queries reads a task's row, so they cost the same however many tasks there are.
 
 import { Chart } from "./chart.js";
-import { Panel, bytes, clock, count, duration, empty, make, moment, progressBar, quote, total, whole, withCancelled } from "./kit.js";
+import { Panel, bytes, clock, count, duration, empty, make, moment, progressBar, quote, stateOf, total, whole, withCancelled } from "./kit.js";
 
 /** Partitions close a second at their next tick, so the last ones are not yet whole. */
 const UNFINISHED_SECONDS = 2;
@@ -24,8 +24,8 @@ where not (state = 'lost' and is_back) group by state, slots, busy`;
 
 const search = make("input", { type: "search", placeholder: "Find a job", ariaLabel: "Find a job" });
 
-export const jobsQuery = () => `select job, state, tasks, sealed, expected_tasks, done, running, failed, skipped, cancelled,
-  submitted_at, finished_at, submitter_lost, sum(case when state = 'running' then 1 else 0 end) over () as all_running, count(*) over () as all_jobs
+export const jobsQuery = () => `select job, state, paused, tasks, sealed, expected_tasks, done, running, failed, skipped, cancelled,
+  submitted_at, finished_at, submitter_lost, sum(case when state = 'running' and not paused then 1 else 0 end) over () as all_running, count(*) over () as all_jobs
 from jobs ${search.value && `where strpos(job, ${quote(search.value)}) > 0 `}order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
 
 export const TEAMS = "select team, weight, slots, max_slots, directory, max_bytes, is_full from teams order by slots desc, team";
@@ -88,6 +88,7 @@ export function drawJobs(jobs, now) {
   const timing = (job) => {
     const [began, ended] = [moment(job.submitted_at), job.done + job.failed + job.skipped + job.cancelled];
     if (job.state !== "running") return job.finished_at ? `took ${duration(moment(job.finished_at) - began)}` : "";
+    if (job.paused) return "";
     if (job.submitter_lost) return make("span.bad", "submitter lost");
     const recent = (earlier.get(job.job + began) ?? []).filter(({ at }) => at > now - PACE_SECONDS);
     paces.set(job.job + began, [...recent, { at: now, ended }]);
@@ -100,7 +101,7 @@ export function drawJobs(jobs, now) {
     const all = job.expected_tasks ?? job.tasks;
     return make("tr",
       make("td.name", { title: job.job }, make("a", { href: `job#${new URLSearchParams({ name: job.job })}` }, job.job)),
-      make("td", make(`span.pill.${job.state}`, job.state)),
+      make("td", make(`span.pill.${stateOf(job)}`, stateOf(job))),
       make("td.fill", progressBar(withCancelled(job), all)),
       make("td.number.counts", whole(job.done), make("span.quiet", ` / ${about(job)}${whole(all)}`)),
       make("td.number.counts.bad", job.failed > 0 && `${whole(job.failed)} failed`),

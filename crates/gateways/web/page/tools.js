@@ -23,7 +23,7 @@ export function failureDetails({ job, id, attempts, worker, error }, log, openin
   return make("div.details",
     make("p.quiet", opening, count(attempts, "attempt"), worker && `, the last on ${worker}`, log?.exit_code ? `, with exit code ${log.exit_code}` : ""),
     log?.error && problem(log.error),
-    make("pre", error),
+    error && make("pre", error),
     stream("stderr"),
     stream("stdout"),
     log && !log.error && make("p.quiet", "For more: ", command("task log", job, id)));

@@ -24,7 +24,7 @@ pub use messages::{
 pub use tables::{JobRow, Jobs};
 
 use tablestack_engine::{Occasion, Query, Service, Stored, System, Txn, check};
-use tablestack_protocol::cluster::{Alert, PartitionKind};
+use tablestack_protocol::cluster::{Alert, ClusterMap, PartitionKind};
 use tablestack_protocol::growing::{BeginJob, CloseJob};
 use tablestack_protocol::jobs::{
     GetJob, Job, JobRefusal, ListJobs, OpenJob, OpenOrResumeJob, PinBlocks, RemoveJob, RetryJob, SealJob,
@@ -33,6 +33,7 @@ use tablestack_protocol::jobs::{
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::JOBS;
 use tablestack_protocol::repair::Phase;
+use tablestack_protocol::roles::Credential;
 use tablestack_protocol::steering::{JoinTeam, NoteBytes, SetTeam, SteerJob};
 use tablestack_protocol::{Refusal, ensure};
 
@@ -108,7 +109,15 @@ impl Service for Jobs {
     }
 }
 
+fn shown_to(caller: Credential, job: Job, map: &ClusterMap) -> Job {
+    job.shown_to(&map.teams.party_of(caller), &map.teams)
+}
+
 impl Query<Jobs> for GetJob {
+    fn answer_to(&self, to: Credential, jobs: &Jobs, system: &System) -> Result<Job, Refusal> {
+        Ok(shown_to(to, self.answer(jobs, system)?, system.map()))
+    }
+
     fn answer(&self, jobs: &Jobs, _: &System) -> Result<Job, Refusal> {
         let row = jobs.named(&self.name).ok_or(JobRefusal::NoSuchJob)?;
         ensure(row.job.settled || !self.settled, Refusal::NotYet)?;
@@ -117,6 +126,10 @@ impl Query<Jobs> for GetJob {
 }
 
 impl Query<Jobs> for ListJobs {
+    fn answer_to(&self, to: Credential, jobs: &Jobs, system: &System) -> Result<Vec<Job>, Refusal> {
+        Ok(self.answer(jobs, system)?.into_iter().map(|job| shown_to(to, job, system.map())).collect())
+    }
+
     fn answer(&self, jobs: &Jobs, _: &System) -> Result<Vec<Job>, Refusal> {
         let rows =
             jobs.rows.iter_from(&self.after.unwrap_or_default()).filter(|(id, _)| Some(*id) != self.after);

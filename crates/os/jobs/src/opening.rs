@@ -20,7 +20,10 @@ impl Run<Jobs> for OpenJob {
         ensure(self.block_lines > 0, JobMisuse::EmptyBlocks)?;
         if let Some(row) = jobs.named(&self.name) {
             ensure(!row.job.grows, JobRefusal::Exists(self.name))?;
-            return Ok(jobs.report(row));
+            return Ok(match txn.caller() {
+                Some(caller) => crate::shown_to(caller, jobs.report(row), txn.map()),
+                None => jobs.report(row),
+            });
         }
 
         let partitions = txn.map().fit_for_new_work(PartitionKind::Work);

@@ -11,7 +11,7 @@ use tablestack_protocol::steering::{
     Change, JoinTeam, MAX_MEMBERS, MAX_TEAMS, MAX_WEIGHT, NoteBytes, PRIORITIES, SetTeam, SteerJob, Steering,
     SteeringMisuse, SteeringRefusal,
 };
-use tablestack_protocol::teams::{Directory, Team, Teams, TicketKey, top_of};
+use tablestack_protocol::teams::{Directory, OF_ADMINS, RESCUED, Team, Teams, TicketKey, top_of};
 use tablestack_protocol::{Name, Refusal, Time, ensure};
 
 impl Run<Jobs> for SteerJob {
@@ -97,6 +97,9 @@ fn close(
             Err(SteeringRefusal::HasDirectory { team: it.team.clone(), directory: other.clone() })
         }
         None if teams.directories.contains_key(&name) => Ok(()),
+        None if name.starts_with(RESCUED) => {
+            Err(SteeringRefusal::HasDirectory { team: OF_ADMINS.into(), directory: name })
+        }
         None => {
             teams.directories.insert(name, Directory { team: team.clone(), is_full: false });
             teams.key.get_or_insert(key);
@@ -110,10 +113,7 @@ fn close(
 fn close_copies(teams: &mut Teams) {
     teams.directories.remove(top_of(COPIES));
     if !teams.directories.is_empty() {
-        // No team's name has a space.
-        teams
-            .directories
-            .insert(top_of(COPIES).into(), Directory { team: "of admins".into(), is_full: false });
+        teams.directories.insert(top_of(COPIES).into(), Directory { team: OF_ADMINS.into(), is_full: false });
     }
 }
 

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Raise this whenever these messages change.
-pub const INTERPRETER_VERSION: u32 = 9;
+pub const INTERPRETER_VERSION: u32 = 10;
 /// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
 pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
 
@@ -80,6 +80,8 @@ pub enum ToInterpreter {
         sizes: Vec<u64>,
         /// The values that its [`Preface`] lists, unless the interpreter is to ask for them.
         values: Option<Vec<Bytes>>,
+        /// The cluster's. Any release that knows it must be able to load the result.
+        format: Format,
     },
     /// So many bytes follow.
     Bytes(u64),

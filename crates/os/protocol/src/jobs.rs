@@ -11,7 +11,7 @@
 use crate::histogram::Histogram;
 use crate::roles::{Credential, Right, Role};
 use crate::steering::Steering;
-use crate::teams::Party;
+use crate::teams::{Party, Teams};
 use crate::{JobId, Name, PartitionId, Refusal, Since, Time, ensure};
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -220,6 +220,14 @@ impl Job {
     /// The partition that forwards its pins. The first ones begin on the same stores as the map partition.
     pub fn relay(&self) -> Option<PartitionId> {
         self.partitions.get(self.partitions.len() / 2).copied()
+    }
+
+    /// The job as this party may see it. A flaw quotes the job's tasks.
+    pub fn shown_to(mut self, viewer: &Party, teams: &Teams) -> Job {
+        if let Err(bar) = teams.require_job(viewer, &self.owner.party(&self.steering)) {
+            self.flaw = self.flaw.map(|_| bar.to_string());
+        }
+        self
     }
 
     pub fn is_paused(&self) -> bool {

@@ -34,7 +34,7 @@ pub struct Transfers {
     /// The task only commits these, each as its [copy](Url::copy).
     pub outputs: Vec<(String, Url)>,
     /// A task that has these runs no program. It publishes the copies that the task before it has committed.
-    pub exports: Vec<Url>,
+    pub exports: Vec<(String, Url)>,
 }
 
 /// The version of an object, a file or a folder that an attempt has read or written.
@@ -167,8 +167,8 @@ impl Transfers {
     pub fn labels(&self) -> impl Iterator<Item = Name> {
         let folder =
             |(name, url): &(String, Url)| if name.ends_with('/') { url.clone() } else { url.parent() };
-        let mut folders: BTreeSet<_> = self.inputs.iter().chain(&self.outputs).map(folder).collect();
-        folders.extend(self.exports.iter().map(Url::parent));
+        let entries = self.inputs.iter().chain(&self.outputs).chain(&self.exports);
+        let mut folders: BTreeSet<_> = entries.map(folder).collect();
         while folders.len() > FOLDERS && !folders.iter().all(Url::is_top) {
             let depth = |url: &Url| if url.is_top() { 0 } else { url.0.matches('/').count() };
             let deepest = folders.iter().map(depth).max().unwrap_or(0);

@@ -9,7 +9,7 @@ const SURVEY_EVERY_TICKS: u64 = 10;
 
 impl Scheduler {
     /// It comes at the end of each entry, before any part is folded.
-    pub(crate) fn keep_history(&mut self, system: &System, changed: &BTreeSet<JobId>) {
+    pub(crate) fn keep_history<'j>(&mut self, system: &System, changed: impl Iterator<Item = &'j JobId>) {
         if !system.format().has::<14>() {
             return;
         }

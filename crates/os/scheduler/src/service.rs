@@ -94,13 +94,13 @@ impl Service for Scheduler {
             }
             Occasion::Resume => self.resume(cx),
             Occasion::Finish => {
-                self.promote_reservations(cx.txn);
+                let promoted = self.promote_reservations(cx.txn);
                 self.release_waiting(cx.txn);
                 let mut changed = self.list_changed_jobs(cx);
                 let shortage = self.dispatch(cx);
                 changed.extend(self.list_changed_jobs(cx));
                 self.balance_workers(cx.txn, &shortage);
-                self.keep_history(cx.txn, &changed);
+                self.keep_history(cx.txn, changed.union(&promoted));
                 self.report_progress(cx.txn, changed);
                 self.report_use(cx.txn);
             }

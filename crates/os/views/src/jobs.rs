@@ -5,13 +5,12 @@ use crate::arriving;
 use crate::services::Services;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use tablestack_engine::Database;
 use tablestack_protocol::jobs::{Job, JobState, Progress};
 use tablestack_protocol::teams::Bar;
 use tablestack_protocol::{JobId, Name, PartitionId};
 use tablestack_sql::view::Wanted;
-use tablestack_sql::{Error, GlobalSnapshot, Question, Result, view};
+use tablestack_sql::{Question, Result, view};
 
 view! {
     /// One row for each job that has not been removed.
@@ -91,6 +90,9 @@ struct Row {
 
 async fn gather(wanted: &Wanted) -> Result<Vec<Row>> {
     let mut jobs = named_jobs(wanted).await?;
+    if let Some(viewer) = wanted.viewer().await? {
+        jobs = jobs.into_iter().map(|job| job.shown_to(&viewer.party, viewer.teams())).collect();
+    }
     if wanted.any_of(&["tasks", "expected_tasks"]) {
         for new in arriving::of(wanted, &jobs).await?.tasks {
             let position = jobs.binary_search_by_key(&new.job, |job| job.id);
@@ -131,13 +133,7 @@ pub async fn wanted_jobs_or_refusal(wanted: &Wanted) -> Result<Vec<Job>> {
         && wanted.keys.text("job").is_some()
         && wanted.viewer().await?.is_some()
         && !named_jobs(wanted).await?.is_empty();
-    if is_closed { Err(Error::Forbidden(Bar::Job.to_string())) } else { Ok(jobs) }
-}
-
-/// The names of all jobs that have not been removed.
-pub async fn names(snapshot: &GlobalSnapshot) -> Result<Arc<BTreeMap<JobId, Name>>> {
-    let jobs = snapshot.ask(PartitionId::MAP, JobsNamed(None)).await?;
-    Ok(Arc::new(jobs.into_iter().map(|job| (job.id, job.name)).collect()))
+    if is_closed { Err(wanted.refuse(Bar::Job).await) } else { Ok(jobs) }
 }
 
 /// The job of this name, or all jobs, without their progress.

@@ -16,7 +16,7 @@ mod services;
 mod teams;
 
 use files::{contents, locks, namespace, parked};
-use past::{critical_path, history, lineage, stragglers, walks};
+use past::{critical_path, history, job_times, lineage, stragglers, walks};
 use scheduler::{activity, attempts, dependencies, drain, ids, logs, tasks, workers, workforce};
 use tablestack_kernel::OS;
 use tablestack_sql::Catalog;
@@ -76,6 +76,8 @@ pub fn catalog() -> Catalog {
         .question::<critical_path::LastTask>()
         .question::<critical_path::EndsUpTo>()
         .question::<critical_path::Timings>()
+        .view(&job_times::JOB_TIMES)
+        .question::<job_times::TimeSpent>()
         .view(&stragglers::STRAGGLERS)
         .question::<stragglers::StepTimes>()
         .question::<stragglers::Beyond>()

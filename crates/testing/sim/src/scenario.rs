@@ -182,9 +182,10 @@ impl Scenario {
         Scenario { heavy: true, config, workers: vec![(4, 64); 3], submitters: 2, ..self }
     }
 
-    /// Leaders let calls gather all the time.
+    /// Leaders let calls gather all the time. In eight seeds of every sixteen, little work also makes a thread loaded.
     pub fn with_gathering(self) -> Scenario {
-        Scenario { config: Config { gather_from_calls: 0, loaded_from_bytes: 256, ..self.config }, ..self }
+        let loaded_from_bytes = if self.seed % 16 < 8 { 256 } else { self.config.loaded_from_bytes };
+        Scenario { config: Config { gather_from_calls: 0, loaded_from_bytes, ..self.config }, ..self }
     }
 
     /// There are holders enough for stripes of width 4, if the cluster keeps three copies.

@@ -164,7 +164,7 @@ fn what_is_too_large_is_split_or_fails_alone() {
 
 #[test]
 fn calls_that_gather_break_no_promise() {
-    sweep(8, Scenario::with_gathering);
+    sweep(16, Scenario::with_gathering);
 }
 
 #[test]

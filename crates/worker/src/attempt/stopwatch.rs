@@ -3,6 +3,7 @@
 //! A client's stamp is its monotonic clock plus an offset, which it learns from the stores' frames. So the stamp is
 //! early by the quickest trip from a store to this worker. It is never before a lease that the worker has heard of, and a
 //! leader logs no report before its stamp. A task's times are therefore in order, and so are those of a slot's tasks.
+//! That holds for a clock that has run ahead too, since the steady time waits for the stores'.
 
 use std::ops::Range;
 use tablestack_client::Client;
@@ -24,13 +25,13 @@ pub struct Stopwatch {
 
 impl Stopwatch {
     pub fn start(client: &Client) -> Stopwatch {
-        Stopwatch { started_at: client.stamp().time, started: Instant::now() }
+        Stopwatch { started_at: client.steady_time(), started: Instant::now() }
     }
 
     /// Each frame from a store corrects the stamps, so this machine's clock may run at the wrong speed. But a leap of the
     /// cluster's clock does not lengthen the work.
     pub fn read(self, client: &Client) -> Reading {
-        let (now, by_cluster) = (Instant::now(), client.stamp().time.since(self.started_at));
+        let (now, by_cluster) = (Instant::now(), client.steady_time().since(self.started_at));
         let own = now - self.started;
         let took = if by_cluster > own * LEAP { own } else { by_cluster };
         (

@@ -10,7 +10,7 @@
 
 use super::derived::hasher_of;
 use super::imports::{Setback, find_copy, outside_of};
-use super::input_folders::{Tree, list_within};
+use super::input_folders::{Tree, list_within, path_within};
 use super::tickets::Ticket;
 use crate::attempt::{Attempt, AttemptError};
 use crate::outside::{Origin, OutsideError};
@@ -22,7 +22,7 @@ use tablestack_protocol::exchange::Outcome;
 use tablestack_protocol::files::{FileError, FileOp, Node};
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::outside::{OutsideAccess, Url};
-use tablestack_protocol::seals::{Imprint, Seal, SealedResult};
+use tablestack_protocol::seals::{Imprint, Seal, Sealed, SealedResult};
 use tablestack_protocol::{Inode, JobId};
 
 /// How many files are exported at a time.
@@ -38,7 +38,10 @@ pub async fn clear_copies(
 ) -> Result<Option<JobId>, AttemptError> {
     let (job, mut cleared, mut rivals) = (attempt.assignment.job, BTreeSet::new(), BTreeSet::new());
     for (_, url) in outputs {
-        let Some((url, node)) = in_the_way(attempt, url.clone()).await? else { continue };
+        let Some((url, node)) = in_the_way(attempt, url.clone()).await? else {
+            attempt.add_step(FileOp::ExpectNothing { path: url.copy() }).await?;
+            continue;
+        };
         if !cleared.insert(node.inode) {
             continue;
         }
@@ -85,9 +88,9 @@ pub async fn is_untouched(attempt: &Attempt, url: &Url, copy: &Tree) -> Result<b
     Ok(looks.try_all(async |is_same| is_same).await?)
 }
 
-pub async fn run(attempt: &mut Attempt, urls: Vec<Url>) -> Result<Outcome, AttemptError> {
+pub async fn run(attempt: &mut Attempt, outputs: Vec<(String, Url)>) -> Result<Outcome, AttemptError> {
     attempt.begin_work();
-    let files = match export_all(attempt, urls).await {
+    let files = match export_all(attempt, outputs).await {
         Ok(files) => files,
         Err(setback) => return Err(setback.settle(attempt).await),
     };
@@ -116,18 +119,42 @@ struct Exported {
     version: String,
 }
 
-async fn export_all(attempt: &Attempt, urls: Vec<Url>) -> Result<Vec<Exported>, Setback> {
+/// The copy of an output, with all that it holds.
+///
+/// A later job's file may stand in for a file, since it would have replaced that anyway. But its folder takes the place of
+/// the whole copy, whose files would then be missing outside.
+async fn list_copy(attempt: &Attempt, name: &str, url: &Url) -> Result<Tree, AttemptError> {
+    let gone = || AttemptError::Failed(format!("{} was removed before its export", url.copy()));
+    let top = find_copy(attempt, url).await?.ok_or_else(gone)?;
+    let (is_folder, task) = (top.is_directory(), &attempt.assignment);
+    let mut tree =
+        if is_folder { list_within(attempt.client(), &url.copy(), top.inode).await? } else { Tree::new() };
+    tree.insert(String::new(), top);
+    // An export comes only after its program, so its lineage is that program's seal.
+    let is_rival = |it: &Sealed| {
+        it.writer.is_some_and(|(job, _)| job > task.job) && task.lineage.as_deref() != Some(&it.imprint.seal)
+    };
+    if is_folder != name.ends_with('/') || is_folder && tree.values().filter_map(Node::sealed).any(is_rival) {
+        return Err(AttemptError::Failed(format!(
+            "a later job has made {url}, or a part of it, before this job's was exported; run the program again"
+        )));
+    }
+    Ok(tree)
+}
+
+async fn export_all(attempt: &mut Attempt, outputs: Vec<(String, Url)>) -> Result<Vec<Exported>, Setback> {
     let mut files = Vec::new();
-    for url in urls {
-        let gone = || AttemptError::Failed(format!("{} was removed before its export", url.copy()));
-        let node = find_copy(attempt, &url).await?.ok_or_else(gone)?;
-        if !node.is_directory() {
-            files.push((url, node));
-            continue;
+    for (name, url) in outputs {
+        let tree = list_copy(attempt, &name, &url).await?;
+        if name.ends_with('/') {
+            outside_of(attempt)?.make_folder(&url).await?;
         }
-        outside_of(attempt)?.make_folder(&url).await?;
-        for (suffix, node) in list_within(attempt.client(), &url.copy(), node.inode).await? {
-            if !node.is_directory() {
+        for (suffix, node) in tree {
+            if node.is_directory() {
+                // One that was deleted while it was listed has seemed to hold less.
+                let path = path_within(&url.copy(), &suffix)?;
+                attempt.add_step(FileOp::Expect { path, inode: node.inode }).await?;
+            } else {
                 let unfit = |why| AttemptError::Failed(format!("cannot export {suffix:?} to {url}: {why}"));
                 files.push((url.join(&suffix).map_err(unfit)?, node));
             }

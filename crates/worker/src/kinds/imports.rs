@@ -5,6 +5,7 @@
 //! known by its hash, so that the recipe is the same before the export and after it.
 
 use super::input_folders::{Tree, list_within};
+use super::later_outputs;
 use super::program_inputs::{Input, Item};
 use crate::attempt::{Attempt, AttemptError};
 use crate::outside::{Object, Outside, OutsideError};
@@ -103,7 +104,7 @@ pub struct Made {
 }
 
 pub async fn pin(attempt: &mut Attempt, inputs: Vec<(String, Url)>) -> Result<Vec<Input>, AttemptError> {
-    let pinned = stream::iter(inputs).map(|(name, url)| pin_one(attempt, name, url));
+    let pinned = stream::iter(inputs).map(|(name, url)| pin_checked(attempt, name, url));
     let inputs: Vec<_> = match pinned.buffered(WINDOW).try_collect().await {
         Ok(pinned) => pinned,
         Err(setback) => return Err(setback.settle(attempt).await),
@@ -130,6 +131,13 @@ pub async fn require_copies(attempt: &Attempt, inputs: &[Input]) -> Result<(), A
         }
     }
     Ok(())
+}
+
+async fn pin_checked(attempt: &Attempt, name: String, url: Url) -> Result<Input, Setback> {
+    let input = pin_one(attempt, name.clone(), url.clone()).await;
+    // A later job may also be why the input is missing.
+    later_outputs::refuse(attempt, &name, &url, input.as_ref().map_or(&[], |it| &it.items)).await?;
+    input
 }
 
 async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<Input, Setback> {

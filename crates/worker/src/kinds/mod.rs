@@ -6,6 +6,7 @@ mod exec;
 mod exports;
 mod imports;
 mod input_folders;
+mod later_outputs;
 mod program_inputs;
 mod program_outputs;
 mod python;

@@ -11,7 +11,6 @@ use blake3::Hash;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use std::time::Duration;
-use tablestack_protocol::Path;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Assignment, Blame, Outcome, Particulars};
 use tablestack_protocol::files::FileOp;
@@ -19,6 +18,7 @@ use tablestack_protocol::interpreter::{Preface, Sequel, ToInterpreter, ToWorker}
 use tablestack_protocol::limits::MAX_MESSAGE_BYTES;
 use tablestack_protocol::mail::Receiver;
 use tablestack_protocol::resources::{GPU, Needs, Usage};
+use tablestack_protocol::{Format, Path};
 use tokio::time::{Instant, timeout};
 
 /// An interpreter stays warm after a task that has asked for memory only if the task used no more than this.
@@ -40,8 +40,15 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
     let takes_large = early.is_none() && !preface.takes.is_empty();
     let turn = Box::pin(attempt.await_turn(interpreters.turns.take(*job, *slots, takes_large))).await;
     let sizes = inputs.iter().map(|input| input.content.size()).collect();
-    let task =
-        ToInterpreter::Run { id: id.clone(), attempt: *number, slots: *slots, call, sizes, values: early };
+    let task = ToInterpreter::Run {
+        id: id.clone(),
+        attempt: *number,
+        slots: *slots,
+        call,
+        sizes,
+        values: early,
+        format: Format::agreed(),
+    };
     let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task, arrived_at).await?;
     attempt.follow(interpreter.printout.clone());
     attempt.begin_work();

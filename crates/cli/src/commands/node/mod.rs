@@ -12,7 +12,7 @@ use holders::{Named, Until};
 use tablestack_client::Client;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::SetStoreState;
-use tablestack_protocol::cluster::{GetMap, Health, Move, Partition, StoreState};
+use tablestack_protocol::cluster::{ClusterMap, GetMap, Health, Move, Partition, StoreState};
 use tablestack_protocol::holders::SetHolderState;
 use waiting::{await_bytes, await_news, await_none, await_safety, once_drained};
 
@@ -169,6 +169,15 @@ async fn remove(global: &Global, names: &[String], accepts_loss: bool) -> anyhow
         ));
     }
     Ok(())
+}
+
+/// Returns once each store that is up has read its replicas' blobs, checkpoints and logs, and has mended what is damaged.
+pub(super) async fn read_back(global: &Global, client: &Client, map: &ClusterMap) -> anyhow::Result<()> {
+    for (_, store) in map.members().filter(|(_, store)| store.health == Health::Up) {
+        client.read_back(&store.address).await?;
+    }
+    let advice = "no replica was dropped; each store's log names the damage that it has yet to mend";
+    await_bytes(global).await.map_err(|error| error.context(advice))
 }
 
 pub(super) async fn settle(global: &Global) -> anyhow::Result<()> {

@@ -3,6 +3,7 @@
 use super::{page, repository};
 use crate::harness::{Outcome, tablestack};
 use clap::{Arg, Command};
+use std::collections::BTreeMap;
 use std::{env, fs};
 use tablestack_protocol::Limit;
 
@@ -63,14 +64,27 @@ fn the_reference_of_commands_is_up_to_date() {
     assert!(page == expected, "{COMMANDS} is stale; run UPDATE_DOCS=1 cargo test reference");
 }
 
+/// A limit as people write it, such as "64 MiB of weight".
+fn amount(&Limit { max, unit, .. }: &Limit) -> String {
+    let multiple =
+        [(30, "GiB"), (20, "MiB"), (10, "KiB")].into_iter().find(|(bits, _)| max % (1 << bits) == 0);
+    match (unit.strip_prefix("bytes"), multiple) {
+        (Some(rest), Some((bits, name))) => format!("{} {name}{rest}", max >> bits),
+        _ => format!("{max} {unit}"),
+    }
+}
+
 #[test]
 fn the_reference_of_limits_is_up_to_date() {
-    let row = |Limit { what, max, unit, advice }: &Limit| format!("| {what} | {max} {unit} | {advice} |\n");
+    let mut amounts = BTreeMap::<_, Vec<_>>::new();
+    for limit in tablestack_wire::limits::ALL.iter().chain(tablestack_protocol::limits::ALL) {
+        amounts.entry(limit.what).or_default().push(amount(limit));
+    }
+    let rows: String =
+        amounts.iter().map(|(what, all)| format!("| {what} | {} |\n", all.join("; "))).collect();
     let page = page(LIMITS);
     let (written, _) = page.split_once("-->\n").unwrap();
-    let rows: String =
-        tablestack_wire::limits::ALL.iter().chain(tablestack_protocol::limits::ALL).map(row).collect();
-    let expected = format!("{written}-->\n\n| what | at most | beyond that |\n| --- | --- | --- |\n{rows}");
+    let expected = format!("{written}-->\n\n| what | at most |\n| --- | --- |\n{rows}");
     if env::var_os("UPDATE_DOCS").is_some() {
         return fs::write(repository().join(LIMITS), expected).unwrap();
     }

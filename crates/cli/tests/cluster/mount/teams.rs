@@ -35,3 +35,26 @@ fn a_teams_directory_is_closed_to_mounts_that_were_inside_and_its_own_go_on() {
     cluster.run(&["team", "set", "speech", "--bytes=1K"]).ok();
     bob.shell("dd if=/dev/zero of=speech/big bs=2K count=1 conv=fsync").fails(1, "Disk quota exceeded");
 }
+
+#[test]
+fn a_lock_outlasts_the_closing_of_its_directory_as_on_a_local_disk() {
+    let cluster = Cluster::with_teams(&["--workers=0"]);
+    let mount = |who: &str| Mount::new(&cluster, who, &["--cluster", &cluster.path(&format!("{who}.toml"))]);
+    let (Some(ann), Some(bob)) = (mount("ann"), mount("bob")) else { return };
+    let admin = format!("{} --cluster {}", env!("CARGO_BIN_EXE_tablestack"), cluster.path("access.toml"));
+
+    let local = cluster.path("local");
+    let on_disk = format!(
+        "mkdir {local}; exec 3>{local}/lock 4<{local}/lock; flock 3; chmod 0 {local}; flock -n 4 || echo held; chmod 700 {local}"
+    );
+    assert_eq!(bob.shell(&on_disk).ok().text(), "held\n");
+
+    let (hers, id) =
+        (format!("{}/vision/deep/small", ann.folder), cluster.access("bob.toml").credential().unwrap());
+    let on_mounts = format!(
+        "exec 3<vision/deep/small; flock 3; {admin} team set vision --directory /vision >/dev/null; \
+         flock -n {hers} true || echo held; \
+         {admin} credentials revoke {id} >/dev/null; flock -w 100 {hers} echo taken"
+    );
+    assert_eq!(bob.shell(&on_mounts).ok().text(), "held\ntaken\n");
+}

@@ -10,6 +10,7 @@ use tablestack_protocol::cluster::{GetMap, StoreStatus};
 use tablestack_protocol::content::{BeginUpload, Content, NewContent};
 use tablestack_protocol::files::{DateDirectory, FileOp, GetDirectoryTimes, List, Transact};
 use tablestack_protocol::frames::Ask;
+use tablestack_protocol::jobs::OpenJob;
 use tablestack_protocol::locks::{LockLeaseId, SetLocks};
 use tablestack_protocol::procedure::{Call, CallId, Invocation, Read};
 use tablestack_protocol::teams::Bar;
@@ -254,6 +255,11 @@ fn a_task_has_its_jobs_rights_and_what_it_prints_is_its_teams() {
         cluster.run_as("bob", &words).fails(1, "closed to you");
     }
     cluster.run_as("bob", &["job", "explain", "hers"]).fails(1, "closed to you");
+    cluster.run_as("bob", &["fs", "lineage", small]).fails(1, "belongs to team vision");
+    let bob = cluster.access("bob.toml").credential().unwrap();
+    let told = format!("select detail from events where kind = 'refused' and subject = '{bob}'");
+    let told = cluster.run(&["sql", &told]).ok().text();
+    assert!(told.contains("ancestors: /vision belongs") && told.contains("critical_path: the job"), "{told}");
     let views =
         cluster.values_for("bob", "select distinct table_name from columns where table_schema = 'public'");
     let check = || {
@@ -270,6 +276,55 @@ fn a_task_has_its_jobs_rights_and_what_it_prints_is_its_teams() {
     check();
     cluster.run_as("ann", &["job", "rm", "hers"]).ok();
     check();
+}
+
+#[test]
+fn a_teams_task_ids_are_not_shown_with_its_open_files_or_its_jobs() {
+    let cluster = Cluster::with_teams(&["--workers=1"]);
+    cluster.close("vision");
+    let task = json!({"id": SECRET, "sim": {"writes": [{"path": "/open/out", "bytes": 9}]}});
+    cluster.job_of("ann", "sound", std::slice::from_ref(&task)).ok();
+    let flawed = [json!({"id": SECRET, "after": ["missing"], "sim": {}})];
+    assert_ne!(cluster.job_of("ann", "flawed", &flawed).code, Some(0));
+    for (who, is_shown) in [("ann", true), ("bob", false), ("cy", false)] {
+        let routes: [&[&str]; 4] = [
+            &["sql", "select * from files"],
+            &["sql", "select * from jobs"],
+            &["job", "show", "flawed", "--json"],
+            &["job", "list", "--json"],
+        ];
+        for words in routes {
+            assert_eq!(cluster.run_as(who, words).ok().text().contains(SECRET), is_shown, "{who}: {words:?}");
+        }
+        let (access, name) = (cluster.access(&format!("{who}.toml")), "flawed".into());
+        let opened = block_on(async {
+            let client = tablestack::global::connect(&access, crate::harness::DEADLINE).await.unwrap();
+            client.call(PartitionId::MAP, OpenJob { name, block_lines: 1, user: None, reuses: false }).await
+        });
+        assert_eq!(opened.unwrap().flaw.unwrap().contains(SECRET), is_shown, "{who}");
+    }
+}
+
+/// The kernel's scenarios show that an unsafe recovery gives such a name.
+#[test]
+fn a_rescued_directory_is_closed_while_any_team_has_a_directory() {
+    let cluster = Cluster::with_teams(&["--workers=1"]);
+    let (rescued, file) = ("/lost+found-7", "/lost+found-7/small");
+    cluster.run(&["fs", "mv", "/vision/deep", rescued]).ok();
+    cluster.close("vision");
+    for who in ["ann", "bob", "cy"] {
+        cluster.run_as(who, &["fs", "get", file, "-"]).fails(1, "of admins");
+        cluster.run_as(who, &["fs", "mv", rescued, "/mine"]).fails(1, "of admins");
+        assert!(cluster.run_as(who, &["fs", "ls", "/"]).ok().text().contains(&rescued[1..]));
+        assert_eq!(cluster.values_for(who, "select distinct path from blocks"), ["/open/large"]);
+        assert_eq!(cluster.values_for(who, &format!("select size from files where path = '{file}'")), [0; 0]);
+        assert_eq!(cluster.job_of(who, who, &[json!({"id": "t", "sim": {"reads": [file]}})]).code, Some(1));
+    }
+    cluster.run(&["team", "set", "speech", "--directory", rescued]).fails(1, "of admins");
+    cluster.run(&["fs", "cp", "-r", rescued, "/vision/back"]).ok();
+    assert_eq!(cluster.run_as("ann", &["fs", "get", "/vision/back/small", "-"]).ok().text(), SECRET);
+    cluster.run(&["team", "set", "vision", "--directory=none"]).ok();
+    cluster.run_as("bob", &["fs", "get", file, "-"]).ok();
 }
 
 #[test]
@@ -297,7 +352,17 @@ fn a_team_at_its_ceiling_on_bytes_is_told_so_and_can_delete() {
     assert!(cluster.explain("hers", "task")["error"].as_str().unwrap().contains(full));
     cluster.job_of("bob", "his", &writes("/open/made")).ok();
 
-    cluster.run_as("ann", &["fs", "mv", "/vision/more", "/vision/deep/more"]).ok();
+    let replace = |size| {
+        std::fs::write(&local, noise(4, size)).unwrap();
+        cluster.run_as("ann", &["fs", "put", "--force", &local, "/vision/more"])
+    };
+    replace((2 << 20) + 1).fails(1, full);
+    replace((2 << 20) - 1).ok();
+    let files = json!({"argv": ["sh", "-c", "head -c -1 in > out"], "inputs": {"in": "/vision/more"},
+        "outputs": {"out": "/vision/less"}, "deletes": ["/vision/more"]});
+    cluster.job_of("ann", "shrinks", &[json!({"id": "task", "exec": files})]).ok();
+    assert_eq!(session.query("select is_full from teams where team = 'vision'"), "t");
+    cluster.run_as("ann", &["fs", "mv", "/vision/less", "/vision/deep/less"]).ok();
     cluster.run_as("ann", &["fs", "rm", "-r", "/vision"]).ok();
     eventually("it has room", || put("ann", 1000, "/vision/again").code == Some(0));
     assert_eq!(session.query("select bytes from teams where team = 'vision'"), "1000");

@@ -428,6 +428,18 @@ def look_into_the_past():
     photograph("timeline")
 
 
+def see_teams_and_a_paused_job():
+    tablestack("team", "set", "vision", "--weight=3", "--slots=5", "--directory=/vision", "--bytes=1")
+    tablestack("fs", "put", "-", "/vision/file", input="x")
+    expect("#teams", r"vision\s+weight 3\s+0 of 5 slots\s+/vision\s+full at 1 B")
+    submit("job", [{"id": "long", "sim": {"sleep_ms": 3_600_000}}], state="running")
+    tablestack("job", "pause", "job")
+    expect("#jobs", r"0 running.*job\s+paused")
+    photograph("teams")
+    click("#jobs a", "job")
+    expect("#state", "paused")
+
+
 def be_revoked():
     submit("secret", [{"id": "task", "sim": {}}], state="done")
     expect("#jobs", "secret")

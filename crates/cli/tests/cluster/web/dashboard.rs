@@ -170,6 +170,13 @@ fn a_timeline_a_files_lineage_the_last_day_and_a_lost_worker_are_shown() {
 }
 
 #[test]
+fn teams_and_a_paused_job_are_shown() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "see_teams_and_a_paused_job");
+}
+
+#[test]
 fn a_page_whose_observer_is_revoked_is_emptied() {
     let cluster = Cluster::unstarted();
     let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();

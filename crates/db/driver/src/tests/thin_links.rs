@@ -116,10 +116,18 @@ async fn uploads_that_begin_together_are_not_taken_to_have_overtaken_each_other(
 
 #[tokio::test(start_paused = true)]
 async fn a_holder_on_the_writers_machine_makes_no_other_seem_slow() {
-    let cluster = Cluster::of_three_stores();
-    cluster.state().thin = HOLDERS[1..].into();
-    cluster.state().local = Some(HOLDERS[0]);
-    write(&hasty_driver(&cluster).await, BLOCKS).await.unwrap();
-    let puts = cluster.state().puts;
+    let write_beside_local_holder = async |delay| {
+        let cluster = Cluster::of_three_stores();
+        cluster.state().thin = HOLDERS[1..].into();
+        cluster.state().local = Some(HOLDERS[0]);
+        cluster.state().delays.insert(HOLDERS[0], delay);
+        write(&hasty_driver(&cluster).await, BLOCKS).await.unwrap();
+        let state = cluster.state();
+        (state.puts, state.volumes.values().all(|holders| holders.len() == HOLDERS.len()))
+    };
+    let (puts, none_was_shunned) = write_beside_local_holder(Duration::from_secs(1)).await;
+    assert!(puts == 3 * BLOCKS && none_was_shunned, "{puts}");
+    // Until the others first tell of progress, they seem to stand still.
+    let (puts, _) = write_beside_local_holder(Duration::ZERO).await;
     assert!(puts <= 3 * BLOCKS * 21 / 20, "{puts}");
 }

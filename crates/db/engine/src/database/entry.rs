@@ -41,6 +41,11 @@ impl Database {
         self.format().during(|| self.close_entry())
     }
 
+    /// Lets each entry leave so many bytes of pages unpacked. This changes no row, so each replica goes by its own memory.
+    pub fn allow_swelling(&mut self, bytes: usize) {
+        self.txn.swelling.allow(bytes);
+    }
+
     /// The partitions to which the last entry has sent an [awaited](crate::Message::is_awaited) message.
     pub fn awaited_at(&self) -> &[PartitionId] {
         &self.txn.awaited_at

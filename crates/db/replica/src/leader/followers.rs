@@ -51,6 +51,8 @@ pub(super) struct Follower {
     pub standing: Standing,
     heard_at: Duration,
     pub acknowledged: u64,
+    /// When `acknowledged` last grew.
+    advanced_at: Duration,
     pub applied: u64,
     /// The last index and the size of each append in flight.
     window: VecDeque<(u64, usize)>,
@@ -153,6 +155,7 @@ impl Followers {
         (follower.heard_at, follower.standing) = (cx.now, response.sender);
         follower.trusted |= !response.sender.recovering;
         follower.applied = follower.applied.max(response.sender.applied);
+        let acknowledged = follower.acknowledged;
         // This is how the leader learns that a checkpoint has been installed. But after a start the log
         // goes far beyond what is applied, and Raft would end its search there and send all that again.
         if progress.state != ProgressState::Probe || follower.applied + 1 >= progress.next_idx {
@@ -167,6 +170,9 @@ impl Followers {
         let acknowledges = response.kind == Kind::AppendResponse && !response.reject;
         if acknowledges {
             follower.acknowledged = follower.acknowledged.max(response.index);
+        }
+        if follower.acknowledged > acknowledged {
+            follower.advanced_at = cx.now;
         }
         !acknowledges
     }
@@ -293,6 +299,11 @@ impl Followers {
         self.all.get(&node).map(|follower| follower.standing.configuration)
     }
 
+    /// Some follower has the log up to here.
+    pub fn anywhere(&self) -> u64 {
+        self.all.values().map(|follower| follower.acknowledged).max().unwrap_or(u64::MAX)
+    }
+
     /// Every follower has the log up to here.
     pub fn everywhere(&self) -> u64 {
         self.all.values().map(|follower| follower.acknowledged).min().unwrap_or(u64::MAX)
@@ -310,7 +321,8 @@ impl Followers {
         let first = raft.raft_log.first_index();
         let is_stranded = |node: NodeId| raft.prs().get(node.0.into()).is_some_and(|at| at.next_idx < first);
         let lacks_disk = |it: &Follower| {
-            it.votes && it.is_behind && it.standing.shortage.is_some_and(Shortage::is_of_disk)
+            let is_stuck = it.is_behind && cx.since(it.advanced_at) >= cx.config.election;
+            it.votes && is_stuck && it.standing.shortage.is_some_and(Shortage::is_of_disk)
         };
         let waiting = self.all.iter().filter(|(_, it)| it.is_alive(cx) && cx.now >= it.installing_until);
         waiting

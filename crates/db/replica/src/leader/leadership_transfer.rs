@@ -3,8 +3,8 @@
 //!
 //! 1. this store's disk is stuck, and a follower's is not;
 //! 2. this store is stopping, or its replica has diverged or is about to be dropped;
-//! 3. this store has been much [slower](crate::pace) than a follower for a while, or its commits have, or it
-//!    stutters or is starved of CPU while a follower is steady;
+//! 3. this store has been much [slower](crate::pace) than a follower for a while, or its entries have been
+//!    slow to reach any follower, or it stutters or is starved of CPU while a follower is steady;
 //! 4. this store does not hear the partition's learner, though that is up;
 //! 5. the map's preferred replica has kept up for a while, which keeps the stores evenly loaded.
 //!
@@ -99,13 +99,15 @@ impl LeadershipTransfer {
 
     /// No transferee is chosen until the configuration has `settled`, since an invitation skips the pre-vote,
     /// which is how the others would otherwise be sure to know of that configuration.
+    ///
+    /// `held_up` is the age of the oldest entry that has not reached both this disk and a follower's.
     pub fn poll(
         &mut self,
         cx: &mut Context,
         raft: &mut Raft,
         followers: &Followers,
         settled: bool,
-        awaited_commit: Duration,
+        held_up: Duration,
     ) {
         let delay = cx.pace.delay + cx.pace.stutter().unwrap_or_default();
         let until = cx.now + cx.config.election / 2 + delay.min(cx.config.election);
@@ -126,8 +128,8 @@ impl LeadershipTransfer {
             self.must_resign = rescuer.is_some() && !settled;
             let may_choose = self.attempt.is_none() && cx.now >= self.not_before;
             if settled
-                && let Some((to, orderly)) = rescuer
-                    .or_else(|| may_choose.then(|| self.choose(cx, raft, followers, awaited_commit))?)
+                && let Some((to, orderly)) =
+                    rescuer.or_else(|| may_choose.then(|| self.choose(cx, raft, followers, held_up))?)
             {
                 let warm_up_to = followers.may_be_deferring().then_some(raft.raft_log.committed);
                 self.attempt.get_or_insert(Attempt {
@@ -165,7 +167,7 @@ impl LeadershipTransfer {
         cx: &mut Context,
         raft: &Raft,
         followers: &Followers,
-        awaited_commit: Duration,
+        held_up: Duration,
     ) -> Option<(NodeId, bool)> {
         let deserving = self.deserving(cx, raft, followers);
         let Some((transferee, its)) = transferee(cx, raft, followers) else {
@@ -179,11 +181,13 @@ impl LeadershipTransfer {
             return Some((transferee, true));
         }
         // A ping finds its way through a thin link, or past a store's crowd of clients, long before an entry does.
-        let delay = cx.pace.delay.max(awaited_commit.saturating_sub(BUSY_COMMIT));
+        let delay = cx.pace.delay.max(held_up.saturating_sub(BUSY_COMMIT));
         // In a busy store, pings and commits wait behind its own work, and long polls look like pauses. Only a delay that
         // comes near to costing an election says more than that.
         let is_only_busy = cx.pace.cpu.is_only_busy_beside(its.standing.cpu);
-        let excused = if is_only_busy { cx.config.election } else { Duration::ZERO };
+        // A store that has just given a leadership away is quick only because it is rid of it.
+        let would_return = its.standing.readiness == Readiness::Slow;
+        let excused = if is_only_busy || would_return { cx.config.election } else { Duration::ZERO };
         self.weigh_slowness(cx, delay.saturating_sub(excused), its.standing.delay());
         if self.slow_for >= cx.config.slow_timeout {
             tracing::info!(?delay, "this store is slow; transferring a leadership to store {transferee}");

@@ -212,8 +212,9 @@ impl Leader {
         self.followers.poll(cx, raft, self.deltas.covered_after());
         self.configuration.poll(cx, raft, &self.followers);
         self.pipeline.note_commits(cx, raft.raft_log.committed);
-        let awaited_commit = self.pipeline.awaited_commit(cx);
-        self.leadership_transfer.poll(cx, raft, &self.followers, self.configuration.settled, awaited_commit);
+        // An entry that is on this disk and on a follower's waits for the slower followers, as it would under any leader.
+        let held_up = self.pipeline.age_after(cx, self.followers.anywhere().min(raft.raft_log.persisted));
+        self.leadership_transfer.poll(cx, raft, &self.followers, self.configuration.settled, held_up);
         if self.leadership_transfer.has_transferee() {
             self.deltas.stop(cx);
         }

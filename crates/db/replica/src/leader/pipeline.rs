@@ -68,9 +68,9 @@ impl Pipeline {
         self.entries.front().map_or(Duration::ZERO, |oldest| cx.since(oldest.at))
     }
 
-    /// For how long the oldest entry that is not committed has been in flight.
-    pub fn awaited_commit(&self, cx: &Context) -> Duration {
-        let oldest = self.entries.iter().find(|entry| entry.committed_at.is_none());
+    /// For how long the oldest entry after `index` has been in flight.
+    pub fn age_after(&self, cx: &Context, index: u64) -> Duration {
+        let oldest = self.entries.iter().find(|entry| entry.index > index);
         oldest.map_or(Duration::ZERO, |oldest| cx.since(oldest.at))
     }
 

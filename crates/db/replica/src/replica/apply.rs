@@ -15,6 +15,8 @@ use tablestack_wire::content::Address;
 
 /// Entries are read back from the disk for this many polls at once.
 const POLLS_A_READ: usize = 16;
+/// One entry may unpack the store's room divided by this. Other threads draw on the same room before it is measured again.
+const SWELLING_DIVISOR: u64 = 32;
 
 /// Entries that are no longer in the tail, on their way back from the disk.
 #[derive(Default)]
@@ -113,6 +115,7 @@ impl Replica {
         {
             self.compare_sample(cx, body.header.leader, sample);
         }
+        self.database.allow_swelling(cx.room.map_or(0, |room| (room.now / SWELLING_DIVISOR) as usize));
         match &mut self.leader {
             Some(leader) => leader.run(cx, &mut self.database, entry, body),
             None => {

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::leader::Leader;
 use crate::log::Position;
 use crate::peer::{self, Kind, RaftMessage, Readiness, Says, Standing};
-use crate::{Effect, Entry, Shortage, Write};
+use crate::{Effect, Entry, Write};
 use raft::StateRole;
 use std::collections::VecDeque;
 use std::mem;
@@ -139,11 +139,18 @@ impl Replica {
 
     /// A store that is short of disk takes no entries as a learner, and no old blobs as a voter. Those may have been
     /// deleted since, and nothing has made sure that they fit. The leader sends a checkpoint instead.
+    ///
+    /// Blobs that were logged during a shortage are of work that the reserve is for, and a follower that is level takes
+    /// them too. Without them no checkpoint would ever make this one level, since a busy partition has always logged more.
     fn has_no_disk_for(&self, cx: &Context, append: &RaftMessage) -> bool {
-        if append.entries.is_empty() || !cx.shortage.is_some_and(Shortage::is_of_disk) {
+        let Some(shortage) = cx.shortage.filter(|it| it.is_of_disk() && !append.entries.is_empty()) else {
             return false;
-        }
-        let old = append.entries.iter().filter(|entry| entry.index <= append.commit);
+        };
+        let is_reserved_for = |entry: &Entry| {
+            let room = entry.inflate().and_then(|it| it.body().header.room);
+            !shortage.severe && room.is_some_and(|room| room.disk_is_short)
+        };
+        let old = append.entries.iter().filter(|it| it.index <= append.commit && !is_reserved_for(it));
         !self.is_voter(cx.node) || old.map(|entry| entry.blobs.len()).sum::<usize>() >= OLD_BLOBS_BYTES
     }
 

@@ -1,8 +1,8 @@
 //! Keeping the tables within the store's memory.
 //!
 //! Each replica [sweeps](Sweep) over its tables now and then, between other work. A sweep evicts the saved rows that have
-//! gone unused for a time, which the store shortens as its memory fills. In a shortage a sweep evicts all saved rows,
-//! and packs the others.
+//! gone unused for a time, which the store shortens as its memory fills. In a shortage of memory a sweep evicts all saved
+//! rows, and packs the others. The next entries unpack them again, which makes a busy replica many times slower.
 
 use super::Replica;
 use crate::context::Context;
@@ -42,17 +42,16 @@ impl Replica {
     /// Whether to pack before applying more. A long log is run faster than its rows are packed, so in a severe shortage
     /// the two take turns. A leader is exempt: it starts no new work then, and must go on answering.
     pub(super) fn must_pack_first(&self, cx: &Context) -> bool {
-        self.is_packing() && self.leader.is_none() && cx.shortage.is_some_and(|shortage| shortage.severe)
+        self.is_packing() && self.leader.is_none() && cx.memory_shortage.is_some_and(|it| it.severe)
     }
 
-    /// Does one step of a sweep, given how much this poll has `unpacked`. Any shortage counts, since one of disk can
-    /// hide one of memory.
+    /// Does one step of a sweep, given how much this poll has `unpacked`.
     pub(super) fn pack_tables(&mut self, cx: &Context, unpacked: usize) {
         let (packing, logged) = (&mut self.packing, self.checkpoints.logged());
         packing.unpacked += unpacked as u64;
         let grown = packing.unpacked + (logged - packing.logged) * ROW_BYTES_PER_LOGGED;
         let rested = cx.since(packing.ended_at);
-        if cx.shortage.is_some() {
+        if cx.memory_shortage.is_some() {
             if rested > REST || grown >= STEP_BYTES as u64 {
                 packing.sweep.get_or_insert_default();
             }

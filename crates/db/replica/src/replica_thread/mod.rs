@@ -129,9 +129,12 @@ impl ReplicaThread {
                 leader.confirmed.insert(from);
                 cx.answer(asker, Ok(Default::default()));
             }),
-            Ask::Fetch { .. } | Ask::Status { .. } | Ask::Put { .. } | Ask::Get { .. } | Ask::Show(_) => {
-                Err(Misuse::NotForLeader.into())
-            }
+            Ask::Fetch { .. }
+            | Ask::Status { .. }
+            | Ask::Put { .. }
+            | Ask::Get { .. }
+            | Ask::Show(_)
+            | Ask::ReadBack => Err(Misuse::NotForLeader.into()),
         };
         if let Err(refusal) = taken {
             self.cx.answer(asker, Err(refusal));
@@ -275,8 +278,10 @@ impl ReplicaThread {
     }
 
     /// While this store is short of memory or disk, its partitions refuse `Growth` calls, whoever leads.
-    pub fn set_shortage(&mut self, shortage: Option<Shortage>) {
-        self.cx.shortage = shortage;
+    pub fn set_shortage(&mut self, shortages: impl IntoIterator<Item = Shortage, IntoIter: Clone>) {
+        let mut shortages = shortages.into_iter();
+        self.cx.shortage = shortages.clone().max();
+        self.cx.memory_shortage = shortages.find(|it| !it.is_of_disk());
     }
 
     /// Has rows evicted once they have gone unused for so long, and a checkpoint has them.

@@ -3,7 +3,6 @@
 use super::fetch::{FETCHED, FetchExec};
 use super::memory;
 use crate::catalog::Catalog;
-use crate::error::Error;
 use crate::snapshot::{Allowance, GlobalSnapshot};
 use crate::view::{Batches, Keys, Opening, Origin, Piece, Reader, SYS, View, Wanted};
 use async_trait::async_trait;
@@ -68,8 +67,7 @@ impl TableProvider for Provider {
         };
         if shape.schema == SYS && wanted.viewer().await?.is_some() {
             let why = format!("{shape} has rows of other teams' directories; use the views, or ask an admin");
-            wanted.snapshot.cluster.note(true, why.clone()).await;
-            return Err(Error::Forbidden(why).into());
+            return Err(wanted.refuse(why).await.into());
         }
         let schema = shape.arrow_schema(&wanted.columns);
         match self.view.origin {

@@ -1,10 +1,8 @@
 //! What a query's caller may see, when [teams' directories](tablestack_wire::teams) are closed to it.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
-use tablestack_wire::Name;
 use tablestack_wire::cluster::ClusterMap;
-use tablestack_wire::teams::{Party, Teams};
+use tablestack_wire::teams::{ClosedNames, Party, Teams};
 
 /// A caller to whom some directory is closed. A view leaves out the rows that it may not see.
 pub struct Viewer {
@@ -17,9 +15,8 @@ impl Viewer {
         &self.map.teams
     }
 
-    /// The names in the root that are closed to it.
-    pub fn closed(&self) -> BTreeSet<Name> {
-        self.teams().directories.keys().filter(|name| !self.sees_path(name)).cloned().collect()
+    pub fn closed(&self) -> ClosedNames {
+        self.teams().closed_to(&self.party)
     }
 
     pub fn sees_path(&self, path: &str) -> bool {

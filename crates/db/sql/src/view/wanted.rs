@@ -3,7 +3,7 @@
 use super::keys::Keys;
 use super::shape::Shape;
 use super::viewer::Viewer;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::snapshot::GlobalSnapshot;
 use datafusion::execution::memory_pool::MemoryReservation;
 use std::sync::Arc;
@@ -69,6 +69,13 @@ impl Wanted {
         let map = self.snapshot.map().await?;
         let party = map.teams.party_of(caller);
         Ok(map.teams.restricts(&party).then_some(Viewer { map, party }))
+    }
+
+    /// The error for a caller who may not ask this. `events` gets it too, so it must name nothing that is closed.
+    pub async fn refuse(&self, why: impl ToString) -> Error {
+        let why = why.to_string();
+        self.snapshot.cluster.note(true, format!("{}: {why}", self.shape)).await;
+        Error::Forbidden(why)
     }
 
     /// Counts gathered rows against the limit on memory.

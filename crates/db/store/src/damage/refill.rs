@@ -61,6 +61,10 @@ fn read_on(node: &Node, partition: PartitionId, files: &Partition) -> Result<()>
     for step in live_extents(node, partition, unread.clone()) {
         seek(node, partition, files, &step)?;
         files.unverified.note_read(step[step.len() - 1].end());
+        // Further steps would only chase new writes.
+        if step.len() < STEP_EXTENTS {
+            break;
+        }
         if began.elapsed() >= ROUND {
             return Ok(());
         }

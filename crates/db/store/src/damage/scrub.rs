@@ -1,11 +1,13 @@
 //! The scrub: a slow walk over all that one replica thread has on disk, so that damage is found in what nobody reads.
 //!
 //! It asks the replica thread for a few rows at a time, and so keeps no frozen tables alive.
+//!
+//! A [`Doubt`] has it read at once, and at full speed. It then leaves the extents to the refill.
 
 use super::extents::{live_extents, mend, still_live};
 use crate::disk::{ALL_ADDRESSES, Partition, ReplicaThreadDisk, runs};
 use crate::error::Result;
-use crate::node::{Input, Node, Port, Suspicions};
+use crate::node::{Doubt, Input, Node, Port, Suspicions};
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 use tablestack_wire::PartitionId;
@@ -23,36 +25,52 @@ struct Scrub<'a> {
     node: &'a Node,
     disk: &'a ReplicaThreadDisk,
     suspicions: &'a Suspicions,
+    doubt: &'a Doubt,
     /// When the bytes that have been read so far would have been read at [`BYTES_A_SECOND`].
     paid_at: Instant,
-    /// Whether this pass, or the rest before it, has met damage.
+    /// Whether this pass has met damage.
     met_damage: bool,
     /// Whether the log's files still hold entries that were found damaged.
     log_is_soiled: bool,
 }
 
 pub fn scrub(node: &Node, port: &Port) -> Result<()> {
-    let (disk, suspicions, paid_at) = (port.disk.wait(), &port.suspicions, Instant::now());
-    let mut scrub = Scrub { node, disk, suspicions, paid_at, met_damage: false, log_is_soiled: false };
+    let (disk, Port { suspicions, doubt, .. }, paid_at) = (port.disk.wait(), port, Instant::now());
+    let mut scrub = Scrub { node, disk, suspicions, doubt, paid_at, met_damage: false, log_is_soiled: false };
     let mut rest = SHORT_REST;
     loop {
-        scrub.rest(rest.min(node.settings.scrub_rest));
+        let was_suspicious = scrub.rest(rest.min(node.settings.scrub_rest));
+        doubt.begin_pass();
         scrub.pass()?;
-        rest = if mem::take(&mut scrub.met_damage) | suspicions.take() { SHORT_REST } else { Duration::MAX };
+        doubt.end_pass(scrub.met_damage);
+        rest = if mem::take(&mut scrub.met_damage) | suspicions.take() | was_suspicious {
+            SHORT_REST
+        } else {
+            Duration::MAX
+        };
     }
 }
 
 impl Scrub<'_> {
-    /// Waits between passes. Damage seldom comes alone, so finding any ends the wait.
-    fn rest(&mut self, time: Duration) {
+    /// Waits between passes. Damage seldom comes alone, so finding any ends the wait. Returns whether it did.
+    fn rest(&self, time: Duration) -> bool {
         let began = Instant::now();
-        while began.elapsed() < time && !self.met_damage {
+        while began.elapsed() < time {
             thread::sleep(NAP);
-            self.met_damage = self.suspicions.take();
+            if self.suspicions.take() {
+                return true;
+            }
+            if self.doubt.is_hurried() {
+                break;
+            }
         }
+        false
     }
 
     fn pace(&mut self, bytes: usize) {
+        if self.doubt.is_hurried() {
+            return;
+        }
         let now = Instant::now();
         self.paid_at = self.paid_at.max(now) + Duration::from_secs_f64(bytes as f64 / BYTES_A_SECOND);
         if self.paid_at > now + NAP {
@@ -98,6 +116,9 @@ impl Scrub<'_> {
         files.blob_log.mend_lists()?;
         for step in live_extents(self.node, partition, ALL_ADDRESSES) {
             for run in runs(step.into_iter()) {
+                if self.doubt.is_hurried() {
+                    return Ok(());
+                }
                 self.check_run(partition, files, &run)?;
                 self.pace(run.iter().map(|extent| extent.len as usize).sum());
             }
@@ -119,6 +140,7 @@ impl Scrub<'_> {
         let pages = contents.check(|bytes| self.pace(bytes));
         let needed_parity = contents.live_bytes().any(|(pack, _)| pack.is_damaged());
         if self.found_damage(manifest.and(pages))? || needed_parity {
+            self.met_damage = true;
             self.node.inbox_of(partition).push(Input::CheckpointWanted(partition));
         }
         Ok(())

@@ -2,6 +2,7 @@
 //!
 //! None of this is saved, because every start reads again all that its checkpoint covers.
 
+use super::ALL_ADDRESSES;
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -28,6 +29,8 @@ struct State {
     unread: Range<Address>,
     /// The tables have all of those from this entry on.
     unread_index: u64,
+    /// The reading must begin anew.
+    is_doubted: bool,
     /// Some store may have these.
     wanted: BTreeMap<Address, Gap>,
     /// Every store has said that it lacks these.
@@ -44,13 +47,21 @@ impl Unverified {
     /// Whether every extent is intact or lost.
     pub fn is_empty(&self) -> bool {
         let state = self.0.lock();
-        state.unread.is_empty() && state.wanted.is_empty()
+        !state.is_doubted && state.unread.is_empty() && state.wanted.is_empty()
     }
 
     /// What is to be read, once the replica has applied that entry.
     pub fn unread(&self) -> (Range<Address>, u64) {
-        let state = self.0.lock();
+        let mut state = self.0.lock();
+        if std::mem::take(&mut state.is_doubted) {
+            state.unread = ALL_ADDRESSES;
+        }
         (state.unread.clone(), state.unread_index)
+    }
+
+    /// Has every extent read again.
+    pub fn doubt_all(&self) {
+        self.0.lock().is_doubted = true;
     }
 
     pub fn read_up_to(&self, end: Address, index: u64) {

@@ -42,7 +42,7 @@ pub enum Input {
     CheckpointReceived(Checkpoint),
     DeltaSent(PartitionId, bool),
     LogDamaged(PartitionId),
-    Shortage(Option<Shortage>),
+    Shortage(Vec<Shortage>),
     /// Rows that have gone unused for so long are to be evicted.
     EvictAfter(std::time::Duration),
     Room(Room),

@@ -2,6 +2,7 @@
 
 mod denials;
 mod disk_work;
+mod doubt;
 mod hello;
 mod holding;
 mod inbox;
@@ -15,6 +16,7 @@ mod suspicions;
 mod tunnels;
 
 pub use disk_work::{DiskWork, Handed, Save};
+pub use doubt::Doubt;
 pub use hello::{Hello, Offer, Purpose};
 pub use holding::Holding;
 pub use inbox::{Inbox, Input, Payer, SnapshotReply};
@@ -84,6 +86,7 @@ pub struct Port {
     pub runtime: OnceLock<Handle>,
     pub report: Mutex<Report>,
     pub suspicions: Suspicions,
+    pub doubt: Doubt,
     /// How long each write to its log took.
     pub syncs: Mutex<Histogram>,
     /// Held while its inbox has a question from the [instruments](crate::Instruments).

@@ -15,6 +15,7 @@ use tablestack_engine::Txn;
 use tablestack_engine::repair::step_of;
 use tablestack_protocol::files::{Mark, Node};
 use tablestack_protocol::repair::Phase;
+use tablestack_protocol::teams::RESCUED;
 use tablestack_protocol::{Inode, Time};
 
 /// When a directory got this name. A directory that was never moved has had its name since the start of time.
@@ -100,7 +101,7 @@ impl Files {
         let may_have_names = self.spreads.contains(&directory)
             || in_directory(self.names.entries(), &Key::first_in(directory)).next().is_some();
         if is_lost && may_have_names && txn.repair.follows_loss() {
-            let key = Key { directory: Inode::ROOT, name: format_smolstr!("lost+found-{directory}") };
+            let key = Key { directory: Inode::ROOT, name: format_smolstr!("{RESCUED}{directory}") };
             let (created_at, mark) = (txn.stamp().date(), Mark::Moved(txn.now()));
             let node = Node { inode: directory, content: None, created_at, mark };
             txn.send(self.home(&key), &RepairMessage::Rescued(key, node));

@@ -19,7 +19,7 @@ pub const THERE: usize = 2;
 pub const DONE: Outcome = Outcome::Done { result: [0; 32] };
 
 pub struct Crew {
-    scenario: Scenario,
+    pub scenario: Scenario,
     hands: Vec<Hand>,
     /// The partition and the job of each task, by its number.
     homes: Vec<(usize, JobId)>,

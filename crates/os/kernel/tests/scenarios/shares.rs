@@ -1,7 +1,9 @@
 //! Teams, owners and jobs share slot time, and teams keep to their ceilings.
 
 use crate::crew::{Crew, HERE, THERE};
+use crate::scenario::Kernel;
 use std::collections::BTreeMap;
+use tablestack_protocol::limits::TICK;
 use tablestack_protocol::roles::{Credential, Role};
 use tablestack_protocol::steering::{Change, JoinTeam, SetTeam, SteerJob, SteeringRefusal};
 use tablestack_protocol::tasks::TaskState::{Ready, Running};
@@ -108,6 +110,20 @@ fn teams_share_by_weight_and_then_their_owners_and_jobs_evenly() {
         cluster.job(3, second, 1, 7);
         cluster.shares_are(&[0.1875, 0.1875, 0.375, 0.25]);
     }
+}
+
+#[test]
+fn the_history_has_all_the_slot_time_of_tasks_that_began_in_reserves() {
+    let mut cluster = Cluster::new(4);
+    cluster.job(1, BOTH, 1, 10);
+    cluster.job(2, BOTH, 1, 3);
+    let recorded = |cluster: &Cluster| -> u64 {
+        let pasts = cluster.crew.scenario.databases.iter().map(|it| &it.os().scheduler.past);
+        pasts.flat_map(|past| past.minutes.iter().map(|(_, used)| used.slot_micros)).sum()
+    };
+    let before = recorded(&cluster);
+    let held: u32 = cluster.run(60).iter().flatten().sum();
+    assert_eq!(u128::from(recorded(&cluster) - before), (TICK * held).as_micros());
 }
 
 #[test]

@@ -163,10 +163,14 @@ impl Call for JoinTeam {
 }
 
 impl Read for GetJob {
+    const SIGNED: bool = true;
+
     fn weigh(&self) -> Result<usize, Refusal> {
         limits::NAME.check(self.name.len())?;
         Ok(0)
     }
 }
 
-impl Read for ListJobs {}
+impl Read for ListJobs {
+    const SIGNED: bool = true;
+}

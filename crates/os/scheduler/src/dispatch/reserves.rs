@@ -15,8 +15,9 @@ use super::turns::{Queue, Turns};
 use crate::context::Context;
 use crate::messages::notify;
 use crate::tables::{Balancer, Lease, Scheduler, Session, Task};
+use std::collections::BTreeSet;
 use tablestack_engine::{OrBroken, System, Txn};
-use tablestack_protocol::SessionId;
+use tablestack_protocol::{JobId, SessionId};
 
 /// A partition asks for workers at each tick, and so hears within this many whether another has idle slots.
 const ANSWER_TICKS: u64 = 2;
@@ -44,18 +45,22 @@ impl Balancer {
 }
 
 impl Scheduler {
-    pub(crate) fn promote_reservations(&mut self, txn: &mut Txn) {
+    /// Returns the jobs that hold more slots now.
+    pub(crate) fn promote_reservations(&mut self, txn: &mut Txn) -> BTreeSet<JobId> {
+        let mut jobs = BTreeSet::new();
         for id in self.sessions_where(Session::can_promote) {
-            self.promote_at(txn, id);
+            self.promote_at(txn, id, &mut jobs);
         }
+        jobs
     }
 
-    fn promote_at(&mut self, txn: &mut Txn, id: SessionId) -> Option<()> {
+    fn promote_at(&mut self, txn: &mut Txn, id: SessionId, jobs: &mut BTreeSet<JobId>) -> Option<()> {
         let session = self.sessions.get_mut(&id).or_broken("a session that can promote is open")?;
         while let Some(&Lease { job, task, slots, .. }) = session.promote() {
             let part = self.parts.get_mut(&job).or_broken("a part outlives its leases")?;
             part.uncount_lease(slots, true);
             part.count_lease(slots, false);
+            jobs.insert(job);
             part.tasks.edit(task).take_slots(txn.now());
         }
         if session.draining {

@@ -32,6 +32,7 @@ impl Scheduler {
     pub(crate) fn dispatch(&mut self, cx: &mut Context) -> Shortage {
         if cx.txn.has_ticked() {
             self.staging = 0;
+            self.balancer.turnover = mem::take(&mut self.balancer.granted_in_tick);
             self.count_fetching_jobs(cx.txn);
         }
         let congested = self.queues.congested.clone();

@@ -5,7 +5,8 @@
 //! comes free first, anywhere. Room in a reserve counts like a free slot, since that worker's tasks end often.
 //!
 //! The worker goes only when the dispatch is over, and tasks here take the slots that the want does not need. Otherwise it
-//! would chase one urgent task after another, and start nothing on its way.
+//! would chase one urgent task after another, and start nothing on its way. A worker whose tasks end often brings
+//! far more than the slots that are free at present, so a want gets only a few such workers.
 //!
 //! A wide task needs several slots of one worker, and those seldom come free together. So a worker is also sent on if it
 //! has more free slots than the asker has gathered so far. The asker keeps it until the task fits.
@@ -31,13 +32,18 @@ impl Scheduler {
         requests.retain_mut(|request| {
             if request.outranks(priority, has_claim) && request.is_live(txn.ticks()) {
                 let width = request.want.width;
-                dispatch.promise_to(request, |id| {
+                dispatch.promise_to(request, self.worth_of_a_worker(txn), |id| {
                     self.sessions.get(&id).map_or(width, |it| it.slots_to_keep(width))
                 });
             }
             request.want.slots > 0
         });
         self.balancer.requests = requests;
+    }
+
+    /// For how many of a want's slots a worker from here counts at least. The other partitions each send one too.
+    fn worth_of_a_worker(&self, txn: &Txn) -> u64 {
+        self.balancer.horizon() * txn.others_in_use().count() as u64 / self.sessions.len().max(1) as u64
     }
 
     /// Sends on the workers that have been promised, with the slots that are left of them.
@@ -62,6 +68,7 @@ impl Dispatch {
     fn promise_to(
         &mut self,
         Request { from, want, .. }: &mut Request,
+        worth: u64,
         slots_to_keep: impl Fn(SessionId) -> u32,
     ) {
         while want.slots > 0 {
@@ -71,7 +78,7 @@ impl Dispatch {
             offer.is_promised = true;
             self.promises.push((offer.session, *from));
             let (free, wanted) = (offer.free, want.slots.try_into().unwrap_or(u32::MAX));
-            want.slots = want.slots.saturating_sub(free.max(want.width).into());
+            want.slots = want.slots.saturating_sub(worth.max(free.max(want.width).into()));
             let taken = if free < want.width { slots_to_keep(offer.session) } else { wanted.max(want.width) };
             self.take_slots(emptiest, taken);
         }

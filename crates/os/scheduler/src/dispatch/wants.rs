@@ -1,4 +1,8 @@
 //! What a partition asks the others for, when its dispatch has left tasks without slots.
+//!
+//! Others hear of a want up to a tick late. So a partition that works through many priorities does not ask for those that
+//! its own workers are about to start. Otherwise each partition would seem more urgent than the next, and workers would only
+//! travel.
 
 use super::pool::Shortage;
 use super::turns::Queue;
@@ -7,7 +11,7 @@ use std::cmp::Reverse;
 use tablestack_engine::System;
 use tablestack_protocol::resources::Needs;
 
-/// So many priorities get wants of their own. The last of them stands for all lower ones too.
+/// So many priorities get wants of their own, beside the lowest.
 const PRIORITIES_ASKED_FOR: usize = 4;
 /// The tasks of a priority that is not the lowest are asked for only this far.
 const URGENT_TASKS_ASKED_FOR: u64 = 256;
@@ -15,6 +19,26 @@ const URGENT_TASKS_ASKED_FOR: u64 = 256;
 const LONG_BACKLOG: usize = 256;
 /// So many queues with needs get wants at one tick.
 const NEEDS_ASKED_FOR: usize = 16;
+
+/// Picks from the priorities and counts of the ready tasks, which are highest first. It passes over those that lie within the
+/// `horizon`, down to the first with a wide task that has waited for its slots.
+fn levels_to_ask_for(
+    system: &System,
+    levels: &[(i8, u64)],
+    queues: &[&Queue],
+    horizon: u64,
+) -> Vec<(i8, u64)> {
+    let (Some((&lowest, higher)), true) = (levels.split_last(), system.format().has::<14>()) else {
+        return Vec::from_iter(levels.iter().copied().take(PRIORITIES_ASKED_FOR));
+    };
+    let waiting = queues.iter().filter(|queue| queue.waited(system.ticks()) > 0);
+    let (highest_waiting, mut tasks) = (waiting.map(|queue| queue.priority()).max(), 0);
+    let beyond = higher.iter().copied().skip_while(|&(priority, count)| {
+        tasks += count;
+        tasks <= horizon && Some(priority) > highest_waiting
+    });
+    beyond.take(PRIORITIES_ASKED_FOR).chain([lowest]).collect()
+}
 
 impl Scheduler {
     pub(super) fn wants(&self, system: &System, shortage: &Shortage) -> Vec<Want> {
@@ -106,21 +130,30 @@ impl Scheduler {
                 .queues
                 .iter()
                 .filter(|queue| !queue.has_needs() && (Some(queue.width()) <= widest) == fits);
-            self.add_wants(system, shortage, &Vec::from_iter(queues), &mut wants);
+            let horizon = if fits { self.balancer.horizon() } else { 0 };
+            self.add_wants(system, shortage, &Vec::from_iter(queues), horizon, &mut wants);
         }
         wants
     }
 
-    /// Adds a want for each priority, from the highest of these queues down. Tasks of lower priorities may stand behind
-    /// any queue's first.
-    fn add_wants(&self, system: &System, shortage: &Shortage, queues: &[&Queue], wants: &mut Vec<Want>) {
+    /// Adds a want for each priority that is to be asked for, from the highest of these queues down. Tasks of lower
+    /// priorities may stand behind any queue's first. The last want is for all the tasks.
+    fn add_wants(
+        &self,
+        system: &System,
+        shortage: &Shortage,
+        queues: &[&Queue],
+        horizon: u64,
+        wants: &mut Vec<Want>,
+    ) {
         let Some(highest) = queues.iter().map(|queue| queue.priority()).max() else { return };
-        let levels = || self.queues.levels.plain().filter(move |&(priority, _)| priority <= highest);
+        let levels = Vec::from_iter(self.queues.levels.plain().filter(|&(priority, _)| priority <= highest));
         let is_long =
             |queue: &&Queue| self.parts.get(&queue.job).is_some_and(|part| part.queued() >= LONG_BACKLOG);
         let is_patient = queues.iter().any(|queue| queue.width() > 1) && queues.iter().all(is_long);
-        let last = levels().take(PRIORITIES_ASKED_FOR).count();
-        for (level, (priority, count)) in (1..=last).zip(levels()) {
+        let asked = levels_to_ask_for(system, &levels, queues, horizon);
+        let last = asked.len();
+        for (level, (priority, count)) in (1..=last).zip(asked) {
             let narrowest = |is_own: &dyn Fn(i8) -> bool| {
                 queues.iter().filter(|queue| is_own(queue.priority())).map(|queue| queue.width()).min()
             };
@@ -128,7 +161,7 @@ impl Scheduler {
             let own = narrowest(&|other| other == priority || covers_lower && other < priority);
             let width = own.or_else(|| narrowest(&|other| other > priority)).unwrap_or(1);
             let tasks = match level == last {
-                true => levels().map(|(_, count)| count).sum(),
+                true => levels.iter().map(|(_, count)| count).sum(),
                 false => count.min(URGENT_TASKS_ASKED_FOR),
             };
             let kept = || shortage.kept.iter().filter(|kept| kept.priority == priority && kept.free < width);

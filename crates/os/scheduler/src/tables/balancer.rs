@@ -64,6 +64,12 @@ pub(crate) struct Balancer {
     pub(crate) short_at: Option<u64>,
     /// The tick from which it takes it that no other partition has idle slots for its backlog.
     pub(crate) reserves_from: u64,
+    /// How many leases it granted in the last whole tick.
+    #[serde(with = "Since::<14>")]
+    pub(crate) turnover: u64,
+    /// How many it has granted since.
+    #[serde(with = "Since::<14>")]
+    pub(crate) granted_in_tick: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -90,6 +96,11 @@ impl Request {
 }
 
 impl Balancer {
+    /// How many tasks the partition's own workers will take, at their present pace, in the time for which a want lasts.
+    pub(crate) fn horizon(&self) -> u64 {
+        WANT_TICKS * self.turnover
+    }
+
     pub fn note(&mut self, from: PartitionId, wants: Vec<Want>, heard: u64, format: Format) {
         let position =
             self.requests.iter().position(|request| request.from == from).unwrap_or(self.requests.len());

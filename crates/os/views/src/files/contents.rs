@@ -2,7 +2,6 @@
 
 use super::namespace::{self, Named, Share, Survey};
 use super::paths::{Path, Stems};
-use crate::jobs;
 use crate::scheduler::ids::{self, Known};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
@@ -158,8 +157,11 @@ fn ask_of_shares<Q>(
 }
 
 async fn plan_files(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
-    let jobs =
-        if wanted.any_of(&["job", "writer"]) { jobs::names(&wanted.snapshot).await? } else { Arc::default() };
+    let jobs = if wanted.any_of(&["job", "writer"]) {
+        Known::wanted_jobs(wanted).await?.jobs
+    } else {
+        Arc::default()
+    };
     let (mut givens, stems) = share_out(wanted).await?;
     givens.values_mut().for_each(|given| given.known.jobs = jobs.clone());
     if wanted.any_of(&["writer"]) {

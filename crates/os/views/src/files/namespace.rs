@@ -16,7 +16,7 @@ use tablestack_engine::Database;
 use tablestack_engine::streams::RawMessage;
 use tablestack_files::{FileMessage, Key};
 use tablestack_protocol::files::Node;
-use tablestack_protocol::teams::top_of;
+use tablestack_protocol::teams::{ClosedNames, top_of};
 use tablestack_protocol::{Inode, Name, PartitionId};
 use tablestack_sql::view::Wanted;
 use tablestack_sql::view::transit::{self, Sieve};
@@ -33,7 +33,7 @@ pub struct Share {
     directories: Vec<(Inode, Path)>,
     strays: Vec<(Path, Name, Node)>,
     /// The names in the root that it must leave out.
-    closed: BTreeSet<Name>,
+    closed: ClosedNames,
 }
 
 pub struct Named<'a> {
@@ -49,7 +49,7 @@ pub struct Survey {
     pub shares: BTreeMap<PartitionId, Share>,
     pub stems: Stems,
     /// The names in the root that the caller may not see.
-    closed: BTreeSet<Name>,
+    closed: ClosedNames,
 }
 
 impl Share {
@@ -77,7 +77,7 @@ impl Share {
     }
 }
 
-fn is_among(closed: &BTreeSet<Name>, directory: Inode, name: &str) -> bool {
+fn is_among(closed: &ClosedNames, directory: Inode, name: &str) -> bool {
     directory == Inode::ROOT && closed.contains(name)
 }
 
@@ -117,7 +117,7 @@ pub async fn survey(wanted: &Wanted) -> Result<Survey> {
 }
 
 /// Goes down so many levels from `top`.
-async fn survey_from(wanted: &Wanted, top: &str, depth: usize, closed: BTreeSet<Name>) -> Result<Survey> {
+async fn survey_from(wanted: &Wanted, top: &str, depth: usize, closed: ClosedNames) -> Result<Survey> {
     let mut survey = Survey { closed, ..Survey::default() };
     // No path is relative, and a lookup would take the first name of one for the root.
     if !top.is_empty() && !top.starts_with('/') || survey.closed.contains(top_of(top)) {
@@ -420,7 +420,7 @@ fn read_ahead(snapshot: &Database, from: &[(Key, Node)]) -> Vec<(Inode, Vec<(Key
 
 /// The size of all the files below a path, whoever asks.
 pub async fn bytes_within(wanted: &Wanted, top: &str) -> Result<u64> {
-    let Survey { shares, .. } = survey_from(wanted, top, usize::MAX, BTreeSet::new()).await?;
+    let Survey { shares, .. } = survey_from(wanted, top, usize::MAX, ClosedNames::default()).await?;
     let questions = Vec::from_iter(shares.into_iter().map(|(partition, share)| (partition, BytesOf(share))));
     Ok(wanted
         .snapshot

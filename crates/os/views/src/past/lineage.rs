@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tablestack_engine::Database;
 use tablestack_lineage::{Access, Record, Version};
 use tablestack_protocol::cluster::PartitionKind;
-use tablestack_protocol::teams::{Party, top_of};
+use tablestack_protocol::teams::{ClosedNames, Party, top_of};
 use tablestack_protocol::{Inode, JobId, Name, PartitionId};
 use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
 use tablestack_sql::{Question, Result, view};
@@ -49,7 +49,7 @@ type JobNames = BTreeMap<JobId, Name>;
 struct Given {
     jobs: JobNames,
     /// The names in the root that are closed to the caller. If there are any, it may see only these jobs.
-    closed: BTreeSet<Name>,
+    closed: ClosedNames,
 }
 
 pub fn verb(access: &Access) -> &'static str {

@@ -2,6 +2,7 @@
 
 pub mod critical_path;
 pub mod history;
+pub mod job_times;
 pub mod lineage;
 pub mod stragglers;
 mod timing;

@@ -81,11 +81,10 @@ async fn walk(wanted: &Wanted, wrote: bool) -> Result<Vec<Row>> {
     let unnamed = || Error::execution("say which file to begin at, as in `where origin = '/path'`");
     let origin = Name::new(wanted.keys.text("origin").ok_or_else(unnamed)?);
     let viewer = wanted.viewer().await?;
-    if let Some(viewer) = viewer.as_ref().filter(|_| origin.starts_with('/')) {
-        viewer
-            .teams()
-            .require_path(&viewer.party, &origin)
-            .map_err(|bar| Error::Forbidden(bar.to_string()))?;
+    if let Some(viewer) = viewer.as_ref().filter(|_| origin.starts_with('/'))
+        && let Err(bar) = viewer.teams().require_path(&viewer.party, &origin)
+    {
+        return Err(wanted.refuse(bar).await);
     }
     let everywhere = wanted.snapshot.work_partitions().await?;
     let mut level = versions_of(wanted, &origin).await?;

@@ -3,7 +3,9 @@
 use crate::calls::short_of_disk;
 use crate::catching_up::{churn, cramped};
 use crate::cluster::{Cluster, seconds};
+use crate::overload::heartbeat;
 use crate::{A, B, C, D, HOME};
+use tablestack_engine::Room;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_replica::Config;
 
@@ -85,4 +87,27 @@ fn stores_that_are_short_of_disk_keep_no_log_for_a_follower_whose_disk_hangs() {
     }
     cluster.store(C).stalled = false;
     cluster.converge();
+}
+
+/// Calls bring blobs all the time, and each checkpoint is a second under way. So some are always committed before it arrives.
+#[test]
+fn one_checkpoint_makes_a_follower_without_disk_level_with_a_busy_partition() {
+    let mut cluster = Cluster::of(3);
+    cluster.replica_thread(C).set_shortage(Some(short_of_disk(C)));
+    cluster.replica_thread(C).set_room(Room { now: 1 << 30, assured: 1 << 30, disk_is_short: true });
+    cluster.isolate(C);
+    let work_for_a_second = |cluster: &mut Cluster| {
+        let late = cluster.late_checkpoints.replace(Vec::new());
+        for _ in 0..10 {
+            let call = cluster.call(A, HOME, heartbeat(), &[1; 70_000]);
+            let _ = cluster.answer(call);
+            cluster.run(seconds(0.1));
+        }
+        late.into_iter().flatten().for_each(|(from, to, it)| cluster.send_checkpoint(from, to, it));
+    };
+    (0..3).for_each(|_| work_for_a_second(&mut cluster));
+    cluster.heal();
+    (0..20).for_each(|_| work_for_a_second(&mut cluster));
+    assert_eq!(cluster.checkpoints_sent, 1);
+    assert_eq!(cluster.statuses(HOME)[&A].behind, []);
 }

@@ -25,6 +25,7 @@ mod loss;
 mod mayhem;
 mod moving;
 mod overload;
+mod packing;
 mod presence;
 mod recovering;
 mod resizing;

@@ -16,7 +16,7 @@ fn narrow_cluster() -> Cluster {
     Cluster::with(3, Config { entry_work_bytes: 2_000, apply_bytes: 1_000, ..Config::default() })
 }
 
-fn heartbeat() -> Exchange {
+pub fn heartbeat() -> Exchange {
     Exchange {
         session: session(),
         opening: None,

@@ -1,7 +1,7 @@
 //! The leadership leaves a store that is slow or stopping.
 
 use crate::cluster::{Cluster, seconds};
-use crate::{A, AWAY, B, C, HOME};
+use crate::{A, AWAY, B, C, D, E, HOME};
 use tablestack_protocol::{NodeId, Refusal};
 use tablestack_replica::Cpu;
 
@@ -131,4 +131,35 @@ fn a_leader_that_gets_one_turn_now_and_then_is_replaced_before_workers_give_up()
             assert!(cluster.now - began < seconds(4.0), "pauses of {pause} s");
         }
     }
+}
+
+#[test]
+fn a_slow_follower_that_every_commit_needs_moves_no_leader() {
+    let mut cluster = Cluster::of(5);
+    let term = cluster.statuses(HOME)[&B].term;
+    [D, E].into_iter().for_each(|node| cluster.kill(node));
+    for _ in 0..30 {
+        cluster.store(C).stalled = true;
+        cluster.run(seconds(0.9));
+        cluster.store(C).stalled = false;
+        cluster.step();
+    }
+    assert_eq!((cluster.leader(), cluster.statuses(HOME)[&B].term), (Some(A), term));
+}
+
+#[test]
+fn a_store_that_has_just_been_too_slow_to_lead_takes_over_only_from_one_that_is_far_worse() {
+    let mut cluster = Cluster::of(3);
+    cluster.kill(C);
+    while cluster.leader() != Some(B) {
+        run_slowly(&mut cluster, A, true, 0.5);
+        assert!(cluster.now < seconds(10.0));
+    }
+    cluster.run(seconds(1.0));
+    run_slowly(&mut cluster, B, true, 4.0);
+    assert_eq!(cluster.leader(), Some(B));
+    cluster.store(B).stalled = true;
+    cluster.run(seconds(2.5));
+    cluster.store(B).stalled = false;
+    assert_eq!(cluster.await_leader(), A);
 }

@@ -17,7 +17,7 @@ use tablestack_engine::{Database, Room};
 use tablestack_replica::{
     Checkpoint, Config, ConnectionId, DeltaJob, Effect, LogRead, ReplicaThread, Shortage, Weighed, Write,
 };
-use tablestack_wire::cluster::{ClusterMap, FolderId, ReplicaStatus, StoreStatus};
+use tablestack_wire::cluster::{ClusterMap, FolderId, ReplicaStatus, Resource, StoreStatus};
 use tablestack_wire::content::Extent;
 use tablestack_wire::frames::{Ask, Request, Response, Tell};
 use tablestack_wire::roles::Role;
@@ -238,7 +238,12 @@ impl Store {
 
     pub(super) fn set_shortage(&mut self, shortage: Option<Shortage>) {
         if let Some(incarnation) = &mut self.incarnation {
-            incarnation.replica_thread.set_shortage(shortage);
+            // It is short of memory too, and so packs its tables.
+            let of_memory = shortage.map(|it| Shortage { of: Resource::Memory, ..it });
+            incarnation.replica_thread.set_shortage(shortage.into_iter().chain(of_memory));
+            let disk_is_short = shortage.is_some_and(Shortage::is_of_disk);
+            let ample = Room { now: 1 << 40, assured: 1 << 40, disk_is_short };
+            incarnation.replica_thread.set_room(self.room.unwrap_or(ample));
             let map = incarnation.replica_thread.map().clone();
             let declined =
                 self.partitions.iter().filter(|&&id| shortage.is_some() && !map.is_voter(self.node, id));
@@ -315,7 +320,7 @@ impl Store {
                 return incarnation.replica_thread.request(now, from, weighed);
             }
             Ask::Put { .. } | Ask::Get { .. } => unreachable!("the holder gets these"),
-            Ask::Show(_) => return,
+            Ask::Show(_) | Ask::ReadBack => return,
             Ask::Confirm { .. } => {
                 return incarnation.replica_thread.request(now, from, weighed);
             }

@@ -17,6 +17,13 @@ use tablestack_protocol::{Format, codec};
 use tablestack_replica::{Entry, LogState, Mark};
 use tablestack_tables::{Cell, LoadError, Portion, Rows, Sample, Scan, Table};
 
+/// The formats that users may have, each with the checksum of its fixture.
+const RELEASED: [(Format, u32); 4] = [
+    (Format(11), 0x67e7_6e7e),
+    (Format(12), 0x0f89_4d76),
+    (Format(13), 0x570d_8c65),
+    (Format(14), 0x7357_2516),
+];
 const BYTES_CHANGED: &str =
     "the stored bytes have changed: raise FORMAT_VERSION, and declare what is new with `Since`";
 const RUNS_DIFFERENTLY: &str = "recorded entries run differently now: see docs/formats.md";
@@ -48,6 +55,17 @@ fn every_format_is_opened_and_replayed() {
     }
     // This covers the tables that have no rows in any excerpt.
     assert_eq!(read(Format::CURRENT).columns, columns(), "{BYTES_CHANGED}");
+}
+
+#[test]
+fn no_released_fixture_has_been_recorded_again() {
+    for (format, checksum) in RELEASED {
+        assert_eq!(
+            codec::checksum(&fs::read(path(format)).unwrap()),
+            checksum,
+            "format {format} is released"
+        );
+    }
 }
 
 fn check_excerpt(fixture: &Fixture, excerpt: &Excerpt, format: Format) {

@@ -101,6 +101,17 @@ fn priorities_cost_no_time_while_slots_are_plenty() {
 }
 
 #[test]
+fn a_backlog_of_many_priorities_keeps_four_slots_in_five_busy() {
+    let line = |_, random: &mut SmallRng| {
+        let (priority, sleep_ms) = (random.random_range(-100..=100), random.random_range(20..=200));
+        json!({"priority": priority, "sim": {"sleep_ms": sleep_ms}})
+    };
+    let busy = run(4, 16, 30_000, line).busy;
+    println!("{busy}");
+    assert!(busy > 0.8, "{busy}");
+}
+
+#[test]
 fn tasks_that_move_many_bytes_are_spread_over_the_workers_of_all_partitions() {
     // All the tasks are on one partition, and would fit one worker.
     let share_of_busiest = |bytes: u32| {

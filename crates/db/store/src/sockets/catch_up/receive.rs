@@ -71,14 +71,14 @@ impl Receiver<'_> {
     fn run(&mut self, from: NodeId, page_bytes: u64) -> Result<(), Failure> {
         let node = self.stream.node;
         let Mark { partition, index, .. } = self.mark;
+        let Some(mut verified) = self.files.receiving.try_lock() else { return self.await_other_transfer() };
         let _reservation = loop {
             if let Some(reservation) = node.intake.try_reserve(page_bytes, node.settings.memory_limit) {
                 break reservation;
             }
-            self.stream.send(&Request::Wait)?;
+            self.ask(&Request::Wait)?;
             thread::sleep(NAP);
         };
-        let Some(mut verified) = self.files.receiving.try_lock() else { return Ok(()) };
         let mut room = Room::new(node, &self.mark, page_bytes);
         let database = Arc::new(self.receive_pages(&mut room)?);
         room.make_for_blobs(self.files, &self.mark, &database)?;
@@ -95,6 +95,16 @@ impl Receiver<'_> {
             thread::sleep(NAP);
         }
         done
+    }
+
+    /// An earlier leader is still sending its checkpoint, which may be enough. This one would write and offer a new one
+    /// every second, if the stream ended before that one does.
+    fn await_other_transfer(&mut self) -> Result<(), Failure> {
+        while self.files.receiving.is_locked() {
+            self.ask(&Request::Wait)?;
+            thread::sleep(NAP);
+        }
+        self.stream.send(&Request::Done)
     }
 
     /// Sends a request, unless the replica has been dropped: deleting its files waits for this stream to end.

@@ -23,7 +23,7 @@ pub enum Request {
     Pages,
     /// Asks for these extents, which are in order of address.
     Extents(Vec<Extent>),
-    /// The replica has the checkpoint.
+    /// The replica has the checkpoint, or another leader's.
     Done,
     /// Answers [`Piece::Hashes`], and says for each of those pages whether it must be sent.
     Lacks(Vec<bool>),

@@ -1,5 +1,6 @@
 //! Planning a transaction: working out its changes, without making them.
 
+mod ceilings;
 mod copies;
 mod listings;
 mod mounts;
@@ -117,6 +118,8 @@ pub(crate) struct Plan<'a, 'p> {
     temporary_folders: Vec<(&'p Path, Inode)>,
     /// See [`Plan::adopt_directories`].
     adopted: BTreeSet<&'p str>,
+    /// By how many bytes the plan changes each directory that has a [ceiling](ceilings).
+    growth: BTreeMap<&'p str, i128>,
 }
 
 impl<'a, 'p> Plan<'a, 'p> {
@@ -154,6 +157,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             listed: BTreeMap::new(),
             temporary_folders: Vec::new(),
             adopted: BTreeSet::new(),
+            growth: BTreeMap::new(),
             missing: Missing::default(),
             refusal: None,
             last_directory: ("", Inode::ROOT),
@@ -197,7 +201,9 @@ impl<'a, 'p> Plan<'a, 'p> {
         self.end_names_watches();
         match self.refusal {
             Some(error) => Err(Stop::Refused(error)),
-            None if self.missing.count() == 0 => Ok(self.changes),
+            None if self.missing.count() == 0 => {
+                self.lack_of_room().map_or(Ok(self.changes), |error| Err(Stop::Refused(error)))
+            }
             None => Err(Stop::Missing(self.missing)),
         }
     }
@@ -317,7 +323,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     #[inline]
-    fn add_version(&mut self, path: &Path, key: Key, content: Content, replaced: Option<Heritage>) {
+    fn add_version(&mut self, path: &'p Path, key: Key, content: Content, replaced: Option<Heritage>) {
         let mut node = self.new_node(Some(content));
         let lead_micros = self.system.stamp().lead_micros;
         if replaced.is_some() || lead_micros > 0 || self.is_traced() {
@@ -343,6 +349,7 @@ impl<'a, 'p> Plan<'a, 'p> {
             node.mark = Mark::Revision(Box::new(revision));
         }
         self.touch(Touched::Written, path, &node);
+        self.count_added(path, &node);
         self.note_name(&key);
         self.changes.rows.insert(key, Some(node));
     }
@@ -415,6 +422,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             }
         }
         self.touch(Touched::Moved, to, &node);
+        self.count_removed(from, &node);
+        self.count_added(to, &node);
         self.note_name(&source);
         self.note_name(&target);
         self.remove(source, &node);
@@ -429,6 +438,7 @@ impl<'a, 'p> Plan<'a, 'p> {
         }
         self.note_name(&key);
         self.note_removal(path, &node);
+        self.count_removed(path, &node);
         self.remove(key, &node);
         self.changes.deleted.push(node);
         Ok(())
@@ -561,6 +571,7 @@ impl<'a, 'p> Plan<'a, 'p> {
                 self.require_replaceable(path, &node)?;
                 let displaced = self.displaced_with(&node);
                 let heritage = Heritage::of(&node).map(|it| Heritage { displaced, ..it });
+                self.count_removed(path, &node);
                 self.changes.deleted.push(node);
                 Ok((key, heritage))
             }

@@ -42,6 +42,7 @@ impl<'p> Plan<'_, 'p> {
         // Like any write, this ends the watches on the way to the file.
         self.locate(path.as_str(), (Need::Create, Need::Write))?;
         self.changes.extensions.push(extension);
+        self.count_removed(path, &node);
         self.add_version(path, key, content, Heritage::of(&node));
         Ok(())
     }
