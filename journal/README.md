@@ -101,6 +101,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Spreading bulky tasks](spreading-bulky-tasks.md) | A job whose tasks move many bytes uses all workers, and other jobs stay packed | simulated |
 | [Wide tasks](wide-tasks.md) | A backlog of wide tasks runs widest first, and narrow ones fill the gaps | measured |
 | [Priority across partitions](urgent-tasks.md) | A partition gives its next free slot to a more urgent task elsewhere | measured |
+| [Many priorities](many-priorities.md) | A partition asks only for what its own workers will not start soon | measured |
+| [Slow shapes, traced](slow-shapes-traced.md) | A submitter waits for late answers; two shapes wait for their leaders' threads | measured |
 | [Asking for workers](asking-for-workers.md) | The nearest partitions first: a third of the wait on 100 stores | measured |
 | [A worker that loses a partition](worker-rebirth.md) | It takes a new identity, so the tables stay true | reasoning |
 | [A partition that is only slow](holding-tasks.md) | The worker holds its tasks still, and does not give them back | measured |
@@ -161,6 +163,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Crowds](crowds.md) | A file that all machines read is passed on by up to 256 holders | measured |
 | [Busy holders](busy-holders.md) | A writer's patience follows what all holders but the last take | measured |
 | [The bad night](bad-night.md) | One script for one machine or many, and what its first runs showed | measured |
+| [The bad night on a thousand nodes](bad-night-on-machines.md) | Why a full disk, a cold replica and a needed follower stalled partitions | measured in part |
 
 ## SQL and watching
 
@@ -258,6 +261,8 @@ These tell what a trial found, and link to the decisions that followed.
 | [The rounds of the independent check](checks.md) | Every run of the trials, scripts and attacks, with its commit and seeds |
 | [Tests that changed with format 12](changed-tests.md) | Which had been weakened, what they hid, and how each is strict again |
 | [The independent check for 0.2](runs/release-check.md) | Histories aimed at the new protocols, at 4,000 tasks a second, and what they found |
+| [A test of the changes that had had no tester](runs/untested-changes.md) | Short programs, freed results, exports, fewer copies and placement by names, under faults |
+| [The independent check for 0.3](runs/check-for-0.3.md) | Histories aimed at stripes, zones, teams and exports, and the checks that had gone out of date |
 | [What the limits and checks cost](cost-of-hardening.md) | On a night of 10M tasks, a fifth of the rate, a quarter more memory, and far longer waits |
 | [Shapes from another hand](other-shapes.md) | Hostile jobs that ran at half the night's rate, or not at all |
 | [A thousand nodes](thousand-nodes.md) | What 100 stores and 900 workers cost on one machine |
@@ -272,4 +277,6 @@ These tell what a trial found, and link to the decisions that followed.
 | [What format 12's features cost](runs/format-12.md) | Each feature as it came |
 | [The bytes run on separate machines](runs/holders-on-machines.md) | The first holders, on 16 and 64 machines |
 | [The figures before 0.2](runs/before-release.md) | Many commits, with the last comparisons against Dask, DBOS, NATS and object stores |
-| Release 0.2 [on one machine](runs/release-on-one-machine.md), and [on separate machines](runs/release-on-machines.md) | Every run behind today's benchmarks |
+| Release 0.2 [on one machine](runs/release-on-one-machine.md), and [on separate machines](runs/release-on-machines.md) | Every run behind that release's benchmarks |
+| [Release 0.3 on one machine](runs/release-0.3-on-one-machine.md) | Real tasks beside their peers, the rate run and the builds; and runs of calls on one partition, which lost |
+| [Release 0.3 on separate machines](runs/release-0.3-on-machines.md) | The true bytes, the bad night and sixteen stores |

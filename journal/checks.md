@@ -88,6 +88,8 @@ Every run of [the histories](../checks/histories/README.md), by somebody who wro
 | `0302caf`, a release build | 36101 | all 23; 1,000; 3 to 209 | 2,122,678 | 167 | passed, and all 83 lies were caught. `majority-serves` met `restart-before-excuse` twice |
 | `f42e708`, a release build | 36301 | all 23; 1,000; 1 to 521 | 2,296,088 | 163 | **failed: [`steady`](#the-check-of-f42e708)**, whose lie could then not be told. No other check failed, and the other 82 lies were caught. `majority-serves` met `restart-before-excuse` twice |
 | `3f090aa` | 7678 | all 23; 500; about 400, and over 700 at times | 1,607,638 | 167 | passed, and every lie was caught. `majority-serves` met `restart-before-excuse` twice. [Nine scripts failed](#the-check-of-3f090aa) beside it |
+| `e2210dd9`, a release build | 51001 to 51006 | 1,000; 75 to 310 | | | [The check for 0.3](runs/check-for-0.3.md) found one bug, and four checks that were out of date |
+| `289bf92d`, a release build | 52448 | 31 of 39; 1,000; 180 to 1,130 | 1,782,956 | 269 | **failed: [`slow` and `mild`](runs/check-for-0.3.md#the-repeat-after-the-last-fix)**, by stalls and reruns, and three more by a new check's mistake |
 
 Of the 121 scripts and attacks, on `75fb037` at a load average of 200, 120 passed. **`a_drained_worker` failed**: while two stores were paused in turn, `drain_worker` said that its worker was lost.
 That refusal is new. On `99d0c23` all 121 passed, in one run at a load average of 20 to 190, but nothing had been mended, so `a_drained_worker` can fail again.

@@ -32,7 +32,11 @@ A tester found it blaming the wrong workers in three ways:
 A night of two million `sim` tasks, in a debug build on an overloaded machine: `critical_path` takes 0.3 s, `stragglers` 1.0 s, all of `job explain` 9 s and `job timeline` 38 s.
 A release build, at a load of 180 on 32 cores, took 1.9 s to explain a `dependent` job of two million, and 7.9 s for its timeline. One store turns all rows into text, so the type matters. The timeline's query took 7.4 s with floats, 4.7 s with timestamps, 3.6 and 4.4 s with whole microseconds, which it now uses, and 1.5 s with no times at all.
 
-In that night, only 3 of the path's 14 tasks were `certain`, since a busy partition records many tasks in each entry. The times still add up, but such a task may not be a true prerequisite of the next. Making it exact needs the sender's number in `Satisfied`, and five bytes in each task's row, which has that much padding.
+A `dependent` job of ten million on one store took 7.5, 8.6 and 9.2 s to explain, with a release build on eight favoured cores, and 22 s at a load of 200.
+The sums over `tasks` were 12.8 of its 21.5 s of CPU, since each subtraction and `date_part` is interpreted row by row. Summing the intervals first left 9.5 s, and subtracting epochs took 16.3.
+So `job_times` adds them up in one pass. In a debug build that takes 1.7 s, against 6.9 s. What is left is mostly `stragglers`, which three of the five queries each work out anew.
+
+In the night of two million, only 3 of the path's 14 tasks were `certain`, since a busy partition records many tasks in each entry. The times still add up, but such a task may not be a true prerequisite of the next. Of ten million, only 1 of 16 was, and the text of `job explain` now says so. Making it exact needs the sender's number in `Satisfied`, and five bytes in each task's row, which has that much padding.
 
 ## History
 

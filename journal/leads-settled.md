@@ -18,6 +18,9 @@ A lead could also be closed because it lies outside [what the promises assume](.
 | `procedures-depend-on-the-process` | The path cache makes replicas differ | Tried, and it did not happen. `shuffled_copies` runs every entry on a second database that forgets its cache each time, and compares their rows. All 96 seeds agreed. The fuzzer's twins check the same across checkpoints |
 | `clock-lead-over-a-day-stays` | Clocks that were once far ahead leave the cluster's times in the future | It took only two stores, which is [fixed](bugs/two-wrong-clocks-move-the-cluster.md). It now takes a majority. The guarantees did not say that times assume a right majority, and now do |
 | `task-times-off-after-clock-step` | A worker's clock that is set back shortens a task's recorded length | Tried, and it did not happen. A worker's wall clock was set back by 0.5 s, 1 s and an hour during programs of 2 s, and each was recorded as 2.06 s. A length is a span of the cluster's clock. It is short if a worker had its time from a store that died before telling the others. Adding the difference would make a slot's tasks overlap |
+| `set-back-clock-overlaps-tasks` | Tasks' recorded times overlap or shrink when a worker's clock is set back | They shrank. [Fixed](bugs/wrong-clock-mistimes-tasks.md#waiting-in-place-of-guessing) for leads of up to 10 s |
+| `rescued-directory-is-open` | A team's directory that an unsafe recovery rescues is open to all | Such a name was open. [Fixed](team-directories.md#three-later-leads) |
+| `closed-team-shows-more-than-listed` | Others see a team's task ids, and keep their locks | The ids showed, which is [fixed](team-directories.md#three-later-leads). A local disk keeps the lock too |
 
 ## Tasks and `--reuse`
 

@@ -67,11 +67,25 @@ All were taken on a machine with three times as many runnable threads as cores, 
 | one step among ten million records, from packed pages | the same | 73 µs to a version's writer, and 258 µs to its readers on all 64 partitions together |
 | `fs lineage` of one file, with the process's start | the 20,000 programs, debug build | 0.3 to 0.4 s |
 
-Not measured: a whole query among ten million real programs, lookups of evicted pages, and the share of checkpoints and deltas.
+### Among ten million
+
+Ten million real programs did not fit: at a load of 250 they ran at 83 a second. So a build in which `sim` tasks leave records too (one line in `is_traced`) ran the layers of `bench/lineage` as `sim` tasks, on one store of 16 partitions.
+That took 20 minutes, and left 2.0 GB on disk. A release build then opened the folder, on eight favoured cores. The times are of the whole command, for 27 files each.
+
+| `fs lineage` | tasks found | medians of three runs | worst |
+| --- | --- | --- | --- |
+| a file's ancestry | 100 | 0.08 to 0.09 s | 0.10 s |
+| what came directly from an output | 1 | 0.06 s | 0.08 s |
+| the same for a sample | 10,000 | 0.45 to 0.62 s | 0.72 s |
+| a path that names no file, which takes a scan; once | 0 | | 2.0 s |
+
+Not measured: three stores at that size, and the share of checkpoints and deltas.
 
 ## Tests
 
 The simulator runs no programs or functions, so it makes no records. The kernel's scenario `lineage` runs functions on the real services instead, with seeded moves, deletions, clock leaps and orders of delivery, and compares the records with a model.
+
+`scripts/check investigation` plants a bad input and a slow worker among 100,000 programs, and kills two stores in turn. Its first run passed, in 209 s with a debug build at a load of 250.
 
 ## Not built
 

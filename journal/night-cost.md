@@ -72,7 +72,7 @@ As it landed, with the threshold, `6df1adc4` ran in turn with `ddf19c2d` on eigh
 | 500,000, paced | 43; 43 | 81.5, 80.6, 77.5; 70.4, 71.6, 74.1 | 39.7, 39.0, 36.9; 32.3, 32.2, 32.5 | 65 to 69 ms; 38 to 94 |
 | 1.2M, saturated | 79, 83, 84; 86, 79 | 56.6, 54.0, 55.5; 52.9, 57.7 | 26.9, 25.8, 26.1; 23.0, 24.8 | 1 to 2 s; 3.7 and 5.5 |
 
-So on few saturated cores, where entries are large anyway, the stores gain nothing. The longer wait there is older than these changes: `b7b1f2df` had 1.8 to 7 s.
+So on few saturated cores, where entries are large anyway, the stores gain nothing. The longer wait there is older than these changes: `b7b1f2df` had 1.8 to 7 s, and [`ddf19c2d` has it too](slow-shapes-traced.md).
 
 ## What failed
 

@@ -4,18 +4,17 @@ Models that read the code, the manual and this journal listed these flaws. Some 
 None has a script, and none is fixed. Each is to end as a fix, as a real try that shows that it does not happen, or as [a known issue](../README.md#known-issues).
 [The check for 0.2](runs/release-check.md) has a few smaller findings. The leads about losses and wrong answers [have been settled](leads-settled.md).
 
-## An answer may be wrong
+## Data may be lost, or an answer wrong
 
 | lead | what may happen |
 | --- | --- |
-| `set-back-clock-overlaps-tasks` | If the cluster's clock is set back between a task's end and its report, [its recorded times can overlap another's](bugs/wrong-clock-mistimes-tasks.md#the-second-rule-moved-a-right-start), and `verify` then says `Overfull`. The work does not overlap. From reading. |
+| `restarted-store-is-not-read-back` | `replicas set` may keep a replica with damage that nobody has met, and drop the sound ones, if its store [is down or restarts meanwhile](bugs/fewer-replicas-keep-damaged-rows.md). From reading. |
+| `far-clock-overlaps-tasks` | If a worker's time is over 10 s ahead of the cluster's, [its tasks' times are estimated](bugs/wrong-clock-mistimes-tasks.md#waiting-in-place-of-guessing), and may overlap. The work does not. |
 
 ## Somebody may get in
 
 | lead | what may happen |
 | --- | --- |
-| `rescued-directory-is-open` | A team's directory that an unsafe recovery rescues into the root is open to all. |
-| `closed-team-shows-more-than-listed` | `files.writer` and `jobs.error` show a team's task ids to others, and a lock that a stranger took before the directory was closed still blocks the team. |
 | `revoked-store-fools-clients` | A revoked store's file can pose as a store to [clients whose files are older than the revocation](bugs/revoked-store-fools-clients.md). |
 | `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
 | `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
@@ -33,22 +32,22 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
-| `restart-of-stores-loses-live-workers` | After a restart of all stores, each worker opens up to seven connections. On four cores, [490 tasks of 2,000 workers ran again](without-partition-0.md); on eight, none. |
+| `repair-does-not-yield` | Twelve copies at once slowed their receivers' syncs to 60 to 250 ms, and [those gave their leaderships to one store](bad-night-on-machines.md#not-done). That file has four more leads. |
+| `silent-full-store-stops-submissions` | A slowed store that was nearly out of disk stopped answering, and [all submissions went on waiting for it](runs/release-0.3-on-machines.md#the-bad-night). Seen once. |
+| `unmendable-page-blocks-drains` | After `replicas set`, a page that no replica has keeps its store behind until it restarts. That blocks `node drain` and `node settle`. From reading. |
 | `starved-nodes-rerun-tasks` | On machines that are [far short of cores](where-the-time-goes.md#a-thousand-nodes-at-b7b1f2df), workers lose their leases, and a task that loses six fails. |
 | `zone-cut-returns-tasks` | When one of three or four zones is cut off, writers try its holders one by one until they are known to be silent, and [give their tasks back](where-the-time-goes.md#the-bad-night). |
 | `stripes-are-slow-on-uneven-machines` | On 216 machines with broken links the true bytes made [94 tasks a second each](where-the-time-goes.md#the-true-bytes-at-842bd6b7), where release 0.2 once made 130. On 32 sound ones they are faster than at `ddf19c2d`. |
-| `saturated-stores-delay-tasks` | On eight saturated cores the slowest 1% wait [3.7 to 5.5 s](night-cost.md), against 1 to 2 s at `ddf19c2d`. |
 | `first-closing-fails-uploads` | Large uploads that are under way fail once when a cluster's first team directory is set. |
-| `full-team-cannot-shrink-a-file` | A team at its ceiling cannot replace a file by a smaller one. On a mount, the `rm` after a refused save gives `EIO`. |
 | `get-of-a-growing-log-fails` | `fs get` of a log to which a mount appends said "deleted or replaced while it was being read" in 5 of 2,357 reads. |
 | `readers-resume-late` | With three of a stripe's holders down, waiting tasks resumed 14 s after one was back. `task explain` meanwhile blamed the stores. |
 | `worker-outlives-its-local-cluster` | If a local cluster's folder or program is deleted while it runs, `down` cannot stop it, and [its workers go on](bugs/worker-outlives-its-local-cluster.md). |
 | `mapped-reader-of-a-busy-log-gets-sigbus` | A read-only map of a log that two machines append to got SIGBUS in several runs, also in format 13. |
 | `users-mount-gives-a-map-sigbus` | On a mount that is not root's, a map with no open descriptor gets `SIGBUS` once a lock has shown a shorter version. From reading. |
 | `one-end-changes-all-waiting-rows` | A store can take [twice its memory limit](bugs/one-end-changes-all-waiting-rows.md) when millions of tasks wait. `run` submits only a little ahead, and so avoids it. |
-| `month-in-little-memory-collapses` | With `--memory-limit 1G` and 25 nights of history, [a night became very slow](../docs/benchmarks.md#many-nights), and tasks ran again. |
+| `month-in-little-memory-collapses` | With `--memory-limit 1G` and 25 nights of history, [a night became very slow](runs/release-on-one-machine.md#what-the-last-fixes-cost), and tasks ran again. |
 | `endless-spawn-stops-all-jobs` | Tasks that spawn without end fill the stores, which then start no task until the job is removed. |
-| `workers-keep-stores-from-forming` | A thousand nodes that start at once on one overloaded machine [may form no cluster](runs/release-check.md). |
+| `workers-keep-stores-from-forming` | A thousand nodes that start at once on one overloaded machine [may form no cluster](runs/release-check.md). On machines, a slowed store that came up 6 s after 2,000 other nodes [answered nobody for over two minutes](runs/release-0.3-on-machines.md#the-bad-night). |
 | `memory-that-nothing-bounds` | Calls are weighed against the leader's free memory, so a smaller store can be overrun. |
 | `huge-commit-stalls-partition` | A commit of a million files held its partition up for 5 s. |
 | `packed-pages-stall-calls` | On full stores, an entry that touches many packed pages made calls wait for 10 s. |
@@ -58,8 +57,9 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `woken-twin-store-exits` | A frozen store that wakes beside its replacement exits. |
 | `leaders-change-with-no-fault` | The night on 256 machines had 143 changes of leader with no fault. |
 | `starved-store-reruns-tasks` | With one store almost without CPU, programs ran again in one run of seven. That was never traced. |
+| `slow-leader-hands-over-late` | On an overloaded machine, a store that limped or had a slow link [kept a leadership for 11 s or more](runs/check-for-0.3.md#the-repeat-after-the-last-fix). Writes waited for up to 11.7 s, and tasks ran again. |
 | `drain-reruns-tasks` | Draining stores over a weak link made 23,306 tasks of live workers run again. |
-| `reassignment-took-28-seconds` | On overloaded machines a dead worker's task waited for 10 to 28 s. That was never traced. |
+| `reassignment-took-28-seconds` | On overloaded machines a dead worker's task waited for 10 to 28 s, and for 13 s in [a bad night](runs/release-0.3-on-machines.md#the-bad-night). That was never traced. |
 | `queries-fail-under-load` | With no fault, on an overloaded machine or a thin link, some queries go unanswered. |
 | `down-partition-holds-others-names` | While a partition is down, nobody can use the names that it had borrowed. |
 | `timed-out-command-takes-effect-later` | A command that has timed out can take effect for five more minutes, if it saves a large file. |

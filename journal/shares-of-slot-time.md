@@ -47,6 +47,19 @@ So 4% to 10% of the slots idled while workers moved. We did not measure how much
 On a real cluster with a debug build and a loaded machine, tasks of 1,000 ms and 10 ms held 28.7 and 27.7 of 64 slots over 30 s.
 The six plain tasks of [the starved owner](bugs/plain-job-starves-behind-tasks-with-memory.md) ended in 29 s, against 14 s when the other job stated no memory.
 
+## Through failovers
+
+`checks/test_teams.py` gives two teams the weights 2 and 1, and each a night and a Python job. The leaders of two partitions are killed and paused in turn for half a minute, and `history` gives the slot time.
+Its first run that got so far failed: the lighter team seemed to have 0.85 of its share. Runs without any fault gave 0.89 and 0.90, while the leads stayed small.
+
+We blamed the samples at the ticks, and had partitions integrate each job's slots as `history` does. That gave 0.95 to 0.97, but failed the kernel's scenario, which counts the leases itself.
+The fault was in `history`. A task that starts from a reserve did not mark its job as changed, so its time was missed until the job's next change. The new meter had only copied that mistake, and was dropped.
+
+With `history` mended and the shares as they were, three runs gave the lighter team 0.99, 1.01 and 1.01, with a debug build at a load of about 90. Its ceiling of 6 slots was not passed in 165 samples.
+In three runs before those, every function failed for a package of the wrong version. Two of them saw 7 and 8 slots, probably of failed tasks that were tried on another worker.
+
+The same test found that a stranger's lookup gave "unavailable" and not its refusal, if an earlier try had had no answer. A write still cannot know what became of that try, and says so.
+
 ## Ceilings on slots
 
 A partition starts a team's tasks only within an allowance, and partition 0 grants only what no other partition can still use. So the ceiling holds without a round trip for a task, and while partition 0 is down.
@@ -60,4 +73,4 @@ Its tasks waited in reserves behind the other team's, where they used up the all
 
 - A team that is at its ceiling shares it among partitions in turns, and not among its owners evenly.
 - An allowance can lie at a partition whose tasks fit no worker, for one turn in each round.
-- The simulator has one credential for each role, so it tests the shares of jobs. Those of owners and teams are tested in the kernel's scenarios, without failovers.
+- The simulator has one credential for each role, so it tests the shares of jobs. Those of owners and teams are tested in the kernel's scenarios, and only those of teams through failovers.

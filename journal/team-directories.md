@@ -46,10 +46,29 @@ The guard decodes an answer to find its numbers, so it must know which procedure
 No partition knows under which directory of the root its names lie, and a deleted tree is freed by inode. A sum kept by commits would need the team in every row.
 So the leader of partition 0 queries `teams.bytes`, and sets a flag in the map when a directory fills or empties. It rests ten times as long as the query took, and at least half a second.
 
-The guard and the commits refuse by that flag, and refuse a single file that is larger than the whole ceiling. A refused upload has already been sent.
+The guard and the commits first refused every write by that flag. Neither knows what a write replaces, so a full team could not shrink a file.
+Now the plan of a transaction adds up what it adds and frees, and refuses only growth: any if the flag is set, and otherwise more than the whole ceiling. A parked call does not know its caller, so admins are refused too. A refused upload has already been sent.
+
+A mount fails a script's next change after any refused save, since the shell has not seen the error. We kept that for a full team: it is what saves `a` in `gzip <a >b; rm a`.
 
 ## Refusals in `events`
 
 A store sees every refusal in the connection's outbox. It tells partition 0 of the first of each kind at once, and sums up the repeats each minute. A reason names no path, so the kinds are few, and all may read them.
 Refusals and operators' commands each have a ring of their own. Otherwise 2,048 tiny jobs would push them out.
-Separate holders log no refusal. The events of an upgrade, a restore and an unsafe recovery do not say who asked.
+SQL tells of each refused statement singly, so a client that repeats one can push other refusals out. Separate holders log no refusal. The events of an upgrade, a restore and an unsafe recovery do not say who asked.
+
+## Three later leads
+
+**Rescued directories.** A directory that has lost its name has also lost all trace of its team. So a name in the root that begins with `lost+found-` is closed to all submitters while any team has a directory, as `/.outside` is.
+To put each such name into the map would leave it open until partition 0 had heard. The test gives a directory that name by a move, and the kernel's scenarios show that a recovery gives it.
+
+**Task ids.** `files.job` and `files.writer` now know only the jobs that the viewer may see, like the other views. A job's flaw quotes its tasks, and came by four routes: the view, `GetJob`, `ListJobs`, and `OpenJob` under a name that exists. All use `Job::shown_to`.
+
+**A stranger's lock** outlasts the closing, as it outlasts `chmod` on a local disk. `a_lock_outlasts_the_closing_of_its_directory_as_on_a_local_disk` shows both, and that revoking the credential frees the file. Two rules would end it, and neither was built:
+
+| rule | why not |
+| --- | --- |
+| A renewal needs a ticket from after the last closing | Whoever had locked a file that has since been moved or deleted, in any directory, could get no new ticket. That lock would pass on under a live holder |
+| A renewal is refused if its path is closed | The holder chooses that path, and a long one has lost its top |
+
+[Measuring slot time exactly for shares](spikes/exact-slot-time.patch) was written, and left out: the shares held without it.

@@ -1,5 +1,7 @@
 # A partition gives its next free slot to a more urgent task elsewhere
 
+> A partition whose slots come free often [now asks for less](many-priorities.md).
+
 **Problem.** Sixteen slots ran a backlog of tasks of 1 s at priority 0. Sixteen tasks of priority 100 then waited for up to 29 s in one run, while 318 of the others started.
 In another run 9 of the 16 started within 2 s. Priority was exact only within a partition, for four reasons:
 

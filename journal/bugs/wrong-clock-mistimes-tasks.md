@@ -26,4 +26,15 @@ The whole span was then placed anew by the worker's own clock, which moved the s
 
 Now a start that is not in the future stays, and only the end is placed anew. It moves only as far as the task's `sleep_ms` demands. The test is `piece::tests::long_work_keeps_its_start_if_the_clusters_clock_has_fallen_behind`.
 
-Times can still overlap if a clock is set back between a task's end and its report, by more than the task has run beyond its `sleep_ms`. The cluster's clock then has no room for the work, and only holding the report back would make some.
+Times could still overlap if a clock is set back between a task's end and its report, by more than the task has run beyond its `sleep_ms`. The cluster's clock then has no room for the work, and only holding the report back would make some.
+
+## Waiting in place of guessing
+
+A worker's monotonic clock was made to leap by 2 s. A task that had to sleep for 1,500 ms was then recorded with 899 ms, and `verify` failed. Holding back only that report would not do, since the slot's next task begins by the clock that was set back.
+
+So work now has a *steady* time, which stands still where the clock is set back. An exchange is stamped with it, and a leader takes no call before its stamp. The report thus waits, and nothing is placed anew.
+Renewals keep the clock that was set back, so the lease does not wait. The test is `clocks::tasks_do_not_overlap_when_their_workers_clock_has_to_be_set_back`.
+
+**Cost.** The worker's reports wait for as long as it was ahead. A program that runs meanwhile is recorded as shorter by up to that much, and the task under which the clock leapt as longer.
+
+**What is left.** Nobody can wait for a lead of a day, so one of over 10 s is given up, and its work is placed anew as above. That takes a leap of the stores' clocks, or a worker's clock that gains 10 s while no store answers it and its lease lasts.
