@@ -71,6 +71,7 @@ fn errno(refusal: &Refusal) -> Option<Errno> {
     if let Some(bar) = refusal.bar() {
         return Some(match bar {
             Bar::Closed { .. } | Bar::Job => Errno::EACCES,
+            Bar::Full { .. } => Errno::EDQUOT,
             Bar::NoTicket => Errno::ESTALE,
         });
     }

@@ -44,6 +44,9 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             }
             let volume_copies = large_files.unwrap_or(map.volume_copies().max(replicas.min(USUAL_COPIES)));
             if replicas < map.copies {
+                if !map.format().has::<15>() {
+                    return Err(Exit::Failed.because("this needs format 15; run `tablestack upgrade` first"));
+                }
                 node::read_back(global, &client, &map).await?;
             }
             client.call(PartitionId::MAP, SetReplicas { replicas, volume_copies }).await?;

@@ -29,7 +29,7 @@ use std::fmt;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 /// The newest version that this build stores or sends. It does so once its cluster has [agreed](Format::agreed) to.
-pub const FORMAT_VERSION: u8 = 14;
+pub const FORMAT_VERSION: u8 = 15;
 /// The oldest version whose folders this build opens. Some values in such a folder can be older: see `docs/formats.md`.
 pub const OLDEST_FORMAT: u8 = 11;
 

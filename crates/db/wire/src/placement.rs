@@ -127,7 +127,7 @@ impl ClusterMap {
         }
         // A leadership is cheap to move, so it waits only until such a store is excused.
         let is_excused = |node| self.partitions.values().any(|it| it.excused.contains_key(node));
-        if silent.iter().all(|node| self.format().has::<14>() && is_excused(node)) {
+        if silent.iter().all(|node| self.format().has::<15>() && is_excused(node)) {
             let even_out =
                 if self.format().has::<14>() { Self::level_leaders } else { Self::balance_leaders };
             while even_out(self) {}

@@ -2,7 +2,7 @@
 //! store knows what a caller may reach.
 
 use crate::roles::{Credential, Role};
-use crate::{Name, Time};
+use crate::{Format, Name, Time};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -67,6 +67,12 @@ pub struct ClosedNames(BTreeSet<Name>);
 pub enum Bar {
     #[error("/{directory} belongs to team {team}, and only that team and admins may use it")]
     Closed { directory: Name, team: Name },
+    /// From format 15 on, the file service refuses this instead.
+    #[error(
+        "team {team} may keep {max_bytes} bytes in /{directory}, and has no room for more; delete files there, or ask \
+         an admin for a higher ceiling"
+    )]
+    Full { directory: Name, team: Name, max_bytes: u64 },
     #[error(
         "the job can read a directory that is closed to you, so its tasks, logs and values are closed too"
     )]
@@ -140,7 +146,7 @@ impl Teams {
     /// Guards a path. It may be a bare name in the root. The top of a path decides, since stores follow no links.
     pub fn require_path(&self, party: &Party, path: &str) -> Result<(), Bar> {
         let top = top_of(path);
-        if top.starts_with(RESCUED) && self.restricts(party) {
+        if top.starts_with(RESCUED) && self.restricts(party) && Format::in_force().has::<15>() {
             return Err(Bar::Closed { directory: top.into(), team: OF_ADMINS.into() });
         }
         self.directories.get_key_value(top).map_or(Ok(()), |it| require_open(party, it))
@@ -158,6 +164,19 @@ impl Teams {
 
     fn require_all(&self, party: &Party) -> Result<(), Bar> {
         self.directories.iter().try_for_each(|it| require_open(party, it))
+    }
+
+    /// Before format 15: guards a path that is to get at least so many more bytes.
+    pub fn require_room(&self, party: &Party, path: &str, bytes: u64) -> Result<(), Bar> {
+        let Some((name, Directory { team, is_full })) = self.directories.get_key_value(top_of(path)) else {
+            return Ok(());
+        };
+        match self.ceiling_of(name) {
+            Some(max_bytes) if *party != Party::Trusted && (*is_full || bytes > max_bytes) => {
+                Err(Bar::Full { directory: name.clone(), team: team.clone(), max_bytes })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Guards what a job's tasks have printed, returned or named. The viewer must be able to read all that the job can.

@@ -35,6 +35,8 @@ pub enum Subject {
 pub enum Reach<'a> {
     /// A path, or a bare name in the root.
     Path(&'a str),
+    /// A path that is to get at least so many more bytes.
+    Room(&'a str, u64),
     Number(Subject),
     /// A listing of the root, whose answer has teams' directories among its names.
     Root,
@@ -109,6 +111,8 @@ impl Teams {
     pub fn admit(&self, party: &Party, reach: Reach, has: impl Fn(Subject) -> bool) -> Result<(), Bar> {
         match reach {
             Reach::Path(path) => self.require_path(party, path),
+            Reach::Room(..) if crate::Format::in_force().has::<15>() => Ok(()),
+            Reach::Room(path, bytes) => self.require_room(party, path, bytes),
             Reach::Number(subject) => has(subject).then_some(()).ok_or(Bar::NoTicket),
             Reach::Root | Reach::AnswerFrom(_) => Ok(()),
         }

@@ -90,6 +90,7 @@ impl Failure {
         match error {
             Error::Refused(Refusal::Full(_)) => Errno::ENOSPC,
             Error::Refused(Refusal::Barred(bar)) => match *bar {
+                Bar::Full { .. } => Errno::EDQUOT,
                 Bar::NoTicket => Errno::ESTALE,
                 Bar::Closed { .. } | Bar::Job => Errno::EACCES,
             },

@@ -20,7 +20,7 @@ impl Run<Jobs> for OpenJob {
         ensure(self.block_lines > 0, JobMisuse::EmptyBlocks)?;
         if let Some(row) = jobs.named(&self.name) {
             ensure(!row.job.grows, JobRefusal::Exists(self.name))?;
-            return Ok(match txn.caller() {
+            return Ok(match txn.caller().filter(|_| txn.format().has::<15>()) {
                 Some(caller) => crate::shown_to(caller, jobs.report(row), txn.map()),
                 None => jobs.report(row),
             });

@@ -12,7 +12,7 @@ use tablestack_protocol::steering::{
     SteeringMisuse, SteeringRefusal,
 };
 use tablestack_protocol::teams::{Directory, OF_ADMINS, RESCUED, Team, Teams, TicketKey, top_of};
-use tablestack_protocol::{Name, Refusal, Time, ensure};
+use tablestack_protocol::{Format, Name, Refusal, Time, ensure};
 
 impl Run<Jobs> for SteerJob {
     fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<u32, Refusal> {
@@ -97,7 +97,7 @@ fn close(
             Err(SteeringRefusal::HasDirectory { team: it.team.clone(), directory: other.clone() })
         }
         None if teams.directories.contains_key(&name) => Ok(()),
-        None if name.starts_with(RESCUED) => {
+        None if name.starts_with(RESCUED) && Format::in_force().has::<15>() => {
             Err(SteeringRefusal::HasDirectory { team: OF_ADMINS.into(), directory: name })
         }
         None => {

@@ -856,6 +856,7 @@ refusals! {
         /// Whoever has seen the directory could go on using it by its inode.
         #[error("{from}: a directory cannot be moved into team {team}'s from outside; copy it, or move its files")]
         IntoTeams { from: String, team: Name },
+        /// It is since format 15.
         #[error(
             "team {team} may keep {max_bytes} bytes in /{directory}, and has no room for more; delete files there, or \
              ask an admin for a higher ceiling"

@@ -2,6 +2,7 @@
 
 use crate::Inode;
 use crate::files::{FileOp, Node};
+use crate::teams::top_of;
 use crate::tickets::{Gives, Reach, Reaches, Subject};
 
 impl Inode {
@@ -22,11 +23,19 @@ impl Node {
 }
 
 impl<C> FileOp<C> {
-    pub fn reach(&self, reach: Reaches) {
+    /// `size` gives the bytes of its content.
+    pub fn reach(&self, size: fn(&C) -> u64, reach: Reaches) {
         self.paths().for_each(|path| reach(Reach::Path(path.as_str())));
         match self {
             FileOp::Peek { directory: Inode::ROOT, name } => reach(Reach::Path(name)),
             FileOp::Peek { directory, .. } | FileOp::InDirectory(directory) => directory.reach(reach),
+            FileOp::Write { path, content, .. } | FileOp::Extend { path, content } if size(content) > 0 => {
+                reach(Reach::Room(path.as_str(), size(content)))
+            }
+            FileOp::Rename { from, to, .. } if top_of(from.as_str()) != top_of(to.as_str()) => {
+                reach(Reach::Room(to.as_str(), 0))
+            }
+            FileOp::Copy { to, .. } => reach(Reach::Room(to.as_str(), 0)),
             _ => {}
         }
     }

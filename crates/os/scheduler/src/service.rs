@@ -94,7 +94,8 @@ impl Service for Scheduler {
             }
             Occasion::Resume => self.resume(cx),
             Occasion::Finish => {
-                let promoted = self.promote_reservations(cx.txn);
+                let mut promoted = self.promote_reservations(cx.txn);
+                promoted.retain(|_| cx.txn.format().has::<15>());
                 self.release_waiting(cx.txn);
                 let mut changed = self.list_changed_jobs(cx);
                 let shortage = self.dispatch(cx);

@@ -1,4 +1,5 @@
 use super::FILES;
+use crate::content::NewContent;
 use crate::cost::{BYTE_WEIGHT, Class, ROW_WEIGHT, Tally};
 use crate::files::{DateDirectory, DirectoryTimes, FileOp, GetDirectoryTimes, List, Listing, Node, Transact};
 use crate::procedure::{Call, Read};
@@ -22,7 +23,7 @@ impl Call for Transact {
     fn reach(&self, reach: Reaches) {
         let mut is_in_root = false;
         for op in &self.ops {
-            op.reach(reach);
+            op.reach(NewContent::size, reach);
             op.content().into_iter().for_each(|content| content.reach(reach));
             match op {
                 FileOp::InDirectory(directory) => is_in_root = *directory == Inode::ROOT,

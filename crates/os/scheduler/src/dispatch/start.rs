@@ -98,7 +98,7 @@ impl Scheduler {
         part.read_bytes =
             inputs.files.iter().fold(part.read_bytes, |sum, it| sum.saturating_add(it.1.size()));
         self.leases_granted = serial;
-        self.balancer.granted_in_tick += u64::from(cx.txn.format().has::<14>());
+        self.balancer.granted_in_tick += u64::from(cx.txn.format().has::<15>());
         self.claims.end(job, place);
         self.waits.note_start(cx.txn, (job, number), &inputs);
 

@@ -28,7 +28,7 @@ fn levels_to_ask_for(
     queues: &[&Queue],
     horizon: u64,
 ) -> Vec<(i8, u64)> {
-    let (Some((&lowest, higher)), true) = (levels.split_last(), system.format().has::<14>()) else {
+    let (Some((&lowest, higher)), true) = (levels.split_last(), system.format().has::<15>()) else {
         return Vec::from_iter(levels.iter().copied().take(PRIORITIES_ASKED_FOR));
     };
     let waiting = queues.iter().filter(|queue| queue.waited(system.ticks()) > 0);

@@ -65,10 +65,10 @@ pub(crate) struct Balancer {
     /// The tick from which it takes it that no other partition has idle slots for its backlog.
     pub(crate) reserves_from: u64,
     /// How many leases it granted in the last whole tick.
-    #[serde(with = "Since::<14>")]
+    #[serde(with = "Since::<15>")]
     pub(crate) turnover: u64,
     /// How many it has granted since.
-    #[serde(with = "Since::<14>")]
+    #[serde(with = "Since::<15>")]
     pub(crate) granted_in_tick: u64,
 }
 

@@ -69,7 +69,7 @@ impl Part {
                 && op.paths().all(|it| top_of(it.as_str()) == top_of(COPIES))
         };
         for op in ops.filter(|op| !is_copy(op)) {
-            op.reach(&mut |reach| {
+            op.reach(Content::size, &mut |reach| {
                 if outcome.is_ok() {
                     outcome = teams.admit(&party, reach, |_| true);
                 }

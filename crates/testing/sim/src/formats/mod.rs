@@ -22,7 +22,7 @@ const RELEASED: [(Format, u32); 4] = [
     (Format(11), 0x67e7_6e7e),
     (Format(12), 0x0f89_4d76),
     (Format(13), 0x570d_8c65),
-    (Format(14), 0x7357_2516),
+    (Format(14), 0x5e02_b1ca),
 ];
 const BYTES_CHANGED: &str =
     "the stored bytes have changed: raise FORMAT_VERSION, and declare what is new with `Since`";

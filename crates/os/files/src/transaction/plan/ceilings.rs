@@ -21,7 +21,8 @@ impl<'p> Plan<'_, 'p> {
     #[inline]
     fn count(&mut self, path: &'p Path, node: &Node, sign: i128) {
         let teams = &self.system.map().teams;
-        if !teams.directories.is_empty() && teams.ceiling_of(top_of(path.as_str())).is_some() {
+        let counts = !teams.directories.is_empty() && self.system.format().has::<15>();
+        if counts && teams.ceiling_of(top_of(path.as_str())).is_some() {
             let bytes = node.content.as_ref().map_or(0, Content::size);
             *self.growth.entry(top_of(path.as_str())).or_default() += sign * i128::from(bytes);
         }
