@@ -53,6 +53,11 @@ impl Issuer {
         self.issued.iter().filter_map(|(name, id)| Some((name.as_str(), id.parse().ok()?)))
     }
 
+    /// Whether a credential has had this file. To replace that would let it escape `credentials revoke`.
+    pub fn has_used(&self, file: &str) -> bool {
+        self.folder.join(file).exists() || self.issued.contains_key(file.trim_end_matches(".toml"))
+    }
+
     /// Writes a new access file into the folder.
     pub fn issue(&mut self, role: Role, file: &str, stores: Vec<String>) -> anyhow::Result<Access> {
         let access = self.authority.issue(role, stores)?;

@@ -136,8 +136,12 @@ mod tests {
         let (own_now, now) = (Instant::now(), Time(1000 * SECOND));
         let piece = |(ago, started_at): (u64, u64)| {
             let mut piece = Piece::ending(0, 0, Outcome::Returned);
-            piece.report.worked =
-                Some(Worked { started_at: Time(started_at * SECOND), micros: 7, usage: None });
+            piece.report.worked = Some(Worked {
+                started_at: Time(started_at * SECOND),
+                micros: 7,
+                usage: None,
+                input_bytes: 0,
+            });
             let start = own_now - Duration::from_secs(ago);
             piece.receipt.span = Some(start..start + Duration::from_secs(1));
             piece
@@ -158,7 +162,8 @@ mod tests {
         // The slot's last task ended at 20. Since then this machine has counted 13 s, and the cluster 11.
         let redated = |length| {
             let mut piece = Piece::ending(0, 0, Outcome::Returned);
-            piece.report.worked = Some(Worked { started_at: at(20), micros: 12_000_000, usage: None });
+            piece.report.worked =
+                Some(Worked { started_at: at(20), micros: 12_000_000, usage: None, input_bytes: 0 });
             (piece.receipt.span, piece.receipt.length) = (Some(start..start + seconds(12)), length);
             let mut packed = pack(vec![piece]);
             redate(&mut packed.reports, &packed.receipts, at(31));

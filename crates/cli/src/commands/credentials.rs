@@ -83,7 +83,7 @@ fn issue(folder: &Path, role: Role, name: &str, team: Option<Name>, global: &Glo
     let _alone = File::open(folder).and_then(|file| file.lock().map(|()| file));
     let (mut issuer, file) = (Issuer::load(folder)?, format!("{name}.toml"));
     let path = folder.join(&file);
-    if path.exists() || issuer.issued().any(|(other, _)| other == name) {
+    if issuer.has_used(&file) {
         return Err(Exit::Usage.because(format!("the name {name} has been used; choose another")));
     }
     let revoked = revoked::read(folder, issuer.authority.cluster())?;

@@ -25,7 +25,7 @@ pub async fn run(Args { path, downstream, depth, sql }: Args, global: &Global) -
         (quote(&path), depth.map(|depth| format!(" and depth <= {depth}")).unwrap_or_default());
     let queries = [
         format!(
-            "select depth, job, task, access, path, version, command, worker, finished_at\n\
+            "select depth, job, task, access, path, version, command, worker, finished_at, gap\n\
              from {view} where origin = {origin}{limit}\norder by depth, job, task, record, access {order}, path"
         ),
         format!(
@@ -44,11 +44,24 @@ pub async fn run(Args { path, downstream, depth, sql }: Args, global: &Global) -
              `select distinct version from lineage where path = {origin}`"
         ));
     }
+    let with_gap = |gap: &'static str| rows.iter().filter(move |row| inquiry::shown(row, "gap") == gap);
+    if with_gap("hidden").next().is_some() {
+        output::remark("this is not all: some tasks or files on the way are closed to you, so ask an admin");
+    }
+    if let Some(row) = with_gap("changed").next() {
+        output::remark(format!(
+            "this may not be all: {} was changed outside the cluster after a task had written it; to go on from \
+             each row that says `changed`, give {} to this command",
+            inquiry::shown(row, "path"),
+            if downstream { "its version" } else { "its path" }
+        ));
+    }
     match global.json {
         true => output::json(&rows),
         false if rows.is_empty() => Ok(()),
-        false => {
-            inquiry::table(["depth", "job", "task", "access", "path", "version", "worker", "command"], &rows)
-        }
+        false => inquiry::table(
+            ["depth", "job", "task", "access", "path", "version", "gap", "worker", "command"],
+            &rows,
+        ),
     }
 }

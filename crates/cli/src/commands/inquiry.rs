@@ -69,7 +69,7 @@ pub async fn fold<T: Default>(
         };
         match answer.await {
             Ok(()) => return Ok(folded),
-            Err(error) if error.is_unavailable() && started.elapsed() < global.timeout => {
+            Err(error) if error.invites_repeat() && started.elapsed() < global.timeout => {
                 client = match client.elsewhere(&error, &access, global.timeout).await {
                     Some(other) => other,
                     None => Client::connect(&access, global.timeout).await.map_err(with_exit)?,

@@ -25,12 +25,18 @@ fn addresses(folder: &Path) -> anyhow::Result<Vec<String>> {
     }
 }
 
-fn credential_file(number: u32) -> String {
-    format!("holder-{number}.toml")
+/// A holder's file, and the one that it has if that name was used before. No name that is issued has a dot.
+fn credential_names(number: u32) -> [String; 2] {
+    [format!("holder-{number}.toml"), format!("holder-{number}.local.toml")]
+}
+
+fn credential_file(folder: &Path, number: u32) -> String {
+    let [usual, other] = credential_names(number);
+    if folder.join(&other).exists() { other } else { usual }
 }
 
 pub(super) fn credential_files(folder: &Path) -> anyhow::Result<Vec<String>> {
-    Ok((1..=addresses(folder)?.len() as u32).map(credential_file).collect())
+    Ok((1..=addresses(folder)?.len() as u32).map(|number| credential_file(folder, number)).collect())
 }
 
 /// Gives the cluster at least so many holders, each with an address and a credential.
@@ -38,7 +44,8 @@ pub(super) fn prepare(folder: &Path, count: u32) -> anyhow::Result<()> {
     let mut addresses = addresses(folder)?;
     let Some(missing @ 1..) = (count as usize).checked_sub(addresses.len()) else { return Ok(()) };
     let (mut issuer, stores) = (Issuer::load(folder)?, Access::load(&folder.join(ACCESS_FILE))?.stores);
-    for file in (addresses.len() as u32 + 1..=count).map(credential_file) {
+    for [usual, other] in (addresses.len() as u32 + 1..=count).map(credential_names) {
+        let file = if issuer.has_used(&usual) { other } else { usual };
         let access = issuer.authority.issue(tablestack_net::Role::Holder, stores.clone())?;
         issuer.record(&file, &access)?;
         issuer::save(folder, &file, |path| Ok(access.save(path)?))?;
@@ -50,8 +57,9 @@ pub(super) fn prepare(folder: &Path, count: u32) -> anyhow::Result<()> {
 pub(super) fn nodes(folder: &Path, shape: &Shape) -> anyhow::Result<Vec<Node>> {
     let node = |(number, address): (u32, String)| {
         let name = format!("holder-{number}");
-        let naming = ["holder", "--cluster", &text(folder, &credential_file(number)), "--name", &name]
-            .map(String::from);
+        let naming =
+            ["holder", "--cluster", &text(folder, &credential_file(folder, number)), "--name", &name]
+                .map(String::from);
         let mut arguments = vec![format!("--data={}", text(folder, &name)), format!("--address={address}")];
         arguments.extend(shape.tuning.for_holder().flags());
         Node {

@@ -1,8 +1,12 @@
 //! Asking where a file came from, and why a job was slow.
 
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, Outcome, STORES, eventually, peak_memory};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::thread;
+use std::time::SystemTime;
 
 fn query(cluster: &Cluster, query: &str) -> Vec<Value> {
     serde_json::from_slice(&cluster.run(&["sql", query, "--format=json"]).ok().stdout).unwrap()
@@ -215,7 +219,7 @@ fn a_bad_input_and_a_slow_worker_are_found_in_a_job_that_has_had_failovers() {
     for path in
         (0..10 * groups).map(|n| format!("/aligned/{n}")).chain((0..groups).map(|n| format!("/merged/{n}")))
     {
-        if std::fs::read_to_string(format!("{local}{path}")).unwrap().contains("bad") {
+        if fs::read_to_string(format!("{local}{path}")).unwrap().contains("bad") {
             tainted.insert(path);
         }
     }
@@ -262,4 +266,106 @@ fn a_step_that_is_just_long_is_blamed_on_no_worker() {
     assert_eq!(texts(explained["stragglers"].as_array().unwrap(), "task"), ["index"]);
     assert_eq!(explained["stragglers"][0]["has_peers"], false);
     assert_eq!(explained["slow_workers"], json!([]));
+}
+
+#[test]
+fn lineage_passes_an_outside_file_whose_mode_has_changed_and_tells_of_one_that_was_edited() {
+    let shared = tempfile::tempdir().unwrap();
+    let (file, outside) = (shared.path().join("bam"), format!("file://{}", shared.path().display()));
+    let cluster = Cluster::start(&["--partitions=2", "--workers=1", "--outside", &outside]);
+    let url = format!("{outside}/bam");
+    let copy = |from: &str, to: &str| {
+        cluster
+            .run(&["exec", &format!("--input=a={from}"), &format!("--output=b={to}"), "--", "cp", "a", "b"])
+            .ok()
+    };
+    let walk = |arguments: &[&str]| {
+        let outcome = cluster.run(&[&["fs", "lineage", "--json"], arguments].concat()).ok();
+        let rows: Vec<Value> = serde_json::from_slice(&outcome.stdout).unwrap();
+        let gaps = rows.iter().filter(|row| !row["gap"].is_null()).map(|it| json!([it["path"], it["gap"]]));
+        (texts(&rows, "path"), Vec::from_iter(gaps), outcome.stderr)
+    };
+    cluster.put("/sample", b"bad");
+    copy("/sample", &url);
+    fs::set_permissions(&file, Permissions::from_mode(0o660)).unwrap();
+    copy(&url, "/first");
+    let (paths, gaps, warning) = walk(&["/sample", "--downstream"]);
+    assert!(paths.contains(&"/first".into()) && gaps.is_empty() && warning.is_empty(), "{paths:?} {gaps:?}");
+    let (_, gaps, warning) = walk(&["/first"]);
+    assert_eq!((gaps, warning), (vec![json!(["/sample", "no writer"])], String::new()));
+
+    File::open(&file).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    copy(&url, "/second");
+    for (arguments, unproven) in [(&["/sample", "--downstream"][..], "/second"), (&["/second"], "/sample")] {
+        let (paths, gaps, warning) = walk(arguments);
+        assert!(
+            !paths.contains(&unproven.into()) && warning.contains("may not be all"),
+            "{paths:?} {warning}"
+        );
+        assert_eq!(gaps, [json!([url, "changed"])]);
+    }
+}
+
+#[test]
+fn a_walk_keeps_to_the_memory_of_queries_and_no_query_is_repeated_after_its_store_has_died() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=1", "--slots=4", "--sql-memory=32M"]);
+    let reference = format!("/{}", "r".repeat(240)).repeat(4);
+    let writes = Vec::from_iter((0..2000).map(|n| json!({"path": format!("{reference}/{n}"), "bytes": 0})));
+    cluster.with_job("run", "reference", [json!({"id": "all", "sim": {"writes": writes}})]).ok();
+    let reader = |n| {
+        script(&format!("{n}"), &[], ": > o", json!({"r/": reference}), json!({"o": format!("/parts/{n}")}))
+    };
+    cluster.with_job("run", "parts", (0..100).map(reader)).ok();
+    cluster
+        .with_job("run", "merge", [script("m", &[], ": > o", json!({"p/": "/parts"}), json!({"o": "/all"}))])
+        .ok();
+    let pids = STORES.map(|name| cluster.node(name).pid.unwrap());
+    let before = pids.map(peak_memory);
+    cluster.run(&["fs", "lineage", "/all"]).fails(1, "--sql-memory");
+    for (before, after) in before.into_iter().zip(pids.map(peak_memory)) {
+        assert!(after < before + (100 << 20), "a store grew from {before} to {after} bytes");
+    }
+
+    let leader = cluster.leader(1);
+    let ticks = || {
+        let stat = fs::read_to_string(format!("/proc/{}/stat", cluster.node(&leader).pid.unwrap())).unwrap();
+        stat.rsplit_once(") ").unwrap().1.split(' ').nth(11).unwrap().parse::<u64>().unwrap()
+    };
+    let scans =
+        Vec::from_iter((0..200).map(|n| format!("select count(*) from lineage where path like '%x{n}%'")));
+    let (mut query, idle) = (
+        cluster.command(&["sql", &format!("select sum(n) from ({}) t(n)", scans.join(" union all "))]),
+        ticks(),
+    );
+    let asking = thread::spawn(move || Outcome::of(&mut query, b""));
+    eventually("the leader works on the query", || ticks() > idle + 500 || asking.is_finished());
+    cluster.kill(&[&leader]);
+    asking.join().unwrap().fails(3, "while it worked on the statement");
+}
+
+#[test]
+fn the_nodes_history_tells_namesakes_apart_and_forgets_a_holders_old_disk() {
+    let cluster = Cluster::start(&["--partitions=2", "--workers=0", "--holders=3"]);
+    let worker = cluster.start_worker(&["--name=holder-1"]);
+    let seen = |condition: &str| {
+        let rows = format!(
+            "select distinct role from node_history where node = 'holder-1' and {condition} order by 1"
+        );
+        texts(&query(&cluster, &rows), "role")
+    };
+    cluster.with_job("run", "job", [json!({"id": "a", "sim": {}})]).ok();
+    eventually("both are in the history", || seen("true") == ["holder", "worker"]);
+    drop(worker);
+    eventually("the worker is lost", || seen("condition = 'lost'") == ["worker"]);
+
+    cluster.kill(&["holder-1"]);
+    cluster.wipe("holder-1");
+    cluster.heal();
+    let surveyed = || query(&cluster, "select surveyed_at from sys.team_slots where partition_id = 0");
+    for _ in 0..2 {
+        let before = surveyed();
+        eventually("the nodes are surveyed", || surveyed() != before);
+    }
+    assert_eq!(query(&cluster, "select 1 from holders where condition = 'dead'").len(), 1);
+    assert_eq!(seen("condition = 'dead'"), [""; 0]);
 }

@@ -10,12 +10,17 @@ use pgwire::messages::simplequery::Query;
 use pgwire::messages::startup::BackendKeyData;
 use pgwire::messages::{DecodeContext, Message, PgWireBackendMessage as Told, ProtocolVersion};
 use std::io;
+use std::time::{Duration, Instant};
 use tablestack_wire::{Name, Refusal};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 /// The SQLSTATE of a statement that needs a partition which is down.
 pub const UNAVAILABLE: &str = "57P03";
+/// The SQLSTATE of a statement under which a store has failed.
+pub const STORE_LOST: &str = "57P02";
+/// A store that hangs up sooner after a statement was sent is not taken to have died of it.
+const HARMLESS: Duration = Duration::from_secs(1);
 /// The SQLSTATE of a statement that the role may not run.
 pub const FORBIDDEN: &str = "42501";
 
@@ -36,10 +41,15 @@ impl Error {
     /// Whether the cluster's health is to blame, rather than the statement.
     pub fn is_unavailable(&self) -> bool {
         match self {
-            Error::Statement { state, .. } => state == UNAVAILABLE || state == "40001",
+            Error::Statement { state, .. } => [UNAVAILABLE, STORE_LOST, "40001"].contains(&state.as_str()),
             Error::Barred(_) => false,
             _ => true,
         }
+    }
+
+    /// Whether to send the statement again may help, and can do no harm to the stores.
+    pub fn invites_repeat(&self) -> bool {
+        self.is_unavailable() && !matches!(self, Error::Statement { state, .. } if state == STORE_LOST)
     }
 
     /// Whether the statement would be refused by any cluster.
@@ -97,6 +107,8 @@ pub struct Client {
     pub history: Option<tablestack_wire::cluster::History>,
     is_in_transaction: bool,
     has_set: bool,
+    /// When the latest statements were sent, if they only read.
+    sent_at: Option<Instant>,
     /// Whether the latest statements only read, and depend on nothing that earlier ones have left in this session.
     pub(crate) could_run_elsewhere: bool,
 }
@@ -116,6 +128,7 @@ impl Client {
             history: None,
             is_in_transaction: false,
             has_set: false,
+            sent_at: None,
             could_run_elsewhere: false,
         }
     }
@@ -127,6 +140,7 @@ impl Client {
 
     /// Sends one or more statements. Their answer must be read to its end with [`next`](Client::next).
     pub async fn send(&mut self, statements: &str) -> Result<(), Error> {
+        self.sent_at = only_read(statements).then(Instant::now);
         self.could_run_elsewhere = !self.has_state() && only_read(statements);
         write(&mut self.socket, Query::new(statements.replace('\0', " "))).await
     }
@@ -210,10 +224,23 @@ impl Client {
                 return Err(io::Error::other("a row is too large").into());
             }
             self.buffer.reserve(16 << 10);
-            if self.socket.read_buf(&mut self.buffer).await? == 0 {
-                return Err(io::Error::from(io::ErrorKind::UnexpectedEof).into());
+            match self.socket.read_buf(&mut self.buffer).await {
+                Ok(0) => return Err(self.hung_up(io::ErrorKind::UnexpectedEof.into())),
+                Ok(_) => {}
+                Err(error) => return Err(self.hung_up(error)),
             }
         }
+    }
+
+    fn hung_up(&mut self, error: io::Error) -> Error {
+        let has_died = matches!(error.kind(), io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset);
+        if !(has_died && self.sent_at.is_some_and(|at| at.elapsed() > HARMLESS)) {
+            return error.into();
+        }
+        self.is_open = false;
+        let message = "the store failed while it worked on the statement, which may be the cause; see `tablestack \
+                       status` before you run it again";
+        Error::Statement { state: STORE_LOST.into(), message: message.into() }
     }
 }
 

@@ -142,7 +142,7 @@ impl Client {
     /// A session in which to run the latest statements again, if they have failed because this one's store is cut off
     /// from the others.
     pub async fn elsewhere(&self, failure: &Error, access: &Access, patience: Duration) -> Option<Client> {
-        let own = self.store.as_ref().filter(|_| self.could_run_elsewhere && failure.is_unavailable())?;
+        let own = self.store.as_ref().filter(|_| self.could_run_elsewhere && failure.invites_repeat())?;
         let stores = Stores::find(access, patience).await.ok()?;
         if stores.ask_for_login(own).await.is_ok_and(|offer| offer.is_in_touch) {
             return None;

@@ -5,8 +5,8 @@ use pgwire::error::PgWireError;
 use serde::{Deserialize, Serialize};
 use std::any::Any;
 use std::time::Duration;
-use tablestack_sql_client::{FORBIDDEN, UNAVAILABLE};
-use tablestack_wire::PartitionId;
+use tablestack_sql_client::{FORBIDDEN, STORE_LOST, UNAVAILABLE};
+use tablestack_wire::{NodeId, PartitionId};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -77,6 +77,12 @@ pub enum Error {
     Protocol(String),
     #[error("{0}")]
     Forbidden(String),
+    /// Nothing repeats such a statement, since it could take one store after another down.
+    #[error(
+        "store {0} failed or ran short of memory while it worked on the statement, which may be the cause; see \
+         `tablestack status` before you run it again"
+    )]
+    StoreLost(NodeId),
 }
 
 const MAX_MESSAGE_BYTES: usize = 4 << 10;
@@ -86,6 +92,7 @@ impl Error {
         match self {
             Error::Unavailable { .. } => UNAVAILABLE,
             Error::SnapshotLost { .. } => "40001",
+            Error::StoreLost(_) => STORE_LOST,
             Error::SnapshotTooOld(_) => "72000",
             Error::TimedOut(_) | Error::Cancelled => "57014",
             Error::OutOfFiles(_) => "53000",

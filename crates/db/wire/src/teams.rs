@@ -58,6 +58,15 @@ pub enum Party {
     Team(Name),
 }
 
+/// The tasks that may read each other's files on a worker's disk.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Realm {
+    /// Those that can read no closed directory. Any task may read their files.
+    Open,
+    /// Those of a team that has a directory, or those [of admins](OF_ADMINS).
+    Closed(Name),
+}
+
 /// The names in the root that are closed to some party.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ClosedNames(BTreeSet<Name>);
@@ -183,6 +192,15 @@ impl Teams {
     pub fn require_job(&self, viewer: &Party, job: &Party) -> Result<(), Bar> {
         let is_open = self.directories.values().all(|it| viewer.admits_to(it) || !job.admits_to(it));
         is_open.then_some(()).ok_or(Bar::Job)
+    }
+
+    /// That of a party's tasks, if any directory is closed.
+    pub fn realm_of(&self, party: &Party) -> Option<Realm> {
+        (!self.directories.is_empty()).then(|| match party {
+            Party::Trusted => Realm::Closed(Name::new_static(OF_ADMINS)),
+            Party::Team(team) if self.directory_of(team).is_some() => Realm::Closed(team.clone()),
+            Party::Team(_) => Realm::Open,
+        })
     }
 
     /// A restored cluster gives out its numbers again, so the earlier tickets must end.

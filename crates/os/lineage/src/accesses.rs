@@ -36,7 +36,30 @@ impl Version {
         text.parse().map_or_else(|_| Version::Outside(text.into()), |inode| Version::File(Inode(inode)))
     }
 
-    /// The key of an outside object in the index. All versions of a URL have the same.
+    pub fn url(&self) -> Option<&str> {
+        if let Version::Outside(text) = self { text.rsplit_once('#').map(|(url, _)| url) } else { None }
+    }
+
+    /// The version by which readers and writers are joined. That of a file on a shared disk is its inode, its size, and the
+    /// times of its last write and its last change of status. `chmod` or a hard link changes the last, and no byte.
+    #[must_use]
+    pub fn without_status(self) -> Version {
+        let Version::Outside(text) = &self else { return self };
+        let words = text.rsplit_once('#').map_or(0, |(_, version)| version.split(' ').count());
+        let kept = text.rsplit_once(' ').filter(|_| words == 4 && text.starts_with("file://"));
+        kept.map(|(kept, _)| Version::Outside(kept.into())).unwrap_or(self)
+    }
+
+    /// The key of an outside version in the index of those.
+    pub(crate) fn own_hash(&self) -> Option<u64> {
+        if let Version::Outside(text) = self.clone().without_status() {
+            Some(stable_hash(&text))
+        } else {
+            None
+        }
+    }
+
+    /// The key of an outside object in the index of URLs. All versions of a URL have the same.
     pub(crate) fn hash_of(text: &str) -> u64 {
         stable_hash(text.rsplit_once('#').map_or(text, |(url, _)| url))
     }

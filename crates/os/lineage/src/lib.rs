@@ -42,7 +42,15 @@ impl Service for Lineage {
 
     fn on(&mut self, Context { txn, .. }: Context, occasion: Occasion) {
         match occasion {
-            Occasion::Tick if txn.is_time_for(EXPIRE_EVERY_TICKS) => self.begin_poll(txn),
+            Occasion::Tick => {
+                if txn.format().has::<15>() {
+                    self.index_earlier_records(txn);
+                }
+                if txn.is_time_for(EXPIRE_EVERY_TICKS) {
+                    self.tell_of_released(txn);
+                    self.begin_poll(txn);
+                }
+            }
             Occasion::Repair(Phase::Serve) => self.abandon_poll(),
             _ => {}
         }
@@ -72,6 +80,13 @@ impl Handle<Lineage> for LineageMessage {
             Self::WereRead(began, records) => lineage.on_answer(txn, from.partition, began, &records),
             Self::Drop(record) => lineage.drop_record(txn, record),
             Self::Released(versions) => lineage.on_released(txn, &versions),
+            Self::PollOutside(began, versions) => {
+                lineage.answer_for_outside(txn, from.partition, began, versions)
+            }
+            Self::WereReadOutside(began, records) => lineage.on_answer_for_outside(began, &records),
+            Self::CannotTell(began) if began == lineage.polled_at => lineage.abandon_poll(),
+            Self::CannotTell(_) => {}
+            Self::ReleasedOutside(hashes) => lineage.on_released_outside(txn, &hashes),
         }
     }
 }

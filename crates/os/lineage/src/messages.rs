@@ -20,6 +20,13 @@ pub(crate) enum LineageMessage {
     Drop(Inode),
     /// The sender has dropped its last record that read these versions.
     Released(Vec<Inode>),
+    /// Goes before its `Poll`, and asks the same about outside versions. Each is given as its hash and its writer.
+    PollOutside(Time, Vec<(u64, Inode)>),
+    WereReadOutside(Time, Vec<Inode>),
+    /// The sender has yet to index its records from before format 15, so the poll must begin again.
+    CannotTell(Time),
+    /// Like `Released`, for the hashes of outside versions. Any partition may have their writers.
+    ReleasedOutside(Vec<u64>),
 }
 
 impl Message for LineageMessage {

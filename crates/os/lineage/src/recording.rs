@@ -6,6 +6,9 @@ use crate::tables::{Lineage, Record};
 use tablestack_engine::Txn;
 use tablestack_protocol::{Inode, JobId, Name, PartitionId};
 
+/// About so many accesses of earlier records are indexed at each tick.
+const INDEXED_A_TICK: usize = 8 << 10;
+
 /// What the lineage service offers to the scheduler.
 pub struct Recorder<'a>(&'a mut Lineage);
 
@@ -33,6 +36,9 @@ impl Recorder<'_> {
         accesses.dedup();
         let (mut first_output, mut live) = (number, 0);
         for access in &accesses {
+            if txn.format().has::<15>() {
+                lineage.index_outside(access, number);
+            }
             match &access.version {
                 Version::File(inode) if access.wrote => {
                     (first_output, live) = (first_output.min(*inode), live + 1)
@@ -56,5 +62,31 @@ impl Recorder<'_> {
         if *count == 1 {
             txn.send(PartitionId::MAP, &LineageMessage::Keeps(job));
         }
+    }
+}
+
+impl Lineage {
+    fn index_outside(&mut self, access: &Access, record: Inode) {
+        if let Some(hash) = access.version.own_hash() {
+            self.outside_versions.insert((hash, access.wrote, record), ());
+        }
+    }
+
+    /// Goes on with the records from before format 15, unless that is done.
+    pub(crate) fn index_earlier_records(&mut self, txn: &mut Txn) {
+        let mut count = 0;
+        while !self.is_indexed && count < INDEXED_A_TICK {
+            let next = self.records.iter_from(&self.unindexed_from).next().map(|(number, _)| *number);
+            let Some(number) = next.filter(|_| !self.outside.is_empty()) else {
+                self.is_indexed = true;
+                break;
+            };
+            for access in Vec::from_iter(self.accesses(number)) {
+                self.index_outside(&access, number);
+                count += 1;
+            }
+            self.unindexed_from = Inode(number.0 + 1);
+        }
+        txn.spend(count);
     }
 }

@@ -3,6 +3,7 @@
 use crate::accesses::{self, Access, Sheet, Version};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use tablestack_protocol::aging::AgeClock;
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::teams::Party;
 use tablestack_protocol::{Inode, JobId, Name, PartitionId, Time};
@@ -24,6 +25,14 @@ pub struct Lineage {
     /// An index of the records by the hashes of the URLs that they have read or written.
     #[table(name = "lineage_outside", key(hash, record))]
     pub(crate) outside: Tree<(u64, Inode), ()>,
+    /// An index of the records by the hashes of the outside versions that they have read or written.
+    #[table(name = "lineage_outside_versions", key(hash, wrote, record))]
+    #[since(15)]
+    pub(crate) outside_versions: Tree<(u64, bool, Inode), ()>,
+    /// The hashes of the outside versions whose last reader here has been dropped, until all partitions are told.
+    #[table(name = "lineage_released", key(hash))]
+    #[since(15)]
+    pub(crate) released: Tree<u64, ()>,
     /// The records that have no output left, and of which no reader is known.
     #[table(name = "lineage_orphans", key(orphaned_at, record))]
     pub orphans: Tree<(Time, Inode), ()>,
@@ -39,6 +48,15 @@ pub struct Lineage {
     pub(crate) polled: BTreeSet<Inode>,
     /// The partitions that have yet to answer it.
     pub(crate) awaited: BTreeSet<PartitionId>,
+    /// The time by which orphans grow old.
+    #[since(15)]
+    pub clock: AgeClock,
+    /// Whether `lineage_outside_versions` has the records from before format 15.
+    #[since(15)]
+    pub(crate) is_indexed: bool,
+    /// Until then, the first record that it may lack.
+    #[since(15)]
+    pub(crate) unindexed_from: Inode,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
@@ -98,6 +116,12 @@ impl Lineage {
         self.reads.iter_from(&(first, Inode(0))).next().is_some_and(|((version, _), ())| *version < end)
     }
 
+    /// The records here that wrote the outside version with this hash, or that read it.
+    pub(crate) fn with_outside(&self, hash: u64, wrote: bool) -> impl Iterator<Item = Inode> {
+        let rows = self.outside_versions.iter_from(&(hash, wrote, Inode(0)));
+        rows.map_while(move |&((of, how, record), ())| ((of, how) == (hash, wrote)).then_some(record))
+    }
+
     /// On partition 0. A job's first record may not have been reported yet, but then the job is still listed.
     pub fn job(&self, job: JobId) -> Option<(Name, Party)> {
         self.names.get(&job).map(|kept| (kept.name.clone(), kept.party.clone()))
@@ -124,10 +148,11 @@ impl Lineage {
     }
 
     pub(crate) fn check_all(&self) -> Result<(), String> {
-        let (mut reads, mut counts) = (BTreeSet::new(), BTreeMap::new());
+        let (mut reads, mut outside, mut counts) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         for (number, record) in self.records.iter() {
             *counts.entry(record.job).or_insert(0) += 1;
             for access in self.accesses(*number) {
+                outside.extend(access.version.own_hash().map(|hash| (hash, access.wrote, *number)));
                 match access.version {
                     Version::File(inode) if !access.wrote => _ = reads.insert((inode, *number)),
                     Version::File(inode) if self.writer(inode).is_none_or(|(it, _)| it != *number) => {
@@ -137,8 +162,9 @@ impl Lineage {
                 }
             }
         }
-        let are_indexed =
-            self.reads.iter().map(|row| row.0).eq(reads) && self.counts.iter().copied().eq(counts);
+        let are_indexed = self.reads.iter().map(|row| row.0).eq(reads)
+            && self.counts.iter().copied().eq(counts)
+            && (!self.is_indexed || self.outside_versions.iter().map(|row| row.0).eq(outside));
         let are_orphans =
             self.orphans.iter().all(|((_, it), ())| self.records.get(it).is_some_and(|it| it.live == 0));
         (are_indexed && are_orphans)

@@ -24,7 +24,7 @@ use crate::programs::Log;
 use crate::resources::{Amounts, Needs, Usage};
 use crate::seals::{Seal, SealedResult};
 use crate::tasks::{TaskRefs, Work};
-use crate::teams::Party;
+use crate::teams::{Party, Realm};
 use crate::{Format, JobId, LeaseId, Name, PartitionId, Path, SessionId, Since, TaskNumber, Time, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -92,6 +92,9 @@ pub struct Worked {
     /// Only a program or a function is measured.
     #[serde(with = "Since::<12>")]
     pub usage: Option<Usage>,
+    /// The sizes of all the inputs of a program or a function, also those that were not among its reads.
+    #[serde(with = "Since::<15>")]
+    pub input_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,11 +107,15 @@ pub struct Effects<C = NewContent> {
     /// For the lineage.
     #[serde(with = "Since::<14>")]
     pub outside: Vec<OutsideAccess>,
+    /// Likewise: the [hashes](crate::ids::stable_hash) of the ids of the tasks whose values a function has asked for.
+    #[serde(with = "Since::<15>")]
+    pub values: Vec<u64>,
 }
 
 impl<C> Default for Effects<C> {
     fn default() -> Self {
-        Effects { files: Vec::new(), sends: Vec::new(), log: None, yields: None, outside: Vec::new() }
+        let (files, sends, outside, values) = Default::default();
+        Effects { files, sends, log: None, yields: None, outside, values }
     }
 }
 
@@ -264,12 +271,15 @@ pub struct Assignment {
     /// See [`GivePaths`](crate::remnants::GivePaths).
     #[serde(with = "Since::<14>")]
     pub given: Box<[Path]>,
-    /// For a function: whose rights it has to the files that it opens.
+    /// For a function, and from format 15 on for a program: whose rights it has to the files that its worker finds for it.
     #[serde(with = "Since::<14>")]
     pub rights: Option<Box<Party>>,
     /// Its team has a ceiling on slots, which the task uses up while it waits. So it goes before others of its priority.
     #[serde(with = "Since::<14>")]
     pub is_capped: bool,
+    /// For a program or a function, while any team has a directory.
+    #[serde(with = "Since::<15>")]
+    pub realm: Option<Box<Realm>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -7,12 +7,13 @@
 //! The modules, from the bottom up:
 //!
 //! - [`limits`], [`ids`], [`path`], [`outside`], [`planted`], [`resources`], [`seals`], [`unix`] and `workers` are the words that services share.
-//! - [`admin`], [`files`], [`jobs`], [`locks`], [`programs`], [`mail`] and [`tasks`] each have one subject.
+//! - [`admin`], [`aging`], [`files`], [`jobs`], [`locks`], [`programs`], [`mail`] and [`tasks`] each have one subject.
 //! - [`command_line`], [`growing`], [`interpreter`] and [`workforce`] build on tasks.
 //! - [`exchange`] is how a worker and a partition talk, and [`sections`] cuts up what is too long for that.
 //! - [`procedures`] numbers them all.
 
 pub mod admin;
+pub mod aging;
 pub mod capture;
 pub mod command_line;
 pub mod delivery;

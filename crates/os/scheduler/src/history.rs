@@ -3,7 +3,8 @@
 use crate::tables::{Presence, Scheduler};
 use std::collections::BTreeSet;
 use tablestack_engine::System;
-use tablestack_protocol::{JobId, PartitionId};
+use tablestack_protocol::cluster::Health;
+use tablestack_protocol::{JobId, PartitionId, Time};
 
 const SURVEY_EVERY_TICKS: u64 = 10;
 
@@ -21,14 +22,16 @@ impl Scheduler {
         }
         if system.is_time_for(SURVEY_EVERY_TICKS) {
             self.survey_nodes(system);
-            self.past.drop_old_rows(system.now());
+            self.past.drop_old_rows(system);
         }
     }
 
     pub(crate) fn begin_history(&mut self, system: &System) {
+        // A partition that has kept its history under an earlier format goes on counting.
+        let has_begun = system.format().has::<15>() && self.past.surveyed_at != Time::default();
         self.parts
             .iter()
-            .filter(|_| system.format().has::<14>())
+            .filter(|_| system.format().has::<14>() && !has_begun)
             .for_each(|(&job, part)| self.past.pass_over(job, part));
     }
 
@@ -39,9 +42,17 @@ impl Scheduler {
             system
                 .map()
                 .members()
-                .for_each(|(_, store)| past.note_node(now, &store.name, "store", store.condition()));
+                .for_each(|(_, store)| past.note_node(system, &store.name, "store", store.condition()));
             let separate = system.holders.holders.iter().filter(|(id, _)| id.store().is_none());
-            separate.for_each(|(_, holder)| past.note_node(now, &holder.name, "holder", holder.condition()));
+            let separate = Vec::from_iter(separate.map(|(_, holder)| holder));
+            // A holder with a new disk has a new id, and the row of its old one stays until it is removed.
+            let up = separate.iter().filter(|it| it.health == Health::Up && system.format().has::<15>());
+            let up = BTreeSet::from_iter(up.map(|it| (&it.name, &it.address)));
+            for holder in &separate {
+                if holder.health == Health::Up || !up.contains(&(&holder.name, &holder.address)) {
+                    past.note_node(system, &holder.name, "holder", holder.condition());
+                }
+            }
         }
         let staying = BTreeSet::from_iter(self.sessions.iter().map(|(id, _)| id.worker));
         for (id, row) in self.worker_rows.iter() {
@@ -51,7 +62,7 @@ impl Scheduler {
                 _ if self.health.is_set_aside(*id) => "set aside",
                 _ => "up",
             };
-            past.note_node(now, &row.worker.node, "worker", condition);
+            past.note_node(system, &row.worker.node, "worker", condition);
         }
     }
 }

@@ -16,7 +16,7 @@ mod services;
 mod teams;
 
 use files::{contents, locks, namespace, parked};
-use past::{critical_path, history, job_times, lineage, stragglers, walks};
+use past::{critical_path, history, job_times, lineage, steps, stragglers, walks};
 use scheduler::{activity, attempts, dependencies, drain, ids, logs, tasks, workers, workforce};
 use tablestack_kernel::OS;
 use tablestack_sql::Catalog;
@@ -70,8 +70,9 @@ pub fn catalog() -> Catalog {
         .question::<lineage::NamesOf>()
         .view(&walks::ANCESTORS)
         .view(&walks::DESCENDANTS)
-        .question::<walks::Touching>()
-        .question::<walks::VersionsAt>()
+        .question::<steps::Touching>()
+        .question::<steps::Lives>()
+        .question::<steps::VersionsAt>()
         .view(&critical_path::CRITICAL_PATH)
         .question::<critical_path::LastTask>()
         .question::<critical_path::EndsUpTo>()

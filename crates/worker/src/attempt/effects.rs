@@ -17,6 +17,8 @@ use tablestack_protocol::content::NewContent;
 use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::exchange::{Effects, Outcome, Report};
 use tablestack_protocol::files::FileOp;
+use tablestack_protocol::growing::ValueName;
+use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::limits::{CALL_BYTES, INLINE_BODY_BYTES, LOG_END_BYTES, MAX_BLOB_CONTENT_BYTES};
 use tablestack_protocol::mail::{Body, Outgoing, Receiver};
 use tablestack_protocol::outside::OutsideAccess;
@@ -157,6 +159,17 @@ impl Attempt {
         let bytes = access.bytes();
         self.draft.effects.outside.push(access);
         self.added(bytes).await
+    }
+
+    /// Tells the lineage that a function has been given these values.
+    pub async fn note_values(&mut self, names: &[ValueName]) -> Result<(), AttemptError> {
+        for name in names {
+            if let ValueName::Task(id) = name {
+                self.draft.effects.values.push(stable_hash(id));
+                self.added(0).await?;
+            }
+        }
+        Ok(())
     }
 
     pub async fn rename(&mut self, from: Path, to: Path) -> Result<(), AttemptError> {

@@ -19,6 +19,7 @@ pub struct Ending {
     /// The least time that the work is to take.
     pub(super) length: Duration,
     pub(super) usage: Option<Box<Usage>>,
+    pub(super) input_bytes: u64,
 }
 
 impl Ending {
@@ -31,7 +32,7 @@ impl Ending {
         if worked.micros == 0 && !self.length.is_zero() {
             (worked, span) = self.stopwatch.insert(Stopwatch::start(client)).read(client);
         }
-        worked.usage = self.usage.as_deref().copied();
+        (worked.usage, worked.input_bytes) = (self.usage.as_deref().copied(), self.input_bytes);
         self.piece.report.worked = Some(worked);
         let took = Duration::from_micros(worked.micros).min(span.end - span.start);
         (self.piece.receipt.span, self.piece.receipt.length) = (Some(span), self.length);

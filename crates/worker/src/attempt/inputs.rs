@@ -54,10 +54,10 @@ impl Attempt {
 
     /// Looks a name up on the task's own partition, which will need it for the commit anyway.
     pub async fn look_up(&self, path: Path) -> Result<Option<Node>> {
-        self.node_from(FileOp::Stat { path }).await
+        self.node_from(self.client(), FileOp::Stat { path }).await
     }
 
-    /// A client for the paths that a function names as it goes. The stores hold those to the rights of its job.
+    /// A client for the files that a task is given after its start. The stores hold those to the rights of its job.
     pub fn client_for_task(&self) -> tablestack_client::Client {
         let client = &self.workshop.client;
         self.assignment
@@ -68,12 +68,12 @@ impl Attempt {
 
     /// Begins a [watch](FileOp::Watch) on the directory at `path`, if there is one.
     pub async fn watch(&self, path: Path) -> Result<Option<Node>> {
-        self.node_from(FileOp::Watch { path }).await
+        self.node_from(self.client(), FileOp::Watch { path }).await
     }
 
-    /// Likewise, for a [watch on its own names](FileOp::WatchNames).
+    /// Likewise, for a [watch on its own names](FileOp::WatchNames), with the rights of the task's job.
     pub async fn watch_names(&self, path: Path) -> Result<Option<Node>> {
-        self.node_from(FileOp::WatchNames { path }).await
+        self.node_from(&self.client_for_task(), FileOp::WatchNames { path }).await
     }
 
     /// Changes files at once, whatever becomes of the attempt.
@@ -81,8 +81,8 @@ impl Attempt {
         self.workshop.client.call_with(self.partition, Transact { ops }, blob).await
     }
 
-    async fn node_from(&self, step: FileOp) -> Result<Option<Node>> {
-        match self.client_for_task().hasty().call(self.partition, Transact { ops: vec![step] }).await {
+    async fn node_from(&self, client: &tablestack_client::Client, step: FileOp) -> Result<Option<Node>> {
+        match client.hasty().call(self.partition, Transact { ops: vec![step] }).await {
             Err(error) if matches!(error.named(), Some(FileError::NotFound(_))) => Ok(None),
             nodes => Ok(nodes?.pop().flatten()),
         }

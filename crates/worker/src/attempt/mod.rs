@@ -104,6 +104,8 @@ impl Programs {
 
 pub struct Attempt {
     pub assignment: Assignment,
+    /// See [`Worked`](tablestack_protocol::exchange::Worked).
+    pub input_bytes: u64,
     workshop: Arc<Workshop>,
     partition: PartitionId,
     session_proof: SessionProof,
@@ -190,6 +192,7 @@ impl Attempt {
     ) -> Attempt {
         Attempt {
             assignment,
+            input_bytes: 0,
             workshop,
             partition,
             session_proof,
@@ -365,6 +368,7 @@ impl Attempt {
             worked: self.worked,
             length: self.length,
             usage: self.usage,
+            input_bytes: self.input_bytes,
         }
     }
 }

@@ -35,7 +35,12 @@ impl Stopwatch {
         let own = now - self.started;
         let took = if by_cluster > own * LEAP { own } else { by_cluster };
         (
-            Worked { started_at: self.started_at, micros: took.as_micros() as u64, usage: None },
+            Worked {
+                started_at: self.started_at,
+                micros: took.as_micros() as u64,
+                usage: None,
+                input_bytes: 0,
+            },
             self.started..now,
         )
     }

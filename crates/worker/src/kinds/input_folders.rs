@@ -44,7 +44,8 @@ impl InputFolder {
         path: Path,
         is_consumed: bool,
     ) -> Result<InputFolder, AttemptError> {
-        let client = attempt.client().hasty();
+        // The folder may have been closed since the start. The last look comes after all that is listed.
+        let client = attempt.client_for_task().hasty();
         loop {
             let mut top = find(&client, &name, &path).await?;
             // The root has no row that could bear a watch.

@@ -91,6 +91,7 @@ pub async fn give(
     sandbox: &mut dyn Sandbox,
     mut inputs: Vec<Input>,
 ) -> Result<(), AttemptError> {
+    attempt.input_bytes = inputs.iter().map(|input| input.bytes(0)).sum();
     let placed = place(attempt, sandbox, &mut inputs).await;
     if matches!(placed, Err(AttemptError::Failed(_))) {
         imports::require_copies(attempt, &inputs).await?;

@@ -55,6 +55,7 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
     attempt.write_while_working();
     let mut opened = Opened::default();
     let served = serve(attempt, &mut interpreter, &mut opened, values, preface.timeout).await;
+    attempt.input_bytes = opened.bytes(attempt);
     interpreter.lifetime_usage.into_iter().for_each(|usage| attempt.note_usage(usage));
     let (error, returned, sequel) = served?;
     if sequel != Sequel::Stays {
@@ -118,6 +119,7 @@ async fn serve<'a>(
             Ok(ToWorker::Get(names)) => {
                 let asked_at = Instant::now();
                 Box::pin(values.send(attempt, interpreter, &mut mapped, &names)).await?;
+                attempt.note_values(&names).await?;
                 waited += asked_at.elapsed();
             }
             Ok(request) => Box::pin(fulfil(attempt, interpreter, opened, request)).await?,

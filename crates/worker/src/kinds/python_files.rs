@@ -44,6 +44,15 @@ impl Opened {
         named.get(number).or_else(|| Some(&self.files.get(number - named.len())?.1))
     }
 
+    /// The sizes of the task's reads, and of the other files that it has opened. One that it opens again counts once.
+    pub fn bytes(&self, attempt: &Attempt) -> u64 {
+        let named = attempt.assignment.inputs.iter().map(|input| &input.content);
+        let opened = BTreeMap::from_iter(self.files.iter().map(|(path, input)| (path, &input.content)));
+        let known = BTreeSet::from_iter(named.clone().filter(|_| !opened.is_empty()).map(codec::encode));
+        let others = opened.into_values().filter(|content| !known.contains(&codec::encode(*content)));
+        named.chain(others).fold(0, |sum, content| sum.saturating_add(content.size()))
+    }
+
     /// A file that was opened may have been replaced since. The task then runs again, as it would for one of its reads.
     pub async fn explain(&self, attempt: &Attempt, number: usize, error: Error) -> AttemptError {
         let position = number.checked_sub(attempt.assignment.inputs.len());

@@ -144,6 +144,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         given: Box::default(),
         lineage: None,
         rights: None,
+        realm: None,
         is_capped: false,
         needs: Default::default(),
     };

@@ -279,6 +279,48 @@ fn a_task_has_its_jobs_rights_and_what_it_prints_is_its_teams() {
 }
 
 #[test]
+fn a_program_that_begins_late_gets_nothing_of_a_folder_that_has_been_closed() {
+    let cluster = Cluster::with_teams(&["--workers=1", "--partitions=1"]);
+    let task =
+        json!({"id": "show", "exec": {"argv": ["cat", "in/small"], "inputs": {"in/": "/vision/deep"}}});
+    cluster.job_of("bob", "first", std::slice::from_ref(&task)).ok();
+    cluster.pause("worker-1");
+    std::fs::write(cluster.path("late.jsonl"), format!("{task}\n")).unwrap();
+    cluster.run_as("bob", &["submit", &cluster.path("late.jsonl"), "--name=late"]).ok();
+    cluster.await_state("late", "show", "running");
+    cluster.close("vision");
+    cluster.resume("worker-1");
+    cluster.run_as("bob", &["job", "wait", "late"]).fails(1, "");
+    assert!(!cluster.run_as("bob", &["task", "log", "late", "show"]).text().contains(SECRET));
+}
+
+#[test]
+fn a_submitters_lineage_passes_its_own_exports_and_says_where_it_is_cut() {
+    let outside = tempfile::tempdir().unwrap();
+    let prefix = format!("file://{}", outside.path().display());
+    let cluster = Cluster::with_teams(&["--workers=1", "--outside", &prefix]);
+    cluster.close("vision");
+    cluster.put("/open/sample", b"x");
+    let copy = |who, from: &str, to: &str| {
+        let (from, to) = (format!("--input=a={from}"), format!("--output=b={to}"));
+        cluster.run_as(who, &["exec", &from, &to, "--", "cp", "a", "b"]).ok()
+    };
+    let walk = |words: &[&str]| cluster.run_as("bob", &[&["fs", "lineage"], words].concat()).ok();
+    copy("bob", "/open/sample", &format!("{prefix}/calls"));
+    copy("bob", &format!("{prefix}/calls"), "/open/report");
+    let (down, up) = (walk(&["/open/sample", "--downstream"]), walk(&["/open/report"]));
+    assert!(down.text().contains("/open/report") && down.stderr.is_empty(), "{}", down.text());
+    assert!(up.text().contains("/open/sample") && up.stderr.is_empty(), "{}", up.text());
+
+    copy("ann", "/open/report", &format!("/vision/{SECRET}"));
+    copy("ann", &format!("/vision/{SECRET}"), "/open/summary");
+    for cut in [walk(&["/open/sample", "--downstream"]), walk(&["/open/summary"])] {
+        assert!(cut.stderr.contains("closed to you") && cut.text().contains("hidden"), "{}", cut.text());
+        assert!(!cut.text().contains(SECRET));
+    }
+}
+
+#[test]
 fn a_teams_task_ids_are_not_shown_with_its_open_files_or_its_jobs() {
     let cluster = Cluster::with_teams(&["--workers=1"]);
     cluster.close("vision");

@@ -248,3 +248,15 @@ fn revoking_names_a_holder_that_has_not_heard() {
     holder.signal(rustix::process::Signal::CONT);
     assert_eq!(report.ok().json()["unaware"], serde_json::json!(["holder-2"]));
 }
+
+#[test]
+fn a_new_local_holder_leaves_an_issued_credential_of_its_name_alone() {
+    let cluster = Cluster::start(&["--workers=0", "--partitions=1"]);
+    cluster.run(&["credentials", "issue", "holder", "holder-1"]).ok();
+    std::fs::copy(cluster.path("holder-1.toml"), cluster.path("handed-out.toml")).unwrap();
+    cluster.up_with(&["--add-holders=1"]).ok();
+    cluster.run_as("handed-out", &["fs", "ls", "/"]).ok();
+    cluster.run(&["credentials", "revoke", "holder-1"]).ok();
+    assert_ne!(cluster.run_as("handed-out", &["fs", "ls", "/"]).code, Some(0));
+    cluster.await_health();
+}

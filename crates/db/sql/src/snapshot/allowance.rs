@@ -35,16 +35,41 @@ impl Allowance {
         })
     }
 
-    /// All that `read` finds in the portions of a snapshot. It fails as soon as that is more than queries may have.
+    /// Counts bytes that are being collected. It fails once they are more than queries may have.
+    pub fn charge(&self, bytes: usize) -> Result<()> {
+        Ok(self.for_rows.try_grow(COLLECTED_FACTOR * bytes)?)
+    }
+
+    /// Collects these rows, and charges each as it comes, with the bytes that it refers to.
+    pub fn gather<T>(
+        &self,
+        rows: impl IntoIterator<Item = T>,
+        bytes: impl Fn(&T) -> usize,
+    ) -> Result<Vec<T>> {
+        rows.into_iter().map(|row| self.charge(size_of::<T>() + bytes(&row)).map(|()| row)).collect()
+    }
+
+    /// All that `read` finds in the portions of a snapshot. Its rows must refer to little, and be no more than the portion's.
     pub fn collect<T, C: Default + Extend<T>>(
         &self,
         snapshot: &Database,
         read: impl Fn(&Database, Portion) -> Vec<T>,
     ) -> Result<C> {
+        self.try_collect(snapshot, |snapshot, portion| {
+            let found = read(snapshot, portion);
+            self.charge(size_of_val(&found[..])).map(|()| found)
+        })
+    }
+
+    /// Likewise, for a `read` that charges what it finds.
+    pub fn try_collect<T, C: Default + Extend<T>>(
+        &self,
+        snapshot: &Database,
+        mut read: impl FnMut(&Database, Portion) -> Result<Vec<T>>,
+    ) -> Result<C> {
         let mut all = C::default();
         for view in self.portions(snapshot) {
-            let found = read(&view.tables, view.portion);
-            self.for_rows.try_grow(COLLECTED_FACTOR * size_of_val(&found[..]))?;
+            let found = read(&view.tables, view.portion)?;
             all.extend(found);
         }
         Ok(all)

@@ -70,6 +70,9 @@ pub struct Line {
     connection: Connection,
     /// A detour is not parked, so that the direct way is used again as soon as it works.
     may_be_parked: bool,
+    /// Whether its store has said that it works on the rows of the latest request.
+    is_toiling: bool,
+    reads_rows: bool,
     role: Role,
     peers: Arc<Peers>,
 }
@@ -105,7 +108,15 @@ impl Peers {
             Some(connection) => Dialed { connection, is_detour: false },
             None => self.dial(store).await?,
         };
-        let mut line = Line { store, connection, may_be_parked: !is_detour, role, peers: self.clone() };
+        let mut line = Line {
+            store,
+            connection,
+            may_be_parked: !is_detour,
+            is_toiling: false,
+            reads_rows: false,
+            role,
+            peers: self.clone(),
+        };
         if is_new {
             line.send(&Request::For(role)).await?;
         }
@@ -150,6 +161,8 @@ impl Peers {
 
 impl Line {
     pub async fn send(&mut self, request: &Request) -> Result<(), Broken> {
+        (self.is_toiling, self.reads_rows) =
+            (false, matches!(request, Request::Ask { .. } | Request::Run { .. }));
         match timeout(SILENCE, self.connection.writer.send(request)).await {
             Ok(sent) => sent.map_err(|error| self.peers.broken(self.store, error)),
             Err(_) => Err(self.peers.silent(self.store, "it does not listen")),
@@ -160,7 +173,10 @@ impl Line {
     pub async fn next(&mut self) -> Result<Option<Bytes>, Broken> {
         loop {
             return match timeout(SILENCE, self.connection.reader.receive()).await {
-                Ok(Ok(Reply::Working)) => continue,
+                Ok(Ok(Reply::Working)) => {
+                    self.is_toiling = self.reads_rows;
+                    continue;
+                }
                 Ok(Ok(Reply::HangUpAfterwards)) => {
                     self.may_be_parked = false;
                     continue;
@@ -169,7 +185,10 @@ impl Line {
                 Ok(Ok(Reply::Done)) => Ok(None),
                 Ok(Ok(Reply::Refused(refusal))) => Err(Broken::Refused(refusal)),
                 Ok(Ok(Reply::Failed(error))) => Err(Broken::Failed(error)),
-                Ok(Err(error)) => Err(self.peers.broken(self.store, error)),
+                Ok(Err(error)) => {
+                    let broken = self.peers.broken(self.store, error);
+                    Err(if self.is_toiling { Broken::Failed(Error::StoreLost(self.store)) } else { broken })
+                }
                 Err(_) => Err(self.peers.silent(self.store, "it has fallen silent")),
             };
         }

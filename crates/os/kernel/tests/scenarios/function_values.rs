@@ -6,9 +6,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tablestack_engine::Header;
 use tablestack_lineage::KEPT_FOR;
-use tablestack_protocol::Stamp;
 use tablestack_protocol::codec::{self, Encoded};
 use tablestack_protocol::content::NewContent;
 use tablestack_protocol::encrypted::{ContentKey, Encrypted};
@@ -94,9 +92,7 @@ fn run(seed: u64) -> Scenario {
 
 fn rest(scenario: &mut Scenario, time: Duration) {
     for at in [ALL; 8].concat() {
-        let header = *scenario.databases[at].header();
-        let stamp = Stamp { time: header.stamp.time.after(time), ..header.stamp };
-        scenario.entry_with(at, Header { ticks: 10, stamp, ..header }, Vec::<Transact>::new());
+        scenario.age(at, time);
         scenario.drain(&ALL);
     }
 }

@@ -9,11 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tablestack_engine::Header;
 use tablestack_lineage::KEPT_FOR;
-use tablestack_protocol::Stamp;
+use tablestack_protocol::Format;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::jobs::OpenJob;
+use tablestack_protocol::outside::OutsideAccess;
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, Work};
 
 const ALL: [usize; 4] = [0, 1, 2, 3];
@@ -30,7 +31,19 @@ struct World {
 
 impl World {
     fn run_tasks(seed: u64, work: &Work) -> World {
-        let mut scenario = Scenario::new(3);
+        World::run_tasks_under(Format::CURRENT, seed, work)
+    }
+
+    /// Each task also replaces one of three outside objects, and some read one first.
+    fn run_tasks_under(format: Format, seed: u64, work: &Work) -> World {
+        let (mut scenario, mut objects) = (Scenario::new(3), BTreeMap::new());
+        let set_format = |scenario: &mut Scenario, format| {
+            for at in ALL {
+                let header = Header { format, ..*scenario.databases[at].header() };
+                scenario.entry_with(at, header, Vec::<Transact>::new());
+            }
+        };
+        set_format(&mut scenario, format);
         scenario
             .call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false })
             .unwrap();
@@ -59,16 +72,32 @@ impl World {
             world.scenario.drain(&ALL);
             let paths =
                 Vec::from_iter((0..world.random.random_range(1..3)).map(|it| format!("/d{number}/{it}")));
+            let [read, replaced] = [6, 3].map(|count| world.random.random_range(0..count));
+            let exporter = objects.get(&read).copied();
+            objects.insert(replaced, number);
+            // Its reader sees another time of the last change of status than its writer.
+            let access = |wrote, object, writer| OutsideAccess {
+                wrote,
+                url: format!("file:///shared/{object}").parse().unwrap(),
+                version: format!("7 5 {writer}.0 {number}.0"),
+                copy: None,
+            };
+            let outside = exporter
+                .map(|it| access(false, read, it))
+                .into_iter()
+                .chain([access(true, replaced, number)]);
             let effects = Effects {
                 files: paths.iter().map(|path| write(path, false)).collect(),
+                outside: outside.collect(),
                 ..Effects::default()
             };
             let lease = puppets[at - 1].leases(&world.scenario).remove(0);
             puppets[at - 1].report(&mut world.scenario, &lease, 0, effects, DONE);
             world.scenario.drain(&ALL);
             world.files.extend(paths.into_iter().map(|path| (path, Some(number))));
-            world.parents.push(reads.into_values().flatten().collect());
+            world.parents.push(reads.into_values().flatten().chain(exporter).collect());
         }
+        set_format(&mut world.scenario, Format::CURRENT);
         world
     }
 
@@ -98,9 +127,7 @@ impl World {
     }
 
     fn wait(&mut self, at: usize, time: Duration) {
-        let header = *self.scenario.databases[at].header();
-        let stamp = Stamp { time: header.stamp.time.after(time), ..header.stamp };
-        self.scenario.entry_with(at, Header { ticks: 10, stamp, ..header }, Vec::<Transact>::new());
+        self.scenario.age(at, time);
     }
 
     fn rest(&mut self, time: Duration) {
@@ -128,10 +155,35 @@ impl World {
     }
 }
 
+fn function() -> Work {
+    Work::Python { call: "call".into(), temporary: Vec::new() }
+}
+
+#[test]
+fn a_leap_of_the_clocks_ages_neither_lineage_nor_history() {
+    let mut world = World::run_tasks(1, &function());
+    while !world.files.is_empty() {
+        world.disturb();
+    }
+    let done = |world: &World| -> u64 {
+        let minutes = world.scenario.databases.iter().flat_map(|it| it.os().scheduler.past.minutes.iter());
+        minutes.map(|(_, used)| used.done).sum()
+    };
+    world.rest(Duration::from_secs(1));
+    for at in [ALL; 5].concat() {
+        world.scenario.leap(at, 3 * KEPT_FOR);
+        world.scenario.drain(&ALL);
+    }
+    assert_eq!((world.recorded().len(), done(&world)), (TASKS as usize, TASKS.into()));
+    world.rest(KEPT_FOR);
+    assert_eq!((world.recorded().len(), done(&world)), (0, 0));
+}
+
 #[test]
 fn a_record_stays_while_a_file_descends_from_it_and_then_goes() {
     for seed in 0..20 {
-        let mut world = World::run_tasks(seed, &Work::Python { call: "call".into(), temporary: Vec::new() });
+        let format = if seed % 4 == 0 { Format(14) } else { Format::CURRENT };
+        let mut world = World::run_tasks_under(format, seed, &function());
         (0..20).for_each(|_| world.disturb());
         world.rest(Duration::from_secs(1));
         assert_eq!(world.recorded().len(), TASKS as usize, "seed {seed}: a young orphan has gone");

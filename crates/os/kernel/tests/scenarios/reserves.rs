@@ -35,7 +35,7 @@ fn a_task_that_is_still_reserved_can_be_done_and_has_the_times_that_its_worker_m
     assert_eq!(crew.task(tasks[2]).started_at(), None);
     let started_at = crew.task(tasks[2]).leased_at.after(Duration::from_micros(7));
     crew.wait(1);
-    crew.report(tasks[2], DONE, Some(Worked { started_at, micros: 5, usage: None }));
+    crew.report(tasks[2], DONE, Some(Worked { started_at, micros: 5, usage: None, input_bytes: 0 }));
     assert_eq!(crew.states(tasks), [Running, Reserved, Done, Reserved, Ready]);
     let task = crew.task(tasks[2]);
     assert_eq!(
@@ -48,7 +48,7 @@ fn a_task_that_is_still_reserved_can_be_done_and_has_the_times_that_its_worker_m
 fn work_that_was_timed_by_a_clock_a_day_ahead_has_ended_when_it_is_reported() {
     let (mut crew, tasks) = backlog();
     let started_at = crew.task(tasks[0]).leased_at.after(Duration::from_secs(86_400));
-    crew.report(tasks[0], DONE, Some(Worked { started_at, micros: 5, usage: None }));
+    crew.report(tasks[0], DONE, Some(Worked { started_at, micros: 5, usage: None, input_bytes: 0 }));
     let task = crew.task(tasks[0]);
     assert_eq!(
         [task.started_at(), task.ended_at()],
@@ -60,7 +60,11 @@ fn work_that_was_timed_by_a_clock_a_day_ahead_has_ended_when_it_is_reported() {
 fn work_that_was_timed_by_a_fast_clock_has_not_outlasted_its_lease() {
     let (mut crew, tasks) = backlog();
     let leased_at = crew.task(tasks[0]).leased_at;
-    crew.report(tasks[0], DONE, Some(Worked { started_at: leased_at, micros: 60_000_000, usage: None }));
+    crew.report(
+        tasks[0],
+        DONE,
+        Some(Worked { started_at: leased_at, micros: 60_000_000, usage: None, input_bytes: 0 }),
+    );
     let task = crew.task(tasks[0]);
     assert_eq!([task.started_at(), task.ended_at()], [Some(leased_at), Some(task.finished_at)]);
 }

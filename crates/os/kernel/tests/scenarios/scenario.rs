@@ -106,6 +106,20 @@ impl Scenario {
     }
 
     /// The id of the latest call, if it had one.
+    /// An entry with a second's ticks, whose clock shows this much more than the last one's.
+    pub fn leap(&mut self, at: usize, time: std::time::Duration) {
+        let mut header = Header { ticks: 10, ..*self.databases[at].header() };
+        header.stamp.time = header.stamp.time.after(time);
+        self.entry_with(at, header, Vec::<Call>::new());
+    }
+
+    /// Likewise, but the records of the past grow that much older, as if all the ticks had come.
+    pub fn age(&mut self, at: usize, time: std::time::Duration) {
+        let os: &mut Os = self.databases[at].tables_mut();
+        (os.lineage.clock, os.scheduler.past.clock) = Default::default();
+        self.leap(at, time);
+    }
+
     pub fn last_call(&self) -> CallId {
         CallId { at: Time(0), nonce: self.calls }
     }

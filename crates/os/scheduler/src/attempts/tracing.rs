@@ -14,6 +14,7 @@ use tablestack_protocol::content::Content;
 use tablestack_protocol::exchange::{Effects, Outcome};
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::growing::ValueName;
+use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::interpreter::Preface;
 use tablestack_protocol::outside::OutsideAccess;
 use tablestack_protocol::path::ancestors;
@@ -41,7 +42,7 @@ impl PartMut<'_> {
         effects: &Effects<Content>,
         has_value: bool,
     ) {
-        let taken = self.take_offers(lease.task);
+        let taken = self.take_offers(cx.txn, lease.task, &effects.values);
         let Some((task, pending)) = self.unfinished(lease.task) else { return };
         let declared = self.reads(lease.task, pending).zip(&*lease.inputs.files);
         let read = |(path, (inode, _)): (&str, &_)| Access {
@@ -59,6 +60,9 @@ impl PartMut<'_> {
         if accesses.is_empty() {
             return;
         }
+        // A function that returns `None` stores no value, but its followers learn something from that too.
+        let is_function = self.growth.is_in_use() && Kind::of(&pending.spec.work) == Some(Kind::Python);
+        let has_value = has_value || is_function && cx.txn.format().has::<15>();
         let version = has_value.then(|| cx.files.take_inode(cx.txn));
         accesses.extend(version.map(|version| of_value(true, &task.id, version)));
         let finished = Finished {
@@ -76,7 +80,7 @@ impl PartMut<'_> {
     }
 
     /// The reads of those values that a function has among its arguments, and that have versions.
-    fn take_offers(&mut self, number: TaskNumber) -> Vec<Access> {
+    fn take_offers(&mut self, system: &System, number: TaskNumber, fetched: &[u64]) -> Vec<Access> {
         let mut offers = Vec::new();
         if !self.growth.offers.is_empty() {
             let keep = |(_, version), earlier| offers.push((earlier, version));
@@ -86,9 +90,15 @@ impl PartMut<'_> {
         let Some((takes, after)) = spec.and_then(|spec| Some((self.takes(spec)?, spec.after))) else {
             return Vec::new();
         };
-        // A call with very many values lists none.
-        let takes_all = takes.is_empty() && after as usize > Preface::MOST_VALUES;
-        offers.retain(|(earlier, _)| takes_all || takes.contains(&ValueName::Task(earlier.clone())));
+        // A call with very many values lists none. From format 15 on, its worker tells which it has fetched.
+        let takes_all =
+            takes.is_empty() && after as usize > Preface::MOST_VALUES && !system.format().has::<15>();
+        let fetched = BTreeSet::from_iter(fetched);
+        offers.retain(|(earlier, _)| {
+            takes_all
+                || fetched.contains(&stable_hash(earlier))
+                || takes.contains(&ValueName::Task(earlier.clone()))
+        });
         offers.iter().map(|(earlier, version)| of_value(false, earlier, *version)).collect()
     }
 }

@@ -17,7 +17,7 @@ pub(crate) fn adopt_effects(adoption: &mut Adoption, offer: Effects) -> Result<E
     let log = offer.log.map(|log| adopt_log(adoption, *log)).transpose()?;
     let adopt_send = |Outgoing { to, body }| Ok(Outgoing { to, body: adopt_body(adoption, body)? });
     let sends = offer.sends.into_iter().map(adopt_send).collect::<Result<_, Refusal>>()?;
-    Ok(Effects { files, sends, log, yields, outside: offer.outside })
+    Ok(Effects { files, sends, log, yields, outside: offer.outside, values: offer.values })
 }
 
 pub(crate) fn adopt_additions(

@@ -31,6 +31,9 @@ impl Scheduler {
         let mut room = PUSH_BYTES;
         let encode = |mut group: Assignments| {
             group.has_separate_holders = system.has_separate_holders();
+            for Assignment { rights, realm, .. } in &mut group.assignments {
+                *realm = rights.as_deref().and_then(|party| system.map().teams.realm_of(party)).map(Box::new);
+            }
             let enclosed = enclose_inputs(&mut group, recall, &mut room);
             let listed: usize = group.assignments.iter().map(size_of_assignment).sum();
             let mut push = Vec::with_capacity(ROW_BYTES + listed + enclosed);
@@ -83,6 +86,10 @@ impl Scheduler {
             Some(times) => Particulars::InputTimes(times.iter().take(inputs.len()).copied().collect()),
             None => part.enclosed_values(&pending.spec).map_or(Particulars::None, Particulars::Values),
         };
+        let has_rights = match Kind::of(&pending.spec.work) {
+            Some(Kind::Exec) => Format::in_force().has::<15>(),
+            kind => kind == Some(Kind::Python),
+        };
         Some(Assignment {
             lease_id: lease.lease_id,
             job: lease.job,
@@ -107,7 +114,8 @@ impl Scheduler {
             needs: lease.needs.clone(),
             reuses: part.reuses,
             given: part.given.as_slice().into(),
-            rights: (Kind::of(&pending.spec.work) == Some(Kind::Python)).then(|| Box::new(part.party())),
+            rights: has_rights.then(|| Box::new(part.party())),
+            realm: None,
             is_capped: part.steering.terms.max_slots.is_some(),
             lineage: part.seal(lease.task).map(Box::new),
         })

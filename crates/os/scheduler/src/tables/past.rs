@@ -6,6 +6,8 @@ use super::part::Part;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tablestack_engine::System;
+use tablestack_protocol::aging::AgeClock;
 use tablestack_protocol::limits::{LONGEST_SILENCE_TICKS, TICK};
 use tablestack_protocol::{JobId, Name, Time};
 use tablestack_tables::{Row, Tables, Tree};
@@ -26,6 +28,10 @@ pub struct Past {
     /// The runs of minutes in which a node was seen in one condition. No run spans two days.
     #[table(name = "node_spans", key(day, node, condition, first), value(role, last))]
     pub nodes: Tree<(Time, Name, Name, Time), (Name, Time)>,
+    /// The same for separate holders, which may have the names of stores.
+    #[table(name = "holder_spans", key(day, node, condition, first), value(role, last))]
+    #[since(15)]
+    pub holders: Tree<(Time, Name, Name, Time), (Name, Time)>,
     /// What `team_minutes` has counted of each job.
     #[table(name = "counted_jobs", key(job))]
     counted: Tree<JobId, Counted>,
@@ -35,6 +41,9 @@ pub struct Past {
     counted_until: Time,
     /// When the nodes were last looked at.
     pub(crate) surveyed_at: Time,
+    /// The time by which rows grow old.
+    #[since(15)]
+    pub clock: AgeClock,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Row)]
@@ -154,19 +163,27 @@ impl Past {
         }
     }
 
-    pub(crate) fn note_node(&mut self, now: Time, node: &Name, role: &'static str, condition: &'static str) {
+    pub(crate) fn note_node(
+        &mut self,
+        system: &System,
+        node: &Name,
+        role: &'static str,
+        condition: &'static str,
+    ) {
+        let is_apart = role == "holder" && system.format().has::<15>();
+        let (now, spans) = (system.now(), if is_apart { &mut self.holders } else { &mut self.nodes });
         let minute = start_of(now, MINUTE);
         let key = (start_of(now, DAY), node.clone(), Name::new_static(condition), minute);
-        let latest = self.nodes.floor(&key).filter(|(it, _)| (it.0, &it.1, &it.2) == (key.0, &key.1, &key.2));
+        let latest = spans.floor(&key).filter(|(it, _)| (it.0, &it.1, &it.2) == (key.0, &key.1, &key.2));
         let key = match latest {
             Some((_, (_, last))) if *last == minute => return,
             Some((earlier, (_, last))) if last.0 + MINUTE == minute.0 => earlier.clone(),
             _ => key,
         };
-        self.nodes.insert(key, (Name::new_static(role), minute));
+        spans.insert(key, (Name::new_static(role), minute));
     }
 
-    pub(crate) fn drop_old_rows(&mut self, now: Time) {
+    pub(crate) fn drop_old_rows(&mut self, system: &System) {
         // `at` takes the time of a key. The count bounds the work of one entry.
         fn trim<K: Ord + Clone + Default, V: Clone>(
             rows: &mut Tree<K, V>,
@@ -180,6 +197,11 @@ impl Past {
             };
             rows.drain_from(&K::default(), is_due, |_, _| {});
         }
+        let now = match system.format().has::<15>() {
+            true => self.clock.advance(system.now(), system.ticks()),
+            false => system.now(),
+        };
+        trim(&mut self.holders, now, |key| Time(key.0.0 + DAY));
         trim(&mut self.minutes, now, |key| key.0);
         trim(&mut self.nodes, now, |key| Time(key.0.0 + DAY));
     }

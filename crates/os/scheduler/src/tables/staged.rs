@@ -30,6 +30,7 @@ fn append(all: &mut Effects<Content>, part: Effects<Content>) {
     all.sends.extend(part.sends);
     all.log = part.log;
     all.outside.extend(part.outside);
+    all.values.extend(part.values);
     if let Some(more) = part.yields {
         let yields = all.yields.get_or_insert_default();
         yields.additions.constants.extend(more.additions.constants);

@@ -391,7 +391,7 @@ mod tests {
         for waited in [0, 287, 86_400_000_287, 8_640_000_999_999] {
             let (leased_at, started_at) = (Time(1_000), Time(1_000 + waited));
             let mut task = Task { leased_at, ..Task::default() };
-            task.note_work(Worked { started_at, micros: 5, usage: None });
+            task.note_work(Worked { started_at, micros: 5, usage: None, input_bytes: 0 });
             assert_eq!(task.started_at(), Some(started_at));
             assert!(task.leased_at.since(leased_at) < Duration::from_secs(1));
         }

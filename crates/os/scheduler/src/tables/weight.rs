@@ -31,7 +31,7 @@ fn directories(ops: &[FileOp<Content>]) -> usize {
     rows_of_paths(paths) - names
 }
 
-fn memory_for(Effects { files, sends, yields, outside, .. }: &Effects<Content>) -> u64 {
+fn memory_for(Effects { files, sends, yields, outside, values, .. }: &Effects<Content>) -> u64 {
     let additions = yields.iter().map(|yields| &yields.additions);
     let constants = additions.clone().flat_map(|additions| &additions.constants);
     let step = |op: &FileOp<Content>| op.paths().map(|path| path.as_str().len()).sum();
@@ -43,7 +43,9 @@ fn memory_for(Effects { files, sends, yields, outside, .. }: &Effects<Content>) 
         .chain(additions.flat_map(|additions| &additions.tasks).map(task));
     // The part itself is a row, so an empty one is not free.
     let rows = 1 + directories(files);
-    (rows * EFFECT_WEIGHT + effects.map(|bytes| EFFECT_WEIGHT + bytes).sum::<usize>()) as u64
+    (rows * EFFECT_WEIGHT
+        + size_of_val(&values[..])
+        + effects.map(|bytes| EFFECT_WEIGHT + bytes).sum::<usize>()) as u64
 }
 
 fn disk_for(Effects { files, sends, yields, .. }: &Effects<Content>) -> u64 {

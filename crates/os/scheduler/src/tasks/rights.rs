@@ -1,7 +1,7 @@
 //! A task has its job's rights to [teams' directories](tablestack_protocol::teams).
 //!
-//! Its start checks all that it is to be given, and its commit all that it changes. A function opens files as it goes, so
-//! its worker asks for those in the job's name.
+//! Its start checks all that it is to be given, and its commit all that it changes. A function opens files as it goes, and a
+//! program's input folders are listed after its start, so the worker asks for those in the job's name.
 
 use crate::tables::{Part, Scheduler};
 use tablestack_engine::{System, Txn};

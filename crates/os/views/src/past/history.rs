@@ -8,7 +8,7 @@ use tablestack_engine::Database;
 use tablestack_protocol::{Name, PartitionId, Time};
 use tablestack_scheduler::{MINUTE, Use};
 use tablestack_sql::view::Wanted;
-use tablestack_sql::{Question, Result, view};
+use tablestack_sql::{Allowance, LongQuestion, Result, view};
 
 /// A partition's answer may have half a million rows.
 const PARTITIONS_AT_ONCE: usize = 8;
@@ -39,17 +39,17 @@ view! {
 }
 
 view! {
-    /// One row for each minute of the last 62 days and each node that was seen in it. A filter on `at` or `node` reads only
+    /// One row for each minute of the last 62 days and each node and role that was seen in it. A filter on `at` or `node` reads only
     /// those. A minute in which partition 0 had no leader has no rows of stores.
-    NODE_HISTORY = "node_history", gathered(nodes) |row: ((Time, Name), (Name, Name))| {
+    NODE_HISTORY = "node_history", gathered(nodes) |row: ((Time, Name, Name), Name)| {
         /// When the minute began.
         at: Timestamp = row.0.0,
         /// As in `nodes`.
         node: Text = &row.0.1,
         /// Likewise.
-        role: Text = &row.1.0,
+        role: Text = &row.0.2,
         /// Its worst in that minute: `up`, `draining`, `silent` or `dead`; or for a process of workers, `up`, `set aside` or `lost`.
-        condition: Text = &row.1.1,
+        condition: Text = &row.1,
     }
 }
 
@@ -78,7 +78,7 @@ async fn teams(wanted: &Wanted) -> Result<Vec<((Time, Name), Use)>> {
     Ok(Vec::from_iter(sums))
 }
 
-async fn nodes(wanted: &Wanted) -> Result<Vec<((Time, Name), (Name, Name))>> {
+async fn nodes(wanted: &Wanted) -> Result<Vec<((Time, Name, Name), Name)>> {
     let (mut worst, times) = (BTreeMap::new(), wanted_times(wanted));
     let rank = |condition: &str| CONDITIONS.iter().position(|it| *it == condition);
     for partitions in keepers(wanted).await?.chunks(PARTITIONS_AT_ONCE) {
@@ -91,8 +91,8 @@ async fn nodes(wanted: &Wanted) -> Result<Vec<((Time, Name), (Name, Name))>> {
                 .map(Time)
                 .filter(|it| times.contains(it))
             {
-                let new = || (span.role.clone(), span.condition.clone());
-                let (_, condition) = worst.entry((minute, span.node.clone())).or_insert_with(new);
+                let key = (minute, span.node.clone(), span.role.clone());
+                let condition = worst.entry(key).or_insert_with(|| span.condition.clone());
                 if rank(&span.condition) > rank(condition) {
                     *condition = span.condition.clone();
                 }
@@ -106,13 +106,13 @@ async fn nodes(wanted: &Wanted) -> Result<Vec<((Time, Name), (Name, Name))>> {
 #[derive(Serialize, Deserialize)]
 pub struct TeamMinutes(RangeInclusive<Time>);
 
-impl Question for TeamMinutes {
+impl LongQuestion for TeamMinutes {
     const NAME: &str = "TeamMinutes";
     type Answer = Vec<((Time, Name), Use)>;
 
-    fn answer(self, snapshot: &Database) -> Self::Answer {
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
         let rows = snapshot.scheduler().past.minutes.iter_from(&(*self.0.start(), Name::default()));
-        rows.take_while(|((at, _), _)| self.0.contains(at)).cloned().collect()
+        allowance.gather(rows.take_while(|((at, _), _)| self.0.contains(at)).cloned(), |_| 0)
     }
 }
 
@@ -128,21 +128,18 @@ pub struct Span {
     last: Time,
 }
 
-impl Question for NodeSpans {
+impl LongQuestion for NodeSpans {
     const NAME: &str = "NodeSpans";
     type Answer = Vec<Span>;
 
-    fn answer(self, snapshot: &Database) -> Vec<Span> {
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Vec<Span>> {
         let (from, to) = self.0.into_inner();
         let day_before =
             (Time(from.0.saturating_sub(24 * 60 * MINUTE)), Name::default(), Name::default(), Time(0));
-        let rows = snapshot
-            .scheduler()
-            .past
-            .nodes
-            .iter_from(&day_before)
-            .take_while(|(key, _)| key.0 <= to)
-            .cloned();
+        let past = &snapshot.scheduler().past;
+        let tables = [&past.nodes, &past.holders].into_iter();
+        let rows =
+            tables.flat_map(|it| it.iter_from(&day_before).take_while(|(key, _)| key.0 <= to)).cloned();
         let spans = rows.map(|((_, node, condition, first), (role, last))| Span {
             node,
             role,
@@ -150,6 +147,7 @@ impl Question for NodeSpans {
             first,
             last,
         });
-        spans.filter(|it| it.last >= from && self.1.as_ref().is_none_or(|node| *node == it.node)).collect()
+        let is_wanted = |it: &Span| it.last >= from && self.1.as_ref().is_none_or(|node| *node == it.node);
+        allowance.gather(spans.filter(is_wanted), |_| 0)
     }
 }

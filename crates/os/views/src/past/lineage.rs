@@ -6,8 +6,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tablestack_engine::Database;
 use tablestack_lineage::{Access, Record, Version};
 use tablestack_protocol::cluster::PartitionKind;
+use tablestack_protocol::outside::COPIES;
 use tablestack_protocol::teams::{ClosedNames, Party, top_of};
-use tablestack_protocol::{Inode, JobId, Name, PartitionId};
+use tablestack_protocol::{Format, Inode, JobId, Name, PartitionId};
 use tablestack_sql::view::{Piece, Size, Source, Wanted, pieces};
 use tablestack_sql::{Question, Result, view};
 
@@ -56,6 +57,22 @@ pub fn verb(access: &Access) -> &'static str {
     if access.wrote { "wrote" } else { "read" }
 }
 
+/// A record's accesses, with the versions by which they are joined. Stores of an earlier release would not find those.
+pub fn accesses(snapshot: &Database, record: Inode) -> impl Iterator<Item = Access> {
+    let format = snapshot.format();
+    let accesses = snapshot.os().lineage.accesses(record);
+    accesses.map(move |access| Access { version: joinable(access.version, format), ..access })
+}
+
+pub fn joinable(version: Version, format: Format) -> Version {
+    if format.has::<15>() { version.without_status() } else { version }
+}
+
+/// Whether it is the copy of an outside output. Those are closed to all, but a job's own rows name only its own.
+pub fn is_copy(access: &Access) -> bool {
+    access.path.starts_with('/') && top_of(&access.path) == top_of(COPIES)
+}
+
 async fn plan(wanted: &Wanted) -> Result<Vec<Piece<Given>>> {
     let (mut jobs, viewer) = (JobNames::new(), wanted.viewer().await?);
     if wanted.any_of(&["job"]) || wanted.keys.text("job").is_some() || viewer.is_some() {
@@ -95,9 +112,8 @@ fn rows(Source { snapshot, keys, given, portion, .. }: &Source<Given>) -> impl I
             && (keys.text("job").is_none() && given.closed.is_empty() || given.jobs.contains_key(&record.job))
     };
     records.filter(is_wanted).flat_map(move |(number, record)| {
-        lineage
-            .accesses(number)
-            .filter(|access| !given.closed.contains(top_of(&access.path)))
+        accesses(snapshot, number)
+            .filter(|access| is_copy(access) || !given.closed.contains(top_of(&access.path)))
             .map(move |access| Row { job: given.jobs.get(&record.job), number, record, access })
     })
 }

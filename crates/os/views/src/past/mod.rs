@@ -4,6 +4,7 @@ pub mod critical_path;
 pub mod history;
 pub mod job_times;
 pub mod lineage;
+pub mod steps;
 pub mod stragglers;
 mod timing;
 pub mod walks;

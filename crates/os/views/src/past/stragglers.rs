@@ -195,9 +195,12 @@ pub struct Worst(Vec<Straggler>);
 
 impl Extend<Straggler> for Worst {
     fn extend<I: IntoIterator<Item = Straggler>>(&mut self, stragglers: I) {
-        self.0.extend(stragglers);
-        self.0.sort_by_key(|it| Reverse(it.longest.took - it.usual));
-        self.0.truncate(MOST_STRAGGLERS);
+        let mut stragglers = stragglers.into_iter().peekable();
+        while stragglers.peek().is_some() {
+            self.0.extend(stragglers.by_ref().take(MOST_STRAGGLERS));
+            self.0.sort_by_key(|it| Reverse(it.longest.took - it.usual));
+            self.0.truncate(MOST_STRAGGLERS);
+        }
     }
 }
 

@@ -1,25 +1,25 @@
-//! Following the lineage from one file, by its indexes. A recursive query over `lineage` gives the same rows, but scans.
+//! Following the lineage from one file, by its indexes. A recursive query over `lineage` gives the same rows, but scans, and
+//! does not show where the records have gaps.
 
-use super::lineage::{names_of, verb};
+use super::lineage::{is_copy, joinable, names_of, verb};
+use super::steps::{Lives, Touching, VersionsAt, bytes_of};
 use crate::files::namespace;
-use crate::services::Services;
-use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tablestack_engine::Database;
 use tablestack_lineage::{Access, Record, Version};
-use tablestack_protocol::{Inode, Name, PartitionId};
-use tablestack_sql::view::Wanted;
-use tablestack_sql::{Allowance, Error, LongQuestion, Result, view};
+use tablestack_protocol::{Inode, Name, PartitionId, Time};
+use tablestack_sql::view::{Viewer, Wanted};
+use tablestack_sql::{Error, Result, view};
 
-/// So many records are read at once, and more in portions.
-const FEW_RECORDS: usize = 256;
+const NO_WRITER: &str = "no writer";
+const CHANGED: &str = "changed";
+const HIDDEN: &str = "hidden";
 
 macro_rules! walk {
     ($(#[doc = $doc:literal])+ $view:ident = $name:literal, $rows:path) => {
         view! {
             $(#[doc = $doc])+
-            $view = $name, gathered($rows) |row: Row| {
+            $view = $name, gathered($rows), weighed(shared_bytes) |row: Row| {
                 /// A file's path, or a version. A path or URL that names no file stands for all the versions that were recorded under it.
                 origin: Text = &row.origin,
                 /// How many tasks away it is, from 1. A filter such as `depth <= 2` ends the walk there.
@@ -27,21 +27,25 @@ macro_rules! walk {
                 /// As in `lineage`.
                 job: Text = row.job.as_ref()?,
                 /// Likewise.
-                task: Text = &row.record.task,
+                task: Text = &row.record()?.task,
                 /// Likewise.
-                access: Text = verb(&row.access),
+                access: Text = verb(row.access.as_ref()?),
                 /// Likewise.
-                path: Text = &row.access.path,
+                path: Text = &row.access.as_ref()?.path,
                 /// Likewise.
-                version: Text = row.access.version.to_string(),
+                version: Text = row.access.as_ref()?.version.to_string(),
                 /// Likewise.
-                record: Integer = row.number.0,
+                record: Integer = row.of.as_ref()?.0.0,
                 /// Likewise.
-                command: Text = row.record.command.as_ref()?,
+                command: Text = row.record()?.command.as_ref()?,
                 /// Likewise.
-                worker: Text = &row.record.worker,
+                worker: Text = &row.record()?.worker,
                 /// Likewise.
-                finished_at: Timestamp = row.record.finished_at,
+                finished_at: Timestamp = row.record()?.finished_at,
+                /// Why the walk ends at this row, though files may lie beyond. `no writer`: no task is recorded to have written this
+                /// version. `changed`: a task wrote this URL, and something else changed it before this read. `hidden`: the row stands
+                /// for tasks or files that are closed to you.
+                gap: Text = row.gap?,
             }
         }
     };
@@ -63,9 +67,20 @@ struct Row {
     origin: Name,
     depth: i64,
     job: Option<Name>,
-    number: Inode,
-    record: Arc<Record>,
-    access: Access,
+    of: Option<(Inode, Arc<Record>)>,
+    access: Option<Access>,
+    gap: Option<&'static str>,
+}
+
+impl Row {
+    fn record(&self) -> Option<&Record> {
+        self.of.as_ref().map(|(_, record)| &**record)
+    }
+}
+
+/// The rows of one record share its command.
+fn shared_bytes(row: &Row) -> usize {
+    row.origin.len() + row.record().and_then(|it| it.command.as_ref()).map_or(0, |it| it.len())
 }
 
 async fn ancestors(wanted: &Wanted) -> Result<Vec<Row>> {
@@ -86,50 +101,153 @@ async fn walk(wanted: &Wanted, wrote: bool) -> Result<Vec<Row>> {
     {
         return Err(wanted.refuse(bar).await);
     }
-    let everywhere = wanted.snapshot.work_partitions().await?;
     let mut level = versions_of(wanted, &origin).await?;
-    let (mut reached, mut visited, mut rows) = (level.clone(), BTreeSet::new(), Vec::new());
+    let (reached, visited, rows, dead_ends) =
+        (level.clone(), Default::default(), Vec::new(), Default::default());
+    let mut walk = Walk { wanted, viewer, origin, wrote, reached, visited, rows, dead_ends };
     for depth in 1..=*wanted.keys.range("depth").end() {
-        let mut questions = BTreeMap::<PartitionId, BTreeSet<Version>>::new();
-        for version in std::mem::take(&mut level) {
-            let may_know = |partition: &&PartitionId| !matches!(version, Version::File(it) if wrote && it.maker() != **partition);
-            for &partition in everywhere.iter().filter(may_know) {
-                questions.entry(partition).or_default().insert(version.clone());
-            }
-        }
-        if questions.is_empty() {
+        if level.is_empty() {
             break;
         }
-        let questions =
-            Vec::from_iter(questions.into_iter().map(|(to, versions)| (to, Touching { versions, wrote })));
-        let mut found =
-            Vec::from_iter(wanted.snapshot.ask_each(questions).await?.into_iter().flat_map(|it| it.1));
-        if let Some(viewer) = &viewer {
-            let shown = names_of(wanted, found.iter().map(|(_, record, _)| record.job).collect()).await?;
-            found.retain(|(_, record, _)| shown.contains_key(&record.job));
-            found.iter_mut().for_each(|(.., accesses)| accesses.retain(|it| viewer.sees_path(&it.path)));
+        level = walk.step(depth, level).await?;
+    }
+    walk.finish().await
+}
+
+struct Walk<'a> {
+    wanted: &'a Wanted,
+    viewer: Option<Viewer>,
+    origin: Name,
+    wrote: bool,
+    reached: BTreeSet<Version>,
+    visited: BTreeSet<Inode>,
+    rows: Vec<Row>,
+    /// The versions that have no writer. Going down, they are the changed ones of URLs that were reached.
+    dead_ends: BTreeMap<Version, &'static str>,
+}
+
+impl Walk<'_> {
+    /// Returns the next level.
+    async fn step(&mut self, depth: i64, level: BTreeSet<Version>) -> Result<BTreeSet<Version>> {
+        let (wanted, wrote) = (self.wanted, self.wrote);
+        let mut found = touching(wanted, &level, wrote).await?;
+        if wrote {
+            let accesses = found.iter().flat_map(|(.., accesses)| accesses).filter(|access| access.wrote);
+            let written = BTreeSet::from_iter(accesses.map(|access| &access.version));
+            let unwritten = BTreeSet::from_iter(level.into_iter().filter(|it| !written.contains(it)));
+            let changed = changed_versions(wanted, &unwritten).await?;
+            let gap = |version| {
+                if changed.contains_key(&version) { (version, CHANGED) } else { (version, NO_WRITER) }
+            };
+            self.dead_ends.extend(unwritten.into_iter().map(gap));
+        } else {
+            let mut changed = changed_versions(wanted, &level).await?;
+            changed.retain(|version, earlier| level.contains(earlier) && !self.reached.contains(version));
+            let changed = BTreeSet::from_iter(changed.into_keys());
+            // Nobody can tell whether those have anything of the earlier bytes, so their readers' outputs are left out.
+            let mut readers = touching(wanted, &changed, false).await?;
+            readers.iter_mut().for_each(|(.., accesses)| accesses.retain(|access| !access.wrote));
+            found.extend(readers);
+            self.dead_ends.extend(changed.into_iter().map(|version| (version, CHANGED)));
         }
-        for (number, record, accesses) in found {
-            wanted.charge(2 * accesses.len(), accesses.iter().map(|access| access.path.len()).sum())?;
-            let (is_new, record) = (visited.insert(number), Arc::new(record));
-            for access in accesses.into_iter().filter(|access| is_new || access.wrote == wrote) {
-                if access.wrote != wrote && reached.insert(access.version.clone()) {
-                    level.insert(access.version.clone());
-                }
-                rows.push(Row {
-                    origin: origin.clone(),
-                    depth,
-                    job: None,
-                    number,
-                    record: record.clone(),
-                    access,
-                });
+        if self.viewer.is_some() {
+            let (shown, all) =
+                (names_of(wanted, found.iter().map(|it| it.1.job).collect()).await?, found.len());
+            found.retain(|(_, record, _)| shown.contains_key(&record.job));
+            if found.len() < all {
+                self.add_row(depth, None, None);
             }
         }
+        let mut next = BTreeSet::new();
+        for (number, record, mut accesses) in found {
+            let is_new = accesses.iter().any(|it| it.wrote != wrote) && self.visited.insert(number);
+            accesses.retain(|access| is_new || access.wrote == wrote);
+            let (of, all) = (Some((number, Arc::new(record))), accesses.len());
+            accesses.retain(|it| {
+                self.viewer.as_ref().is_none_or(|viewer| is_copy(it) || viewer.sees_path(&it.path))
+            });
+            if accesses.len() < all {
+                self.add_row(depth, of.clone(), None);
+            }
+            for access in accesses {
+                if access.wrote != wrote && self.reached.insert(access.version.clone()) {
+                    next.insert(access.version.clone());
+                }
+                self.add_row(depth, of.clone(), Some(access));
+            }
+        }
+        Ok(next)
     }
-    let names = names_of(wanted, rows.iter().map(|row| row.record.job).collect()).await?;
-    rows.iter_mut().for_each(|row| row.job = names.get(&row.record.job).cloned());
-    Ok(rows)
+
+    /// One without an access stands for what is hidden.
+    fn add_row(&mut self, depth: i64, of: Option<(Inode, Arc<Record>)>, access: Option<Access>) {
+        let (origin, gap) = (self.origin.clone(), access.is_none().then_some(HIDDEN));
+        self.rows.push(Row { origin, depth, job: None, of, access, gap });
+    }
+
+    async fn finish(mut self) -> Result<Vec<Row>> {
+        let names =
+            names_of(self.wanted, self.rows.iter().filter_map(|row| Some(row.record()?.job)).collect())
+                .await?;
+        for row in &mut self.rows {
+            row.job = row.record().and_then(|record| names.get(&record.job)).cloned();
+            if let Some(read) = row.access.as_ref().filter(|access| !access.wrote) {
+                row.gap = self.dead_ends.get(&read.version).copied();
+            }
+        }
+        Ok(self.rows)
+    }
+}
+
+async fn touching(
+    wanted: &Wanted,
+    versions: &BTreeSet<Version>,
+    wrote: bool,
+) -> Result<Vec<(Inode, Record, Vec<Access>)>> {
+    let mut questions = Vec::new();
+    for partition in wanted.snapshot.work_partitions().await? {
+        let may_know =
+            |version: &&Version| !matches!(version, Version::File(it) if wrote && it.maker() != partition);
+        let versions = BTreeSet::from_iter(versions.iter().filter(may_know).cloned());
+        questions.extend((!versions.is_empty()).then_some((partition, Touching { versions, wrote })));
+    }
+    let found = Vec::from_iter(wanted.snapshot.ask_each(questions).await?.into_iter().flat_map(|it| it.1));
+    for (.., accesses) in &found {
+        wanted.charge(2 * accesses.len(), accesses.iter().map(bytes_of).sum())?;
+    }
+    Ok(found)
+}
+
+/// Of the URLs of these versions: each version that has no writer, with the one that a task had written before it was read.
+async fn changed_versions(wanted: &Wanted, of: &BTreeSet<Version>) -> Result<BTreeMap<Version, Version>> {
+    let urls = BTreeSet::from_iter(of.iter().filter_map(Version::url).map(Name::new));
+    // A store of an earlier release would not know the question.
+    if urls.is_empty() || !wanted.snapshot.map().await?.format().has::<15>() {
+        return Ok(BTreeMap::new());
+    }
+    let ask = async |urls, wrote| {
+        let answers: Vec<(PartitionId, _)> =
+            wanted.snapshot.ask_work_partitions(Lives { urls, wrote }).await?;
+        let lives: Vec<(Version, Time)> = answers.into_iter().flat_map(|it| it.1).collect();
+        wanted.charge(2 * lives.len(), 0).map(|()| lives)
+    };
+    let mut writes = BTreeMap::<Name, BTreeSet<(Time, Version)>>::new();
+    let mut written = BTreeSet::new();
+    for (version, at) in ask(urls, true).await? {
+        writes.entry(version.url().unwrap_or_default().into()).or_default().insert((at, version.clone()));
+        written.insert(version);
+    }
+    let mut reads =
+        if writes.is_empty() { Vec::new() } else { ask(writes.keys().cloned().collect(), false).await? };
+    // Each version's first read decides, so it comes last.
+    reads.sort_by_key(|(_, at)| std::cmp::Reverse(*at));
+    let earlier = |(version, read_at): (Version, Time)| {
+        let before = writes.get(version.url()?)?.iter().take_while(|(at, _)| *at <= read_at).last();
+        Some((version, before.map(|(_, earlier)| earlier.clone())))
+    };
+    let mut changed = BTreeMap::new();
+    changed.extend(reads.into_iter().filter(|(version, _)| !written.contains(version)).filter_map(earlier));
+    Ok(changed.into_iter().filter_map(|(version, earlier)| Some((version, earlier?))).collect())
 }
 
 async fn versions_of(wanted: &Wanted, origin: &str) -> Result<BTreeSet<Version>> {
@@ -144,73 +262,10 @@ async fn versions_of(wanted: &Wanted, origin: &str) -> Result<BTreeSet<Version>>
         }
         Some((_, node)) => Ok([Version::File(node.inode)].into()),
         None => {
-            let recorded = wanted.snapshot.ask_work_partitions(VersionsAt(origin.into())).await?;
+            let format = wanted.snapshot.map().await?.format();
+            let name = joinable(Version::parse(origin), format).to_string().into();
+            let recorded = wanted.snapshot.ask_work_partitions(VersionsAt(name)).await?;
             Ok(recorded.into_iter().flat_map(|(_, versions)| versions).collect())
         }
-    }
-}
-
-/// The records that wrote one of these versions, or else that read one. Each comes with those accesses, and with all its
-/// accesses of the other kind.
-#[derive(Serialize, Deserialize)]
-pub struct Touching {
-    versions: BTreeSet<Version>,
-    wrote: bool,
-}
-
-impl LongQuestion for Touching {
-    const NAME: &str = "Touching";
-    type Answer = Vec<(Inode, Record, Vec<Access>)>;
-
-    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
-        let candidates = self.versions.iter().flat_map(|it| snapshot.os().lineage.candidates(it, self.wrote));
-        let numbers = Vec::from_iter(BTreeSet::from_iter(candidates));
-        let read = |snapshot: &Database, numbers: &[Inode]| {
-            let lineage = &snapshot.os().lineage;
-            let is_wanted = |it: &Access| it.wrote != self.wrote || self.versions.contains(&it.version);
-            let found = numbers.iter().filter_map(|&number| {
-                let (record, accesses) = (lineage.records.get(&number)?, lineage.accesses(number));
-                let accesses = Vec::from_iter(accesses.filter(is_wanted));
-                accesses.iter().any(|it| it.wrote == self.wrote).then(|| (number, record.clone(), accesses))
-            });
-            Vec::from_iter(found)
-        };
-        if numbers.len() <= FEW_RECORDS {
-            return Ok(read(snapshot, &numbers));
-        }
-        allowance.collect(snapshot, |snapshot, portion| read(snapshot, &numbers[portion.of(numbers.len())]))
-    }
-}
-
-/// The versions that were recorded under a path or a URL, or an outside version by its own text. No index has paths.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct VersionsAt(Name);
-
-impl LongQuestion for VersionsAt {
-    const NAME: &str = "VersionsAt";
-    type Answer = BTreeSet<Version>;
-
-    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
-        let outside = Version::Outside(self.0.clone());
-        let versions = |snapshot: &Database, numbers: &mut dyn Iterator<Item = Inode>| {
-            let accesses = numbers.flat_map(|number| snapshot.os().lineage.accesses(number));
-            let versions =
-                accesses.filter(|it| it.path == self.0 || it.version == outside).map(|it| it.version);
-            Vec::from_iter(BTreeSet::from_iter(versions))
-        };
-        if self.0.starts_with('/') {
-            return allowance.collect(snapshot, |snapshot, portion| {
-                versions(snapshot, &mut snapshot.os().lineage.records.window(portion).iter().map(|it| it.0))
-            });
-        }
-        let either = [&outside, &Version::outside(&self.0, "")];
-        let numbers = either.into_iter().flat_map(|it| snapshot.os().lineage.candidates(it, false));
-        let numbers = Vec::from_iter(BTreeSet::from_iter(numbers));
-        if numbers.len() <= FEW_RECORDS {
-            return Ok(BTreeSet::from_iter(versions(snapshot, &mut numbers.into_iter())));
-        }
-        allowance.collect(snapshot, |snapshot, portion| {
-            versions(snapshot, &mut numbers[portion.of(numbers.len())].iter().copied())
-        })
     }
 }
