@@ -87,6 +87,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Locality](locality.md) | A task goes to a machine that has its inputs. Under a backlog that gains little so far | measured |
 | [Steering a job](steering-jobs.md) | Pausing, resuming, a new priority, and retrying after a cancellation | the simulator |
 | [Shares of slot time](shares-of-slot-time.md) | Teams, owners and jobs share the whole cluster by the time that they hold slots | measured |
+| [Realms on workers](realms-on-workers.md) | Each team with a directory has its own folders, cache and keepers | reasoning |
 | [Teams' directories](team-directories.md) | Tickets keep other teams out, and a periodic count holds the ceiling on bytes | reasoning |
 | [Leases](leases.md) | Timed by ticks in the log, so a failover reruns nothing | reasoning |
 | [Waits for inputs](waits-for-inputs.md) | One table, keyed by what is missing, and one probe for each partition that keeps something of it | reasoning |

@@ -54,7 +54,7 @@ A file that came from a sample through two futures had no ancestry.
 | **A function that has a record anyway gives its value an inode, and offers that to its followers** | Chosen. A function that reads such a value has a record too, so the mark spreads only from files |
 
 The offer goes just before the news that the task is done, on the same stream. The value counts as an output until its job is removed, so the rule for dropping records is unchanged.
-A follower counts only the values that its call lists. A call with over 64 lists none, and then counts all that it comes after. The cost was not measured; a graph that touches no file sends no offer.
+A follower counts only the values that its call lists. A call with over 64 lists none, so [its worker reports them](bugs/many-prerequisites-become-ancestors.md). The cost was not measured; a graph that touches no file sends no offer.
 
 ## Figures
 

@@ -17,7 +17,7 @@
 //! - `reaper` does the duties of a keeper that is killed or stopped, and `warden` ends its program if the worker cannot.
 //! - `remains` kills the processes that a program has left behind, and `litter` removes its files.
 //! - `machine` finds the memory and the GPUs that there are, and `cgroups` the cgroup that the worker may divide.
-//! - `secrets` finds the files that programs must not read.
+//! - `secrets` finds the files that programs must not read, and `places` keeps the files of different teams apart.
 
 mod cache;
 mod cgroups;
@@ -27,6 +27,7 @@ mod keeper;
 mod litter;
 mod machine;
 mod memory_files;
+mod places;
 mod pool;
 mod printout;
 mod reaper;
@@ -60,6 +61,8 @@ pub struct Settings {
     pub confinement: Confinement,
     /// A cgroup of version 2, in which each program that has a limit on its memory gets its own.
     pub cgroup: Option<PathBuf>,
+    /// Is set for one keeper: the part of a hidden folder that it may use.
+    pub share: Option<places::Share>,
 }
 
 /// How programs are kept from the secrets.

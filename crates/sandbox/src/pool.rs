@@ -1,9 +1,10 @@
 //! The worker's side: a pool of keepers, which grows to the number of programs that run at once, and
 //! shrinks when they are idle.
 
-use crate::cache::{Cache, random_name};
-use crate::keeper::cannot;
+use crate::cache::random_name;
+use crate::keeper::{cannot, no_folder};
 use crate::memory_files::{Anonymous, Socket};
+use crate::places::{Place, Places};
 use crate::printout::{Pipes, Told};
 use crate::reaper::Process;
 use crate::saves::Callers;
@@ -33,6 +34,7 @@ use tablestack_protocol::codec;
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::programs::Command;
+use tablestack_protocol::teams::Realm;
 use tablestack_worker::sandbox::{
     Ended, Exit, InputPiece, LargeInput, MemoryFile, Printout, Resident, SIGNAL_SPREAD, Sandbox,
     SandboxError, Sandboxes, Saves, Unfinished, Watchdog,
@@ -77,7 +79,7 @@ pub enum SettingsError {
     System(#[from] io::Error),
 }
 
-pub struct Keepers(Arc<Pool>);
+pub struct Keepers(Arc<Pool>, Arc<Place>);
 
 struct Pool {
     /// The arguments that make this executable run as a keeper.
@@ -85,7 +87,7 @@ struct Pool {
     environment: Vec<(OsString, OsString)>,
     settings: Settings,
     tethers: Tethers,
-    cache: Arc<Cache>,
+    places: Places,
     /// Longest idle first.
     idle: Mutex<VecDeque<(Keeper, Instant)>>,
     told_to_stop_at: OnceLock<Instant>,
@@ -109,21 +111,24 @@ impl Keepers {
         settings.cgroup = cgroups::prepare(settings.cgroup.as_deref()).map_err(SettingsError::Cgroup)?;
         let is_ours = |name: &OsString| name.as_encoded_bytes().starts_with(b"TABLESTACK_");
         let mut environment: Vec<_> = env::vars_os().filter(|(name, _)| !is_ours(name)).collect();
-        let mut user_id = None;
+        let mut other_user = None;
         if let Confinement::User(name) = &settings.confinement {
             let user = User::from_name(name).map_err(io::Error::from)?;
             let user = user.ok_or_else(|| SettingsError::NoSuchUser(name.clone()))?;
             if !unistd::geteuid().is_root() {
                 return Err(SettingsError::NotRoot);
             }
-            user_id = Some(user.uid.as_raw());
+            other_user = Some(user.clone());
             environment.push(("HOME".into(), user.dir.into()));
             environment.extend(["USER", "LOGNAME"].map(|variable| (variable.into(), name.into())));
         }
-        Ok(Keepers(Arc::new(Pool {
+        let user_id = other_user.as_ref().map(|user| user.uid.as_raw());
+        let places = Places::new(&settings, other_user);
+        let common = places.common.clone();
+        let pool = Pool {
             arguments: arguments.iter().map(|&argument| argument.into()).collect(),
             environment,
-            cache: Arc::new(Cache::new(&settings.scratch, settings.cache_bytes, user_id)),
+            places,
             tethers: Tethers::of(&settings),
             settings,
             idle: Mutex::default(),
@@ -132,7 +137,8 @@ impl Keepers {
             warden: Warden::new()?,
             user: user_id,
             can_hide: OnceLock::new(),
-        })))
+        };
+        Ok(Keepers(Arc::new(pool), common))
     }
 
     /// Keeps the worker's variables whose names begin with `prefix` from its programs. It comes before the first program.
@@ -150,19 +156,23 @@ impl Keepers {
     /// The worker is about to exit. The last on its machine removes the cache of inputs.
     pub fn leave(&self) {
         // There may be no cache.
-        let _ = self.0.cache.leave();
+        self.0.places.caches().iter().for_each(|cache| _ = cache.leave());
     }
 }
 
 #[async_trait]
 impl Sandboxes for Keepers {
+    fn of_realm(self: Arc<Self>, realm: &Realm) -> Option<Arc<dyn Sandboxes>> {
+        Some(Arc::new(Keepers(self.0.clone(), self.0.places.of(realm))))
+    }
+
     async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError> {
-        while let Some(mut keeper) = self.0.take_idle() {
+        while let Some(mut keeper) = self.0.take_idle(&self.1) {
             if let Ok(Ok(Ok(true))) = timeout(CLEANING, keeper.ask(&Request::Open)).await {
                 return Ok(Box::new(self.0.hire(keeper)));
             }
         }
-        Ok(Box::new(self.0.hire_new(None).await?))
+        Ok(Box::new(self.0.hire_new(&self.1, None).await?))
     }
 
     async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError> {
@@ -170,9 +180,9 @@ impl Sandboxes for Keepers {
         let (hatch, their_hatch) = Socket::new().map_err(cannot("make a socket for its program"))?;
         let printout =
             Pipes::send(&line, their_hatch, self.0.user).map_err(cannot("make pipes for its program"))?;
-        let settings = self.0.settings();
+        let settings = self.0.settings(&self.1).await?;
         let mut secrets = Box::new(Survey::of(&settings));
-        let mut hired = self.0.hire_new(Some(&theirs)).await?;
+        let mut hired = self.0.hire_new(&self.1, Some(&theirs)).await?;
         if self.0.can_hide.get() == Some(&false) {
             secrets.above = Above::secrets(&settings);
         }
@@ -200,8 +210,16 @@ impl Sandboxes for Keepers {
 }
 
 impl Pool {
-    fn settings(&self) -> Settings {
-        self.tethers.follow(self.settings.clone())
+    /// Those for a keeper of this place, whose folder then exists.
+    async fn settings(&self, place: &Place) -> Result<Settings, SandboxError> {
+        let mut settings =
+            Settings { share: place.share.clone(), ..self.tethers.follow(self.settings.clone()) };
+        if let Some(share) = place.share.clone() {
+            settings.hidden.push(share.top().into());
+            let prepared = tokio::task::spawn_blocking(move || share.prepare()).await;
+            prepared.unwrap_or_else(|panic| Err(panic.into())).map_err(no_folder(&settings.scratch))?;
+        }
+        Ok(settings)
     }
 
     fn idle(&self) -> MutexGuard<'_, VecDeque<(Keeper, Instant)>> {
@@ -209,9 +227,10 @@ impl Pool {
     }
 
     /// Takes an idle keeper that this thread has used before, so that its answers wake no other thread.
-    fn take_idle(&self) -> Option<Keeper> {
+    fn take_idle(&self, place: &Arc<Place>) -> Option<Keeper> {
         let (mut idle, thread) = (self.idle(), thread::current().id());
-        let is_own = |(keeper, _): &(Keeper, Instant)| keeper.thread == thread;
+        let is_own =
+            |(keeper, _): &(Keeper, Instant)| keeper.thread == thread && Arc::ptr_eq(&keeper.place, place);
         let rested = idle.iter().rposition(|it| is_own(it) && it.1.elapsed() >= USUAL_CLEANING);
         let position = rested.or_else(|| idle.iter().position(is_own))?;
         idle.remove(position).map(|(keeper, _)| keeper)
@@ -222,8 +241,8 @@ impl Pool {
             pool: self.clone(),
             timer: keeper.timer.clone(),
             saves: keeper.saves.clone(),
+            supply: Supply::new(keeper.place.cache.clone()),
             keeper: Some(keeper),
-            supply: Supply::new(self.cache.clone()),
             is_running: false,
             unconfirmed_bytes: 0,
             doubt: None,
@@ -233,9 +252,13 @@ impl Pool {
     }
 
     /// A new keeper, with its folder open. `output` is for a resident program.
-    async fn hire_new(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Hired, SandboxError> {
+    async fn hire_new(
+        self: &Arc<Pool>,
+        place: &Arc<Place>,
+        output: Option<&OwnedFd>,
+    ) -> Result<Hired, SandboxError> {
         for _ in 0..STARTS {
-            let mut hired = self.hire(self.start(output).await?);
+            let mut hired = self.hire(self.start(place, output).await?);
             if hired.ask(Request::Open).await? {
                 return Ok(hired);
             }
@@ -244,16 +267,20 @@ impl Pool {
         Err(SandboxError::Interrupted)
     }
 
-    async fn start(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Keeper, SandboxError> {
+    async fn start(
+        self: &Arc<Pool>,
+        place: &Arc<Place>,
+        output: Option<&OwnedFd>,
+    ) -> Result<Keeper, SandboxError> {
         self.sweeper.call_once(|| drop(tokio::spawn(sweep(Arc::downgrade(self)))));
-        let mut settings = self.settings();
+        let mut settings = self.settings(place).await?;
         loop {
             let failed = "start a keeper for its program";
-            let mut keeper = self.spawn(output).map_err(cannot(failed))?;
+            let mut keeper = self.spawn(place, output).map_err(cannot(failed))?;
             let begin = Request::Begin {
                 settings: settings.clone(),
                 folder: keeper.process.folder.clone(),
-                cache: self.cache.folder.clone(),
+                cache: place.cache.folder.clone(),
             };
             let refusal: Option<String> = keeper.ask(&begin).await.map_err(cannot(failed))??;
             let Some(why) = refusal else {
@@ -273,14 +300,17 @@ impl Pool {
             // That keeper may be half inside its namespaces, where it can do nothing.
             settings.confinement = Confinement::Fencing;
             // The fence must find the cache there. An attempt does without one that cannot be made.
-            let cache = self.cache.clone();
+            let cache = place.cache.clone();
             let _ = tokio::task::spawn_blocking(move || cache.is_off() || cache.join().is_ok()).await;
         }
     }
 
-    fn spawn(&self, output: Option<&OwnedFd>) -> io::Result<Keeper> {
+    fn spawn(&self, place: &Arc<Place>, output: Option<&OwnedFd>) -> io::Result<Keeper> {
         let output = output.map(OwnedFd::try_clone).transpose()?.map_or_else(Stdio::null, Stdio::from);
-        let name = format!("tablestack-task-{}", random_name()?);
+        let home = match &place.share {
+            Some(share) => share.folder.join(random_name()?),
+            None => self.settings.scratch.join(format!("tablestack-task-{}", random_name()?)),
+        };
         let (ours, theirs) = socket_pair()?;
         // A block then goes in one write.
         for end in [ours.as_fd(), theirs.as_fd()] {
@@ -292,13 +322,24 @@ impl Pool {
         let child =
             self.command("task-keeper", &[]).stdin(theirs).stdout(output).stderr(timer.share()?).spawn()?;
         let id = child.id();
-        let mut process = Process::new(child, life, self.settings.scratch.join(name), self.user);
+        let mut process = Process::new(child, life, home, self.user);
         let timer = Arc::new(timer);
         process.put_under(&self.warden, timer.clone())?;
         let (answers, thread) = (BufReader::new(answers), thread::current().id());
         let saves = Arc::new(Callers::of(id, self.user)?);
         let (unsent, told) = Default::default();
-        Ok(Keeper { requests, unsent, answers, timer, saves, owes_answer: false, told, thread, process })
+        Ok(Keeper {
+            requests,
+            unsent,
+            answers,
+            timer,
+            saves,
+            owes_answer: false,
+            told,
+            thread,
+            process,
+            place: place.clone(),
+        })
     }
 
     fn rouse_warden(&self) -> io::Result<()> {
@@ -332,8 +373,9 @@ async fn sweep(pool: Weak<Pool>) {
         if let Err(error) = pool.rouse_warden() {
             tracing::warn!(%error, "cannot start the warden again");
         }
-        let cache = pool.cache.clone();
-        let _ = tokio::task::spawn_blocking(move || cache.keep_within_limit()).await;
+        let caches = pool.places.caches();
+        let _ =
+            tokio::task::spawn_blocking(move || caches.iter().for_each(|it| it.keep_within_limit())).await;
         let mut idle = pool.idle();
         let stale = idle.partition_point(|(_, since)| since.elapsed() > IDLE);
         let dismissed: Vec<_> = idle.drain(..stale).collect();
@@ -560,6 +602,7 @@ struct Keeper {
     /// The thread whose runtime watches the socket.
     thread: ThreadId,
     process: Process,
+    place: Arc<Place>,
 }
 
 impl Keeper {

@@ -25,6 +25,7 @@ use tablestack_protocol::interpreter::{
 };
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::resources::Usage;
+use tablestack_protocol::teams::Realm;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -61,8 +62,8 @@ pub(crate) struct Interpreters {
     idle: Mutex<Vec<Interpreter>>,
 }
 
-/// A job. Its key tells it from one that had the same id before a restore.
-type Job = (JobId, Option<JobKey>);
+/// A job. Its key tells it from one that had the same id before a restore, and its realm changes when its team gets a directory.
+type Job = (JobId, Option<JobKey>, Option<Box<Realm>>);
 /// The job, the slots and the [grants](Attempt::grants) of the tasks that an interpreter serves. Libraries choose their
 /// thread counts and their GPUs only once.
 type Owner = (Job, u32, Vec<(String, String)>);
@@ -109,7 +110,11 @@ impl Interpreters {
         arrived_at: Instant,
     ) -> Result<Interpreter, AttemptError> {
         let task = frame(task);
-        let job = (attempt.assignment.job, attempt.assignment.values.as_ref().map(|access| access.key));
+        let job = (
+            attempt.assignment.job,
+            attempt.assignment.values.as_ref().map(|access| access.key),
+            attempt.assignment.realm.clone(),
+        );
         let owner = (job, attempt.assignment.slots, attempt.grants());
         let must_be_fresh = attempt.assignment.attempt > 1 && attempt.assignment.needs.amounts.memory_mb > 0;
         while !must_be_fresh && let Some(mut interpreter) = self.take_idle(&owner) {

@@ -14,6 +14,7 @@ use tablestack_protocol::capture::{Capture, Captured};
 use tablestack_protocol::exchange::Blame;
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::resources::Usage;
+use tablestack_protocol::teams::Realm;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// Tells a program its slots. A sandbox derives the program's thread counts from this variable of its command.
@@ -46,6 +47,10 @@ pub fn signal_wait(ran: Duration, handles_sigterm: bool) -> Duration {
 
 #[async_trait]
 pub trait Sandboxes: Send + Sync {
+    /// Those whose files only this realm's programs can read. `None` means that these keep no programs apart.
+    fn of_realm(self: Arc<Self>, _: &Realm) -> Option<Arc<dyn Sandboxes>> {
+        None
+    }
     async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError>;
     /// Starts a program that serves one task after another, in a sandbox of its own.
     async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError>;

@@ -98,7 +98,7 @@ impl Programs {
         let cache_bytes = self.disk_cache.map(|mib| u64::from(mib) << 20);
         Keepers::new(
             &["keeper"],
-            Settings { scratch, cache_bytes, access_paths, hidden, confinement, cgroup },
+            Settings { scratch, cache_bytes, access_paths, hidden, confinement, cgroup, share: None },
         )
         .or_exit(Exit::Usage)
     }

@@ -1,18 +1,22 @@
 //! Finding an open file that another machine has moved.
 //!
 //! There is no index from inodes to names. So the mount lists directories, the nearest first, until it meets the file's
-//! identity.
+//! identity. It passes over the directories for which it gets no [ticket](tablestack_protocol::tickets): those are closed,
+//! or have moved since a team got a directory, and then a listing from above leads to them again.
 
 use crate::errors::Result;
 use crate::state::directory::Directory;
 use crate::state::entries::{ChildName, Entry, Kind};
 use crate::volume::Volume;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, stream};
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
+use tablestack_client::Error;
 use tablestack_client::files::Entry as Listed;
 use tablestack_protocol::Inode;
+use tablestack_protocol::teams::Bar;
 
 /// The search ends after so many names outside the file's own directory, since the file may well have been deleted.
 const MOST_NAMES: usize = 100_000;
@@ -41,8 +45,12 @@ impl Way {
     }
 }
 
+fn lacks_ticket(listed: &Result<Listed, Error>) -> bool {
+    listed.as_ref().is_err_and(|error| error.bar() == Some(&Bar::NoTicket))
+}
+
 impl Volume {
-    /// Looks for a file that is no longer at its place. Returns whether it has moved the entry to another.
+    /// Looks for a file that is no longer at its place. Returns whether it has found another way to it.
     pub async fn follow_move(&self, entry: &Entry, reach: Reach) -> Result<bool> {
         let Some(from) = entry.place() else { return Ok(false) };
         let Some((way, found)) = self.search(entry.identity, &from.parent, reach).await? else {
@@ -64,9 +72,25 @@ impl Volume {
                     made
                 });
         }
-        let has_moved = parent.identity != from.parent.identity || found.name != from.name;
+        // The search goes down to the file's own directory only if that had no ticket, which it has now.
+        let has_moved =
+            parent.identity != from.parent.identity || found.name != from.name || !way.down.is_empty();
         entries.rename(&from, &ChildName { parent, name: found.name }, entry.identity);
         Ok(has_moved && entry.place().is_some_and(|it| it.key() != from.key()))
+    }
+
+    /// A directory that is known here gets a new ticket by its path.
+    async fn list_at(&self, way: Arc<Way>) -> BoxStream<'_, (Arc<Way>, Result<Listed, Error>)> {
+        let list = || self.client.files().list_directory(way.end()).boxed();
+        let (mut first, mut rest) = list().into_future().await;
+        if way.down.is_empty()
+            && first.as_ref().is_some_and(lacks_ticket)
+            && let Ok(path) = way.known.path()
+            && self.client.files().stat(&path).await.is_ok()
+        {
+            (first, rest) = list().into_future().await;
+        }
+        stream::iter(first).chain(rest).map(move |it| (way.clone(), it)).boxed()
     }
 
     async fn search(
@@ -78,9 +102,8 @@ impl Volume {
         let (mut level, mut top) = (vec![Way::to(start.clone())], start.clone());
         let (mut met, mut names) = (HashSet::from([start.identity]), 0);
         while !level.is_empty() {
-            let listings = Vec::from_iter(level.drain(..).map(|way| {
-                self.client.files().list_directory(way.end()).map_ok(move |it| (way.clone(), it)).boxed()
-            }));
+            let listings =
+                Vec::from_iter(level.drain(..).map(|way| self.list_at(way).flatten_stream().boxed()));
             if let Some(above) =
                 top.place().filter(|it| reach == Reach::Tree && met.insert(it.parent.identity))
             {
@@ -88,7 +111,12 @@ impl Volume {
                 level.push(Way::to(top.clone()));
             }
             let mut listed = pin!(stream::iter(listings).flatten_unordered(LISTINGS_AT_ONCE));
-            while let Some((way, it)) = listed.try_next().await? {
+            while let Some((way, it)) = listed.next().await {
+                if lacks_ticket(&it) {
+                    met.remove(&way.end());
+                    continue;
+                }
+                let it = it?;
                 names += usize::from(way.end() != start.identity);
                 if it.node.first_version() == file {
                     return Ok(Some((way, it)));

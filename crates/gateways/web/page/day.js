@@ -7,7 +7,6 @@ const MINUTES = 24 * 60;
 const REST_MS = 30_000;
 
 const panel = new Panel("day");
-panel.confirm(Infinity);
 const dayAndMinute = new Intl.DateTimeFormat("en-GB", { weekday: "short", hour: "2-digit", minute: "2-digit" });
 const chart = new Chart(panel, 60, (seconds) => dayAndMinute.format(seconds * 1000));
 panel.query = `select at, sum(slot_seconds) / 60 as busy, sum(tasks_done) as done, sum(tasks_failed) as failed
@@ -21,6 +20,9 @@ let dueAt = 0;
 
 export const queriesIfDue = () => (Date.now() < dueAt ? [] : [panel.query, LOST]);
 
+/** It is as fresh as is meant while the questions with which it is asked are answered. */
+export const panels = [panel];
+
 export function draw(now, minutes, [lost]) {
   dueAt = Date.now() + REST_MS;
   hasLostWorkers = lost.minutes > 0;
@@ -28,6 +30,6 @@ export function draw(now, minutes, [lost]) {
   const byMinute = new Map(minutes.map((row) => [moment(row.at), row.busy]));
   const values = Array.from({ length: MINUTES + 1 }, (_, at) => byMinute.get(first + 60 * at) ?? 0);
   const tasks = `${count(total(minutes, (row) => row.done), "task")} done, ${whole(total(minutes, (row) => row.failed))} failed`;
-  chart.draw(first, values, () => `busy slots in the busiest minute · ${tasks}`, Math.max(...values));
+  chart.draw(first, values, () => `busy slots, as the mean of the busiest minute · ${tasks}`, Math.max(...values));
   panel.note.textContent = `as of ${clock(moment(now))}`;
 }

@@ -68,9 +68,12 @@ async function readTasks(row, largest, rowAskedAt) {
 
 async function refresh() {
   const askedAt = Date.now();
+  const slow = setInterval(() => progress.isStale && byId("notice").hidden && notify("weak", "The cluster is slow to answer."), 1000);
   const { tables, error } = await ask(["begin", progress.query, MISFIT, LARGEST_PART, LOST_NODES, "commit"].join(";\n"));
+  clearInterval(slow);
   if (error) {
     for (const panel of [progress, ...taskPanels]) panel.doubt();
+    document.querySelector("main").hidden ||= error.state === "401";
     return notify("down", error.message);
   }
   const [[row], [misfit], [largest], lost] = tables.map(records);

@@ -76,7 +76,7 @@ const { partitions: partitionsPanel, ...otherPanels } = live.panels;
 const map = new Loop([partitionsPanel], () => live.PARTITIONS, ([partitions]) => (trouble = live.drawPartitions(partitions)));
 
 const rest = new Loop(
-  Object.values(otherPanels),
+  [...Object.values(otherPanels), ...day.panels],
   () => ["begin", live.NOW, live.activityQuery(span), live.jobsQuery(), live.WORKERS, live.EVENTS, Failures.JOBS, live.MISFITS, live.ABSENT_HOLDERS, LOST_NODES, live.TEAMS,
     ...(Date.now() < volumes.dueAt ? [] : [live.VOLUMES]), ...day.queriesIfDue(), "commit"].join(";\n"),
   ([[{ now }], activity, jobs, workers, events, failing, misfits, holders, lost, teams, ...seldom], askedAt) => {
@@ -131,6 +131,7 @@ function judge() {
 function report() {
   const [kind, words, notice] = judge();
   Object.assign(byId("health"), { className: `pill ${kind}`, textContent: words });
+  document.querySelector("main").hidden = words === "signed out";
   Object.assign(byId("notice"), { className: kind, hidden: !notice });
   if (byId("notice").textContent !== (notice ?? "")) byId("notice").textContent = notice ?? "";
   const age = rest.answeredAt && `last answered ${duration((Date.now() - rest.answeredAt) / 1000)} ago`;

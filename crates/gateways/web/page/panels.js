@@ -17,16 +17,22 @@ const LAGGING = 100;
 
 export const NOW = "select now() as now";
 
-/** A worker that has lost its leases goes on under a new name, so its old name is left out. */
+/**
+ * A worker's name is `node/number.token`. A restart changes the token, and the loss of its leases adds `-1`, `-2` and so on.
+ * Its old names are left out.
+ */
 export const WORKERS = `select state, slots, busy, count(*) as workers, string_agg(worker, chr(10) order by worker) as names
-from (select *, bool_or(state = 'active') over (partition by node) as is_back from workers) as w
-where not (state = 'lost' and is_back) group by state, slots, busy`;
+from (select *, bool_or(state = 'active') over (partition by node) as is_back,
+    row_number() over (partition by regexp_replace(worker, '-[0-9]+$', '') order by length(worker) desc, worker desc) as rebirth,
+    row_number() over (partition by regexp_replace(worker, '[.][^.]*$', '') order by since desc) as start
+  from workers) as w
+where rebirth = 1 and not (state = 'lost' and (is_back or start > 1)) group by state, slots, busy`;
 
 const search = make("input", { type: "search", placeholder: "Find a job", ariaLabel: "Find a job" });
 
 export const jobsQuery = () => `select job, state, paused, tasks, sealed, expected_tasks, done, running, failed, skipped, cancelled,
   submitted_at, finished_at, submitter_lost, sum(case when state = 'running' and not paused then 1 else 0 end) over () as all_running, count(*) over () as all_jobs
-from jobs ${search.value && `where strpos(job, ${quote(search.value)}) > 0 `}order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
+from jobs ${search.value && `where strpos(lower(job), lower(${quote(search.value)})) > 0 `}order by state = 'running' desc, submitted_at desc limit ${MAX_JOBS}`;
 
 export const TEAMS = "select team, weight, slots, max_slots, directory, max_bytes, is_full from teams order by slots desc, team";
 

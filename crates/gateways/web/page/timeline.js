@@ -25,7 +25,7 @@ from attempts where job = ${quote(name)} and outcome <> 'done' order by finished
 
 const cut = (rows, all, noun) => (all > rows.length ? `the longest ${rows.length} of ${count(all, noun)}, ` : "");
 const heading = (...names) => make("tr", names.map((name) => make("th", name)));
-const cell = (text) => make("td.name", { title: text }, text);
+const cell = (text) => make("td.name.whole", text);
 
 export function draw([path, stragglers, retries], { name, began, until }, note) {
   drawTimeline(path, stragglers, retries, began, until, cut(path, path[0]?.tasks, "task") + note);
@@ -48,13 +48,13 @@ function drawTimeline(path, stragglers, retries, began, until, note) {
   const row = (task, worker, from, pieces) => {
     const piece = ([kind, words, seconds]) => seconds > 0 && make(`i.${kind}`, { title: `${words}: ${brief(seconds)}`, style: { width: share(seconds) } });
     const bar = make("div.bar.phases", make("i", { style: { width: share(from - began), background: "none" } }), pieces.map(piece));
-    return make("tr", cell(task), make("td.quiet", worker), make("td.fill", bar));
+    return make("tr", cell(task), make("td.quiet.counts", worker), make("td.fill", bar));
   };
   const group = (title, rows) => rows.length > 0 && [make("tr", make("th", { colSpan: 3 }, title)), rows];
   const onPath = (it) => row(it.task, it.worker, moment(it.ready_at), PHASES.map(([column, kind, words]) => [kind, words, it[column] / 1000]));
   const straggler = (it) => row(it.task, it.worker, moment(it.started_at), [["straggling", `attempt ${it.attempt}`, it.run_ms / 1000]]);
   const retry = (it) => row(it.task, it.worker, moment(it.started_at), [["retrying", it.outcome, moment(it.finished_at) - moment(it.started_at)]]);
-  const axis = make("tr", make("td"), make("td"), make("td", make("div.times", [0, 1, 2, 3, 4].map((at) => make("span", at ? brief((at * span) / 4) : "0")))));
+  const axis = make("tr", make("td"), make("td.counts"), make("td", make("div.times", [0, 1, 2, 3, 4].map((at) => make("span", at ? brief((at * span) / 4) : "0")))));
   const legend = make("p.legend.phases", [...PHASES, [null, "straggling", "straggling"]].map(([, kind, words]) => [make(`i.swatch.${kind}`), words]));
   const rows = [
     group("Critical path", path.toSorted((a, b) => a.position - b.position).map(onPath)),

@@ -1,8 +1,8 @@
 // The panels that a person steers: failures and their logs, the file browser and the console.
 
 import { Panel, ask, bytes, clock, command, count, empty, make, moment, quote, records, total, whole } from "./kit.js";
+import { ROWS_A_PAGE, trace } from "./lineage.js";
 
-const LINEAGE_DEPTH = 3;
 const FAILED_JOBS_READ = 3;
 const FAILURES_A_JOB = 20;
 /** Finding failures is a pass over tasks, so the page rests this many times as long as the last one took. */
@@ -120,28 +120,38 @@ order by path limit ${NAMES_A_PAGE}`);
   }
 
   async describe(path) {
-    const rows = await this.#ask(path, `select size, created_at, job, writer from files where path = ${quote(path)}`);
+    const rows = await this.#ask(path, `select size, created_at, job, writer, version from files where path = ${quote(path)}`);
     if (!rows) return;
-    if (!rows.length) return this.#show(path, empty("It has been moved or deleted."));
-    const [{ size, created_at, job, writer }] = rows;
-    const lineage = make("div.lineage");
+    const earlier = make("button", { onclick: () => this.#listVersions(path) }, "Earlier versions");
+    if (!rows.length) return this.#show(path, empty("It has been moved or deleted."), earlier);
+    const [{ size, created_at, job, writer, version }] = rows;
     const facts = { Size: count(size, "byte"), Written: new Date(1000 * moment(created_at)).toLocaleString("en-GB"), Job: job, Task: writer };
     const row = ([name, value]) => value && make("tr", make("td.quiet", name), make("td.fill.clip", value));
-    this.#show(path, make("table", Object.entries(facts).map(row)), make("p.quiet", "To read it: ", command("fs get", path, "-")), lineage);
-    const number = this.#asked;
-    const side = (view, access) => `select depth, job, task, path, command from ${view}
-where origin = ${quote(path)} and depth <= ${LINEAGE_DEPTH} and access = '${access}' order by depth, job, task, path limit ${NAMES_A_PAGE}`;
-    const queries = [side("ancestors", "read"), side("descendants", "wrote")].join(";\n");
-    this.panel.query += `;\n${queries}`;
-    const { tables, error } = await ask(`begin;\n${queries};\ncommit`);
-    if (number !== this.#asked) return;
-    const link = (it) =>
-      make("button.line", { title: `${it.path}\n${it.command ?? ""}`, onclick: () => this.describe(it.path) },
-        make("span.quiet", `${it.depth}`), make("span.clip", it.path), make("span.quiet.clip", `${it.job} · ${it.task}`));
-    const list = (title, links) => [make("h3", `${title}, up to ${LINEAGE_DEPTH} tasks away${links.length === NAMES_A_PAGE ? `; the first ${NAMES_A_PAGE}` : ""}`),
-      links.length ? links.map(link) : make("div.quiet", "Nothing is recorded.")];
-    const lists = error ? problem(error) : [list("It came from", records(tables[0])), list("From it came", records(tables[1]))];
-    this.panel.body.querySelector(".lineage")?.replaceChildren(make("div", lists));
+    this.#trace(path, version, [make("table", Object.entries(facts).map(row)), make("p.quiet", "To read it: ", command("fs get", path, "-")), earlier]);
+  }
+
+  async #listVersions(path) {
+    const rows = await this.#ask(path, `select version, min(finished_at) as at from lineage where path = ${quote(path)}
+group by version order by at desc limit ${NAMES_A_PAGE}`);
+    const entry = ({ version, at }) =>
+      make("button.line", { onclick: () => this.#follow({ path, version }) },
+        make("i.file"), make("span.clip", version), make("span.quiet", new Date(1000 * moment(at)).toLocaleString("en-GB")));
+    if (rows) this.#show(path, rows.length ? rows.map(entry) : empty("No task has read or written this path."));
+  }
+
+  /** Opens a version, which need not be a file any more. */
+  #follow({ path, version, today }) {
+    if (today) return this.describe(today);
+    this.panel.query = "";
+    this.#trace(path.startsWith("/") ? path : "/", version, make("p.quiet", `The version ${version} of ${path}`));
+  }
+
+  async #trace(path, version, facts, skipped = 0) {
+    const number = ++this.#asked;
+    const show = (lineage) => number === this.#asked && this.#show(path, facts, make("div.lineage", lineage));
+    const turn = () => this.#trace(path, version, facts, skipped + ROWS_A_PAGE);
+    show(make("p.quiet", "Loading…"));
+    await trace(version, skipped, { show, turn, follow: (row) => this.#follow(row), note: (query) => (this.panel.query = [this.panel.query, query].filter(Boolean).join(";\n")) });
   }
 
   /** Asks until it is answered. Returns nothing if something else has been asked for since. */

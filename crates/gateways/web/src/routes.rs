@@ -37,6 +37,7 @@ const PAGE: [(&str, &str, &str); 14] = [
     ("/timeline.js", SCRIPT, include_str!("../page/timeline.js")),
     ("/day.js", SCRIPT, include_str!("../page/day.js")),
     ("/panels.js", SCRIPT, include_str!("../page/panels.js")),
+    ("/lineage.js", SCRIPT, include_str!("../page/lineage.js")),
     ("/tools.js", SCRIPT, include_str!("../page/tools.js")),
     ("/chart.js", SCRIPT, include_str!("../page/chart.js")),
     ("/sign-in.js", SCRIPT, include_str!("../page/sign-in.js")),

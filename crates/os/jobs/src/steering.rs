@@ -125,7 +125,13 @@ impl Run<Jobs> for NoteBytes {
             let Some(Directory { team, is_full }) = map.teams.directories.get_mut(&name) else { continue };
             if std::mem::replace(is_full, now_full) != now_full {
                 let kind = if now_full { "team_full" } else { "team_has_room" };
-                txn.log_event(kind, team.clone(), format!("/{name} has {bytes} bytes"));
+                let detail = match bytes == u64::MAX && txn.format().has::<15>() {
+                    true => format!(
+                        "/{name} has too many directories to count; delete some, or raise --sql-memory"
+                    ),
+                    false => format!("/{name} has {bytes} bytes"),
+                };
+                txn.log_event(kind, team.clone(), detail);
             }
         }
         txn.commit_map(map);

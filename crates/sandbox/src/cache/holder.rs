@@ -283,6 +283,19 @@ mod tests {
     }
 
     #[test]
+    fn the_caches_of_all_realms_keep_to_one_limit() {
+        let scratch = tempfile::tempdir().unwrap();
+        let common = Cache::new(scratch.path(), Some(3500), None);
+        let is_found = |(realm, version)| {
+            let folder = common.realms.join(realm);
+            fs::create_dir_all(&folder).unwrap();
+            get(&mut Holder::new(Arc::new(common.sibling_in(&folder))).unwrap(), version) == Lookup::Found
+        };
+        let uses = [("a", 1), ("a", 1), ("b", 1), ("b", 2), ("b", 3), ("a", 1)];
+        assert_eq!(uses.map(is_found), [false, true, false, false, false, false]);
+    }
+
+    #[test]
     fn a_folder_that_others_could_have_filled_is_not_used() {
         let scratch = tempfile::tempdir().unwrap();
         let cache = Arc::new(Cache::new(scratch.path(), None, None));

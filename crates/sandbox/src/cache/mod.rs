@@ -38,6 +38,8 @@ const PART_UNCOUNTED: u64 = 64;
 
 pub struct Cache {
     pub folder: PathBuf,
+    /// The folder of the [realms](crate::places). Each has a cache of its own, and all keep to one limit with the common one.
+    pub realms: PathBuf,
     size: Option<u64>,
     /// Whether keepers run as another user. Then anybody may read an entry who knows its name, which is a secret.
     is_for_another_user: bool,
@@ -55,12 +57,32 @@ impl Cache {
         let whose = blake3::hash(format!("{:?} {owner} {user:?}", machine.nodename()).as_bytes());
         Cache {
             folder: scratch.join(format!("tablestack-inputs-{:.12}", whose.to_hex())),
+            realms: scratch.join(format!("tablestack-teams-{owner}")),
             size,
             is_for_another_user: user.is_some(),
             membership: Mutex::default(),
             allowance: AtomicU64::new(0),
             is_overfull: AtomicBool::new(false),
         }
+    }
+
+    /// The cache of the realm with this folder.
+    pub fn sibling_in(&self, realm: &Path) -> Cache {
+        Cache {
+            folder: realm.join(self.folder.file_name().unwrap_or_default()),
+            realms: self.realms.clone(),
+            is_for_another_user: self.is_for_another_user,
+            ..Cache::new(realm, self.size, None)
+        }
+    }
+
+    /// The folders of all the caches that share its limit.
+    fn family(&self) -> Vec<PathBuf> {
+        let realms = fs::read_dir(&self.realms).into_iter().flatten().flatten().map(|entry| entry.path());
+        let places = realms.chain(self.realms.parent().map(PathBuf::from));
+        let folders = places.map(|place| place.join(self.folder.file_name().unwrap_or_default()));
+        let is_own = |found: fs::Metadata| found.is_dir() && found.uid() == nix::unistd::geteuid().as_raw();
+        folders.filter(|folder| folder.symlink_metadata().is_ok_and(is_own)).collect()
     }
 
     pub fn is_off(&self) -> bool {
@@ -105,7 +127,7 @@ impl Cache {
         let locks = Locks::of(&self.folder)?;
         if locks.set(MEMBERS, Lock::Exclusive)? && locks.are_of(&self.folder) {
             // If this process is killed meanwhile, the bulk must not be left under a name that nobody knows.
-            self.trim(Some(0))?;
+            self.trim_among(std::slice::from_ref(&self.folder), Some(0))?;
             let aside = self.folder.with_extension(random_name()?);
             fs::rename(&self.folder, &aside)?;
             remove_folder(&aside);
@@ -133,21 +155,33 @@ impl Cache {
 
     /// Removes the entries that have been unused for longest, until the cache is within its limit.
     fn trim(&self, size: Option<u64>) -> io::Result<()> {
-        let names =
-            fs::read_dir(&self.folder)?.filter_map(|entry| entry.ok()?.file_name().into_string().ok());
-        let mut entries: Vec<_> = names.filter_map(|name| Some((size_in(&name)?, name))).collect();
-        let mut held: u64 = entries.iter().map(|(bytes, _)| bytes).sum();
+        self.trim_among(&self.family(), size)
+    }
+
+    fn trim_among(&self, folders: &[PathBuf], size: Option<u64>) -> io::Result<()> {
+        let mut entries = Vec::new();
+        for folder in folders {
+            let names = fs::read_dir(folder)
+                .into_iter()
+                .flatten()
+                .filter_map(|entry| entry.ok()?.file_name().into_string().ok());
+            entries.extend(names.filter_map(|name| Some((size_in(&name)?, folder, name))));
+        }
+        let mut held: u64 = entries.iter().map(|(bytes, ..)| bytes).sum();
         let disk = rustix::fs::statvfs(&self.folder)?;
         let room = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(held);
         let limit = size.map_or(room / PART_OF_ROOM, |size| size.min(room - room / PART_OF_ROOM));
         let allowance = limit / PART_UNCOUNTED;
         if held > limit - allowance {
-            let locks = Locks::of(&self.folder)?;
-            let used_at = |name: &str| self.folder.join(name).join(SEAL).metadata()?.modified();
-            entries.sort_by_cached_key(|(_, name)| used_at(name).ok());
-            for (bytes, name) in entries {
-                if held > limit - allowance && locks.set(&name, Lock::Exclusive)? {
-                    remove_folder(&self.folder.join(&name));
+            let used_at = |folder: &Path, name: &str| folder.join(name).join(SEAL).metadata()?.modified();
+            entries.sort_by_cached_key(|(_, folder, name)| used_at(folder, name).ok());
+            for (bytes, folder, name) in entries {
+                // Another worker may be removing that cache.
+                if held > limit - allowance
+                    && let Ok(locks) = Locks::of(folder)
+                    && locks.set(&name, Lock::Exclusive)?
+                {
+                    remove_folder(&folder.join(&name));
                     held -= bytes;
                     locks.set(&name, Lock::None)?;
                 }

@@ -2,6 +2,7 @@
 
 use super::cannot;
 use crate::Settings;
+use crate::places::Share;
 use crate::secrets::{Mounts, changed_beside, credentials_beside, secrets};
 use nix::errno::Errno;
 use nix::mount::{MsFlags, mount};
@@ -10,6 +11,7 @@ use nix::unistd::{self, User};
 use std::collections::BTreeSet;
 use std::ffi::CString;
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
@@ -68,15 +70,16 @@ impl Forbidden {
 pub fn change_user(name: &str, settings: &Settings) -> Result<Forbidden, SandboxError> {
     let searched = settings.access_paths.iter().map(|path| (path.clone(), changed_beside(path))).collect();
     let forbidden = Forbidden { user: name.into(), searched, secrets: secrets(settings) };
-    become_user(name).map_err(cannot(format_args!("run programs as {name}")))?;
+    become_user(name, settings.share.as_ref().and_then(|share| share.group))
+        .map_err(cannot(format_args!("run programs as {name}")))?;
     forbidden.check()?;
     Ok(forbidden)
 }
 
-fn become_user(name: &str) -> io::Result<()> {
+fn become_user(name: &str, group: Option<u32>) -> io::Result<()> {
     let user = User::from_name(name)?.ok_or_else(|| io::Error::other("there is no such user"))?;
     unistd::initgroups(&CString::new(name)?, user.gid)?;
-    unistd::setgid(user.gid)?;
+    unistd::setgid(group.map_or(user.gid, Into::into))?;
     Ok(unistd::setuid(user.uid)?)
 }
 
@@ -88,7 +91,10 @@ pub fn hide(settings: &Settings) -> io::Result<Covers> {
     // Folders come first, since a link into one leads elsewhere once that is covered.
     let (folders, files): (Vec<_>, Vec<_>) =
         secrets(settings).into_iter().partition(|secret| secret.is_dir());
-    folders.iter().try_for_each(|folder| cover(folder).map(drop))?;
+    folders.iter().try_for_each(|folder| match &settings.share {
+        Some(share) if share.top() == folder => cover_all_but(share),
+        _ => cover(folder).map(drop),
+    })?;
     // One cover may lie on another, if two paths lead to the same folder.
     let folders = folders.into_iter().map(|folder| Ok((folder.clone(), identity(&folder))));
     let files = files.into_iter().map(|file| cover(&file).map(|cover| (file, cover)));
@@ -115,6 +121,22 @@ fn cover(secret: &Path) -> io::Result<Option<(u64, u64)>> {
         Err(Errno::ENOENT) => Ok(None),
         mounted => Ok(mounted.map(|()| identity(cover))?),
     }
+}
+
+/// Covers the folders of the other realms, also of those that come later.
+fn cover_all_but(share: &Share) -> io::Result<()> {
+    let own = File::open(&share.folder)?;
+    mount(Some("hidden"), share.top(), Some("tmpfs"), MsFlags::empty(), Some("mode=111"))?;
+    fs::create_dir(&share.folder)?;
+    let source = format!("/proc/self/fd/{}", own.as_raw_fd());
+    mount(Some(&*source), &share.folder, None::<&str>, MsFlags::MS_BIND | MsFlags::MS_REC, None::<&str>)?;
+    Ok(mount(
+        None::<&str>,
+        share.top(),
+        None::<&str>,
+        MsFlags::MS_REMOUNT | MsFlags::MS_RDONLY,
+        None::<&str>,
+    )?)
 }
 
 fn enter_namespaces() -> io::Result<()> {

@@ -46,6 +46,10 @@ pub fn fence_off(settings: &Settings) -> io::Result<Above> {
             }
         }
     }
+    if let Some(share) = &settings.share {
+        rules =
+            rules.add_rule(PathBeneath::new(File::open(&share.folder)?, rights)).map_err(io::Error::other)?;
+    }
     match rules.restrict_self().map_err(io::Error::other)?.ruleset {
         RulesetStatus::NotEnforced => Err(io::Error::other("this system has no Landlock")),
         _ => Ok(above),

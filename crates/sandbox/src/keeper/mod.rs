@@ -316,7 +316,7 @@ pub(crate) fn cannot<E: Display>(what: impl Display) -> impl FnOnce(E) -> Sandbo
 }
 
 /// The scratch folder is unusable, which is the worker's fault and no task's.
-fn no_folder(scratch: &Path) -> impl FnOnce(io::Error) -> SandboxError {
+pub(crate) fn no_folder(scratch: &Path) -> impl FnOnce(io::Error) -> SandboxError {
     move |error| {
         SandboxError::Blamed(Blame::Worker, format!("cannot make a folder in {}: {error}", scratch.display()))
     }

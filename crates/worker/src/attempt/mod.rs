@@ -25,7 +25,7 @@ use crate::host::Host;
 use crate::kinds;
 use crate::outfit::Gpus;
 use crate::piece::Piece;
-use crate::sandbox::{GPU_VARIABLES, MEMORY_VARIABLE, Sandbox, SandboxError, Watchdog};
+use crate::sandbox::{GPU_VARIABLES, MEMORY_VARIABLE, Sandbox, SandboxError, Sandboxes, Watchdog};
 use crate::transfers::Transfers;
 use crate::watchdogs::Watchdogs;
 use effects::Draft;
@@ -267,8 +267,14 @@ impl Attempt {
         self.length = length;
     }
 
+    /// Those of the task's realm.
+    pub fn sandboxes(&self) -> Option<Arc<dyn Sandboxes>> {
+        let all = self.workshop.host.settings.sandboxes.clone()?;
+        Some(self.assignment.realm.as_deref().and_then(|realm| all.clone().of_realm(realm)).unwrap_or(all))
+    }
+
     pub async fn open_sandbox(&self) -> Result<Box<dyn Sandbox>, AttemptError> {
-        let Some(sandboxes) = &self.workshop.host.settings.sandboxes else {
+        let Some(sandboxes) = self.sandboxes() else {
             return Err(AttemptError::Blamed(Blame::Unclear, "its worker cannot run programs".into()));
         };
         match sandboxes.open().await {

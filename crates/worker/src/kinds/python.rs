@@ -26,7 +26,7 @@ const WARM_BYTES: u64 = 256 << 20;
 
 pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Result<Outcome, AttemptError> {
     let host = attempt.host();
-    let (Some(interpreters), Some(sandboxes)) = (&host.interpreters, &host.settings.sandboxes) else {
+    let (Some(interpreters), Some(sandboxes)) = (&host.interpreters, &attempt.sandboxes()) else {
         return Err(AttemptError::Blamed(Blame::Unclear, "its worker cannot run Python".into()));
     };
     let (values, (preface, call)) = (Values { interpreters, sandboxes: &**sandboxes }, Preface::split(call));

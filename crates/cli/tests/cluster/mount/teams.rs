@@ -58,3 +58,20 @@ fn a_lock_outlasts_the_closing_of_its_directory_as_on_a_local_disk() {
     );
     assert_eq!(bob.shell(&on_mounts).ok().text(), "held\ntaken\n");
 }
+
+#[test]
+fn an_open_file_is_followed_to_its_new_place_beside_a_closed_directory() {
+    let cluster = Cluster::with_teams(&["--workers=0"]);
+    let Some(bob) = Mount::new(&cluster, "bob", &["--cluster", &cluster.path("bob.toml")]) else { return };
+    let admin = format!("{} --cluster {}", env!("CARGO_BIN_EXE_tablestack"), cluster.path("access.toml"));
+    let close = |team| format!("{admin} team set {team} --directory /{team} >/dev/null");
+    for (path, meanwhile, target) in [
+        ("work/run/log", format!("{admin} fs mv /work/run /work/old; {}", close("vision")), "/work/old/log"),
+        ("logs/now/log", format!("{admin} fs mv /logs/now/log /archive/2027/log"), "/archive/2027/log"),
+        ("a/b/c/log", format!("{}; {admin} fs mv /a/b/c/log /a/d/log", close("speech")), "/a/d/log"),
+    ] {
+        cluster.put(&format!("/{path}"), b"began\n");
+        bob.shell(&format!("exec 3>>{path}; {meanwhile}; echo ended >&3; sync /dev/fd/3; flock 3")).ok();
+        assert_eq!(cluster.get(target), b"began\nended\n", "{path}");
+    }
+}

@@ -5,11 +5,11 @@
 
 use super::{error, log, script};
 use crate::driving::Background;
-use crate::harness::{Cluster, Outcome, eventually, report_untested};
+use crate::harness::{Cluster, Outcome, eventually, files_under, report_untested};
 use serde_json::json;
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{PermissionsExt, symlink};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::thread;
 use std::time::Duration;
@@ -289,6 +289,67 @@ while call(446, rules, 0) == 0: pass";
     assert!(worker.terminate() && !Path::new(&ran).exists());
     let _worker = start_confined_worker(&cluster, use_up, &["--trust-programs"]);
     cluster.with_job("run", "trusted", [script("t", "true", json!({}))]).ok();
+}
+
+#[test]
+fn no_guard_lets_a_program_read_the_running_tasks_or_cached_inputs_of_a_team_with_a_directory() {
+    if !(can_confine() && rustix::process::geteuid().is_root()) {
+        return report_untested("root, user namespaces and Landlock");
+    }
+    let cluster = Cluster::with_teams(&["--workers=0", "--partitions=1"]);
+    cluster.close("vision");
+    cluster.put("/vision/large", &b"hush\n".repeat(1 << 20));
+    fs::set_permissions(cluster.path(""), Permissions::from_mode(0o755)).unwrap();
+    for guard in ["namespaces", "landlock", "user"] {
+        let [scratch, notes] = ["scratch", "notes"].map(|it| cluster.path(&format!("{guard}-{it}")));
+        for folder in [&scratch, &notes] {
+            fs::create_dir(folder)
+                .and_then(|()| fs::set_permissions(folder, Permissions::from_mode(0o1777)))
+                .unwrap();
+        }
+        let flags = ["--slots=3", "--scratch", &scratch];
+        let worker = match guard {
+            "namespaces" => cluster.start_worker(&flags),
+            "landlock" => start_confined_worker(&cluster, "", &flags),
+            _ => cluster.start_worker(&[&flags[..], &["--run-as=nobody"]].concat()),
+        };
+        let submit = |who: &str, job: &str, text: &str, inputs| {
+            let task =
+                script("t", text, json!({"inputs": inputs, "env": {"NOTES": notes, "SCRATCH": scratch}}));
+            let (access, name) = (cluster.path(&format!("{who}.toml")), format!("{guard}-{job}"));
+            cluster
+                .run_with_input(
+                    &["--cluster", &access, "submit", "-", "--name", &name],
+                    format!("{task}\n").as_bytes(),
+                )
+                .ok();
+            name
+        };
+        // The search prints where it finds the team's bytes. It begins before the team has any folder on this worker.
+        let search = r#"until [ -s $NOTES/places ]; do sleep 0.05; done
+            grep -rls hush $SCRATCH $(cat $NOTES/places) /proc/$(cat $NOTES/id)/cwd/ /proc/$(cat $NOTES/id)/root$SCRATCH; echo end"#;
+        let early = submit("bob", "early", &format!("touch $NOTES/early; {search}"), json!({}));
+        eventually("the stranger's program runs", || Path::new(&notes).join("early").exists());
+        let work = r#"head -1 small > $TMPDIR/own; echo $$ > $NOTES/id; echo $PWD $TMPDIR/own > $NOTES/places
+            until [ -e $NOTES/end ]; do sleep 0.05; done; cat $TMPDIR/own; tail -1 large"#;
+        let own =
+            submit("ann", "own", work, json!({"large": "/vision/large", "small": "/vision/deep/small"}));
+        cluster.run(&["job", "wait", &early]).ok();
+        let late = submit("cy", "late", search, json!({"large": "/open/large"}));
+        cluster.run(&["job", "wait", &late]).ok();
+        assert_eq!(
+            [early, late].map(|job| log(&cluster, &job, "t")["stdout"].clone()),
+            ["end\n"; 2],
+            "{guard}"
+        );
+        fs::write(format!("{notes}/end"), "").unwrap();
+        cluster.run(&["job", "wait", &own]).ok();
+        assert_eq!(log(&cluster, &own, "t")["stdout"], "hushhush\n", "{guard}");
+        let is_cached =
+            |path: &PathBuf| path.ends_with("l/w/large") && fs::read(path).unwrap().starts_with(b"hush");
+        assert!(files_under(Path::new(&scratch)).iter().any(is_cached), "{guard}");
+        assert!(worker.terminate());
+    }
 }
 
 #[test]

@@ -370,6 +370,28 @@ fn a_rescued_directory_is_closed_while_any_team_has_a_directory() {
 }
 
 #[test]
+fn a_teams_large_tree_is_counted_in_little_memory_and_lifts_no_ceiling() {
+    let cluster = Cluster::with_teams(&["--stores=1", "--partitions=2", "--workers=1", "--sql-memory=24M"]);
+    let grow = |job, path: fn(usize, usize) -> String| {
+        let writes =
+            |n| Vec::from_iter((0..1000).map(|k| json!({"path": path(n, k), "bytes": u8::from(k == 0)})));
+        let tasks = (0..200).map(|n| json!({"id": format!("{n}"), "sim": {"writes": writes(n)}}));
+        cluster.with_job("run", job, tasks).ok();
+    };
+    grow("tree", |n, k| format!("/speech/{n}/{k}/done"));
+    cluster.run(&["team", "set", "speech", "--directory=/speech", "--bytes=1T"]).ok();
+    let mut session = cluster.session();
+    assert_eq!(session.query("select bytes from teams where team = 'speech'"), "200");
+
+    grow("row", |n, k| format!("/speech/row/{n}-{k}/done"));
+    cluster.run(&["team", "set", "vision", "--directory=/vision", "--bytes=1M"]).ok();
+    session.await_rows("select team from teams where is_full order by 1", "speech\nvision");
+    assert!(
+        session.query("select detail from events where kind = 'team_full'").contains("too many directories")
+    );
+}
+
+#[test]
 fn a_team_at_its_ceiling_on_bytes_is_told_so_and_can_delete() {
     let cluster = Cluster::with_teams(&["--workers=1"]);
     cluster.run(&["team", "set", "vision", "--directory=/vision", "--bytes=4M"]).ok();

@@ -86,6 +86,7 @@ def await_report(job, **outcome):
 def sign_in(health):
     browser.get(ORIGIN)
     expect("#notice", "^Sign in with the link")
+    assert "Loading" not in text("body")
     browser.get("about:blank")
     browser.get_log("browser")
     browser.get(LINK)
@@ -324,7 +325,7 @@ def see_a_jobs_page_freeze():
     os.kill(own["pid"], signal.SIGSTOP)
     try:
         eventually("eight stale panels", lambda: len(find("section.stale")) == 8)
-        assert not text("#notice"), "the request has timed out before"
+        expect("#notice", "slow to answer")
     finally:
         os.kill(own["pid"], signal.SIGCONT)
     eventually("fresh panels", lambda: not find("section.stale"))
@@ -357,7 +358,7 @@ def wait_after_a_slow_read_of_tasks():
 
 def come_back_to_a_hidden_page():
     submit("job", [{"id": "long", "sim": {"sleep_ms": 3_600_000}}], state="running")
-    for page, live_panels in (("job#name=job", 8), ("", 8)):
+    for page, live_panels in (("job#name=job", 8), ("", 9)):
         browser.get(f"{ORIGIN}/{page}")
         expect("#failures", "No task has failed")
         browser.execute_script("Object.defineProperty(document, 'hidden', {value: true, configurable: true})")
@@ -414,7 +415,7 @@ def look_into_the_past():
     expect("#files .lineage", r"From it came.*/a/0.*2\s+/sorted")
     find("#jobs input")[0].send_keys("it's")
     expect("#jobs", "No job has that")
-    find("#jobs input")[0].send_keys(Keys.BACKSPACE * 4, "igh")
+    find("#jobs input")[0].send_keys(Keys.BACKSPACE * 4, "IGH")
     expect("#health", "healthy")
     worker = next(node for node in nodes if node["role"] == "worker")
     os.kill(worker["pid"], signal.SIGKILL)
@@ -426,6 +427,52 @@ def look_into_the_past():
     expect("#stragglers", r"align-3 worker-\S+ 1 [\d.]+ s")
     expect("#retries", r"sort 1 worker-\S+ .*1")
     photograph("timeline")
+
+
+def follow_a_long_chain_to_the_files_of_today():
+    def copy(id, source, target, **more):
+        return {"id": id, "exec": {"argv": ["cp", "i", "o"], "inputs": {"i": source}, "outputs": {"o": target}}, **more}
+
+    tablestack("fs", "put", "-", "/0", input="bad")
+    chain = [copy(f"c{n}", f"/{n}", f"/{n + 1}", after=[f"c{n - 1}"] * (n > 0)) for n in range(5)]
+    fan = {"argv": ["sh", "-c", "mkdir o; cd o; touch $(seq 230)"], "inputs": {"i": "/5"}, "outputs": {"o/": "/many"}}
+    submit("chain", [*chain, {"id": "fan", "after": ["c4"], "exec": fan}], state="done")
+    tablestack("fs", "rm", "/1")
+    tablestack("fs", "put", "--force", "-", "/2", input="unrelated")
+    tablestack("fs", "mv", "/5", "/final")
+    tablestack("fs", "put", "--force", "-", "/0", input="good")
+    browser.refresh()
+    click("#files .line", "0")
+    expect("#files .lineage", "Nothing is recorded of this version")
+    click("#files button", "Earlier versions")
+    expect("#files .line", r"^\d+\s+\d\d/")
+    click("#files .line")
+    expect("#files .lineage", r"1 to 200 of 235.*replaced: /1.*replaced: /2.*4\s+/4.*5\s+/final")
+    photograph("lineage")
+    click("#files button", "Next page")
+    expect("#files .lineage", r"201 to 235 of 235.*/many/99\s+chain · fan$")
+    click("#files .lineage .line", "/many/99")
+    click("#files .lineage .line", "replaced: /2")
+    expect("#files", r"The version \d+ of /2.*It came from.*/1.*/0.*From it came.*/final")
+
+
+def count_workers_once_and_read_long_ids():
+    ids = [f"call_variants/cohort_2026/NA12811/chr{n}" for n in range(12)]
+    submit("job", [{"id": id, "sim": {"sleep_ms": 3000 if id.endswith("chr7") else 10}} for id in ids], state="done")
+    for is_last in (False, True):
+        with open(f"{FOLDER}/nodes.json") as file:
+            os.kill(next(node["pid"] for node in json.load(file) if node["role"] == "worker"), signal.SIGKILL)
+        expect("#workers .note", "^1 lost$")
+        if not is_last:
+            tablestack("up", "--dir", FOLDER)
+            expect("#workers .note", "^1 active$")
+    click("#jobs a", "job")
+    expect("#stragglers", "chr7")
+    for width in (1440, 420):
+        browser.set_window_size(width, 1700)
+        overflow = "const it = document.querySelector('#stragglers .body'); return it.scrollWidth - it.clientWidth"
+        eventually("figures in view", lambda overflow=overflow: browser.execute_script(overflow) <= 0)
+        photograph(f"stragglers-{width}")
 
 
 def see_teams_and_a_paused_job():

@@ -177,6 +177,20 @@ fn teams_and_a_paused_job_are_shown() {
 }
 
 #[test]
+fn a_files_lineage_follows_versions_to_the_files_of_today() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "follow_a_long_chain_to_the_files_of_today");
+}
+
+#[test]
+fn a_restarted_worker_counts_once_and_long_ids_leave_their_figures_in_view() {
+    let cluster = Cluster::unstarted();
+    let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();
+    browse(&cluster, &said, "count_workers_once_and_read_long_ids");
+}
+
+#[test]
 fn a_page_whose_observer_is_revoked_is_emptied() {
     let cluster = Cluster::unstarted();
     let said = cluster.up_with(&["--partitions=1", "--workers=1", "--disk-reserve=16M"]).ok();

@@ -42,8 +42,9 @@ const WITHOUT_REFERENCES: &str = "\
     backups backup_pins pinned_blobs pinned_uploads stalled_jobs \
     backups backup_pins pinned_blobs pinned_uploads \
     chore_numbers chores \
-    counted_jobs node_spans task_followers team_minutes team_slots \
+    counted_jobs holder_spans node_spans task_followers team_minutes team_slots \
     lineage_counts lineage_jobs lineage_orphans lineage_outside lineage_polls lineage_reads lineage_records lineage_sheets \
+    lineage_outside_versions lineage_released \
     allowances leads share_totals sharing slot_reports team_shares \
     heartbeats holder_rings holder_scans holder_totals holders holding_counts holdings lost_volumes \
     balancing_volumes bulletins drains forgotten_changes holder_credentials lost_blobs lost_uploads reservations \

@@ -12,6 +12,7 @@ use super::paths::{Path, Stems};
 use crate::services::Services;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use tablestack_engine::Database;
 use tablestack_engine::streams::RawMessage;
 use tablestack_files::{FileMessage, Key};
@@ -25,6 +26,9 @@ use tablestack_tables::{Portion, Window};
 
 /// So many leaves of names take a few megabytes unpacked.
 const FEW_LEAVES: usize = 512;
+/// A count of bytes aims to learn of so many directories with each question. On each level it first asks about only a few.
+const DIRECTORIES_AT_ONCE: usize = 32 << 10;
+const FIRST_PACE: usize = 64;
 
 /// The names that one partition is to show.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -418,17 +422,43 @@ fn read_ahead(snapshot: &Database, from: &[(Key, Node)]) -> Vec<(Inode, Vec<(Key
     ahead
 }
 
-/// The size of all the files below a path, whoever asks.
+/// The size of all the files below a path, whoever asks. It goes depth first, so it holds few of the directories at a time.
 pub async fn bytes_within(wanted: &Wanted, top: &str) -> Result<u64> {
-    let Survey { shares, .. } = survey_from(wanted, top, usize::MAX, ClosedNames::default()).await?;
-    let questions = Vec::from_iter(shares.into_iter().map(|(partition, share)| (partition, BytesOf(share))));
-    Ok(wanted
-        .snapshot
-        .ask_each(questions)
-        .await?
-        .into_iter()
-        .map(|(_, bytes)| bytes)
-        .fold(0, u64::saturating_add))
+    let node = match look_up(wanted, top).await? {
+        Some((_, node)) if node.is_directory() => node,
+        _ => return Ok(0),
+    };
+    let (away, mut heard, mut survey) = (Away::gather(wanted).await?, Heard::default(), Survey::default());
+    // Each level has its depth, the directories that wait there, and how many of them are taken next.
+    let mut levels = vec![(1_usize, vec![Step { landmark: node.inode, path: Path::new(None), node }], 1)];
+    let (mut bytes, mut shared, mut waiting, mut charged) = (0_u64, 0, 1, 0);
+    while let Some((depth, mut steps, pace)) = levels.pop() {
+        let parents = steps.split_off(steps.len().saturating_sub(pace));
+        let taken = parents.len();
+        let mut below = survey.share_out(wanted, parents, &away, &mut heard).await?;
+        below.retain(|step| step.node.inode != step.landmark);
+        if depth.is_power_of_two() {
+            below.iter_mut().for_each(|step| step.landmark = step.node.inode);
+        }
+        (shared, waiting) = (shared + taken, waiting - taken + below.len());
+        wanted.charge(2 * waiting.saturating_sub(charged), 0)?;
+        charged = charged.max(waiting);
+        let next_pace =
+            (taken * DIRECTORIES_AT_ONCE / below.len().max(1)).clamp(1, DIRECTORIES_AT_ONCE.min(16 * taken));
+        levels.extend(
+            [(depth, steps, next_pace), (depth + 1, below, FIRST_PACE)]
+                .into_iter()
+                .filter(|it| !it.1.is_empty()),
+        );
+        if shared >= DIRECTORIES_AT_ONCE || levels.is_empty() {
+            let questions = Vec::from_iter(
+                mem::take(&mut survey.shares).into_iter().map(|(at, share)| (at, BytesOf(share))),
+            );
+            let sums = wanted.snapshot.ask_each(questions).await?;
+            (bytes, shared) = (sums.into_iter().fold(bytes, |sum, (_, more)| sum.saturating_add(more)), 0);
+        }
+    }
+    Ok(bytes)
 }
 
 #[derive(Serialize, Deserialize)]
