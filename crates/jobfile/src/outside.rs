@@ -35,7 +35,10 @@ pub fn encode_work(work: &Work, usual: Format) -> Encoded<Work> {
 
 /// The `needs` of a task, and a worker that reaches the URLs of its `work`.
 pub fn with_reach(needs: &Needs, work: &Work) -> Result<Needs, String> {
-    let Some(transfers) = transfers(work) else { return Ok(needs.clone()) };
+    transfers(work).map_or_else(|| Ok(needs.clone()), |transfers| reaching(needs, transfers))
+}
+
+fn reaching(needs: &Needs, transfers: &Transfers) -> Result<Needs, String> {
     let mut demand = Demand::clone(needs);
     demand.labels.extend(transfers.labels());
     match demand.labels.len() <= MAX_RESOURCE_NAMES {
@@ -54,14 +57,15 @@ impl Export {
         if id.len() > longest {
             return Err(format!("the id of a task with a URL among its outputs has at most {longest} bytes"));
         }
-        let exports = outputs.clone();
+        let exports = Vec::from_iter(outputs.iter().map(|(_, url)| url.clone()));
         // The arguments are only for people to read.
-        let argv = vec!["export".into(), exports[0].1.to_string()];
+        let argv = vec!["export".into(), exports[0].to_string()];
         let outside = Some(Box::new(Transfers { exports, ..Transfers::default() }));
         let program =
             Program { command: Command { argv, ..Command::default() }, outside, ..Program::default() };
         let work = Work::Exec(Box::new(program));
-        let needs = with_reach(Needs::NONE, &work)?;
+        // Only the outputs' names tell which URLs are folders.
+        let needs = reaching(Needs::NONE, &Transfers { outputs: outputs.clone(), ..Transfers::default() })?;
         Ok(Some(Export { id: format!("{id}{EXPORT_SUFFIX}").into(), work, needs }))
     }
 }

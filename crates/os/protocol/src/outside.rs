@@ -34,7 +34,7 @@ pub struct Transfers {
     /// The task only commits these, each as its [copy](Url::copy).
     pub outputs: Vec<(String, Url)>,
     /// A task that has these runs no program. It publishes the copies that the task before it has committed.
-    pub exports: Vec<(String, Url)>,
+    pub exports: Vec<Url>,
 }
 
 /// The version of an object, a file or a folder that an attempt has read or written.
@@ -163,12 +163,11 @@ impl fmt::Display for Url {
 }
 
 impl Transfers {
-    /// The labels that the task needs. They name folders, so that the tasks of an array share one queue.
+    /// The labels that a program needs. They name folders, so that the tasks of an array share one queue.
     pub fn labels(&self) -> impl Iterator<Item = Name> {
         let folder =
             |(name, url): &(String, Url)| if name.ends_with('/') { url.clone() } else { url.parent() };
-        let entries = self.inputs.iter().chain(&self.outputs).chain(&self.exports);
-        let mut folders: BTreeSet<_> = entries.map(folder).collect();
+        let mut folders: BTreeSet<_> = self.inputs.iter().chain(&self.outputs).map(folder).collect();
         while folders.len() > FOLDERS && !folders.iter().all(Url::is_top) {
             let depth = |url: &Url| if url.is_top() { 0 } else { url.0.matches('/').count() };
             let deepest = folders.iter().map(depth).max().unwrap_or(0);
@@ -210,6 +209,12 @@ mod tests {
         assert!("file:///a/./b".parse::<Url>().is_err() && "gs://b/a".parse::<Url>().is_err());
         assert_eq!(url("s3://b/a b/").copy().as_str(), "/.outside/s3/b/a b");
         assert_eq!(url("file:///").join("a").unwrap().copy().as_str(), "/.outside/file/a");
+    }
+
+    #[test]
+    fn an_export_has_the_bytes_of_format_14() {
+        let export = Transfers { exports: vec![url("s3://b/a")], ..Transfers::default() };
+        assert_eq!(crate::codec::encode(&export)[..], *b"\0\0\x01\x08s3://b/a");
     }
 
     #[test]

@@ -88,7 +88,7 @@ pub async fn is_untouched(attempt: &Attempt, url: &Url, copy: &Tree) -> Result<b
     Ok(looks.try_all(async |is_same| is_same).await?)
 }
 
-pub async fn run(attempt: &mut Attempt, outputs: Vec<(String, Url)>) -> Result<Outcome, AttemptError> {
+pub async fn run(attempt: &mut Attempt, outputs: Vec<Url>) -> Result<Outcome, AttemptError> {
     attempt.begin_work();
     let files = match export_all(attempt, outputs).await {
         Ok(files) => files,
@@ -123,7 +123,7 @@ struct Exported {
 ///
 /// A later job's file may stand in for a file, since it would have replaced that anyway. But its folder takes the place of
 /// the whole copy, whose files would then be missing outside.
-async fn list_copy(attempt: &Attempt, name: &str, url: &Url) -> Result<Tree, AttemptError> {
+async fn list_copy(attempt: &Attempt, url: &Url) -> Result<Tree, AttemptError> {
     let gone = || AttemptError::Failed(format!("{} was removed before its export", url.copy()));
     let top = find_copy(attempt, url).await?.ok_or_else(gone)?;
     let (is_folder, task) = (top.is_directory(), &attempt.assignment);
@@ -134,7 +134,7 @@ async fn list_copy(attempt: &Attempt, name: &str, url: &Url) -> Result<Tree, Att
     let is_rival = |it: &Sealed| {
         it.writer.is_some_and(|(job, _)| job > task.job) && task.lineage.as_deref() != Some(&it.imprint.seal)
     };
-    if is_folder != name.ends_with('/') || is_folder && tree.values().filter_map(Node::sealed).any(is_rival) {
+    if is_folder && (tree[""].sealed().is_none() || tree.values().filter_map(Node::sealed).any(is_rival)) {
         return Err(AttemptError::Failed(format!(
             "a later job has made {url}, or a part of it, before this job's was exported; run the program again"
         )));
@@ -142,11 +142,11 @@ async fn list_copy(attempt: &Attempt, name: &str, url: &Url) -> Result<Tree, Att
     Ok(tree)
 }
 
-async fn export_all(attempt: &mut Attempt, outputs: Vec<(String, Url)>) -> Result<Vec<Exported>, Setback> {
+async fn export_all(attempt: &mut Attempt, outputs: Vec<Url>) -> Result<Vec<Exported>, Setback> {
     let mut files = Vec::new();
-    for (name, url) in outputs {
-        let tree = list_copy(attempt, &name, &url).await?;
-        if name.ends_with('/') {
+    for url in outputs {
+        let tree = list_copy(attempt, &url).await?;
+        if tree[""].is_directory() {
             outside_of(attempt)?.make_folder(&url).await?;
         }
         for (suffix, node) in tree {
