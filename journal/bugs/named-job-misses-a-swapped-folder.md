@@ -8,6 +8,6 @@
 
 **Fix.** It also looks at when each directory was moved: the input, those in it, and those above it.
 
-**Test.** `submitting::an_ended_job_is_no_success_once_a_folder_of_its_input_is_swapped`.
+**Test.** `submitting::an_ended_job_is_no_success_once_a_folder_above_its_input_is_swapped`.
 
 **Cost.** Such a command looks up the directories above the inputs too.

@@ -20,6 +20,7 @@ use tablestack_client::submit::{Pace, Submission};
 use tablestack_client::{Client, Error, Options};
 use tablestack_net::{Access, Connector};
 use tablestack_protocol::files::VersionId;
+use tablestack_protocol::jobs::JobState;
 use tablestack_sql_client::{self as sql, Piece};
 
 #[pyclass(frozen, module = "tablestack._native")]
@@ -86,6 +87,11 @@ impl Connection {
             other => other,
         };
         let job = self.home.wait(python, async { submission.send(file).await.map_err(halfway) })?;
+        if job.state == JobState::Cancelled && job.sealed.is_none() {
+            return Err(errors::Error::new_err(format!(
+                "job {name} was cancelled before its file was saved"
+            )));
+        }
         if had_ended {
             let advice = "remove it or choose another name to run it anew";
             let warning = format!("nothing ran: job {name} had already ended; {advice}");

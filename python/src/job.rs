@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
-use tablestack_client::growing::{self, Ended, Feeder, Releaser, Value};
+use tablestack_client::growing::{self, Ended, Feeder, Refused, Releaser, Value};
 use tablestack_client::jobs::NotFound;
 use tablestack_client::{Client, Error};
 use tablestack_jobfile::Export;
@@ -167,8 +167,10 @@ pub struct Job {
     job: jobs::Job,
     feeder: Feeder,
     releaser: Releaser,
-    /// Whether a follower has passed on the feeder's failure.
-    has_told_failure: AtomicBool,
+    /// Whether a follower has told of the tasks that the feeder could not save.
+    has_told_refusal: AtomicBool,
+    /// The id of the last signed task that was queued.
+    last_signed: Mutex<Option<String>>,
     /// The workers as they were last seen, and whether a task that fits none has been warned of.
     workforce: Mutex<(Workforce, bool)>,
     /// The partitions at which `has_task` has waited for the tasks that were on their way.
@@ -178,6 +180,7 @@ pub struct Job {
 /// The job's state and flaw; its tasks, and those done, failed and skipped; its digest; and the tasks reused.
 type Report = (String, Option<String>, u64, u64, u64, u64, String, u64);
 /// A task's id, its state, its error, its value (bytes, a [`LargeValue`] or `None`), and its identity.
+/// A task that could not be saved is `refused`, and has the exception for its value.
 type Ending = (String, &'static str, Option<String>, Py<PyAny>, Option<u64>);
 /// The exit code, and what was printed on each stream.
 type Log = (Option<u8>, Vec<u8>, Vec<u8>);
@@ -196,7 +199,8 @@ impl Job {
             client: client.clone(),
             job,
             feeder,
-            has_told_failure: AtomicBool::new(false),
+            has_told_refusal: AtomicBool::new(false),
+            last_signed: Mutex::default(),
             workforce: Mutex::default(),
             awaited_homes: Mutex::default(),
         }
@@ -254,13 +258,13 @@ impl Job {
     }
 
     /// Tasks that were never saved will never end. If the job was stopped, its follower finds that out.
-    async fn feeder_failure(&self) -> Arc<Error> {
-        let failure = self.feeder.failure().await;
-        let is_stopped = matches!(failure.named(), Some(JobRefusal::Is(_)));
-        if is_stopped || self.has_told_failure.swap(true, Ordering::Relaxed) {
+    async fn refusal(&self) -> Refused {
+        let refused = self.feeder.refused().await;
+        let is_stopped = matches!(refused.error.named(), Some(JobRefusal::Is(_)));
+        if is_stopped || self.has_told_refusal.swap(true, Ordering::Relaxed) {
             std::future::pending::<()>().await;
         }
-        failure
+        refused
     }
 }
 
@@ -287,6 +291,11 @@ impl Job {
         self.client.jobs().may_steer(&self.job)
     }
 
+    #[getter]
+    fn last_signed(&self) -> Option<String> {
+        self.last_signed.lock().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
     fn add(
         &self,
         python: Python<'_>,
@@ -297,7 +306,11 @@ impl Job {
     ) -> PyResult<()> {
         let task = needs.task(id, what, after)?;
         self.check_fit(python, &task)?;
-        self.home.seldom_wait(python, self.feeder.add(task))
+        self.home.seldom_wait(python, self.feeder.add(task))?;
+        if needs.signature.is_some() {
+            *self.last_signed.lock().unwrap_or_else(PoisonError::into_inner) = Some(id.into());
+        }
+        Ok(())
     }
 
     fn add_constant(&self, python: Python<'_>, id: [u8; 16], bytes: &[u8]) -> PyResult<()> {
@@ -308,9 +321,18 @@ impl Job {
         self.home.wait(python, self.feeder.flush())
     }
 
+    /// Like `endings`, but it also tells of the tasks that this program could not save.
     fn follow(this: Py<Job>) -> Follower {
+        Follower { tells_refusal: true, ..Job::endings(this) }
+    }
+
+    fn endings(this: Py<Job>) -> Follower {
         let Job { home, client, job, .. } = this.get();
-        Follower { follower: home.enter(|| growing::Follower::new(client, job)), job: this }
+        Follower {
+            follower: home.enter(|| growing::Follower::new(client, job)),
+            job: this,
+            tells_refusal: false,
+        }
     }
 
     /// Varies the stem of a made-up id until it has the home of `other`.
@@ -365,7 +387,7 @@ impl Job {
     }
 
     fn close(&self, python: Python<'_>) -> PyResult<()> {
-        self.home.wait(python, self.client.jobs().close(self.job.id))
+        self.home.wait(python, self.client.jobs().close_patiently(&self.job))
     }
 
     /// Returns once every partition has heard. It does nothing to a job that has ended.
@@ -424,20 +446,31 @@ impl Job {
 pub struct Follower {
     follower: growing::Follower,
     job: Py<Job>,
+    tells_refusal: bool,
 }
 
 #[pymethods]
 impl Follower {
     /// Some tasks that have ended; or `None`, once the job has settled and all have been told.
     fn next(&mut self, python: Python<'_>) -> PyResult<Option<Vec<Ending>>> {
-        let (job, follower) = (self.job.get(), &mut self.follower);
-        let page = job.home.wait(python, async {
+        let (job, follower, tells_refusal) = (self.job.get(), &mut self.follower, self.tells_refusal);
+        let news = job.home.wait(python, async {
             tokio::select! {
-                page = follower.next() => page.map_err(Arc::new),
-                failure = job.feeder_failure() => Err(failure),
+                page = follower.next() => page.map(Ok),
+                refused = job.refusal(), if tells_refusal => Ok(Err(refused)),
             }
         })?;
-        page.map(|page| page.into_iter().map(|ended| job.convert(python, ended)).collect()).transpose()
+        match news {
+            Ok(page) => {
+                page.map(|page| page.into_iter().map(|it| job.convert(python, it)).collect()).transpose()
+            }
+            Err(Refused { error, tasks }) => {
+                let exception = || error.raise().into_value(python).into_any();
+                Ok(Some(
+                    tasks.iter().map(|id| (id.to_string(), "refused", None, exception(), None)).collect(),
+                ))
+            }
+        }
     }
 }
 

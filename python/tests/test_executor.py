@@ -34,6 +34,7 @@ def test_it_is_a_standard_executor(executor):
 def test_a_map_raises_in_order_and_can_time_out_or_be_cancelled(cluster):
     with cluster.executor() as executor:
         quotients, large = executor.map(divide, [1, 1], [2, 0]), executor.map(bytes, [100_000])
+        assert executor.wait().failed == 1
     assert next(quotients) == 0.5 and list(large) == [bytes(100_000)]
     with pytest.raises(ZeroDivisionError):
         next(quotients)

@@ -19,7 +19,7 @@ def test_futures_among_the_arguments_are_edges(executor):
 
 
 def test_a_failure_skips_what_needs_it_and_can_be_retried(cluster, name):
-    with cluster.executor(name) as job:
+    with pytest.raises(tablestack.TaskFailed, match="task read"), cluster.executor(name) as job:
         read = job.options(id="read", reads=[f"/{name}"]).submit(lambda: current_task().read(f"/{name}"))
         upper = job.options(id="upper").submit(bytes.upper, read)
         apart = job.submit(abs, -1)

@@ -1,11 +1,13 @@
 """The end of `with` asks the job how it ended, whatever came before."""
 
+import concurrent.futures
 import os
 import signal
 import subprocess
+import tracemalloc
 
 import pytest
-from helpers import has_stopped, until
+from helpers import has_stopped, program, until
 
 import tablestack
 from tablestack import current_task
@@ -146,3 +148,59 @@ def test_a_task_on_its_way_is_found_by_its_id_alone(cluster, name, asker):
             other.log("child/3000")
     finally:
         job.cancel()
+
+
+UNSEEN = {
+    "dropped": lambda job: job.submit(divmod, 1, 0) and None,
+    "kept": lambda job: job.submit(divmod, 1, 0),
+    "awaited": lambda job: concurrent.futures.wait([job.submit(divmod, 1, 0)]),
+    "map": lambda job: job.map(divmod, [1], [0]),
+    "one of two": lambda job: [job.submit(divmod, 1, 0) for _ in range(2)][0].exception(),
+    "program": lambda job: job.run(["false"]),
+}
+
+
+@pytest.mark.parametrize("case", UNSEEN)
+def test_a_failure_that_nobody_has_looked_at_is_raised(cluster, case):
+    with pytest.raises(tablestack.TaskFailed, match="1 of its tasks failed"), cluster.executor() as job:
+        _kept = UNSEEN[case](job)
+    job.remove()
+
+
+SEEN = {
+    "result": lambda job: job.submit(divmod, 1, 0).result(),
+    "cause of a skip": lambda job: job.submit(str, job.submit(str, job.submit(divmod, 1, 0))).result(),
+    "effect of a failure": lambda job: (job.submit(str, it := job.submit(divmod, 1, 0)), it.result()),
+    "map": lambda job: list(job.map(divmod, [1] * 20, [0] * 20)),
+}
+
+
+@pytest.mark.parametrize("case", SEEN)
+def test_a_failure_that_was_seen_is_not_raised_again(cluster, case):
+    with cluster.executor() as job, pytest.raises((ZeroDivisionError, tablestack.TaskSkipped)):
+        SEEN[case](job)
+    with pytest.raises(tablestack.NotFound):
+        cluster.attach(job.name)
+
+
+@pytest.mark.parametrize(("reads", "code"), [("", 120), ("futures[0].result()", 1)])
+def test_a_program_that_just_ends_fails_for_a_failure_that_it_has_not_seen(cluster, reads, code):
+    source = f"""
+        import tablestack
+        executor = tablestack.Client().executor()
+        futures = [executor.submit(divmod, 1, 0) for _ in range(2)]
+        {reads}
+    """
+    with program(source) as process:
+        assert "ZeroDivisionError" in process.communicate()[1] and process.returncode == code
+
+
+def test_the_end_of_with_keeps_unread_results_out_of_memory(cluster):
+    with cluster.executor() as job:
+        parts = [job.submit(lambda n: bytes([n]) * 10_000_000, n) for n in range(30)]
+        tracemalloc.start()
+    _, peak = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert peak < 150_000_000
+    for n in 29, 0, 7:
+        assert parts[n].result() == bytes([n]) * 10_000_000

@@ -9,7 +9,7 @@ import tablestack
 def test_tasks_arrive_in_pandas_with_their_types(cluster, name):
     with cluster.executor(name) as job:
         job.map(abs, range(50))
-        job.options(id="bad").submit(int, "x")
+        job.options(id="bad").submit(int, "x").exception()
     frame = cluster.query(f"select * from tasks where job = '{name}'").to_pandas().set_index("id")
     assert frame.attempts.sum() == 51 and (frame.finished_at >= frame.started_at).all()
     assert frame.finished_at.dtype.kind == "M"

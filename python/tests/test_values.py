@@ -236,11 +236,11 @@ def test_only_a_named_job_keeps_the_links_of_a_chain_and_a_maps_results(cluster,
 def test_futures_may_be_dropped_while_their_job_is_being_removed(cluster, monkeypatch):
     fetch = tablestack.futures._Unfetched.fetch
 
-    def drop_and_fetch(value):
+    def drop_and_fetch(value, spool):
         made.clear()
         # This returns once all that is to be freed has been.
         executor._native.stop_releasing()
-        fetch(value)
+        fetch(value, spool)
 
     with cluster.executor() as executor:
         made = [executor.submit(numpy.ones, LONG) for _ in range(3)]

@@ -8,7 +8,7 @@ use std::fs::File;
 use std::path::Path;
 use tablestack_client::Client;
 use tablestack_client::given::Given;
-use tablestack_client::submit::{Pace, Submission};
+use tablestack_client::submit::{Pace, Submission, Unproven};
 use tablestack_jobfile::generate::Recipe;
 use tablestack_protocol::Path as ClusterPath;
 use tablestack_protocol::jobs::{Job, JobRefusal};
@@ -50,6 +50,7 @@ pub async fn send(submission: Submission<'_>, input: Input) -> anyhow::Result<Jo
             Err(Exit::Usage.because(error))
         }
         Err(error) if matches!(error.named(), Some(JobRefusal::InputChanged(_))) => Err(error.into()),
+        Err(error) if error.named::<Unproven>().is_some() => Err(error.into()),
         sent => sent.with_context(|| {
             format!(
                 "job {name} is not fully saved; submit it again with --name {name}, or stop it with \

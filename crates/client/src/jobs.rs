@@ -137,14 +137,32 @@ impl<'a> Jobs<'a> {
         else {
             return false;
         };
-        let ask = |&partition| self.0.read(partition, AwaitRound { job: job.id, round: 0 });
-        let answers: stream::FuturesUnordered<_> = job.partitions.iter().map(ask).collect();
-        let is_any_up = answers.any(|answer| ready(answer.is_ok()));
-        let goes_on = timeout(SIGN_OF_LIFE.min(self.0.timeout()), is_any_up).await == Ok(true);
+        let goes_on = self.is_any_partition_up(job).await;
         if goes_on {
             tracing::warn!("waiting for partition 0 ({cause}); job {} goes on without it", job.name);
         }
         goes_on
+    }
+
+    /// Asks again after an outage of any partition, for as long as one of the job's partitions answers.
+    pub(crate) async fn outlasting<T, F>(self, job: &Job, ask: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        loop {
+            match ask().await {
+                Err(error) if error.is_unavailable() && self.is_any_partition_up(job).await => {}
+                answer => return answer,
+            }
+            sleep(PROGRESS_EVERY).await;
+        }
+    }
+
+    async fn is_any_partition_up(self, job: &Job) -> bool {
+        let ask = |&partition| self.0.read(partition, AwaitRound { job: job.id, round: 0 });
+        let answers: stream::FuturesUnordered<_> = job.partitions.iter().map(ask).collect();
+        let is_any_up = answers.any(|answer| ready(answer.is_ok()));
+        timeout(SIGN_OF_LIFE.min(self.0.timeout()), is_any_up).await == Ok(true)
     }
 
     async fn wait_while_in_touch(self, job: &Job, mut progress: impl FnMut(&Job)) -> Result<Job> {

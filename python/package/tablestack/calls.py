@@ -153,8 +153,10 @@ class Caller:
         task_of: Callable[[object], str | None],
         submitter: bytes,
         resumes: bool,
+        job_name: str | None = None,
     ) -> None:
-        """`submitter` tells this executor or parent task from all others."""
+        """`submitter` tells this executor or parent task from all others. A job with a name can be resumed."""
+        self._job_name = job_name
         self._destination, self._task_of, self.resumes = destination, task_of, resumes
         self._signature = _native.constant_id(submitter)[:_SIGNATURE_BYTES]
         self._sent: set[bytes] = set()
@@ -202,6 +204,9 @@ class Caller:
         """`function` is `fn` as a map has pickled it. It serves for the arguments that hold none of its data."""
         used: dict[str, tuple[int, object]] = {}
         function, (pieces, arrays, generators), is_apart = self._pickle(fn, args, kwargs, used, function)
+        name = None
+        if options.id is not None and self._job_name is not None:
+            name = randomness.CallName(self._job_name, self._signature, options.id)
         call = (
             function.stored,
             self._store(pieces, _ROW_BYTES),
@@ -209,8 +214,9 @@ class Caller:
             (*used,),
             options.reads,
             options.leftovers == "kill",
-            function.generators and randomness.next_labels(function.generators, (*args, *kwargs.values())),
-            generators and randomness.next_labels(generators),
+            function.generators
+            and randomness.next_labels(function.generators, name, (*args, *kwargs.values())),
+            generators and randomness.next_labels(generators, name),
             function.modules,
             self.resumes,
             (*function.arrays, *map(self._constant, arrays)) if arrays else function.arrays,

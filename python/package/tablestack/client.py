@@ -59,7 +59,6 @@ class Client:
         self.access_file, self._timeout = find_access_file(access_file), timeout
         self._connection = _native.Connection(self.access_file, timeout)
         self._jobs = InUse()
-        self._process = os.getpid()
         atexit.register(self._close_at_exit)
         _open_clients.append(self)
 
@@ -118,7 +117,7 @@ class Client:
 
         It raises if a task that was submitted through it has not been saved.
         """
-        self._close(is_interrupted=False)
+        self._close(None)
 
     def __enter__(self: Self) -> Self:
         return self
@@ -126,32 +125,34 @@ class Client:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
-        self._close(isinstance(error, KeyboardInterrupt))
+        self._close(error)
 
     def _close_at_exit(self) -> None:
-        if os.getpid() != self._process:
+        if self._jobs.are_inherited:
             return
         jobs = list(self._jobs)
         exits.last_steps.append(self._release)
         try:
-            self._leave_jobs(
-                isinstance(sys.exc_info()[1] or getattr(sys, "last_value", None), KeyboardInterrupt)
-            )
+            self._leave_jobs(exits.fatal_error())
         except Error as error:
             if isinstance(error, TaskFailed) or any(job._may_lack_tasks for job in jobs):
                 exits.note_loss(error)
             raise
 
-    def _close(self, is_interrupted: bool) -> None:
+    def _close(self, cause: BaseException | None) -> None:
+        if self._jobs.are_inherited:
+            return
         try:
-            self._leave_jobs(is_interrupted)
+            self._leave_jobs(cause)
         finally:
             self._release()
 
     def _release(self) -> None:
         """The last step of closing. At the program's end it comes after every `atexit` hook."""
 
-    def _leave_jobs(self, is_interrupted: bool) -> None:
+    def _leave_jobs(self, cause: BaseException | None) -> None:
+        """`cause` is the exception that ends the client's block or the program."""
+        is_interrupted = isinstance(cause, KeyboardInterrupt)
         atexit.unregister(self._close_at_exit)
         with contextlib.suppress(ValueError):
             _open_clients.remove(self)
@@ -159,6 +160,7 @@ class Client:
         jobs, errors = list(self._jobs), []
         try:
             for job in jobs:
+                job._knows_of_failure |= exits.is_failure(cause)
                 try:
                     job._leave(is_interrupted)
                 except Error as error:

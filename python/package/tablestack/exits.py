@@ -35,6 +35,8 @@ _loss: BaseException | None = None
 _has_closed_files = False
 # Called at the very end of the program, after its files are saved.
 last_steps: list[Callable[[], None]] = []
+# What the parent was handling when it forked this process.
+_parents_error: BaseException | None = None
 
 
 def is_clean_exit(error: BaseException | None) -> bool:
@@ -45,6 +47,15 @@ def is_clean_exit(error: BaseException | None) -> bool:
 def is_failure(error: BaseException | None) -> bool:
     """A generator that has yielded its last item may still end by `GeneratorExit`, as it does under `zip`."""
     return not is_clean_exit(error) and not isinstance(error, GeneratorExit)
+
+
+def fatal_error() -> BaseException | None:
+    """The exception of which this program is ending, if any. A prompt or a debugger outlives those that it records."""
+    if (error := sys.exc_info()[1]) is not None and error is not _parents_error:
+        return error
+    trace = getattr(sys, "last_traceback", None)
+    is_fatal = trace is not None and trace.tb_frame.f_back is None and not hasattr(sys, "ps1")
+    return getattr(sys, "last_value", None) if is_fatal else None
 
 
 def cuts_short(error: BaseException | None) -> bool:
@@ -334,6 +345,8 @@ class _LastHook:
 
 
 def _forget_parents() -> None:
+    global _parents_error
+    _parents_error = sys.exc_info()[1]
     _writers.clear()
     last_steps.clear()
     take_loss()

@@ -6,7 +6,7 @@ from collections.abc import Mapping
 from typing import Any
 
 from .calls import Described
-from .futures import _CANCELLED, Future
+from .futures import Future
 
 
 def has_export(outputs: Mapping[str, str] | None) -> bool:
@@ -27,7 +27,7 @@ def with_export(program: Future[Any], export: Future[Any]) -> Future[None]:
     both._was_submitted = True
 
     def pass_on(ended: Any) -> None:
-        error = _CANCELLED if ended.cancelled() else ended.exception()
+        error, both._show = ended._peek(), ended._show
         if error is None and ended is program:
             export.add_done_callback(pass_on)
         else:

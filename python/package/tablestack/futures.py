@@ -8,17 +8,20 @@ import concurrent.futures
 import contextlib
 import functools
 import logging
+import os
 import pickle
 import queue
+import tempfile
 import threading
 import time
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 
 from . import _native
 from .calls import Described, taken_id
 from .errors import Error, NotFound, RemoteTraceback, TaskFailed, TaskSkipped
+from .failures import Failures
 from .unpickling import load_value
 
 if TYPE_CHECKING:
@@ -27,6 +30,29 @@ if TYPE_CHECKING:
 T = TypeVar("T")
 # Stands for the error of each task that was withdrawn or cancelled, or was left when its job was cancelled.
 _CANCELLED = concurrent.futures.CancelledError()
+# So much of a spool stays in memory.
+_SPOOLED_BYTES = 64 << 20
+
+
+class _Spool:
+    """Keeps the large values that nobody had read when their job was removed. Together they may not fit in memory."""
+
+    def __init__(self) -> None:
+        self._file, self._lock = tempfile.SpooledTemporaryFile(_SPOOLED_BYTES), threading.Lock()
+        weakref.finalize(self, self._file.close).atexit = False
+
+    def keep(self, value: bytes) -> Callable[[], bytes]:
+        """Returns what reads it back."""
+        with self._lock:
+            start = self._file.seek(0, os.SEEK_END)
+            self._file.write(value)
+            self._file.flush()
+        return functools.partial(self._read, start, len(value))
+
+    def _read(self, start: int, size: int) -> bytes:
+        with self._lock:
+            self._file.seek(start)
+            return self._file.read(size)
 
 
 class _Unfetched:
@@ -34,24 +60,24 @@ class _Unfetched:
 
     def __init__(self, stored: _native.LargeValue, release: Callable[[], None] | None) -> None:
         """`release` frees the cluster's copy, if the job allows that."""
-        self._stored: _native.LargeValue | bytes | None = stored
+        self._read: Callable[[], bytes] | None = stored.read
+        self._is_in_cluster = True
         self._lock, self._release = threading.Lock(), release
 
     def release_if_used(self, was_taken: bool = False) -> None:
         """One that nobody has used may have been left for `completed`."""
-        if self._release and (was_taken or self._stored is None):
+        if self._release and (was_taken or self._read is None):
             self._release()
 
-    def fetch(self) -> None:
+    def fetch(self, spool: _Spool) -> None:
         with self._lock:
-            if isinstance(self._stored, _native.LargeValue):
-                self._stored = self._stored.read()
+            if self._read and self._is_in_cluster:
+                self._read, self._is_in_cluster = spool.keep(self._read()), False
 
     def get(self) -> Any:
-        self.fetch()
         with self._lock:
-            if isinstance(self._stored, bytes):
-                self._value, self._stored = load_value(self._stored), None
+            if self._read:
+                self._value, self._read = load_value(self._read()), None
             return self._value
 
 
@@ -74,6 +100,8 @@ class Future(concurrent.futures.Future[T]):
     _was_submitted = _was_spawned = _has_heir = False
     # Whether a task has succeeded with its value, and whether somebody may ask for that without this future.
     _was_taken = _must_stay = False
+    # Notes that the program has seen how it failed.
+    _show: Callable[[], None] | None = None
 
     def __init__(self, id: str, job: _native.Job) -> None:
         """Does what the base class does, but with a lighter condition."""
@@ -93,15 +121,42 @@ class Future(concurrent.futures.Future[T]):
             self._result.release_if_used(self._was_taken)
 
     def result(self, timeout: float | None = None) -> T:
-        value: Any = super().result(timeout)
+        try:
+            value: Any = super().result(timeout)
+        except BaseException as raised:
+            if raised is self._exception or type(raised) is concurrent.futures.CancelledError:
+                self._note_shown()
+            raise
         # The standard future passes over an exception that is false, as one is whose length is 0.
         if value is None and (error := self.exception()) is not None:
             raise error
         return value.get() if type(value) is _Unfetched else value  # type: ignore[no-any-return]
 
+    def exception(self, timeout: float | None = None) -> BaseException | None:
+        try:
+            error = super().exception(timeout)
+        except concurrent.futures.CancelledError:
+            self._note_shown()
+            raise
+        self._note_shown()
+        return error
+
+    def cancelled(self) -> bool:
+        if is_cancelled := super().cancelled():
+            self._note_shown()
+        return is_cancelled
+
     def cancel(self) -> bool:
         """This does nothing. See `Job.cancel_task`, `Job.shutdown` and `Job.cancel`."""
-        return self.cancelled()
+        return super().cancelled()
+
+    def _note_shown(self) -> None:
+        if self._show:
+            self._show()
+
+    def _peek(self) -> BaseException | None:
+        """The error of a future that is done, without showing it."""
+        return _CANCELLED if super().cancelled() else self._exception
 
     def __reduce__(self) -> NoReturn:
         raise TypeError("a future can be sent only among the arguments of a task")
@@ -131,13 +186,15 @@ class Batch:
     ) -> Iterator[Any]:
         """After an error nobody can get the other results, so the calls that have not begun are withdrawn."""
         try:
-            yield from self._in_order(deadline, submit_one)
+            yield from self._in_order(resolver, deadline, submit_one)
         except Exception:
             with contextlib.suppress(Error):
                 resolver.withdraw(self.ids)
             raise
 
-    def _in_order(self, deadline: float | None, submit_one: Callable[[], object] | None) -> Iterator[Any]:
+    def _in_order(
+        self, resolver: Resolver, deadline: float | None, submit_one: Callable[[], object] | None
+    ) -> Iterator[Any]:
         early: dict[str, tuple[Any, BaseException | None]] = {}
         while self.ids:
             if submit_one:
@@ -149,6 +206,10 @@ class Batch:
                     early.update([self._settled.get(timeout=patience)])
                 except queue.Empty:
                     raise concurrent.futures.TimeoutError from None
+            if early[id][1] is not None:
+                # One error speaks for the whole map.
+                for left in self.ids:
+                    resolver.failures.show(left)
             # No variable keeps a result, so its memory goes as soon as the caller drops it.
             yield _result(*early.pop(self.ids.popleft()))
 
@@ -197,8 +258,9 @@ class Resolver:
         self._withdrawn: set[str] = set()
         # The ids that this program has chosen, each with the identity that its task's ending must bear, if any.
         self.chosen: dict[str, int | None] = {}
-        # The tasks that did not succeed, and of which the program knows: by a future or a map, or since it has stopped them.
-        self.shown: set[str] = set()
+        self.failures = Failures()
+        # What each unfinished task waits for.
+        self._after: dict[str, list[str]] = {}
         self._large: weakref.WeakSet[_Unfetched] = weakref.WeakSet()
         self._thread: threading.Thread | None = None
         self._is_following = False
@@ -221,10 +283,13 @@ class Resolver:
         what, after = described
         if self._releases and after and type(what) is tuple and type(what[1]) is list:
             self._taken[id] = what[1]
+        if after:
+            self._after[id] = after
         self._job.add(id, what, after, needs)
 
     def forget(self, id: str) -> None:
         self._pending.pop(id, None)
+        self._after.pop(id, None)
         self._let_go(id, has_succeeded=False)
 
     def _let_go(self, id: str, has_succeeded: bool) -> None:
@@ -278,19 +343,26 @@ class Resolver:
         if self._thread and self._thread is not threading.current_thread():
             self._thread.join()
 
-    def unseen_failures(self) -> list[_Ending]:
-        """Asks the job for the tasks that did not succeed, and keeps those that nobody was shown."""
-        follower, unseen = self._job.follow(), {}
+    def failures_beside(self, known: set[str]) -> list[_Ending]:
+        """Asks the job for the tasks that did not succeed."""
+        follower, unseen = self._job.endings(), {}
         while (endings := follower.next()) is not None:
             for id, state, error, *_ in endings:
-                if state != "done" and id not in self.shown and id not in self._withdrawn:
+                if state != "done" and id not in known and id not in self._withdrawn:
                     unseen[id] = id, state, error, None, None
         return list(unseen.values())
 
     def fetch_large(self) -> None:
         """Fetches the values that somebody can still ask for, since the job is about to be removed."""
+        spool = _Spool()
         for value in list(self._large):
-            value.fetch()
+            try:
+                value.fetch(spool)
+            except OSError as error:
+                raise Error(
+                    f"job {self._job.name} is kept, since its unread results do not fit in "
+                    f"{tempfile.gettempdir()} ({error}); drop the futures that you do not need"
+                ) from error
 
     def _resolve(self, endings: list[_Ending]) -> None:
         for ending in endings:
@@ -303,8 +375,9 @@ class Resolver:
         id, state, why, stored, identity = ending
         if identity is not None and self.chosen.get(id) not in (None, identity):
             state, why, stored = "failed", taken_id(id), None
-        if state != "done":
-            self.shown.add(id)
+        after = self._after.pop(id, ())
+        if state not in ("done", "refused"):
+            self._hold_failure(waiter, id, after if state == "skipped" else None)
         if self._taken:
             self._let_go(id, state == "done")
         value = None
@@ -312,6 +385,8 @@ class Resolver:
         try:
             if state == "cancelled" or (state == "skipped" and id in self._withdrawn):
                 error = _CANCELLED
+            elif isinstance(stored, Exception):
+                error = stored
             elif state != "done":
                 error = _exception(id, state, why, stored)
             elif isinstance(stored, _native.LargeValue):
@@ -333,6 +408,15 @@ class Resolver:
             error.__cause__ = raised
         self._withdrawn.discard(id)
         _tell(waiter, id, value, error)
+
+    def _hold_failure(
+        self, waiter: Future[Any] | Batch, id: str, skipped_after: Sequence[str] | None
+    ) -> None:
+        self.failures.hold(id, skipped_after)
+        if id in self._withdrawn:
+            self.failures.show(id)
+        elif isinstance(waiter, Future):
+            waiter._show = functools.partial(self.failures.show, id)
 
     def _follow(self) -> None:
         failure: BaseException | None = None
@@ -360,9 +444,9 @@ class Resolver:
                 failure = error
             with self._lookup, self._lock:
                 left, self._pending, self._is_following = self._pending, {}, False
-        if failure is _CANCELLED:
-            self.shown.update(left)
         for id, waiter in left.items():
+            if failure is _CANCELLED:
+                self._hold_failure(waiter, id, None)
             _tell(waiter, id, None, failure or NotFound(f"job {self._job.name} ended without a task {id}"))
         with self._progress:
             self._progress.notify_all()

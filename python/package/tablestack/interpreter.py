@@ -249,7 +249,7 @@ class _Interpreter:
         forget_classes()
         self._threads.forget()
         own_modules.importer.use(call.modules, self._loader.constant)
-        load = self._loader.fetch(call, values)
+        load = self._loader.fetch(id, call, values)
         self._generators.reseed()
         # A module may use the cluster's files as it is imported.
         task.begin((worker, id, attempt, slots, call.reads, sizes, call.resumes))

@@ -11,6 +11,7 @@ import contextlib
 import itertools
 import logging
 import multiprocessing
+import os
 import secrets
 import threading
 import time
@@ -23,6 +24,7 @@ from . import _native, exits
 from .calls import DEFAULTS, Caller, Described, Leftovers, Options, TaskId, made_up_id, taken_id
 from .errors import Error, NotFound, OutcomeUnknown, TaskFailed, Unavailable
 from .exports import export_id, export_of, has_export, with_export
+from .failures import Failures
 from .futures import Batch, Future, Resolver
 
 T = TypeVar("T")
@@ -55,6 +57,14 @@ class InUse(set["Job"]):
     """The jobs that a client must see to when it closes. After that, nobody does."""
 
     is_attended = True
+
+    def __init__(self) -> None:
+        self._process = os.getpid()
+
+    @property
+    def are_inherited(self) -> bool:
+        """A forked child leaves its parent's jobs and client alone, also as it leaves their blocks."""
+        return self._process != os.getpid()
 
 
 class Submitter:
@@ -151,12 +161,14 @@ class Submitter:
             described, needs = describe(), job._caller.needs(self._options)
             with job._choosing:
                 if id not in chosen:
-                    # This comes before the waiter, so that no other task's ending can reach it unchecked.
-                    chosen[id] = needs.identity(id, described[0])
                     try:
+                        # This comes before the waiter, so that no other task's ending can reach it unchecked.
+                        chosen[id] = needs.identity(id, described[0])
                         return self._send(id, described, needs)
                     except BaseException:
-                        del chosen[id]
+                        # Ctrl-C may have come just after the task was queued.
+                        if job._native.last_signed != id:
+                            chosen.pop(id, None)
                         raise
         if not job._caller.resumes:
             raise ValueError(taken_id(id))
@@ -194,7 +206,9 @@ class Job(Submitter, concurrent.futures.Executor):
         # Whether this program has begun the job, so that no earlier one can have used an id.
         self._is_new, self._choosing = is_new, threading.RLock()
         self._resolver = Resolver(job, releases=not is_named)
-        self._caller = Caller(job, self._task_of, secrets.token_bytes(), resumes)
+        self._caller = Caller(
+            job, self._task_of, secrets.token_bytes(), resumes, job.name if is_named else None
+        )
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
         self._may_lack_tasks = self._is_being_removed = self._knows_of_failure = False
@@ -247,7 +261,7 @@ class Job(Submitter, concurrent.futures.Executor):
         """Each of the job's tasks once, as it ends, until the job has. It closes a job that is ours."""
         self._native.stop_releasing()
         self._hand_over()
-        follower, seen = self._native.follow(), set()
+        follower, seen = self._native.endings(), set()
         while (endings := follower.next()) is not None:
             for ending in endings:
                 if ending[0] not in seen:
@@ -265,7 +279,7 @@ class Job(Submitter, concurrent.futures.Executor):
         Returns false if the task had ended in another way.
         """
         if is_cancelled := self._once_arrived(task, self._native.cancel_task):
-            self._resolver.shown.add(task if isinstance(task, str) else task.id)
+            self._resolver.failures.show(task if isinstance(task, str) else task.id)
         return is_cancelled
 
     def _once_arrived(self, task: str | Future[Any] | TaskId, ask: Callable[[str], T]) -> T:
@@ -343,7 +357,7 @@ class Job(Submitter, concurrent.futures.Executor):
             # The thread may still hold old endings, which it would give to new futures.
             self._resolver.finish()
         self._native.retry()
-        self._resolver.shown.clear()
+        self._resolver.failures = Failures()
         self._knows_of_failure = self._has_told = self._has_cancelled = False
 
     def remove(self) -> None:
@@ -393,10 +407,12 @@ class Job(Submitter, concurrent.futures.Executor):
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
-        if isinstance(error, KeyboardInterrupt):
-            return self._leave(is_interrupted=True)
+        if self._in_use.are_inherited:
+            return
         # The block's own exception must not be replaced.
         self._knows_of_failure |= exits.is_failure(error)
+        if isinstance(error, KeyboardInterrupt):
+            return self._leave(is_interrupted=True)
         try:
             self.shutdown()
         except KeyboardInterrupt:
@@ -446,13 +462,14 @@ class Job(Submitter, concurrent.futures.Executor):
         """What the program has not been shown, and the first task that has failed."""
         if report.state == "done":
             return None
-        unseen = self._resolver.unseen_failures()
+        known = self._resolver.failures.known(self._knows_of_failure or self._has_cancelled)
+        unseen = self._resolver.failures_beside(known)
         if failed := [id for id, state, *_ in unseen if state == "failed"]:
-            return f"{len(failed)} of its tasks failed with no future in this program", failed[0]
+            return f"{len(failed)} of its tasks failed, and no future has shown that", failed[0]
         if report.state == "cancelled":
-            if self._has_cancelled or report.tasks - report.done <= len(self._resolver.shown):
+            if self._has_cancelled or report.tasks - report.done <= len(known):
                 return None
-            return "it was cancelled before tasks had ended that have no future in this program", None
+            return "it was cancelled before its tasks had ended, and no future has shown that", None
         if unseen:
             id, state, error, *_ = unseen[0]
             return (

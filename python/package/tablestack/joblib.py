@@ -79,6 +79,8 @@ class Backend(AutoBatchingMixin, ParallelBackendBase):  # type: ignore[misc]
             self._job = None
         if job._resolver.submitted():
             job.cancel()
+        # joblib raises the first failure, and looks at no other.
+        job._knows_of_failure = True
         job.shutdown(wait=False)
         self.reset_batch_stats()
 

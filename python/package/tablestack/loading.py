@@ -31,7 +31,9 @@ class Loader:
     def constant(self, id: bytes) -> bytes:
         return buffers.view(*self._worker.constants([id], self._receive))[:]
 
-    def fetch(self, call: Call | OldCall, given: list[Any] | None) -> Callable[[], unpickling.Loaded]:
+    def fetch(
+        self, id: str, call: Call | OldCall, given: list[Any] | None
+    ) -> Callable[[], unpickling.Loaded]:
         """Gets all the call's bytes. What it returns unpickles them, which can run the user's code.
 
         `given` has its values, if they have come with the task.
@@ -40,7 +42,7 @@ class Loader:
         if isinstance(call, Call):
             arguments, arrays = self._join_arguments(call.arguments, call.arrays)
             parts = self._function(call.function), arguments, map(buffers.own, arrays)
-            return functools.partial(unpickling.load_call, call, *parts, values)
+            return functools.partial(unpickling.load_call, call, *parts, values, id)
         arguments = self.constant(call.arguments) if call.is_large else call.arguments
         if call.is_in_pieces:
             arguments, _ = self._join_arguments(pickle.loads(arguments), ())
@@ -48,7 +50,9 @@ class Loader:
             self._function((it,)) if isinstance(it, tuple) else it
             for it in ((call.function,), call.references, call.state)
         )
-        return functools.partial(old_calls.load_call, call, function, references, state, arguments, values)
+        return functools.partial(
+            old_calls.load_call, call, function, references, state, arguments, values, id
+        )
 
     def _join_function(self, pieces: Stored) -> bytes:
         return b"".join([self.constant(*it) if isinstance(it, tuple) else it for it in pieces])

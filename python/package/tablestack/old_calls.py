@@ -43,7 +43,13 @@ class OldCall(NamedTuple):
 
 
 def load_call(
-    call: OldCall, function: bytes, references: bytes, state: bytes, arguments: bytes, values: list[Source]
+    call: OldCall,
+    function: bytes,
+    references: bytes,
+    state: bytes,
+    arguments: bytes,
+    values: list[Source],
+    id: str,
 ) -> Loaded:
     """It empties `values`, which are those of `call.used`."""
     spaces: dict[object, Any] = {}
@@ -54,7 +60,7 @@ def load_call(
     file.go_to(references, 0)
     shared = unpickler.load() if references else []
     try:
-        hold_values(call.used, values, spaces)
+        hold_values(call.used, values, spaces, id)
         if state:
             file.go_to(state, 0)
             _labels[:] = call.state_labels

@@ -24,7 +24,7 @@ from . import buffers, decorators, definitions, randomness
 
 # Stored pickles look these up in this module.
 from .old_calls import _branched, _part_of_state  # noqa: F401
-from .unpickling import VERSION, _part_of_function, _value_of
+from .unpickling import HAS_GENERATORS, VERSION, _part_of_function, _value_of
 
 # Values of these types have no parts and cannot change, so they share nothing with a function.
 PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
@@ -128,6 +128,16 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return reduced
         return NotImplemented
 
+    def dump_generators(self, passed: object) -> list[object]:
+        """Lists the generators that it has met, but for those in the data of `passed`."""
+        if not self.generators:
+            return []
+        (data := _DataPickler(io.BytesIO(), self._stand_in, lambda _: False)).dump(passed)
+        own = [it for stream, it in self.generators.items() if stream not in data.generators]
+        if own := randomness.bundled(own):
+            self.dump(own)
+        return own
+
 
 class _DataPickler(_Pickler):
     """Meets only data, and nothing that belongs to a function, a class or a module."""
@@ -189,13 +199,9 @@ class CallPickler(_Pickler):
         return part if all(isinstance(met[key][1], unchanging) for key in common) else None
 
     def _part(self, item: object, passed: object, stand_in: StandIn) -> Part:
-        self._stand_in, self.generators, own = stand_in, {}, []
+        self._stand_in, self.generators = stand_in, {}
         self.dump(item)
-        if self.generators:
-            (data := _DataPickler(io.BytesIO(), stand_in, lambda _: False)).dump(passed)
-            own = [it for stream, it in self.generators.items() if stream not in data.generators]
-            if own := randomness.bundled(own):
-                self.dump(own)
+        own = self.dump_generators(passed)
         arrays, self._file.arrays = self._file.arrays, []
         return self._file.take(), arrays, own
 
@@ -215,16 +221,19 @@ def dump_value(value: object, open_file: Callable[[], IO[bytes] | None] = lambda
     packer = buffers.Packer(open_file)
     if type(value) in PLAIN:
         return packer.finish(pickle.dumps(value, _PROTOCOL))
-    _Pickler(file := io.BytesIO(), None, packer.keeps_in_pickle).dump(value)
-    return packer.finish(file.getvalue())
+    return packer.finish(_dump_with_generators(_Pickler, value, packer.keeps_in_pickle))
+
+
+def _dump_with_generators(kind: type[_Pickler], value: object, buffer_callback: Any = None) -> bytes:
+    (pickler := kind(file := io.BytesIO(), None, buffer_callback)).dump(value)
+    if pickler.dump_generators(value):
+        file.write(HAS_GENERATORS)
+    return file.getvalue()
 
 
 def dump_in_one_pickle(value: object) -> bytes:
     """A value as formats before 14 have it. Until `tablestack upgrade`, a worker or a program of theirs may load it."""
-    if value is None:
-        return b""
-    _PlainPickler(file := io.BytesIO()).dump(value)
-    return file.getvalue()
+    return b"" if value is None else _dump_with_generators(_PlainPickler, value)
 
 
 def stand_in_for_task(position: int) -> Any:

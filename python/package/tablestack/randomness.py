@@ -4,6 +4,9 @@ A function that travels by value takes along a copy of every generator in its gl
 its calls would draw the same numbers. Each call therefore gets a *label* for each such generator, and the worker derives a
 new stream from the copy's state and the label. The result depends only on the seed and on the order of the calls.
 
+Only calls that always run can be counted so. A resumed script skips those whose ids its job has, so these are labelled by the
+job's name and the id. The generators that come with another task's result are labelled by the id of the task that takes it.
+
 A generator in the data of an argument is *passed*. It has no label, and is left as it is.
 One that the function brings too is passed only if it is itself an argument, since an object may merely refer to it.
 
@@ -24,7 +27,7 @@ import threading
 import weakref
 from collections.abc import Iterator, Sequence
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 # The generators behind `random.random` and `numpy.random.normal`, which are bound methods.
 _SHARED = [("random", "_inst"), ("numpy.random.mtrand", "_rand")]
@@ -36,6 +39,8 @@ _SPAWN_KEY = 4
 
 # For each stream, the label with which it came to this process, and the count of the calls that have taken it along.
 _uses: weakref.WeakKeyDictionary[object, tuple[bytes, Iterator[int]]] = weakref.WeakKeyDictionary()
+# For each stream and job name, the executors that have used it. A program may remove a job, and use its name and ids again.
+_executors: weakref.WeakKeyDictionary[object, dict[str, dict[bytes, int]]] = weakref.WeakKeyDictionary()
 _spawners: dict[int, _Spawner] = {}
 
 
@@ -212,8 +217,20 @@ def stream_of(generator: Any) -> object:
     return generator if isinstance(generator, random.Random) else _bits(generator).lock
 
 
-def next_labels(generators: Sequence[object], arguments: Sequence[object] = ()) -> list[bytes]:
-    """The first call to take a generator along gets an empty label, and draws what a local call would.
+class CallName(NamedTuple):
+    job: str
+    executor: bytes
+    id: str
+
+
+def _label(*parts: object) -> bytes:
+    return hashlib.blake2b(ascii(parts).encode(), digest_size=_SEED_BYTES).digest()
+
+
+def next_labels(
+    generators: Sequence[object], name: CallName | None, arguments: Sequence[object] = ()
+) -> list[bytes]:
+    """The first call without a `name` to take a generator along gets an empty label, and draws what a local call would.
 
     So does a call that has the generator itself among its `arguments`.
     """
@@ -221,10 +238,27 @@ def next_labels(generators: Sequence[object], arguments: Sequence[object] = ()) 
     passed = {stream_of(it) for it in arguments if issubclass(type(it), kinds) and not _is_sequence(it)}
     for generator in generators:
         own, count = _uses.setdefault(stream := stream_of(generator), (b"", itertools.count()))
-        number = next(count)
-        digest = hashlib.blake2b(own + number.to_bytes(8, "big"), digest_size=_SEED_BYTES).digest()
-        labels.append(digest if (own or number) and stream not in passed else b"")
+        if name:
+            executors = _executors.setdefault(stream, {}).setdefault(name.job, {})
+            label = _label(own, name.job, executors.setdefault(name.executor, len(executors)), name.id)
+        elif (number := next(count)) or own:
+            label = hashlib.blake2b(own + number.to_bytes(8, "big"), digest_size=_SEED_BYTES).digest()
+        else:
+            label = b""
+        labels.append(b"" if stream in passed else label)
     return labels
+
+
+def adopt(generators: Sequence[object], taker: tuple[str, int] | None) -> None:
+    """For the generators in a result's code. `taker` is the task that takes it, and its place among that task's values.
+
+    A program's copy may equal a generator that it has, so the calls that take the copy along get other labels.
+    """
+    for generator in generators:
+        if taker:
+            branch(generator, _label(*taker))
+        else:
+            _uses[stream_of(generator)] = b"returned", itertools.count()
 
 
 def branch(generator: Any, label: bytes) -> None:

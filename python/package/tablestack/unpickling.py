@@ -5,6 +5,7 @@ from __future__ import annotations
 import functools
 import inspect
 import io
+import os
 import pickle
 import sys
 import threading
@@ -12,6 +13,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from types import CodeType, FunctionType
 from typing import TYPE_CHECKING, Any
 
+import cloudpickle
 from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
 
 from . import _native, buffers, randomness
@@ -22,6 +24,8 @@ if TYPE_CHECKING:
 
 # Pickled bytecode runs only on the version of Python that made it.
 VERSION = bytes(sys.version_info[:2])
+# Ends a value whose pickle is followed by a list of the generators in its code. No pickle ends so, and `pickle.loads` ignores both.
+HAS_GENERATORS = b"g"
 # The function with which cloudpickle fills in a class that has travelled by value.
 _FILL_CLASS = "_class_setstate"
 _FILLS_CLASS = _FILL_CLASS.encode()
@@ -31,6 +35,8 @@ _INTERNED = frozenset({int, float, str, bytes, bool, tuple, type(None)})
 
 # Held while a value's classes are being made, so that no other value takes half of one for whole.
 _making_classes = threading.RLock()
+# The classes that were whole when each such value began to load.
+_whole_classes: list[set[Any]] = []
 # The results that the arguments being loaded refer to. An interpreter runs one task at a time.
 _values: dict[str | int, Any] = {}
 # What their function has brought.
@@ -41,7 +47,12 @@ Loaded = tuple[Any, Any, Any]
 
 
 def load_call(
-    call: Call, function: bytes, arguments: bytes, arrays: Iterator[memoryview], values: list[buffers.Source]
+    call: Call,
+    function: bytes,
+    arguments: bytes,
+    arrays: Iterator[memoryview],
+    values: list[buffers.Source],
+    id: str,
 ) -> Loaded:
     """It empties `values`, which are those of `call.used`."""
     spaces: dict[object, Any] = {}
@@ -50,7 +61,7 @@ def load_call(
     loaded = _load_part(unpickler, call.function_labels)
     _function_memo.append(_Memo(unpickler))
     try:
-        hold_values(call.used, values, spaces)
+        hold_values(call.used, values, spaces, id)
         file.go_to(arguments, 0)
         if call.is_apart:
             unpickler = pickle.Unpickler(file, buffers=arrays)
@@ -111,10 +122,12 @@ def unpickler_of_function(
     return _SharingUnpickler(file, arrays, spaces, is_value=False)
 
 
-def hold_values(used: Sequence[str], values: list[buffers.Source], spaces: dict[object, Any]) -> None:
-    """The caller must `drop_values` once the arguments are loaded."""
+def hold_values(
+    used: Sequence[str], values: list[buffers.Source], spaces: dict[object, Any], id: str
+) -> None:
+    """`id` is the task's. The caller must `drop_values` once the arguments are loaded."""
     if values:
-        loaded = [load_value(value, spaces) for value in values]
+        loaded = [load_value(value, spaces, (id, place)) for place, value in enumerate(values)]
         _values.update(enumerate(loaded))
         # The rows of formats 11 and 12 name them by id.
         _values.update(zip(used, loaded))
@@ -185,16 +198,21 @@ class _ValueUnpickler(_SharingUnpickler):
 
     def __init__(self, pickled: bytes, arrays: list[memoryview], spaces: dict[object, Any]) -> None:
         super().__init__(io.BytesIO(pickled), arrays, spaces, is_value=True)
-        self._known = {known() for known in _DYNAMIC_CLASS_TRACKER_BY_CLASS.keyrefs()}
+        self.known = {known() for known in _DYNAMIC_CLASS_TRACKER_BY_CLASS.keyrefs()}
 
     def find_class(self, module: str, name: str) -> Any:
         found = super().find_class(module, name)
         if name == _FILL_CLASS:
-            return lambda kind, state: kind if kind in self._known else found(kind, state)
+            return lambda kind, state: kind if kind in self.known else found(kind, state)
         return found
 
 
-def load_value(source: buffers.Source | None, spaces: dict[object, Any] | None = None) -> Any:
+def load_value(
+    source: buffers.Source | None,
+    spaces: dict[object, Any] | None = None,
+    taker: tuple[str, int] | None = None,
+) -> Any:
+    """See `randomness.adopt` for `taker`."""
     if not source:
         return None
     if source == _native.RELEASED:
@@ -202,13 +220,40 @@ def load_value(source: buffers.Source | None, spaces: dict[object, Any] | None =
             "the result has been freed, since it was used and its future was dropped; "
             "keep the future, or give the executor a name"
         )
-    if type(source) is bytes and source[0] and _FILLS_CLASS not in source:
+    if type(source) is bytes and source[0] and source[-1:] != HAS_GENERATORS and _FILLS_CLASS not in source:
         return pickle.loads(source)
     pickled, arrays = buffers.unpack(source)
-    if _FILLS_CLASS not in pickled:
-        return pickle.loads(pickled, buffers=arrays)
-    with _making_classes:
-        return _ValueUnpickler(pickled, arrays, {} if spaces is None else spaces).load()
+    if _FILLS_CLASS in pickled:
+        with _making_classes:
+            unpickler: Any = _ValueUnpickler(pickled, arrays, {} if spaces is None else spaces)
+            try:
+                _whole_classes.append(unpickler.known)
+                value = unpickler.load()
+            finally:
+                del _whole_classes[-1:]
+    else:
+        value = (unpickler := pickle.Unpickler(io.BytesIO(pickled), buffers=arrays)).load()
+    if pickled.endswith(HAS_GENERATORS):
+        randomness.adopt(unpickler.load(), taker)
+    return value
+
+
+def _forget_other_threads() -> None:
+    """A thread that was loading a value at the fork does not exist in the child, and its classes stay half made."""
+    global _making_classes
+    cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_LOCK = threading.Lock()
+    if _making_classes.acquire(blocking=False):
+        return _making_classes.release()
+    _making_classes = threading.RLock()
+    for id, kind in list(_DYNAMIC_CLASS_TRACKER_BY_ID.items()) if _whole_classes else ():
+        # The script's own class may have been sent for the first time meanwhile.
+        is_own = getattr(sys.modules.get(kind.__module__), kind.__name__, None) is kind
+        if kind not in _whole_classes[0] and not is_own:
+            del _DYNAMIC_CLASS_TRACKER_BY_ID[id]
+    _whole_classes.clear()
+
+
+os.register_at_fork(after_in_child=_forget_other_threads)
 
 
 def forget_classes() -> None:

@@ -2,6 +2,7 @@
 
 use crate::driving::Background;
 use crate::harness::*;
+use rustix::process::Signal;
 use serde_json::json;
 use std::fs::{self, File};
 use std::io::Write;
@@ -87,24 +88,29 @@ fn a_command_that_ran_nothing_says_so() {
 }
 
 #[test]
-fn an_ended_job_is_no_success_once_its_input_folder_has_a_new_file() {
+fn an_ended_job_with_an_input_folder_or_a_url_is_no_success() {
     let cluster = Cluster::start(&LONE);
-    let count = ["exec", "--name=nightly", "--input=i/=/in", "--output=o=/in/count", "sh", "-c", "ls i > o"];
-    cluster.put("/in/deep/monday", b"");
-    cluster.run(&count).ok();
-    cluster.run(&count).fails(0, "nothing ran");
-    cluster.put("/in/deep/tuesday", b"");
-    cluster.run(&count).fails(1, "its input /in/deep/tuesday has changed");
+    let shared = cluster.path("shared");
+    fs::create_dir(&shared).unwrap();
+    fs::write(format!("{shared}/in"), "monday").unwrap();
+    let _worker = cluster.start_worker(&[&format!("--outside=file://{shared}")]);
+    cluster.put("/in/monday", b"");
+    for (name, input) in [("folder", "i/=/in".into()), ("url", format!("i=file://{shared}/in"))] {
+        let nightly = ["exec", "--name", name, "--input", &input, "true"];
+        cluster.run(&nightly).ok();
+        cluster.run(&nightly).fails(1, "nothing shows whether its input").fails(1, "tablestack job wait");
+        cluster.run(&["job", "wait", name]).ok();
+    }
 }
 
 #[test]
-fn an_ended_job_is_no_success_once_a_folder_of_its_input_is_swapped() {
+fn an_ended_job_is_no_success_once_a_folder_above_its_input_is_swapped() {
     let cluster = Cluster::start(&LONE);
     for (name, swapped, rest) in [("a", "", "/in/sub"), ("b", "/in", "/sub"), ("c", "/in/sub", "")] {
         cluster.put(&format!("/{name}/in/sub/day"), b"monday");
         cluster.put(&format!("/staged{rest}/day"), b"tuesday");
         cluster.put(&format!("/{name}/beside/day"), b"");
-        let nightly = ["exec", "--name", name, &format!("--input=i/=/{name}/in"), "true"];
+        let nightly = ["exec", "--name", name, &format!("--input=i=/{name}/in/sub/day"), "true"];
         cluster.run(&nightly).ok();
         cluster.run(&["fs", "mv", &format!("/{name}/beside"), &format!("/{name}/aside")]).ok();
         cluster.run(&nightly).fails(0, "nothing ran");
@@ -116,19 +122,74 @@ fn an_ended_job_is_no_success_once_a_folder_of_its_input_is_swapped() {
 }
 
 #[test]
+fn an_ended_job_is_no_success_once_an_input_of_a_wide_task_has_changed() {
+    let cluster = Cluster::start(&LONE);
+    let paths = Vec::from_iter((0..1500).map(|number| format!("/in/{number:0200}")));
+    let writes = Vec::from_iter(paths.iter().map(|path| json!({"path": path, "bytes": 1})));
+    cluster.with_job("run", "make", [json!({"id": "make", "sim": {"writes": writes}})]).ok();
+    let inputs = serde_json::Map::from_iter(paths.iter().map(|path| (path[4..].into(), json!(path))));
+    let merge = [json!({"id": "merge", "exec": {"argv": ["true"], "inputs": inputs}})];
+    cluster.with_job("run", "night", merge.clone()).ok();
+    cluster.with_job("run", "night", merge.clone()).fails(0, "nothing ran");
+    cluster.run(&["fs", "put", "--force", "-", &paths[1499]]).ok();
+    cluster.with_job("run", "night", merge).fails(1, &format!("its input {} has changed", paths[1499]));
+}
+
+#[test]
+fn an_input_that_a_later_job_has_only_reused_has_not_changed() {
+    let cluster = Cluster::start(&LONE);
+    let tasks = [
+        json!({"id": "a", "exec": {"argv": ["touch", "o"], "outputs": {"o": "/a"}}}),
+        json!({"id": "b", "after": ["a"], "exec": {"argv": ["cp", "i", "o"], "inputs": {"i": "/a"}, "outputs": {"o": "/b"}}}),
+    ];
+    let file = String::from_iter(tasks.map(|task| format!("{task}\n")));
+    let run = |flag| cluster.run_with_input(&["run", "-", flag], file.as_bytes());
+    run("--name=monday").ok();
+    assert!(run("--reuse").ok().text().contains("2 reused"));
+    run("--name=monday").fails(0, "nothing ran");
+}
+
+#[test]
+fn a_submitter_that_meets_a_cancellation_does_not_call_the_retried_job_saved() {
+    let cluster = Cluster::start(&LONE);
+    let file = String::from_iter((0..600).map(|id| format!("{{\"id\":\"{id}\",\"sim\":{{}}}}\n")));
+    let (first, rest) = file.split_at(file.len() / 2);
+    let mut command = cluster.command(&["submit", "-", "--name=night"]);
+    let said = File::create(cluster.path("said")).unwrap();
+    let mut submitter = Background::start(command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(said));
+    let mut pipe = submitter.0.stdin.take().unwrap();
+    pipe.write_all(first.as_bytes()).unwrap();
+    eventually("the first block is done", || cluster.done("night") == Some(256));
+    submitter.pause();
+    cluster.run(&["job", "cancel", "night"]).ok();
+    cluster.run(&["job", "retry", "night"]).ok();
+    pipe.write_all(rest.as_bytes()).unwrap();
+    drop(pipe);
+    submitter.signal(Signal::CONT);
+    if !submitter.0.wait().unwrap().success() {
+        assert!(fs::read_to_string(cluster.path("said")).unwrap().contains("submit it again"));
+        cluster.run_with_input(&["submit", "-", "--name=night"], file.as_bytes()).ok();
+    }
+    assert_eq!(
+        cluster.run(&["sql", "select count(*) as n from tasks", "--format=json"]).ok().json()[0]["n"],
+        600
+    );
+}
+
+#[test]
 fn an_ended_job_is_no_success_if_an_input_has_gone_or_changed_while_it_ran() {
     let cluster = Cluster::start(&LONE);
     let changes = [
         ("rm /0/file", false),
         ("rm /1/in/a", false),
         ("put --force - /2/file", true),
-        ("put - /3/in/b", true),
+        ("put --force - /3/in/a", true),
     ];
     for (case, (change, is_meanwhile)) in changes.into_iter().enumerate() {
         let (name, gate) = (case.to_string(), cluster.path(&format!("gate{case}")));
         ["file", "in/a", "used"].into_iter().for_each(|file| cluster.put(&format!("/{case}/{file}"), b"1"));
         let inputs =
-            json!({"f": format!("/{case}/file"), "in/": format!("/{case}/in"), "u": format!("/{case}/used")});
+            json!({"f": format!("/{case}/file"), "a": format!("/{case}/in/a"), "u": format!("/{case}/used")});
         let read =
             json!({"argv": ["touch", "o"], "inputs": inputs, "outputs": {"o": format!("/{case}/out")}});
         let wait = format!("touch {gate}; until [ -e {gate}.go ]; do sleep 0.01; done");

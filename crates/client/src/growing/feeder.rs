@@ -21,7 +21,7 @@ use tablestack_protocol::growing::{Additions, ConstantId, Grow, NamedTask, Value
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::limits::{BLOCK_BYTES, CALL_BYTES, MAX_BLOB_CONTENT_BYTES};
 use tablestack_protocol::mail::Body;
-use tablestack_protocol::{JobId, PartitionId, Refusal};
+use tablestack_protocol::{JobId, Name, PartitionId, Refusal};
 use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio::time::sleep;
 
@@ -42,9 +42,17 @@ pub struct Feeder {
     /// The channel is unbounded, but `room` bounds the bytes in it.
     queue: mpsc::UnboundedSender<Queued>,
     room: Arc<Semaphore>,
-    failure: Shared<Owned<Arc<Error>>>,
+    refused: Shared<Owned<Refused>>,
     /// Why the batch in flight has had to be sent again, if it has.
     outage: watch::Receiver<Option<Arc<Error>>>,
+}
+
+/// How a feeder has ended.
+#[derive(Clone)]
+pub struct Refused {
+    pub error: Arc<Error>,
+    /// The tasks that it had taken, and has not saved.
+    pub tasks: Arc<[Name]>,
 }
 
 enum Queued {
@@ -68,14 +76,14 @@ impl Feeder {
         let ((queue, queued), room) = (mpsc::unbounded_channel(), Arc::new(Semaphore::new(QUEUE_BYTES)));
         let (tell, outage) = watch::channel(None);
         let sending = send_queued(client.clone(), job.id, job.partitions.clone(), queued, room.clone(), tell);
-        let failure = Owned::spawn(sending.map(Arc::new)).shared();
+        let refused = Owned::spawn(sending).shared();
         Feeder {
             client: client.clone(),
             job: job.id,
             homes: job.partitions.clone(),
             queue,
             room,
-            failure,
+            refused,
             outage,
         }
     }
@@ -118,9 +126,13 @@ impl Feeder {
         self.unless_stalled(confirmation(confirmed, self.failure())).await?
     }
 
-    /// Waits until the feeder fails for good, and returns the error.
-    pub async fn failure(&self) -> Arc<Error> {
-        self.failure.clone().await
+    /// Waits until the feeder fails for good.
+    pub async fn refused(&self) -> Refused {
+        self.refused.clone().await
+    }
+
+    async fn failure(&self) -> Arc<Error> {
+        self.refused().await.error
     }
 
     async fn enqueue(&self, item: Queued) -> Result<(), Arc<Error>> {
@@ -165,7 +177,7 @@ async fn send_queued(
     mut queued: mpsc::UnboundedReceiver<Queued>,
     room: Arc<Semaphore>,
     outage: watch::Sender<Option<Arc<Error>>>,
-) -> Error {
+) -> Refused {
     loop {
         let (mut additions, mut blob) = (Additions::default(), Blob::default());
         let (mut next, mut bytes, mut flushes) = (queued.recv().await, 0, Vec::new());
@@ -189,7 +201,14 @@ async fn send_queued(
             while let Err(error) = client.call_with(partition, grow.clone(), blob.clone()).await {
                 if !error.is_unavailable() {
                     room.close();
-                    return error;
+                    queued.close();
+                    let mut tasks = Vec::from_iter(grow.additions.tasks.into_iter().map(|task| task.id));
+                    while let Some(item) = queued.recv().await {
+                        if let Queued::Task(task) = item {
+                            tasks.push(task.id);
+                        }
+                    }
+                    return Refused { error: Arc::new(error), tasks: tasks.into() };
                 }
                 let cause = match error {
                     Error::Unavailable { cause, .. } | Error::OutcomeUnknown { cause, .. } => cause,

@@ -2,6 +2,7 @@
 //!
 //! Each partition lists its tasks in the order that they ended, so a follower is only a position in each
 //! list, with a read waiting there. It consumes nothing, and a failover costs it nothing but time.
+//! So does an outage, as long as any of the job's partitions answers.
 
 use crate::jobs::NotFound;
 use crate::task::Owned;
@@ -15,7 +16,7 @@ use tablestack_protocol::encrypted::Encrypted;
 use tablestack_protocol::growing::{Ending, ReadEndings};
 use tablestack_protocol::jobs::{GetJob, Job, JobRefusal};
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{JobId, Name, PartitionId};
+use tablestack_protocol::{Name, PartitionId};
 use tokio::sync::mpsc;
 
 /// Pages that have been read, and not yet taken.
@@ -70,41 +71,46 @@ type Reader = mpsc::Sender<Result<Vec<Ended>>>;
 async fn read_all(client: &Client, job: &Job, reader: &Reader) -> Result<()> {
     let (settle, settled) = oneshot::channel();
     let watch = async {
-        let found =
-            client.wait_for(PartitionId::MAP, GetJob { name: job.name.clone(), settled: true }).await?;
+        let ask = || client.wait_for(PartitionId::MAP, GetJob { name: job.name.clone(), settled: true });
+        let found = client.jobs().outlasting(job, ask).await?;
         let _ = settle.send(());
         if found.id == job.id { Ok(()) } else { Err(Error::refused(JobRefusal::NoSuchJob)) }
     };
     let settled = settled.shared();
-    let read = |&partition| read_partition(client, job.id, partition, settled.clone(), reader);
+    let read = |&partition| read_partition(client, job, partition, settled.clone(), reader);
     try_join(watch, try_join_all(job.partitions.iter().map(read))).await.map(drop)
 }
 
 async fn read_partition(
     client: &Client,
-    job: JobId,
+    job: &Job,
     partition: PartitionId,
     mut settled: Shared<oneshot::Receiver<()>>,
     reader: &Reader,
 ) -> Result<()> {
     let (mut from, mut wait) = (0, true);
     loop {
+        let read = ReadEndings { job: job.id, from, wait };
         let page = tokio::select! {
             biased;
             _ = &mut settled, if wait => {
                 wait = false;
                 continue;
             }
-            page = client.wait_for(partition, ReadEndings { job, from, wait }) => page?,
+            page = client.jobs().outlasting(job, || client.wait_for(partition, read.clone())) => page?,
         };
-        if page.next == from || reader.send(Ok(open(client, page.endings).await?)).await.is_err() {
+        if page.next == from {
+            return Ok(());
+        }
+        let ended = client.jobs().outlasting(job, || open(client, &page.endings)).await?;
+        if reader.send(Ok(ended)).await.is_err() {
             return Ok(());
         }
         from = page.next;
     }
 }
 
-pub(super) async fn open(client: &Client, endings: Vec<Ending>) -> Result<Vec<Ended>> {
+pub(super) async fn open(client: &Client, endings: &[Ending]) -> Result<Vec<Ended>> {
     let bodies = endings.iter().filter_map(|ending| ending.value.clone()).collect();
     let mut values = client.open_values(bodies).await?.into_iter();
     let ended = |Ending { id, state, error, value, identity }| Ended {
@@ -114,5 +120,5 @@ pub(super) async fn open(client: &Client, endings: Vec<Ending>) -> Result<Vec<En
         error,
         value: value.and_then(|_| values.next()),
     };
-    Ok(endings.into_iter().map(ended).collect())
+    Ok(endings.iter().cloned().map(ended).collect())
 }

@@ -6,7 +6,7 @@ mod feeder;
 mod follower;
 mod releaser;
 
-pub use feeder::Feeder;
+pub use feeder::{Feeder, Refused};
 pub use follower::{Ended, Follower, Value};
 pub use releaser::Releaser;
 
@@ -54,6 +54,11 @@ impl Jobs<'_> {
         self.0.call(PartitionId::MAP, CloseJob { job }).await
     }
 
+    /// Likewise, and waits for the map partition for as long as the job goes on without it.
+    pub async fn close_patiently(self, job: &Job) -> Result<()> {
+        self.outlasting(job, || self.close(job.id)).await
+    }
+
     /// Skips those of these tasks that have not begun. The others run to the end of their attempt.
     pub async fn withdraw(self, job: &Job, ids: impl IntoIterator<Item = Name>) -> Result<()> {
         self.call_at_homes(job, ids, |ids| Withdraw { job: job.id, ids }).await
@@ -86,7 +91,7 @@ impl Jobs<'_> {
     pub async fn ending(self, job: &Job, id: &str) -> Result<Option<Ended>> {
         let found =
             self.0.wait_for(home(&job.partitions, id), FindEnding { job: job.id, id: id.into() }).await?;
-        Ok(follower::open(self.0, found.into_iter().collect()).await?.pop())
+        Ok(follower::open(self.0, found.as_slice()).await?.pop())
     }
 
     /// Where these values are, in the order given. It waits for those that are still on their way.

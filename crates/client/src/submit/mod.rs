@@ -22,9 +22,11 @@ mod pinning;
 mod placing;
 mod relay;
 mod room;
+mod sections;
 mod temporaries;
 mod window;
 
+pub use ended::Unproven;
 pub use pacing::Pace;
 
 use crate::jobs::NotFound;
@@ -46,11 +48,11 @@ use std::time::Duration;
 use tablestack_jobfile::Flaw;
 use tablestack_jobfile::plan::{self, Cutting, Parsed, Placed, Planner};
 use tablestack_jobfile::threads;
-use tablestack_protocol::PartitionId;
 use tablestack_protocol::jobs::{
     GetJob, Job, JobRefusal, JobState, OpenJob, OpenOrResumeJob, SealJob, StopJob, TOUCH_JOB_EVERY, TouchJob,
 };
 use tablestack_protocol::procedure::Call;
+use tablestack_protocol::{PartitionId, refusals};
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, sleep_until};
@@ -66,6 +68,13 @@ pub struct Submission<'a> {
     pace: Pace,
     /// Whether this submission is known to have made the job.
     has_made_job: bool,
+}
+
+refusals! {
+    pub enum Unsaved as Declined {
+        #[error("the job was cancelled and retried while its file was being sent")]
+        Retried,
+    }
 }
 
 /// A block, or the end of the file.
@@ -211,7 +220,11 @@ impl<'a> Submission<'a> {
                 found => break found?,
             }
         };
-        if found.id == job { Ok(found) } else { Err(Error::refused(NotFound::Job(found.name))) }
+        match found {
+            found if found.id != job => Err(Error::refused(NotFound::Job(found.name))),
+            found if found.awaits_file() => Err(Error::refused(Unsaved::Retried)),
+            found => Ok(found),
+        }
     }
 
     async fn end(&self, call: impl Call<Output = ()> + Clone) -> Result<()> {
@@ -244,9 +257,7 @@ impl<'a> Submission<'a> {
             while let Some(block) = placed.recv().await {
                 inputs.add(block).await?;
             }
-            return inputs
-                .finish()
-                .map_or(Ok(()), |path| Err(Error::refused(JobRefusal::InputChanged(path)).into()));
+            return Ok(inputs.finish()?);
         }
         let first = placed.recv().await;
         if let Some(block) = &first

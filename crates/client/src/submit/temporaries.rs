@@ -3,12 +3,12 @@
 //! A task's start refuses that in any case. But a task that waits for others may start only when the output has gone, and
 //! could then not say why it is missing. So the job's first block is looked at before it is sent.
 
+use super::sections;
 use crate::Client;
 use futures::{StreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tablestack_jobfile::plan::Placed;
-use tablestack_protocol::Path;
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::path::ancestors;
@@ -25,13 +25,15 @@ pub(super) async fn find_foreign(client: &Client, job: &Job, block: &Placed) -> 
         return None;
     }
     let (mut inputs, mut own) = (BTreeMap::new(), BTreeSet::new());
-    let tasks = block.chunks.iter().flat_map(|chunk| &chunk.call.tasks);
-    for task in tasks.filter(|task| Kind::of(&task.spec.work) == Some(Kind::Exec)) {
-        let Ok(Work::Exec(program)) = task.spec.work.decode() else { continue };
+    let mut specs = block.chunks.iter().flat_map(|chunk| &chunk.call.tasks).map(|task| &task.spec);
+    if !specs.any(|spec| Kind::of(&spec.work) == Some(Kind::Exec)) {
+        return None;
+    }
+    for task in sections::tasks_of(block) {
+        let Some(Work::Exec(program)) = task.work() else { continue };
         own.extend(program.outputs.iter().map(|(_, path)| path.to_string()));
-        if task.spec.after > 0 || task.spec.messages > 0 {
-            let files = task.spec.reads.iter().filter_map(|path| Path::of_any_length(path).ok());
-            let paths = files.chain(program.input_folders.into_iter().map(|(_, path)| path));
+        if task.waits() {
+            let paths = task.reads().chain(program.input_folders.into_iter().map(|(_, path)| path));
             inputs.extend(paths.map(|path| (path, task.id.clone())));
         }
     }

@@ -324,7 +324,10 @@ impl Driver {
         let idle = |link: &Link| link.heard_at().is_some_and(|at| at.elapsed() > IDLE_LINK);
         links.retain(|_, link| link.is_sound() && !idle(link));
         if self.shared.ears.pushes.get().is_some() {
-            make_room(&mut links, route.bulk);
+            let most = if route.bulk { SUBSCRIBER_BULK_LINKS } else { SUBSCRIBER_LINKS };
+            make_room(&mut links, most, |it| it.bulk == route.bulk);
+        } else if route.is_holder {
+            make_room(&mut links, self.shared.network.most_kept_links(), |it| it.is_holder);
         }
         let link = Arc::new(Link::open(self.shared.network.clone(), route, self.shared.ears.clone()));
         links.insert(route.clone(), link.clone());
@@ -387,12 +390,11 @@ async fn ask_store(link: &Link, address: &str, ask: Ask) -> Result<Bytes> {
     }
 }
 
-/// Closes a subscriber's stalest connections of one kind, so that it does not end up connected to all of a
+/// Closes the stalest connections of one kind, so that a client does not end up connected to all of a
 /// large cluster. Those that a request is waiting on stay.
-fn make_room(links: &mut BTreeMap<Route, Arc<Link>>, bulk: bool) {
-    let of_kind = || links.iter().filter(|(route, _)| route.bulk == bulk);
-    let excess =
-        (of_kind().count() + 1).saturating_sub(if bulk { SUBSCRIBER_BULK_LINKS } else { SUBSCRIBER_LINKS });
+fn make_room(links: &mut BTreeMap<Route, Arc<Link>>, most: usize, is_of_kind: impl Fn(&Route) -> bool) {
+    let of_kind = || links.iter().filter(|(route, _)| is_of_kind(route));
+    let Some(excess @ 1..) = (of_kind().count() + 1).checked_sub(most) else { return };
     let unused = of_kind().filter(|(_, link)| Arc::strong_count(link) == 1);
     let mut stalest: Vec<_> = unused.map(|(route, link)| (link.heard_at(), route.clone())).collect();
     stalest.sort_unstable();

@@ -25,6 +25,11 @@ pub trait Network: Send + Sync + 'static {
         self.connect(address)
     }
 
+    /// How many connections to holders the client may keep when no request needs them.
+    fn most_kept_links(&self) -> usize {
+        usize::MAX
+    }
+
     /// The name of the client's machine, if it has one.
     fn machine(&self) -> Name {
         Name::default()

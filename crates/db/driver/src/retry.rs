@@ -25,8 +25,10 @@ use tablestack_wire::frames::{Ask, Wait};
 use tablestack_wire::procedure::{Answer, Invocation};
 use tablestack_wire::tickets::{Reaches, Shown};
 use tablestack_wire::{NodeId, PartitionId, Refusal, Stamp, Time, codec, limits};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
+/// A timer that is this late shows that the client was stopped, as by Ctrl-Z.
+const STANDSTILL: Duration = Duration::from_secs(1);
 /// After this long without an answer, the client starts asking who leads.
 const OVERDUE: Duration = Duration::from_millis(400);
 /// A request that has been turned away for this long has the client ask for the map.
@@ -267,8 +269,18 @@ impl<'a> Errand<'a> {
             return Err(self.give_up(cause.to_string()));
         }
         let (random, rest) = (self.driver.random(), self.driver.rest_from(self.partition));
-        sleep(self.backoff.next(random).max(jittered(rest, random).min(self.time_left()))).await;
+        let due_at =
+            Instant::now() + self.backoff.next(random).max(jittered(rest, random).min(self.time_left()));
+        sleep_until(due_at).await;
+        self.leave_out_standstill(due_at);
         Ok(())
+    }
+
+    /// Comes after a wait that was to end by `due_at`. Time in which the client itself stood still is no store's silence.
+    fn leave_out_standstill(&mut self, due_at: Instant) {
+        if due_at.elapsed() >= STANDSTILL {
+            self.started = Instant::now().min(self.started + due_at.elapsed());
+        }
     }
 
     /// Asks one store until it answers, or there is reason to turn elsewhere. The first copy of the request
@@ -283,7 +295,9 @@ impl<'a> Errand<'a> {
         let mut repeat = Either::Left(future::pending());
         loop {
             let answer = future::select(&mut first, &mut repeat).map(|either| either.factor_first().0);
-            match timeout_at(check_at, answer).await {
+            let answer = timeout_at(check_at, answer).await;
+            self.leave_out_standstill(check_at);
+            match answer {
                 Ok(Ok(answer)) => return Try::Answered(answer),
                 Ok(Err(broken)) => return Try::Broken(broken),
                 Err(_) => {}

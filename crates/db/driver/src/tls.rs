@@ -30,6 +30,10 @@ impl Network for Connector {
         Box::pin(async move { Ok(connector.connect_to_holder(&address).await?.into()) })
     }
 
+    fn most_kept_links(&self) -> usize {
+        tablestack_net::most_kept_links()
+    }
+
     fn machine(&self) -> Name {
         static NAME: LazyLock<Name> =
             LazyLock::new(|| rustix::system::uname().nodename().to_string_lossy().as_ref().into());

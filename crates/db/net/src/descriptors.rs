@@ -36,3 +36,8 @@ impl Share {
 pub fn most_kept_files() -> usize {
     Share(1).at_most(usize::MAX)
 }
+
+/// How many idle connections to holders a client may keep. Its program may have several clients, and files of its own.
+pub fn most_kept_links() -> usize {
+    Share(1).at_most(usize::MAX)
+}

@@ -25,7 +25,7 @@ mod tls;
 
 pub use access::{Access, AccessError};
 pub use authority::Authority;
-pub use descriptors::most_kept_files;
+pub use descriptors::{most_kept_files, most_kept_links};
 pub use frames::{FrameError, FrameReader, FrameWriter, append_frame};
 pub use gate::{Allowance, Budget, Gate, Pass, QueryFiles};
 pub use lobby::{Lobby, Seat};

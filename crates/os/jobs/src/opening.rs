@@ -44,29 +44,37 @@ impl Run<Jobs> for OpenOrResumeJob {
 
 impl Handle<Jobs> for RelayedPins {
     fn handle(self, jobs: &mut Jobs, txn: &mut Txn, _: Sender) {
-        // They are refused if the job has been stopped or removed meanwhile.
-        let _ = self.0.run(jobs, txn);
+        // Tasks have been placed by them, and a job that was cancelled meanwhile may be retried.
+        let may_be_stopped = txn.format().has::<15>();
+        // The job may have been removed.
+        let _ = jobs.pin(txn, self.0, may_be_stopped);
     }
 }
 
 impl Run<Jobs> for PinBlocks {
     fn run(self, jobs: &mut Jobs, txn: &mut Txn) -> Result<Vec<Advice>, Refusal> {
-        let Jobs { rows, pins, .. } = jobs;
-        let row = rows.get_mut(&self.job).ok_or(JobRefusal::NoSuchJob)?;
+        jobs.pin(txn, self, false)
+    }
+}
+
+impl Jobs {
+    fn pin(&mut self, txn: &Txn, call: PinBlocks, may_be_stopped: bool) -> Result<Vec<Advice>, Refusal> {
+        let Jobs { rows, pins, .. } = self;
+        let row = rows.get_mut(&call.job).ok_or(JobRefusal::NoSuchJob)?;
         ensure(!row.job.grows, JobMisuse::Grows)?;
-        ensure(self.hashes.len() <= PAGE_ROWS, JobMisuse::TooManyBlocks)?;
-        let listed = self.advice.spared.len().max(self.advice.used.len());
+        ensure(call.hashes.len() <= PAGE_ROWS, JobMisuse::TooManyBlocks)?;
+        let listed = call.advice.spared.len().max(call.advice.used.len());
         ensure(listed <= row.job.partitions.len(), JobMisuse::TooManySpared)?;
         // Otherwise this call has overtaken the one for the blocks before it.
-        ensure(self.from <= row.blocks_pinned, Refusal::Busy)?;
-        let end = self.from + self.hashes.len() as u32;
-        let blocks = || (self.from..).map(|block| (self.job, block)).zip(self.hashes.iter().copied());
+        ensure(call.from <= row.blocks_pinned, Refusal::Busy)?;
+        let end = call.from + call.hashes.len() as u32;
+        let blocks = || (call.from..).map(|block| (call.job, block)).zip(call.hashes.iter().copied());
         let differs = blocks().any(|(key, hash)| pins.get(&key).is_some_and(|(pinned, _)| *pinned != hash));
         let is_longer = row.file_ended && end > row.blocks_pinned;
-        let is_shorter = self.last && end < row.blocks_pinned;
+        let is_shorter = call.last && end < row.blocks_pinned;
         ensure(!(differs || is_longer || is_shorter), JobRefusal::DifferentFile(row.job.name.clone()))?;
         ensure(
-            end <= row.blocks_pinned || row.job.state == JobState::Running,
+            may_be_stopped || end <= row.blocks_pinned || row.job.state == JobState::Running,
             JobRefusal::Is(row.job.state),
         )?;
         // Anybody may compare a file with the one that has been pinned whole.
@@ -74,15 +82,15 @@ impl Run<Jobs> for PinBlocks {
             row.job.owner.admit(txn.caller())?;
         }
 
-        for (key, hash) in blocks().skip((row.blocks_pinned - self.from) as usize) {
-            pins.insert(key, (hash, self.advice.clone()));
+        for (key, hash) in blocks().skip((row.blocks_pinned - call.from) as usize) {
+            pins.insert(key, (hash, call.advice.clone()));
         }
         // A resumed submission has a worse estimate than the first, until it has read as far.
         if end >= row.blocks_pinned && !row.file_ended {
-            row.job.estimate = self.estimate.or(row.job.estimate);
+            row.job.estimate = call.estimate.or(row.job.estimate);
         }
         row.blocks_pinned = row.blocks_pinned.max(end);
-        row.file_ended |= self.last;
+        row.file_ended |= call.last;
         Ok(blocks().filter_map(|(key, _)| Some(pins.get(&key)?.1.clone())).collect())
     }
 }

@@ -28,6 +28,7 @@ use tokio::time::sleep;
 
 pub const WORK: PartitionId = PartitionId(1);
 pub const HOLDERS: [u64; 3] = [1, 2, 3];
+pub const KEPT_LINKS: usize = 20;
 pub const TIMEOUT: Duration = Duration::from_secs(15);
 /// What one block takes on the thin link.
 pub const BLOCK_TIME: Duration = Duration::from_secs(4);
@@ -179,6 +180,10 @@ impl Cluster {
 }
 
 impl Network for Cluster {
+    fn most_kept_links(&self) -> usize {
+        KEPT_LINKS
+    }
+
     fn machine(&self) -> Name {
         self.state().local.map(|store| store.to_string().into()).unwrap_or_default()
     }

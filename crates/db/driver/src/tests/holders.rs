@@ -1,7 +1,8 @@
 //! Holders that fail, lag or lie, and the volumes that a writer leaves behind.
 
-use super::cluster::{Cluster, HOLDERS, Mood, TIMEOUT, WORK, block, read_all, write};
+use super::cluster::{Cluster, HOLDERS, KEPT_LINKS, Mood, TIMEOUT, WORK, block, read_all, write};
 use crate::content::{NOTE_WITHIN, Stash, Uploads};
+use crate::directory::Route;
 use crate::error::Error;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -192,4 +193,15 @@ async fn holders_that_are_all_busy_cost_time_and_few_repeats_but_one_that_is_slo
         assert!(began.elapsed() < Duration::from_millis(500), "{:?}", began.elapsed());
         sleep(Duration::from_secs(1)).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_keeps_few_idle_connections_to_holders() {
+    let driver = Cluster::of_three_stores().driver().await;
+    let route =
+        |holder: u64| Route { address: holder.to_string().into(), bulk: true, spare: false, is_holder: true };
+    let _in_use = driver.link(&route(100));
+    (101..200).for_each(|holder| drop(driver.link(&route(holder))));
+    assert_eq!((100..200).filter(|&holder| driver.is_linked(&route(holder))).count(), KEPT_LINKS);
+    assert!(driver.is_linked(&route(100)));
 }

@@ -2,7 +2,9 @@
 
 use crate::scenario::{Call, JOB, MAP, Scenario};
 use tablestack_protocol::codec;
-use tablestack_protocol::jobs::{Advice, Job, JobRefusal, JobState, OpenJob, PinBlocks, SealJob, StopJob};
+use tablestack_protocol::jobs::{
+    Advice, Job, JobRefusal, JobState, OpenJob, PinBlocks, RelayPins, RetryJob, SealJob, StopJob,
+};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
 
 fn with_an_open_job() -> Scenario {
@@ -85,4 +87,17 @@ fn a_chunk_of_another_cut_is_refused() {
     assert!(is_refused(0, &[0, 1, 2]), "task 2 would be lost");
     assert!(is_refused(1, &[1, 2]), "the edges of task 1 would count twice");
     assert!(!is_refused(1, &[2]));
+}
+
+#[test]
+fn pins_that_were_relayed_before_a_cancellation_count_after_the_retry() {
+    let (mut scenario, relay) = (with_an_open_job(), 1);
+    scenario.call(MAP, pin(0, None)).unwrap();
+    scenario.settle(&[MAP, relay]);
+    scenario.call(relay, RelayPins(pin(1, None))).unwrap();
+    scenario.call(MAP, StopJob { job: JOB, flaw: None }).unwrap();
+    scenario.settle(&[MAP, relay]);
+    scenario.call(MAP, RetryJob { job: JOB }).unwrap();
+    assert!(scenario.call(MAP, PinBlocks { hashes: vec![[2; 16]], ..pin(1, None) }).is_err());
+    scenario.call(MAP, pin(2, None)).unwrap();
 }
