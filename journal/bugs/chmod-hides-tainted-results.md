@@ -6,7 +6,7 @@
 
 **Cause.** A file's version has its ctime, and the views joined on the whole version.
 
-**Fix.** From format 15 the views and the index leave the ctime out, also for older records. Any other change, such as `touch`, cannot be told from a replacement. The walks then show the read with the `gap` `changed`, and `fs lineage` warns. They do not go through it, since an operator deletes what is listed.
+**Fix.** From format 15 a record leaves the ctime out, and the walks and the index ignore that of older records. Any other change, such as `touch`, cannot be told from a replacement. The walks then show the read with the `gap` `changed`, and `fs lineage` warns. They do not go through it, since an operator deletes what is listed.
 
 **Test.** `investigating::lineage_passes_an_outside_file_whose_mode_has_changed_and_tells_of_one_that_was_edited`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
 

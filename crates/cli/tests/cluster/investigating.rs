@@ -332,13 +332,13 @@ fn a_walk_keeps_to_the_memory_of_queries_and_no_query_is_repeated_after_its_stor
         stat.rsplit_once(") ").unwrap().1.split(' ').nth(11).unwrap().parse::<u64>().unwrap()
     };
     let scans =
-        Vec::from_iter((0..200).map(|n| format!("select count(*) from lineage where path like '%x{n}%'")));
+        Vec::from_iter((0..200).map(|n| format!("select count(*) from lineage where record % 997 = {n}")));
     let (mut query, idle) = (
         cluster.command(&["sql", &format!("select sum(n) from ({}) t(n)", scans.join(" union all "))]),
         ticks(),
     );
     let asking = thread::spawn(move || Outcome::of(&mut query, b""));
-    eventually("the leader works on the query", || ticks() > idle + 500 || asking.is_finished());
+    eventually("the leader works on the query", || ticks() > idle + 200 || asking.is_finished());
     cluster.kill(&[&leader]);
     asking.join().unwrap().fails(3, "while it worked on the statement");
 }

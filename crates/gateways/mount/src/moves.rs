@@ -13,7 +13,6 @@ use futures::{FutureExt, StreamExt, stream};
 use std::collections::HashSet;
 use std::pin::pin;
 use std::sync::Arc;
-use tablestack_client::Error;
 use tablestack_client::files::Entry as Listed;
 use tablestack_protocol::Inode;
 use tablestack_protocol::teams::Bar;
@@ -45,7 +44,7 @@ impl Way {
     }
 }
 
-fn lacks_ticket(listed: &Result<Listed, Error>) -> bool {
+fn lacks_ticket(listed: &tablestack_client::Result<Listed>) -> bool {
     listed.as_ref().is_err_and(|error| error.bar() == Some(&Bar::NoTicket))
 }
 
@@ -80,7 +79,7 @@ impl Volume {
     }
 
     /// A directory that is known here gets a new ticket by its path.
-    async fn list_at(&self, way: Arc<Way>) -> BoxStream<'_, (Arc<Way>, Result<Listed, Error>)> {
+    async fn list_at(&self, way: Arc<Way>) -> BoxStream<'_, (Arc<Way>, tablestack_client::Result<Listed>)> {
         let list = || self.client.files().list_directory(way.end()).boxed();
         let (mut first, mut rest) = list().into_future().await;
         if way.down.is_empty()

@@ -32,6 +32,12 @@ impl Recorder<'_> {
     pub fn record(&mut self, txn: &mut Txn, number: Inode, finished: Finished) {
         let Finished { job, task, worker, command, mut accesses } = finished;
         let lineage = &mut *self.0;
+        if txn.format().has::<15>() {
+            accesses = accesses
+                .into_iter()
+                .map(|it| Access { version: it.version.without_status(), ..it })
+                .collect();
+        }
         accesses.sort_unstable();
         accesses.dedup();
         let (mut first_output, mut live) = (number, 0);

@@ -20,7 +20,7 @@ impl Viewer {
     }
 
     pub fn sees_path(&self, path: &str) -> bool {
-        self.teams().require_path(&self.party, path).is_ok()
+        self.map.format().during(|| self.teams().require_path(&self.party, path)).is_ok()
     }
 
     /// Whether it may see what the jobs and mounts of this party do.

@@ -61,7 +61,9 @@ impl Guard {
             found.may_be_old |= matches!(reach, Reach::AnswerFrom(at) if at < teams.closed_at);
             // A closed path is the better reason, since no ticket would help.
             if matches!(found.bar, None | Some(Bar::NoTicket)) {
-                found.bar = teams.admit(&party, reach, has).err().or(found.bar.take());
+                // The format in force is the request's, which its client chooses.
+                found.bar =
+                    map.format().during(|| teams.admit(&party, reach, has)).err().or(found.bar.take());
             }
         };
         ask.reach(&mut admit);
@@ -92,7 +94,8 @@ fn handout(
     Box::new(move |answer| {
         let mut tickets = Vec::new();
         read(answer, &mut |name, subject| {
-            let is_withheld = found.lists_root && map.teams.require_path(&party, name).is_err()
+            let is_withheld = found.lists_root
+                && map.format().during(|| map.teams.require_path(&party, name)).is_err()
                 || found.may_be_old && matches!(subject, Subject::Directory(_));
             tickets
                 .extend(map.teams.ticket(subject).filter(|_| !is_withheld).map(|it| (subject.label(), it)));

@@ -57,7 +57,7 @@ pub fn verb(access: &Access) -> &'static str {
     if access.wrote { "wrote" } else { "read" }
 }
 
-/// A record's accesses, with the versions by which they are joined. Stores of an earlier release would not find those.
+/// A record's accesses, with the versions by which walks join them. Only records from before format 15 have others.
 pub fn accesses(snapshot: &Database, record: Inode) -> impl Iterator<Item = Access> {
     let format = snapshot.format();
     let accesses = snapshot.os().lineage.accesses(record);
@@ -112,7 +112,8 @@ fn rows(Source { snapshot, keys, given, portion, .. }: &Source<Given>) -> impl I
             && (keys.text("job").is_none() && given.closed.is_empty() || given.jobs.contains_key(&record.job))
     };
     records.filter(is_wanted).flat_map(move |(number, record)| {
-        accesses(snapshot, number)
+        lineage
+            .accesses(number)
             .filter(|access| is_copy(access) || !given.closed.contains(top_of(&access.path)))
             .map(move |access| Row { job: given.jobs.get(&record.job), number, record, access })
     })
