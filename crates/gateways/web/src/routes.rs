@@ -26,7 +26,7 @@ const TEXT: &str = "text/plain; charset=utf-8";
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const HTML: &str = "text/html; charset=utf-8";
 /// These hold nothing of the cluster, and so need no password.
-const PAGE: [(&str, &str, &str); 14] = [
+const PAGE: [(&str, &str, &str); 15] = [
     ("/", HTML, include_str!("../page/index.html")),
     ("/job", HTML, include_str!("../page/job.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("../page/style.css")),
