@@ -5,12 +5,16 @@
 //!
 //! But tables that have just come from a checkpoint or a delta are all packed. If each piece of work then went beyond the
 //! bound, it would pack the very pages that the next one needs, for good. So the bound is as high as the memory allows.
+//! It is also several times the heaviest page that the work has met, or each step would unpack and pack that page again.
 
-use crate::unpacking::UNPACKED_BYTES;
+use crate::unpacking::{HEAVIEST_PAGE, UNPACKED_BYTES};
 use crate::{Persist, Sweep};
 
 /// How many bytes one piece of work may unpack, and leave unpacked, however little memory there is.
 pub const SWELLING_BYTES: usize = 4 << 20;
+
+/// It may also leave so many times its heaviest page.
+const HEAVIEST_PAGES: usize = 4;
 
 /// Makes a piece of work pack as much as it unpacks. The work must stay on one thread.
 #[derive(Clone, Debug, Default)]
@@ -29,11 +33,13 @@ impl Swelling {
 
     pub fn begin(&mut self) {
         self.unpacked_before = UNPACKED_BYTES.get();
+        HEAVIEST_PAGE.set(0);
     }
 
     #[inline]
     pub fn is_excessive(&self) -> bool {
         self.bytes() > SWELLING_BYTES.max(self.allowed_bytes)
+            && self.bytes() > HEAVIEST_PAGES * HEAVIEST_PAGE.get()
     }
 
     /// Packs as much as has been unpacked, though not always the same pages.

@@ -4,6 +4,10 @@ use std::cell::Cell;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 thread_local!(pub(crate) static UNPACKED_BYTES: Cell<usize> = const { Cell::new(0) });
+thread_local! {
+    /// The most that one page has taken, since this was last reset.
+    pub(crate) static HEAVIEST_PAGE: Cell<usize> = const { Cell::new(0) };
+}
 static UNPACKED_BY_ALL: AtomicUsize = AtomicUsize::new(0);
 
 /// The sum over all threads, which wraps around.
@@ -12,6 +16,7 @@ pub(crate) fn unpacked_by_all() -> usize {
 }
 
 pub(crate) fn note_unpacked(bytes: usize) {
+    HEAVIEST_PAGE.set(HEAVIEST_PAGE.get().max(bytes));
     UNPACKED_BY_ALL.fetch_add(bytes, Relaxed);
     UNPACKED_BYTES.set(UNPACKED_BYTES.get().wrapping_add(bytes));
 }

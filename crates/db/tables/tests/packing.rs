@@ -4,7 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use std::cell::Cell;
 use tablestack_tables::{
-    Array, DeltaWriter, Glances, MemoryPages, Persist, Place, Sample, Sink, Sweep, Swelling, Tree, View,
+    Array, DeltaWriter, Glances, MemoryPages, Persist, Place, SWELLING_BYTES, Sample, Sink, Sweep, Swelling,
+    Tree, View, weigh_unpacking,
 };
 use tablestack_wire::limits::MAX_PAGE_BYTES;
 
@@ -167,6 +168,23 @@ fn scattered_writes_pack_as_much_as_they_unpack_and_leave_a_snapshot_packed() {
         }
         assert!(ALIVE.get() < 20 * ROWS as usize);
     }
+}
+
+#[test]
+fn a_page_that_alone_exceeds_the_bound_is_unpacked_once_for_many_steps() {
+    let (mut array, mut swelling) = (Array::<Vec<u8>>::default(), Swelling::default());
+    *array.edit(0) = vec![1; SWELLING_BYTES * 3 / 5];
+    Sweep::default().step(&mut array, usize::MAX);
+    swelling.begin();
+    let ((), unpacked) = weigh_unpacking(|| {
+        for _ in 0..20 {
+            array.edit(0).push(1);
+            if swelling.is_excessive() {
+                swelling.undo(&mut array);
+            }
+        }
+    });
+    assert!((SWELLING_BYTES..2 * SWELLING_BYTES).contains(&unpacked), "{unpacked}");
 }
 
 /// Bytes that do not compress.

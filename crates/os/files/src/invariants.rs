@@ -54,7 +54,7 @@ impl Files {
             ("parked transactions", self.parked.len()),
             ("lock requests", self.lock_requests.len()),
             // The root is never deleted.
-            ("spreads", self.spreads.iter().filter(|row| row.0 != Inode::ROOT).count()),
+            ("spreads", self.all_spreads().filter(|row| row.0 != Inode::ROOT).count()),
             ("directories", self.visits.iter().filter(|row| row.0 != Inode::ROOT).count()),
         ]
     }

@@ -32,6 +32,7 @@ pub use tables::*;
 pub use temporaries::Removal;
 
 use tablestack_engine::{Handle, Occasion, Sender, Service, Stored, System, Txn};
+use tablestack_protocol::Format;
 use tablestack_protocol::files::{DateDirectory, GetDirectoryTimes, List, Transact};
 use tablestack_protocol::procedure::ServiceId;
 use tablestack_protocol::procedures::FILES;
@@ -65,6 +66,7 @@ impl Service for Files {
             Occasion::Resume => self.resume(txn),
             Occasion::Finish => self.settle_loans(txn),
             Occasion::Upgraded { .. } => self.ask_again(),
+            Occasion::Raised { to: Format(15) } => self.move_old_spreads(),
             Occasion::Begin | Occasion::Raised { .. } | Occasion::Elected { .. } => {}
         }
     }

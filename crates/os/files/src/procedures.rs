@@ -155,7 +155,7 @@ impl Query<Files> for List {
         names.sort_by(|left, right| left.0.cmp(&right.0));
         let more = names.len() > limit;
         names.truncate(limit);
-        let spread = files.spreads.get(&self.directory).cloned();
+        let spread = files.spread_of(self.directory).cloned();
         let is_gone = self.directory.maker() == system.here() && !files.knows(self.directory);
         Ok(Listing { names, more, is_gone, spread })
     }

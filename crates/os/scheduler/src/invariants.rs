@@ -1,7 +1,7 @@
 //! What must hold between any two entries.
 
 use crate::tables::{Part, Pending, Scheduler, Task, Until, WorkerRow};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tablestack_engine::check;
 use tablestack_protocol::exchange::Worker;
 use tablestack_protocol::resources::Amounts;
@@ -28,6 +28,7 @@ impl Scheduler {
             check!(!self.empty_parts.contains(&job), "job {job} has two parts");
             check_tasks(job, part, &leased)?;
             check_roster(job, part)?;
+            check_kinds(job, part)?;
             check_memory(job, part)?;
         }
         Ok(())
@@ -105,6 +106,14 @@ impl Scheduler {
         check!(weighed > 0 || self.staged.parts() == 0, "staged effects have outlived their lease");
         Ok(())
     }
+}
+
+fn check_kinds(job: JobId, part: &Part) -> Result<(), String> {
+    let indexed = BTreeSet::from_iter(part.kinds.heads_from(None));
+    let heads = part.all_heads().filter(|head| head.class.has_kind());
+    // The index is empty before format 15.
+    check!(indexed.is_empty() || heads.eq(indexed), "job {job} has a wrong index of its queues");
+    Ok(())
 }
 
 fn check_tasks(job: JobId, part: &Part, leased: &Leased) -> Result<(), String> {

@@ -12,7 +12,7 @@ use tablestack_protocol::procedure::{ServiceId, Subscriber};
 use tablestack_protocol::procedures::SCHEDULER;
 use tablestack_protocol::seals::Seal;
 use tablestack_protocol::{
-    Inode, JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, TaskRef, WorkerId, codec,
+    Inode, JobId, LeaseId, Name, PartitionId, SessionId, Since, TaskNumber, TaskRef, Time, WorkerId, codec,
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,6 +52,21 @@ pub enum SchedulerMessage {
     Load { tasks: u64, workers: u64 },
     /// Goes before the news that task `earlier` is done, if its value has a version in the lineage.
     Offer { job: JobId, task: TaskNumber, earlier: Name, version: Inode },
+    /// The next step in telling a task's further followers of its end, which a partition sends to itself. This and the next
+    /// are since format 15.
+    Tell(Telling),
+    /// Like `Satisfied` or `SatisfiedWithSeal`, from a task that was done in an earlier entry.
+    SatisfiedAt { job: JobId, task: TaskNumber, seal: Option<Seal>, at: Time },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Telling {
+    pub(crate) job: JobId,
+    pub(crate) number: TaskNumber,
+    /// `None` if the task is done.
+    pub(crate) given_up_in: Option<u32>,
+    /// The positions of the first follower that has yet to be told, and of the one after the last.
+    pub(crate) left: (u32, u32),
 }
 
 impl engine::Message for SchedulerMessage {

@@ -25,7 +25,7 @@ use tablestack_protocol::sections::ReadSection;
 use tablestack_protocol::steering::{AwaitSteering, HoldTask};
 use tablestack_protocol::tasks::{CancelTask, ExplainTask, ListTasks, Submit};
 use tablestack_protocol::workforce::{ListDemanding, ListWorkers};
-use tablestack_protocol::{JobId, LeaseId, SessionId};
+use tablestack_protocol::{Format, JobId, LeaseId, SessionId};
 use tablestack_tables::warm::Group;
 
 impl Service for Scheduler {
@@ -82,6 +82,7 @@ impl Service for Scheduler {
                 }
             }
             Occasion::FinishInRepair => {}
+            Occasion::Raised { to: Format(15) } => self.index_kinds(),
             Occasion::Raised { .. } => self.begin_history(cx.txn),
             Occasion::Upgraded { .. } => self.list_all_jobs(),
             Occasion::Tick => {
@@ -91,6 +92,7 @@ impl Service for Scheduler {
                 self.resume_sweeps(cx.txn);
                 self.review_waits(cx.txn);
                 self.tell_load(cx.txn);
+                self.move_windows();
             }
             Occasion::Resume => self.resume(cx),
             Occasion::Finish => {
@@ -168,6 +170,13 @@ impl Handle<Scheduler> for SchedulerMessage {
                 part.inherit(task, seal);
                 part.satisfy(cx.txn, task, at);
             }),
+            Self::SatisfiedAt { job, task, seal, at } => scheduler.if_it_may_go_on(job, |part| {
+                seal.into_iter().for_each(|seal| part.inherit(task, seal));
+                part.satisfy(cx.txn, task, at);
+            }),
+            Self::Tell(telling) => {
+                scheduler.if_it_may_go_on(telling.job, |part| _ = part.continue_telling(cx.txn, telling))
+            }
             Self::Offer { job, task, earlier, version } => scheduler.if_it_may_go_on(job, |part| {
                 if part.tasks.edit(task).pending().is_some() {
                     part.growth.offers.insert((task, version), earlier);

@@ -566,7 +566,9 @@ fn of_two_removals_and_a_new_file_exactly_one_wins() {
                     sleep(Duration::from_millis(1)).await;
                 }
                 assert!(
-                    sim.world().work_databases().any(|database| os(database).files.spreads.contains(&inode))
+                    sim.world()
+                        .work_databases()
+                        .any(|database| os(database).files.spread_of(inode).is_some())
                 );
             }
             let remove = async |millis| {

@@ -124,7 +124,7 @@ impl Files {
                     .map(|_| Cursor::OlderNames)
             }
             Cursor::Spreads(from) => {
-                let step = step_of(self.spreads.iter_from(&from));
+                let step = step_of(self.spreads_from(from));
                 each(txn, step, |txn, inode, _| self.mend_directory(txn, phase, inode)).map(Cursor::Spreads)
             }
             Cursor::Directories(from) => {
@@ -170,7 +170,7 @@ impl Files {
 
     /// The maker tells all homes of a spread. The other homes tell the maker, which may have forgotten it.
     fn tell_spread(&self, txn: &mut Txn, directory: Inode) {
-        let Some(spread) = self.spreads.get(&directory) else { return };
+        let Some(spread) = self.spread_of(directory) else { return };
         let (here, maker) = (txn.here(), directory.maker());
         for &to in spread.over.iter().filter(|&&to| to != here && (here == maker || to == maker)) {
             txn.send(to, &RepairMessage::Spread(directory, spread.clone()));
@@ -180,10 +180,10 @@ impl Files {
     /// If two partitions remember different spreads of one directory, the maker's holds.
     fn learn_spread(&mut self, txn: &mut Txn, directory: Inode, spread: Arc<Spread>) {
         if directory.maker() != txn.here() {
-            self.spreads.insert(directory, spread);
-        } else if !self.spreads.contains(&directory) {
+            self.keep_spread(directory, spread);
+        } else if !self.has_spread(directory) {
             self.visits.remove(&directory);
-            self.spreads.insert(directory, spread);
+            self.keep_spread(directory, spread);
             self.tell_spread(txn, directory);
         }
     }

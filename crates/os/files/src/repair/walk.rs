@@ -47,7 +47,7 @@ impl Files {
             self.visits.insert(directory, 0);
         }
         let here = [txn.here()];
-        for &home in self.spreads.get(&directory).map_or(&here[..], |spread| &spread.over) {
+        for &home in self.spread_of(directory).map_or(&here[..], |spread| &spread.over) {
             txn.send(home, &RepairMessage::Visit(Key::first_in(directory)));
         }
     }
@@ -98,7 +98,7 @@ impl Files {
         let walked = self.walked.get(&directory);
         let is_lost =
             walked.is_none_or(|it| phase == CYCLES && !it.is_reached && it.last_moved_at > Time::default());
-        let may_have_names = self.spreads.contains(&directory)
+        let may_have_names = self.has_spread(directory)
             || in_directory(self.names.entries(), &Key::first_in(directory)).next().is_some();
         if is_lost && may_have_names && txn.repair.follows_loss() {
             let key = Key { directory: Inode::ROOT, name: format_smolstr!("{RESCUED}{directory}") };

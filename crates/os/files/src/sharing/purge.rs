@@ -28,7 +28,7 @@ impl Files {
         self.visits.remove(&directory);
         self.directory_times.remove(&directory);
         self.roll_calls.remove(&directory);
-        self.spreads.remove(&directory)
+        self.drop_spread(directory)
     }
 
     pub(crate) fn begin_purge(&mut self, txn: &mut Txn, directory: Inode) {

@@ -21,7 +21,7 @@ use tablestack_protocol::{Inode, PartitionId};
 impl Files {
     /// Notes that another partition has borrowed a name that does not exist yet.
     pub(crate) fn count_visit(&mut self, txn: &mut Txn, directory: Inode) {
-        if directory.maker() != txn.here() || self.spreads.contains(&directory) {
+        if directory.maker() != txn.here() || self.has_spread(directory) {
             return;
         }
         if directory == Inode::ROOT {
@@ -78,7 +78,7 @@ impl Files {
             format!("over {} partitions", spread.over.len()),
         );
         self.visits.remove(&directory);
-        self.spreads.insert(directory, spread);
+        self.keep_spread(directory, spread);
     }
 
     /// Whether a request has come to the directory's maker for a name that lives elsewhere.
@@ -86,8 +86,7 @@ impl Files {
         if key.directory.maker() != txn.here() || self.home(key) == txn.here() {
             return false;
         }
-        if let Some(spread) =
-            self.spreads.get(&key.directory).filter(|spread| !spread.over.contains(&borrower))
+        if let Some(spread) = self.spread_of(key.directory).filter(|spread| !spread.over.contains(&borrower))
         {
             txn.send(borrower, &FileMessage::Spread(key.directory, spread.clone()));
         }
@@ -101,7 +100,7 @@ impl Files {
             self.names.write_loan(&key, None);
             self.touched.push(key);
         }
-        self.spreads.insert(directory, spread);
+        self.keep_spread(directory, spread);
         self.touch_lock_requests_in(directory);
     }
 }

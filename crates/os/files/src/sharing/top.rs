@@ -50,7 +50,7 @@ impl Files {
 
     /// Once the root has spread, its new names have no standing loans. So there are few.
     fn may_stand(&self, key: &Key) -> bool {
-        self.spreads.get(&Inode::ROOT).is_none_or(|spread| spread.keeps(&key.name))
+        self.spread_of(Inode::ROOT).is_none_or(|spread| spread.keeps(&key.name))
     }
 
     fn offer_to_maker(&mut self, txn: &mut Txn, key: Key) {

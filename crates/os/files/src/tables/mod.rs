@@ -5,6 +5,7 @@ mod loans;
 mod names;
 mod path_cache;
 mod recent;
+mod spreads;
 mod trails;
 mod waiting;
 
@@ -44,9 +45,14 @@ pub struct Files {
     /// The names that each parked transaction has missed. A request keeps its name from younger transactions.
     #[table(key(.., ..))]
     pub lock_requests: Tree<(Key, TxnTimestamp), LockRequest>,
+    /// What `spread_directories` has from format 15 on.
+    #[table(name = "old_spread_directories", key(directory))]
+    old_spreads: Tree<Inode, Arc<Spread>>,
     /// The directories whose new names have their homes by hash.
+    // A row has up to 256 KiB of hashes, so a leaf takes only four.
     #[table(name = "spread_directories", key(directory))]
-    pub spreads: Tree<Inode, Arc<Spread>>,
+    #[since(15)]
+    spreads: Tree<Inode, Arc<Spread>, 4>,
     /// Each directory that the partition made, until it spreads or is purged, with how many new names other partitions
     /// have borrowed in it.
     #[table(name = "directory_visits", key(directory), value(visits))]
@@ -112,7 +118,7 @@ pub(crate) struct AtHand<'a> {
 
 impl Files {
     pub fn home(&self, key: &Key) -> PartitionId {
-        match self.spreads.get(&key.directory) {
+        match self.spread_of(key.directory) {
             Some(spread) => spread.home(key.directory, &key.name),
             None => key.directory.maker(),
         }
@@ -120,7 +126,7 @@ impl Files {
 
     /// Whether a directory exists, if it was made here or has spread.
     pub(crate) fn knows(&self, directory: Inode) -> bool {
-        directory == Inode::ROOT || self.spreads.contains(&directory) || self.visits.contains(&directory)
+        directory == Inode::ROOT || self.has_spread(directory) || self.visits.contains(&directory)
     }
 
     /// The nodes of other homes' names, of which this partition has the only copy.

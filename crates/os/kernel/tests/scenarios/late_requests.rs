@@ -33,7 +33,7 @@ fn late_requests_leave_nothing_behind() {
         let scenario = ask_too_late(names);
         let files = &scenario.databases[2].os().files;
         assert!(!files.lent.is_empty(), "the requests never came");
-        assert!(files.visits.is_empty() && files.spreads.is_empty());
+        assert!(files.visits.is_empty() && files.all_spreads().next().is_none());
     }
 }
 
@@ -45,7 +45,7 @@ fn a_transaction_wakes_when_its_spread_directory_is_deleted_under_it() {
     scenario.settle(&[1, 2]);
     scenario.entry(3, [Transact { ops: (0..1100).map(write).collect() }]);
     scenario.settle(&[1, 2, 3]);
-    assert!(!scenario.databases[2].os().files.spreads.is_empty());
+    assert!(scenario.databases[2].os().files.all_spreads().next().is_some());
 
     // This fetches the directory's own name, so that the delete need not wait.
     scenario.entry(

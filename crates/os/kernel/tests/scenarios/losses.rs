@@ -120,7 +120,7 @@ impl Scenario {
     fn spread_root(&mut self) {
         let make = |number: u32| write(&format!("/{number}"), NewContent::Empty);
         self.transact(OTHER, Vec::from_iter((0..Spread::AFTER_VISITS).map(make)), &ALL);
-        assert!(!self.databases[HOME].os().files.spreads.is_empty());
+        assert!(self.databases[HOME].os().files.all_spreads().next().is_some());
     }
 
     /// The inode of each row whose name begins so, in order of name.
@@ -358,7 +358,7 @@ fn a_spread_of_the_root_that_a_partition_has_lost_still_leaves_each_name_one_hom
         let make = |name: &str| write(&format!("/{name}"), NewContent::Empty);
         let crowd = Vec::from_iter((0..Spread::AFTER_VISITS).map(|number| make(&number.to_string())));
         scenario.transact(OTHER, crowd, &ALL);
-        assert!(!scenario.databases[recovered].os().files.spreads.is_empty());
+        assert!(scenario.databases[recovered].os().files.all_spreads().next().is_some());
         scenario.recover(recovered, earlier, 1);
 
         let names = |stem| (0..12).map(move |number| format!("{stem}{number}"));

@@ -19,6 +19,7 @@ mod guards;
 mod holders;
 mod inherited;
 mod intents;
+mod large_jobs;
 mod late_requests;
 mod lending_ahead;
 mod lineage;

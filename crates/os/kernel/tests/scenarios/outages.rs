@@ -583,7 +583,7 @@ fn a_directory_spreads_only_when_every_partition_is_up() {
     scenario.drain(ALL);
     for at in [ROOT, HERE, DOWN] {
         let files = &scenario.databases[at].os().files;
-        assert!(files.spreads.len() == 1 && files.roll_calls.is_empty());
+        assert!(files.all_spreads().count() == 1 && files.roll_calls.is_empty());
     }
 }
 

@@ -5,6 +5,7 @@ use tablestack_engine::Database;
 use tablestack_protocol::exchange::{
     Assignment, Effects, Exchange, Opening, Outcome, Report, SessionProof, Worker, WorkerKey,
 };
+use tablestack_protocol::resources::{Amounts, Equipment};
 use tablestack_protocol::{SessionId, Time};
 
 pub const DONE: Option<Outcome> = Some(Outcome::Done { result: [0; 32] });
@@ -17,12 +18,18 @@ pub fn session_proof() -> SessionProof {
 pub struct Puppet {
     at: usize,
     slots: u32,
+    amounts: Amounts,
     session: SessionId,
 }
 
 impl Puppet {
     pub fn hire(scenario: &mut Scenario, at: usize, slots: u32) -> Puppet {
-        let puppet = Puppet { at, slots, session: session_proof().session };
+        Puppet::hire_with_disk(scenario, at, slots, 0)
+    }
+
+    pub fn hire_with_disk(scenario: &mut Scenario, at: usize, slots: u32, disk_mb: u32) -> Puppet {
+        let amounts = Amounts { disk_mb, ..Amounts::NONE };
+        let puppet = Puppet { at, slots, amounts, session: session_proof().session };
         puppet.open(scenario);
         puppet
     }
@@ -34,8 +41,8 @@ impl Puppet {
     }
 
     fn open(&self, scenario: &mut Scenario) {
-        let worker =
-            Worker { name: "w".into(), node: "n".into(), slots: self.slots, equipment: Default::default() };
+        let equipment = Equipment { amounts: self.amounts.clone(), ..Equipment::default() };
+        let worker = Worker { name: "w".into(), node: "n".into(), slots: self.slots, equipment };
         self.exchange(scenario, Some(Opening { worker, at: Time(0) }), Vec::new());
     }
 
@@ -86,7 +93,7 @@ impl Puppet {
             resend_from: None,
             renewals: 0,
             reports,
-            lent_amounts: Default::default(),
+            lent_amounts: self.amounts.clone(),
             widest_elsewhere: 0,
         };
         scenario.call(self.at, exchange).unwrap();

@@ -1,7 +1,7 @@
 //! Keeping the [queues](crate::tables::Queues) up to date, for each dispatch and after it.
 
 use crate::context::Context;
-use crate::tables::Scheduler;
+use crate::tables::{Part, Scheduler};
 use std::collections::BTreeSet;
 use tablestack_protocol::{JobId, Time};
 
@@ -22,6 +22,22 @@ impl Scheduler {
             self.list_job(job);
         }
         changed
+    }
+
+    /// Gives other queues a look, in each job that has too many [kinds](crate::tables::Part::heads) of them. A queue that
+    /// leaves the window loses its claim.
+    pub(crate) fn move_windows(&mut self) {
+        for job in Vec::from_iter(self.queues.watched()) {
+            let is_windowed = |part: &Part| part.kinds.exceed_window();
+            let Some(part) = self.parts.get_mut(&job).filter(|it| it.open().is_some_and(is_windowed)) else {
+                continue;
+            };
+            part.kinds.move_window();
+            let seen = BTreeSet::from_iter(part.heads().map(|head| head.footprint()));
+            let unseen = self.claims.places_of(job).filter(|place| !seen.contains(&place.footprint()));
+            Vec::from_iter(unseen).into_iter().for_each(|place| self.claims.end(job, place));
+            self.queues.note_change(job);
+        }
     }
 
     fn renew_descent(&mut self, now: Time, job: JobId) {

@@ -1,7 +1,7 @@
 //! Granting leases, at the end of every entry, and finding the workers for that.
 //!
 //! From the bottom up: `listing` keeps the queues up to date, `sharing` learns how the jobs stand in the whole cluster,
-//! `team_turns` and `turns` say whose turn it is, and `start` starts one task.
+//! `team_turns` and `turns` say whose turn it is, and `start` starts one task. `deferred` brings back those that it has put aside.
 //! `inquiries` and `searches` look after the tasks that must avoid some nodes. `pool` has the slots on offer, and `urgent`
 //! gives some of them up to other partitions. `needs` matches tasks to memory, resources and labels, and `spreading`
 //! and `locality` place those that move many bytes. `claims` keeps slots for tasks that cannot start at once, and `gaps` fills what
@@ -10,6 +10,7 @@
 
 mod balancer;
 mod claims;
+mod deferred;
 mod gaps;
 mod inquiries;
 mod listing;

@@ -12,10 +12,10 @@ use super::pool::{Dispatch, Offer, Shortage, TASKS_AN_ENTRY};
 use super::start::Start;
 use super::turns::{Queue, Turns};
 use crate::context::Context;
-use crate::tables::{Class, Need, QueueKey, Scheduler, SearchId, Session, Until};
+use crate::tables::{Class, Need, QueueKey, Scheduler, SearchId, Session};
 use std::mem;
 use tablestack_engine::{System, Txn};
-use tablestack_protocol::{JobId, PartitionId, TaskNumber};
+use tablestack_protocol::{JobId, TaskNumber};
 
 /// How many tasks one entry takes from each search that it looks at.
 const TASKS_A_SEARCH: usize = 256;
@@ -183,29 +183,5 @@ impl Scheduler {
     fn scatter(&self, system: &System, job: JobId, number: TaskNumber, fullest: usize) -> Option<usize> {
         let task = self.task(job, number).filter(|task| task.is_poison())?;
         Some((u64::from(number) + task.draw(system)) as usize % (fullest + 1))
-    }
-
-    fn release_deferred(&mut self, system: &System) {
-        let mut from = Until::Tick(0);
-        let mut released = 0;
-        while released < TASKS_AN_ENTRY
-            && let Some(&(key @ (until, job, number), ())) =
-                { self.deferred.iter_from(&(from, JobId(0), 0)).next() }
-        {
-            match until {
-                Until::Tick(tick) if tick > system.ticks() => from = Until::Room(PartitionId(0)),
-                Until::Room(to) if system.streams.is_congested(to) => {
-                    from = Until::Room(PartitionId(to.0 + 1))
-                }
-                Until::Found(_) => break,
-                _ => {
-                    self.deferred.remove(&key);
-                    if let Some(mut part) = self.part_if_open(job) {
-                        part.requeue(number);
-                    }
-                    released += 1;
-                }
-            }
-        }
     }
 }

@@ -98,6 +98,14 @@ struct Line {
     ranks: BinaryHeap<Reverse<Rank>>,
 }
 
+/// What a dispatch has seen of a job that has more queues than its window.
+#[derive(Default)]
+struct Seen {
+    footprints: BTreeSet<Footprint>,
+    /// No queue ahead of this one is unseen.
+    up_to: Option<QueueKey>,
+}
+
 #[derive(Default)]
 pub(crate) struct Turns {
     ticks: u64,
@@ -106,6 +114,7 @@ pub(crate) struct Turns {
     teams: TeamTurns,
     drawn: BTreeSet<JobId>,
     heads: Vec<BinaryHeap<Head>>,
+    seen: BTreeMap<JobId, Seen>,
     /// The footprints that fit nowhere, each with the queue that showed it.
     unfit: BTreeMap<Footprint, Queue>,
     /// It is at the top of that owner's line.
@@ -161,6 +170,7 @@ impl Turns {
                 let inherits = turn < place.number && part.is_in_descent(&next);
                 self.heads[position].push(Head::new(next, claim, if inherits { turn } else { next.number }));
             }
+            self.see_another_queue(scheduler, job, position);
             self.put_back(owner, rank, position);
         } else if let Some(&first) = self.unfit.get(&place.footprint())
             && let Some(next) = scheduler.smallest(first).filter(|it| (it.job, it.head) != (job, place))
@@ -168,6 +178,18 @@ impl Turns {
             self.add_smallest(scheduler, next);
         }
         self.settle(scheduler);
+    }
+
+    /// Each turn that a job takes brings in its next queue from beyond the window, so its tasks start in their order.
+    fn see_another_queue(&mut self, scheduler: &Scheduler, job: JobId, position: usize) -> Option<()> {
+        let seen = self.seen.get_mut(&job)?;
+        let mut heads = scheduler.parts.get(&job)?.kinds.heads_from(seen.up_to);
+        let next = heads.find(|head| seen.footprints.insert(head.footprint()))?;
+        seen.up_to = Some(next);
+        if next.slots <= self.widest {
+            self.heads[position].push(Head::new(next, scheduler.claims.since(job, next), next.number));
+        }
+        Some(())
     }
 
     /// The first queue gets no further turn.
@@ -263,6 +285,10 @@ impl Turns {
             )
         };
         self.heads.push(part.heads().take_while(|place| place.slots <= self.widest).map(head).collect());
+        if part.kinds.exceed_window() {
+            let footprints = part.heads().map(|head| head.footprint()).collect();
+            self.seen.insert(job, Seen { footprints, up_to: None });
+        }
         let rank = Rank { precedence: Reverse((0, None)), share, job, source: Source::Drawn(position) };
         self.put_back(part.owner, rank, position);
     }

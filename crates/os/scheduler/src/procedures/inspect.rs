@@ -34,12 +34,12 @@ impl Query<Scheduler> for ListTasks {
         let Some(part) = scheduler.readable_part(self.job) else {
             return Ok(page);
         };
-        let is_wanted = |task: &Task| match self.filter {
+        let is_wanted = |number, task: &Task| match self.filter {
             TaskFilter::All => true,
             TaskFilter::InState(state) => part.state_of(task) == state,
-            TaskFilter::Blocking(later) => {
-                task.pending().is_some_and(|pending| pending.dependants().any(|&other| other == later))
-            }
+            TaskFilter::Blocking(later) => task.pending().is_some_and(|pending| {
+                part.followers_of(number, pending).chain(&pending.spec.receivers).any(|&it| it == later)
+            }),
         };
         let mut error_bytes = 0;
         for (scanned, (number, task)) in part.tasks.iter_from(self.from).enumerate() {
@@ -47,7 +47,7 @@ impl Query<Scheduler> for ListTasks {
                 page.next = Some(number);
                 break;
             }
-            if task.is_defined() && is_wanted(task) {
+            if task.is_defined() && is_wanted(number, task) {
                 let report = part.report(number, task);
                 error_bytes += report.error.as_ref().map_or(0, |error| error.len() as u64);
                 page.tasks.push(report);

@@ -14,6 +14,8 @@ use tablestack_tables::Shared;
 
 /// A backlog counts no more jobs than this, so that a crowd of them does not slow each call.
 const JOBS_COUNTED: usize = 64;
+/// Nor does it count more of the ready tasks that wait for room in an outbox. So many hold any submitter back.
+const SENDERS_COUNTED: usize = 16 << 10;
 
 impl Run<Scheduler> for Submit {
     fn run(self, scheduler: &mut Scheduler, mut cx: Context) -> Result<Backlog, Refusal> {
@@ -24,9 +26,11 @@ impl Run<Scheduler> for Submit {
             require_task_ref(cx.txn, later)?;
         }
         let (jobs, unfinished) = scheduler.backlog(self.job);
+        let counted = if cx.txn.format().has::<15>() { SENDERS_COUNTED } else { 0 };
+        let held_senders = scheduler.held_senders(cx.txn, self.job).take(counted).count();
         let mut part = scheduler.part_unless_removed(self.job).ok_or(JobRefusal::NoSuchJob)?;
         ensure(!part.growth.is_in_use(), JobMisuse::Grows)?;
-        let ready = part.queued() as u32;
+        let ready = (part.queued() + held_senders) as u32;
         let backlog = Backlog { ready, running: part.leases, ended: part.progress.ended(), jobs, unfinished };
         let is_saved = part.chunks.contains(&self.chunk);
         if is_saved || cx.txn.format().has::<13>() {

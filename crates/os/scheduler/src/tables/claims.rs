@@ -55,6 +55,13 @@ impl Claims {
         keys.map(|(job, priority, slots, class)| (job, QueueKey::new(priority, slots, class, 0)))
     }
 
+    pub(crate) fn places_of(&self, job: JobId) -> impl Iterator<Item = QueueKey> {
+        let keys = self.queues.iter_from(&(job, i8::MIN, 0, Class::default())).map(|&(key, _)| key);
+        keys.map_while(move |(of, priority, slots, class)| {
+            (of == job).then(|| QueueKey::new(priority, slots, class, 0))
+        })
+    }
+
     /// The width of each queue that has a claim, and the tick of that.
     pub fn widths_and_ticks(&self) -> impl Iterator<Item = (u32, u64)> {
         self.queues.iter().map(|&((_, _, slots, _), since)| (slots, since))

@@ -3,7 +3,7 @@
 //! From the bottom up:
 //!
 //! - `bag` and `failures` lie in a `task`'s row, and `task_rows` holds those.
-//! - With `attempts`, `queue`, `levels`, `descent`, `sections`, `roster` and `growth`, they make a job's `part`. `ready`, `mailbags` and `lookups` read across a
+//! - With `attempts`, `queue`, `levels`, `kinds`, `descent`, `sections`, `followers`, `roster` and `growth`, they make a job's `part`. `ready`, `mailbags` and `lookups` read across a
 //!   part's tables, and an `empty_part` stands in for a part without rows.
 //! - `weight`, `session`, `staged`, `waits`, `worker_rows` and `health` are about workers and their attempts.
 //! - `sharing` has the jobs' standings, `queues` orders their ready tasks, `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
@@ -18,8 +18,10 @@ mod descent;
 mod empty_part;
 mod failures;
 mod file_turns;
+mod followers;
 mod growth;
 mod health;
+mod kinds;
 mod lapse;
 mod levels;
 mod lookups;
@@ -57,6 +59,7 @@ pub(crate) use failures::Failure;
 pub use failures::Failures;
 pub use file_turns::FileTurns;
 pub(crate) use file_turns::{Contender, Turn};
+pub(crate) use followers::IN_ROW;
 pub use growth::Growth;
 pub(crate) use growth::Kept;
 pub(crate) use health::Standing;

@@ -3,7 +3,9 @@
 use super::attempts::AttemptRow;
 use super::bag::Bag;
 use super::descent::Descent;
+use super::followers::FurtherFollowers;
 use super::growth::Growth;
+use super::kinds::Kinds;
 use super::levels::Levels;
 use super::queue::{QueueKey, SizeKey};
 use super::roster::Roster;
@@ -137,7 +139,7 @@ pub struct Part {
     /// The tasks that came after each program or function that is done, for the critical path.
     #[table(name = "task_followers", key(number), value(followers))]
     #[since(14)]
-    pub followers: Tree<TaskNumber, TaskRefs>,
+    pub(crate) followers: Tree<TaskNumber, TaskRefs>,
     /// The job's team, whether it is paused, and the priority that it was given while it ran.
     #[since(14)]
     pub steering: Steering,
@@ -150,6 +152,12 @@ pub struct Part {
     /// While a retry puts the cancelled tasks back in line, the number of the next. None starts meanwhile.
     #[since(14)]
     pub(crate) reopening: Option<TaskNumber>,
+    #[tables]
+    #[since(15)]
+    pub(crate) further_followers: FurtherFollowers,
+    #[tables]
+    #[since(15)]
+    pub(crate) kinds: Kinds,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

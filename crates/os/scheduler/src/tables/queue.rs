@@ -83,6 +83,10 @@ impl Class {
         self != Class::default()
     }
 
+    pub fn has_kind(self) -> bool {
+        self.kind != 0
+    }
+
     pub fn has_memory(self) -> bool {
         self.memory_mb > 0
     }

@@ -32,7 +32,8 @@ pub struct Queues {
     /// What each owner of such jobs holds in all.
     #[table(name = "owner_shares", key(owner))]
     owners: Tree<Owner, Holdings>,
-    /// The jobs that depend on more than their own rows: they are fetching inputs, or have sent to a jammed mailbox.
+    /// The jobs that depend on more than their own rows: they are fetching inputs, have sent to a jammed mailbox, or have
+    /// more queues than a dispatch looks at.
     #[table(name = "watched_jobs", key(job))]
     watched: Tree<JobId, ()>,
     /// How many tasks of each priority are queued, and may start.
@@ -182,7 +183,9 @@ impl Queues {
     /// Brings all that is listed of a job up to date. It has no `part` if that is folded or gone.
     pub(crate) fn list(&mut self, job: JobId, part: Option<&Part>) {
         let watches = |part: &Part| {
-            part.is_open() && part.fetching > 0 || part.queued() > 0 && part.growth.jammed.is_some()
+            part.is_open() && part.fetching > 0
+                || part.queued() > 0 && part.growth.jammed.is_some()
+                || part.kinds.exceed_window()
         };
         match (part.is_some_and(watches), self.watched.contains(&job)) {
             (true, false) => _ = self.watched.insert(job, ()),

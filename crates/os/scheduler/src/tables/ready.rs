@@ -8,7 +8,8 @@ use std::iter::successors;
 use std::mem;
 use tablestack_engine::OrBroken;
 use tablestack_protocol::tasks::TaskState;
-use tablestack_protocol::{TaskNumber, Time};
+use tablestack_protocol::{Format, TaskNumber, Time};
+use tablestack_tables::Tree;
 
 impl Part {
     /// How many of its tasks are queued for slots.
@@ -34,8 +35,28 @@ impl Part {
         }
     }
 
+    /// Changes the queue that has this place, and keeps the index of [kinds](super::kinds) true.
+    #[inline]
+    fn edit_queue<R>(&mut self, place: QueueKey, edit: impl FnOnce(&mut Tree<QueueKey, ()>) -> R) -> R {
+        if !place.class.has_kind() || !Format::in_force().has::<15>() {
+            return edit(&mut self.ready);
+        }
+        let first = place.footprint().first_place();
+        let old_head = self.first_from(first);
+        let result = edit(&mut self.ready);
+        let new_head = self.first_from(first);
+        self.kinds.replace(old_head, new_head);
+        result
+    }
+
+    pub(crate) fn index_kinds(&mut self) {
+        for head in Vec::from_iter(self.all_heads().filter(|head| head.class.has_kind())) {
+            self.kinds.replace(None, Some(head));
+        }
+    }
+
     fn take_place(&mut self, place: QueueKey) {
-        if self.ready.insert(place, ()).is_none() {
+        if self.edit_queue(place, |ready| ready.insert(place, ()).is_none()) {
             self.levels.add((place.class.has_needs(), place.priority.0), 1);
             if place.class.has_memory() {
                 self.ready_sizes.insert(place.by_size(), ());
@@ -45,7 +66,7 @@ impl Part {
 
     /// Returns whether the task was queued.
     pub(crate) fn leave_place(&mut self, place: QueueKey) -> bool {
-        let was_queued = self.ready.remove(&place).is_some();
+        let was_queued = self.edit_queue(place, |ready| ready.remove(&place).is_some());
         if was_queued {
             self.levels.add((place.class.has_needs(), place.priority.0), -1);
             if place.class.has_memory() {
@@ -56,7 +77,7 @@ impl Part {
     }
 
     pub(crate) fn clear_queues(&mut self) {
-        (self.ready, self.ready_sizes, self.levels) = Default::default();
+        (self.ready, self.ready_sizes, self.levels, self.kinds) = Default::default();
     }
 
     /// Format 11 had the places in another order, and no counts.
@@ -66,8 +87,26 @@ impl Part {
         unsorted.iter().for_each(|&(place, ())| self.take_place(place));
     }
 
-    /// The first place of each of its queues.
+    /// The first place of each queue that a dispatch looks at, in their order.
     pub(crate) fn heads(&self) -> impl Iterator<Item = QueueKey> {
+        let is_windowed = self.kinds.exceed_window();
+        let all = (!is_windowed).then(|| self.all_heads()).into_iter().flatten();
+        all.chain(if is_windowed { self.heads_in_window() } else { Vec::new() })
+    }
+
+    fn heads_in_window(&self) -> Vec<QueueKey> {
+        let first_from = |from: Footprint| Some(self.ready.iter_from(&from.first_place()).next()?.0);
+        let next = |head: &QueueKey| match head.class.has_kind() {
+            true => first_from(Footprint { slots: head.slots.checked_add(1)?, ..Footprint::default() }),
+            false => first_from(head.footprint().next()?),
+        };
+        let plain = successors(first_from(Footprint::default()), next).filter(|head| !head.class.has_kind());
+        let mut heads = Vec::from_iter(plain.chain(self.kinds.window()));
+        heads.sort_unstable();
+        heads
+    }
+
+    pub(crate) fn all_heads(&self) -> impl Iterator<Item = QueueKey> {
         let first = self.ready.first().map(|&(first, ())| first);
         successors(first, |head| {
             Some(self.ready.iter_from(&head.footprint().next()?.first_place()).next()?.0)
@@ -121,7 +160,7 @@ impl Part {
                 self.ready_sizes.floor(&head.footprint().last_size()).filter(|_| head.class.has_memory());
             last.map_or(head, |(key, ())| QueueKey::from_size(key))
         };
-        let heads = self.heads().filter(|head| head.slots > 1 || head.class.has_needs());
+        let heads = self.all_heads().filter(|head| head.slots > 1 || head.class.has_needs());
         heads.filter_map(move |head| self.tasks.get(largest(head).number))
     }
 }

@@ -69,7 +69,7 @@ pub enum Fate {
 pub struct Pending {
     #[column(flatten)]
     pub spec: Spec,
-    /// The tasks that come after it.
+    /// The tasks that come after it. `further_followers` has any beyond the first 1,024.
     pub followers: TaskRefs,
     /// How many of the tasks that it comes after are done.
     pub satisfied: u32,
@@ -348,7 +348,7 @@ impl Pending {
         self.arrived.min(self.spec.messages).saturating_sub(self.consumed)
     }
 
-    /// Everything that waits for it.
+    /// Everything that waits for it, but for its [further followers](super::followers).
     pub(crate) fn dependants(&self) -> impl Iterator<Item = &TaskRef> + Clone {
         self.followers.iter().chain(&self.spec.receivers)
     }

@@ -3,13 +3,16 @@
 //! A task knows only how many tasks and messages it waits for. A task that ends tells those that wait for it by a
 //! partition message, whether they are on this partition or another.
 
-use crate::messages::SchedulerMessage;
-use crate::tables::{Part, PartMut, Pending, Task};
+use crate::messages::{SchedulerMessage, Telling};
+use crate::tables::{IN_ROW, Part, PartMut, Pending, Task};
 use smol_str::format_smolstr;
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::tasks::{NewTask, TaskState};
 use tablestack_protocol::{Name, TaskNumber, TaskRef, Time};
+
+/// How many further followers are told of a task's end in one step.
+const FOLLOWERS_A_STEP: u32 = 4096;
 
 impl PartMut<'_> {
     /// Saves a task's row, unless it has one or some of its sections have yet to come.
@@ -36,10 +39,14 @@ impl PartMut<'_> {
     /// Makes `later` wait for `earlier`, which may have ended already, or not have been defined yet.
     pub(crate) fn add_follower(&mut self, txn: &mut Txn, earlier: TaskNumber, later: TaskRef) {
         let job = self.job;
-        let task = self.tasks.edit(earlier);
+        let part: &mut Part = self;
+        let task = part.tasks.edit(earlier);
         match task.pending_mut() {
+            Some(pending) if pending.followers.len() >= IN_ROW && txn.format().has::<15>() => {
+                part.further_followers.push(earlier, later)
+            }
             Some(pending) => pending.followers.push(later),
-            None => return self.tell_of_done(txn, earlier, &[later]),
+            None => return self.tell_of_done(txn, earlier, &[later], None),
         }
         // The task may have failed in an earlier round, since a retry revives tasks only gradually.
         if let Some(round) = task.given_up_in() {
@@ -124,6 +131,37 @@ impl PartMut<'_> {
             let doomed = SchedulerMessage::Doomed { job, task: later.number, round, cause: task.culprit() };
             txn.send(later.partition, &doomed);
         }
+        self.begin_telling(txn, number, Some(round));
+    }
+
+    /// Begins to tell a task's further followers that it is done, or has been `given_up_in` a round. Any that come later
+    /// are told when they come.
+    pub(crate) fn begin_telling(&self, txn: &mut Txn, number: TaskNumber, given_up_in: Option<u32>) {
+        let (job, left) = (self.job, (0, self.further_followers.count(number)));
+        if left.1 > 0 {
+            txn.send(txn.here(), &SchedulerMessage::Tell(Telling { job, number, given_up_in, left }));
+        }
+    }
+
+    pub(crate) fn continue_telling(&self, txn: &mut Txn, telling: Telling) -> Option<()> {
+        let Telling { job, number, given_up_in, left: (from, end) } = telling;
+        let task = self.tasks.get(number).or_broken("a task with followers has a row")?;
+        let until = end.min(from.saturating_add(FOLLOWERS_A_STEP));
+        let followers = self.further_followers.of(number, from).take((until - from) as usize);
+        match given_up_in {
+            None => self.tell_of_done(txn, number, followers, Some(task.finished_at)),
+            // A retry has begun, and the followers would ignore the news.
+            Some(round) if round < self.round => return None,
+            Some(round) => followers.for_each(|later| {
+                let (task, cause) = (later.number, task.culprit());
+                txn.send(later.partition, &SchedulerMessage::Doomed { job, task, round, cause });
+            }),
+        }
+        txn.spend((until - from) as usize);
+        if until < end {
+            txn.send(txn.here(), &SchedulerMessage::Tell(Telling { left: (until, end), ..telling }));
+        }
+        Some(())
     }
 
     /// Lists a task of a growing job as ended, and frees the value of its earlier end.

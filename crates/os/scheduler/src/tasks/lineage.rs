@@ -10,7 +10,7 @@ use tablestack_engine::Txn;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, FileOp};
 use tablestack_protocol::seals::{Seal, SealedResult};
-use tablestack_protocol::{TaskNumber, TaskRef};
+use tablestack_protocol::{TaskNumber, TaskRef, Time};
 
 /// A program looks at its outputs afresh only in so many attempts, so that no refusal repeats for ever.
 const ATTEMPTS_AT_OUTPUTS: u32 = 16;
@@ -33,8 +33,14 @@ impl PartMut<'_> {
         self.progress.reused += u64::from(sealed.is_reused);
     }
 
-    /// Tells these followers that a task is done.
-    pub(crate) fn tell_of_done(&self, txn: &mut Txn, number: TaskNumber, followers: &[TaskRef]) {
+    /// Tells these followers that a task is done: now, or `since` an earlier time.
+    pub(crate) fn tell_of_done<'a>(
+        &self,
+        txn: &mut Txn,
+        number: TaskNumber,
+        followers: impl IntoIterator<Item = &'a TaskRef>,
+        since: Option<Time>,
+    ) {
         let (job, is_function) = (self.job, self.growth.is_in_use() && !self.commands.contains(&number));
         let seal = if is_function { Some(Seal::only_in(job)) } else { self.seal(number) };
         let version = is_function.then(|| self.growth.versions.get(&number).copied()).flatten();
@@ -43,10 +49,12 @@ impl PartMut<'_> {
             if let Some((version, id)) = value {
                 txn.send(partition, &SchedulerMessage::Offer { job, task, earlier: id.clone(), version });
             }
-            match seal {
-                None => txn.send(partition, &SchedulerMessage::Satisfied { job, task }),
-                Some(seal) => txn.send(partition, &SchedulerMessage::SatisfiedWithSeal { job, task, seal }),
-            }
+            let news = match (seal, since) {
+                (_, Some(at)) => SchedulerMessage::SatisfiedAt { job, task, seal, at },
+                (Some(seal), None) => SchedulerMessage::SatisfiedWithSeal { job, task, seal },
+                (None, None) => SchedulerMessage::Satisfied { job, task },
+            };
+            txn.send(partition, &news);
         }
     }
 

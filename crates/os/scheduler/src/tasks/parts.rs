@@ -88,6 +88,7 @@ impl Part {
         let mut contents = Vec::new();
         let mut bags = 0..BAGS_A_CHORE;
         self.bags.drain_from(&(0, 0), |_| bags.next().is_some(), |_, bag| contents.extend(bag.contents()));
+        txn.spend(self.further_followers.drop_some());
         let end = self.tasks.end().saturating_sub(ROWS_A_CHORE as u32);
         txn.spend(self.tasks.iter_from(end).count() + bags.start * ROWS_A_CHORE / BAGS_A_CHORE);
         txn.spend(self.growth.values.len().min(ROWS_A_CHORE));
@@ -149,7 +150,8 @@ impl Scheduler {
         // A part may be told twice to go, and then the other chain of steps may have freed it.
         let Some(part) = self.parts.get_mut(&job) else { return };
         let contents = part.drop_some_rows(txn);
-        if part.bags.is_empty() && part.growth.values.is_empty() && part.tasks.end() == 0 {
+        let has_rows = !part.bags.is_empty() || !part.further_followers.is_empty() || part.tasks.end() > 0;
+        if !has_rows && part.growth.values.is_empty() {
             self.activity.retired.add(&part.progress);
             self.past.forget(job);
             self.parts.remove(&job);
@@ -163,6 +165,13 @@ impl Scheduler {
     pub(crate) fn list_all_jobs(&mut self) {
         for (&job, part) in self.parts.iter_mut().filter(|(_, part)| part.open().is_some()) {
             part.sort_queues();
+            self.queues.note_change(job);
+        }
+    }
+
+    pub(crate) fn index_kinds(&mut self) {
+        for job in Vec::from_iter(self.queues.jobs()) {
+            self.parts.get_mut(&job).into_iter().for_each(|part| part.index_kinds());
             self.queues.note_change(job);
         }
     }

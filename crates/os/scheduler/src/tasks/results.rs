@@ -110,7 +110,8 @@ impl PartMut<'_> {
         self.announce_end(txn, number);
         // A task that is done keeps no messages, even if its worker ended it at an early step.
         txn.free(self.consume_all_mail(number, &pending));
-        self.tell_of_done(txn, number, &pending.followers);
+        self.tell_of_done(txn, number, &pending.followers, None);
+        self.begin_telling(txn, number, None);
         self.weigh_success(txn, worker, &pending);
     }
 

@@ -369,7 +369,7 @@ impl Question for Borrowed {
     fn answer(self, snapshot: &Database) -> Self::Answer {
         let held = snapshot.files().foreign_nodes().map(|(key, node)| (key.clone(), node.clone()));
         let spreads =
-            snapshot.files().spreads.iter().filter(|(directory, _)| directory.maker() == snapshot.here());
+            snapshot.files().all_spreads().filter(|(directory, _)| directory.maker() == snapshot.here());
         (held.collect(), spreads.map(|(directory, spread)| (*directory, spread.over.clone())).collect())
     }
 }

@@ -202,7 +202,7 @@ impl LongQuestion for EndsUpTo {
 
     fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Instants> {
         let end = |part: &Part, number, task: &Task| {
-            let followers = part.followers.get(&number).cloned();
+            let followers = part.past_dependants(number);
             let keeps_edges = !part.attempts.is_empty() && part.attempts.contains(&(number, task.attempts));
             let end = End { took: task.finished_at.since(task.leased_at), number, ready_at: task.ready_at };
             (followers.is_some() || !keeps_edges).then_some((task.finished_at, end, followers))

@@ -165,7 +165,7 @@ fn edges<'a>(snapshot: &'a Database, given: &'a Known, portion: Portion) -> impl
         let tasks = part.tasks.iter_portion(portion);
         let unfinished = tasks.filter_map(|(number, task)| Some(((number, task), task.pending()?)));
         unfinished.flat_map(move |(earlier, pending)| {
-            let followers = pending.followers.iter().map(|&later| (later, "after"));
+            let followers = part.followers_of(earlier.0, pending).map(|&later| (later, "after"));
             let receivers = pending.spec.receivers.iter().map(|&later| (later, "message"));
             followers.chain(receivers).map(move |(later, kind)| Edge {
                 job,

@@ -8,7 +8,7 @@ use crate::sim::os;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use tablestack_engine::Database;
-use tablestack_files::{FileMessage, Files, Key};
+use tablestack_files::{FileMessage, Key};
 use tablestack_mail::MailMessage;
 use tablestack_protocol::files::Node;
 use tablestack_protocol::resources::Amounts;
@@ -155,8 +155,8 @@ fn check_trails(snapshots: &[Arc<Database>], in_flight: &[InFlight<FileMessage>]
 
 /// Whether the directory's purge has yet to begin.
 fn lives(snapshots: &[Arc<Database>], directory: Inode) -> bool {
-    let Files { visits, spreads, .. } = &os(&snapshots[usize::from(directory.maker().0)]).files;
-    directory == Inode::ROOT || visits.contains(&directory) || spreads.contains(&directory)
+    let files = &os(&snapshots[usize::from(directory.maker().0)]).files;
+    directory == Inode::ROOT || files.visits.contains(&directory) || files.spread_of(directory).is_some()
 }
 
 fn check_tree(snapshots: &[Arc<Database>], in_flight: &[InFlight<FileMessage>]) {

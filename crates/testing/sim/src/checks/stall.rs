@@ -12,7 +12,7 @@ pub fn describe_stall(world: &World) -> String {
         files.lock_requests.iter().for_each(|row| tracing::info!(%partition, ?row, "lock request"));
         files.lent.iter().for_each(|row| tracing::info!(%partition, ?row, "lent"));
         files.names.loans().iter().for_each(|row| tracing::info!(%partition, ?row, "loan"));
-        files.spreads.iter().for_each(|row| tracing::info!(%partition, ?row, "spread"));
+        files.all_spreads().for_each(|row| tracing::info!(%partition, ?row, "spread"));
         scheduler.sessions.iter().for_each(|row| tracing::info!(%partition, ?row, "session"));
         jobs.rows.iter().for_each(|(_, row)| tracing::info!(job = ?jobs.report(row), "job"));
     }
