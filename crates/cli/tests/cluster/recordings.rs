@@ -114,13 +114,32 @@ pub fn check_what_was_saved(cluster: &Cluster, expected: &Expected) {
     });
 }
 
+/// The recording names the folder, so the tests take turns with it.
+fn end_export(cluster: &Cluster) {
+    let (folder, turn) = (Path::new("/tmp/tablestack-recorded-export"), fs::File::open("/tmp").unwrap());
+    turn.lock().unwrap();
+    let _ = fs::remove_dir_all(folder);
+    fs::create_dir(folder).unwrap();
+    let worker = cluster.start_worker(&["--slots=1", &format!("--outside=file://{}/", folder.display())]);
+    cluster.run(&["job", "resume", "exporting"]).ok();
+    cluster.run(&["job", "wait", "exporting"]).ok();
+    let files = ["out/a", "out/b", "file"].map(|name| fs::read_to_string(folder.join(name)).unwrap());
+    assert_eq!(files, ["1\n", "2\n", "3\n"]);
+    drop(worker);
+    fs::remove_dir_all(folder).unwrap();
+}
+
 pub fn end_jobs(cluster: &Cluster, expected: &Expected) {
     // Its functions would need Python on the worker.
     cluster.run(&["job", "cancel", "waiting-functions"]).ok();
     cluster.run(&["job", "retry", "failed"]).ok();
     if expected.jobs.contains_key("steered") {
-        assert_eq!(column(cluster, "select job from jobs where paused"), ["steered"]);
+        assert_eq!(
+            column(cluster, "select job from jobs where paused order by job"),
+            ["exporting", "steered"]
+        );
         cluster.run(&["job", "resume", "steered"]).ok();
+        end_export(cluster);
     }
     // Its submitter was killed in the middle of the file.
     cluster.run(&["submit", &cluster.path("sim-dependent.jsonl"), "--name=sim-dependent"]).ok();

@@ -4,7 +4,7 @@ They stand for users' data, so they are never recorded again. These scripts show
 
     python record.py BINARY ../formatNUMBER NAME
 
-That needs the binary and the Python package of the format's release: 0.3.0 for format 14, commit ddf19c2d for
+That needs the binary and the Python package of the format's release: commit e2210dd9 for format 14, commit ddf19c2d for
 format 13, 0.2.0 for format 12, commit 4637c3a for format 11, and the parent of d8cbcff7 for `format8`.
 
 NAME.tar.xz is a folder of `tablestack up`. Its credentials are public, and only for tests.
@@ -39,6 +39,8 @@ def note_endings(cluster: Cluster) -> None:
     cluster.run("job", "retry", "failed")
     if FORMAT > 13:
         cluster.run("job", "resume", "steered")
+        cluster.run("job", "resume", "exporting")
+        cluster.spawn("worker", "--slots=1", f"--outside={since14.EXPORTING.as_uri()}/")
     cluster.run("submit", str(cluster.folder / "sim-dependent.jsonl"), "--name=sim-dependent")
     with tablestack.Client() as client:
         client.attach("growing").close()

@@ -1,5 +1,6 @@
 """What a busy cluster holds besides, from format 14 on."""
 
+import shutil
 from pathlib import Path
 
 from cluster import Cluster, pattern, summary, until
@@ -7,6 +8,8 @@ from contents import program, programs
 
 # So many keep a large file as one copy, four pieces and their parity.
 HOLDERS = 7
+# A job's URLs never change, so the tests need this folder too.
+EXPORTING = Path("/tmp/tablestack-recorded-export")
 # No later step changes the answers to these.
 QUERIES = [
     "select team, weight, max_slots, max_priority, max_bytes, directory, members from teams where team = 'vision'",
@@ -24,7 +27,9 @@ def outside(cluster: Cluster) -> Path:
 
 def worker_flags(cluster: Cluster) -> list[str]:
     outside(cluster).mkdir(exist_ok=True)
-    return [f"--outside={outside(cluster).as_uri()}/"]
+    shutil.rmtree(EXPORTING, ignore_errors=True)
+    EXPORTING.mkdir()
+    return [f"--outside={folder.as_uri()}/" for folder in (outside(cluster), EXPORTING)]
 
 
 def add_team(cluster: Cluster) -> None:
@@ -52,8 +57,21 @@ def add_export(cluster: Cluster) -> None:
     assert summary(file.read_bytes()) == summary(pattern("/plain/sizes/1048577", 70_000))
 
 
+def add_unfinished_export(cluster: Cluster) -> None:
+    """Its program is done, and its folder and its file have yet to be published."""
+    gate, target = cluster.folder.parent / "export-gate", EXPORTING
+    script = f"until [ -e {gate} ]; do sleep 0.1; done; mkdir -p out; echo 1 >out/a; echo 2 >out/b; echo 3 >file"
+    outputs = {"out/": f"{target.as_uri()}/out/", "file": f"{target.as_uri()}/file"}
+    task = {"id": "make", "exec": {"argv": ["sh", "-c", script], "outputs": outputs}}
+    cluster.run("submit", *cluster.job_file("exporting", [task]))
+    until(lambda: cluster.count("leases where job = 'exporting'"))
+    cluster.run("job", "pause", "exporting")
+    gate.touch()
+    until(lambda: cluster.count("tasks where job = 'exporting' and state = 'done'") == 1)
+
+
 def add_teams_and_jobs(cluster: Cluster) -> None:
-    for step in (add_team, add_paused_job, add_export):
+    for step in (add_team, add_paused_job, add_export, add_unfinished_export):
         step(cluster)
     answers = {
         query: cluster.run("sql", query, "--format=csv").decode().splitlines()[1:] for query in QUERIES
