@@ -22,7 +22,7 @@ use std::fs::{self, DirBuilder, File};
 use std::io::{Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use tablestack_backup::Progress;
+use tablestack_backup::{MANIFEST, Precedent, Progress, is_backups_file};
 use tablestack_net::private;
 use tablestack_outside::{Listing, Object, Origin, Outside};
 use tablestack_protocol::Time;
@@ -131,28 +131,39 @@ impl Remote {
         self.persist(read).await
     }
 
-    pub async fn earlier_backup(&self, cluster: u64) -> anyhow::Result<Earlier> {
+    pub async fn earlier_backup(&self, cluster: u64) -> anyhow::Result<(Earlier, Option<Precedent>)> {
         let (current, mut objects) = (self.current().await?, self.objects(&self.url).await?);
         if current.as_ref().is_some_and(|(current, _)| current.cluster != cluster) {
             bail!("{} has a backup of another cluster; choose another prefix", self.url);
         }
         objects.retain(|it| self.url.suffix_of(&it.url) != Some(CURRENT));
-        let is_ours = |it: &Object| self.url.suffix_of(&it.url).is_some_and(|it| it.starts_with(GENERATION));
+        let is_ours = |it: &Object| self.url.suffix_of(&it.url).is_some_and(is_generations_key);
         ensure!(
             objects.iter().all(is_ours),
             "{} holds other objects than a backup's; choose another prefix",
             self.url
         );
-        Ok(Earlier { version: current.map(|(_, version)| version), objects })
+        let precedent = match &current {
+            Some((current, _)) => self.precedent(&current.generation).await?,
+            None => None,
+        };
+        Ok((Earlier { version: current.map(|(_, version)| version), objects }, precedent))
     }
 
-    /// Unless the new backup `is_whole`, the earlier generations stay: they may have what the cluster has lost since.
+    async fn precedent(&self, generation: &str) -> anyhow::Result<Option<Precedent>> {
+        let url = self.join(&format!("{generation}/{MANIFEST}"))?;
+        let read = async || {
+            let Some(found) = self.reach.find(&url).await? else { return Ok(Vec::new()) };
+            Ok(self.reach.read(&found.object).try_collect::<Vec<_>>().await?.concat())
+        };
+        Ok(Precedent::from_manifest(self.url.as_str(), &self.persist(read).await?)?)
+    }
+
     pub async fn upload_backup(
         &self,
         staging: &Staging,
         cluster: u64,
         earlier: Earlier,
-        is_whole: bool,
         progress: &dyn Progress,
     ) -> anyhow::Result<()> {
         let new = format!("{GENERATION}{:016x}", rand::random::<u64>());
@@ -184,7 +195,7 @@ impl Remote {
         })
         .await?;
         let needed = BTreeSet::from_iter(files.iter().map(|(.., url)| url));
-        for object in earlier.objects.iter().filter(|it| is_whole && !needed.contains(&it.url)) {
+        for object in earlier.objects.iter().filter(|it| !needed.contains(&it.url)) {
             self.persist(async || Ok(self.reach.delete(&object.url).await?)).await?;
         }
         Ok(())
@@ -243,6 +254,13 @@ impl Remote {
         };
         stream::iter(&objects).map(download_one).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
+}
+
+/// Whether a backup can have made the object at this key below its prefix. No other is ever deleted.
+fn is_generations_key(key: &str) -> bool {
+    key.strip_prefix(GENERATION).and_then(|it| it.split_once('/')).is_some_and(|(number, file)| {
+        number.len() == 16 && number.bytes().all(|it| it.is_ascii_hexdigit()) && is_backups_file(file)
+    })
 }
 
 async fn hash_of(path: &Path) -> anyhow::Result<String> {

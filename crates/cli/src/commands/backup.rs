@@ -7,7 +7,7 @@ use indicatif::{HumanBytes, ProgressBar, ProgressFinish, ProgressStyle};
 use serde_json::json;
 use std::path::PathBuf;
 use std::time::Duration;
-use tablestack_backup::{Cluster, Contents, Error, Progress, Taken};
+use tablestack_backup::{Cluster, Contents, Error, Progress, Replaces, Taken};
 use tablestack_net::Connector;
 use tokio::runtime::Handle;
 
@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 pub struct Args {
     /// An empty folder, or one with an earlier backup of this cluster, which this one replaces. It may be an s3:// URL
     pub dir: PathBuf,
-    /// Do not read back the large files that the folder has already. Damage to those is then neither found nor mended
+    /// Do not read back the files' bytes that the folder has already. Damage to those is then neither found nor mended
     // It saves reading most of the earlier backup. It is off because a backup must not inherit damage unseen. Turn it on
     // where `restore --check` runs apart from the backups. See `journal/backups.md`.
     #[arg(long)]
@@ -27,7 +27,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
     let taken = match url_of(&args.dir)? {
         Some(url) => back_up_to_bucket(&Remote::new(url, global)?, global)?,
         None => on_cluster(global, |cluster, bar| {
-            tablestack_backup::back_up(cluster, &args.dir, !args.quick, bar)
+            tablestack_backup::back_up(cluster, &args.dir, Replaces::WhatTheFolderHas, !args.quick, bar)
         })?,
     };
     let what = format!("Wrote {} to {}, which has", HumanBytes(taken.written_bytes), args.dir.display());
@@ -39,7 +39,7 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
 }
 
 fn back_up_to_bucket(remote: &Remote, global: &Global) -> anyhow::Result<Taken> {
-    let (cluster, earlier) = block_on(async {
+    let (cluster, (earlier, precedent)) = block_on(async {
         let cluster = global.client().await?.map().history().map_or(0, |history| history.bootstrap);
         Ok((cluster, remote.earlier_backup(cluster).await?))
     })?;
@@ -47,10 +47,9 @@ fn back_up_to_bucket(remote: &Remote, global: &Global) -> anyhow::Result<Taken> 
     let take = || {
         staging.dedicate(&cluster.to_string())?;
         let taken = on_cluster(global, |cluster, bar| {
-            tablestack_backup::back_up(cluster, &staging.folder(), true, bar)
+            tablestack_backup::back_up(cluster, &staging.folder(), Replaces::Elsewhere(precedent), true, bar)
         })?;
-        let is_whole = taken.contents.lost_values == 0;
-        block_on(remote.upload_backup(&staging, cluster, earlier, is_whole, &Bar::new())).map(|()| taken)
+        block_on(remote.upload_backup(&staging, cluster, earlier, &Bar::new())).map(|()| taken)
     };
     let taken = take();
     staging.conclude(taken)

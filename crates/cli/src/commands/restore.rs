@@ -3,11 +3,14 @@
 use super::backup::{Bar, on_cluster, report};
 use crate::bucket_backups::Staging;
 use crate::remote::{Remote, url_of};
-use crate::survey::{Health, Survey};
-use crate::{Global, block_on, revoked};
+use crate::survey::{Health, Survey, roll_call};
+use crate::{Global, block_on, output, revoked};
 use std::path::PathBuf;
 use std::time::Duration;
-use tablestack_backup::Error;
+use tablestack_backup::{Error, Restored};
+use tablestack_protocol::PartitionId;
+use tablestack_protocol::admin::SetReplicas;
+use tablestack_protocol::cluster::GetMap;
 use tokio::time::{sleep, timeout};
 
 /// Put a backup into a running cluster that is new and empty. It may have any number of stores, and needs as many
@@ -41,7 +44,7 @@ fn from_folder(args: Args, global: &Global) -> anyhow::Result<()> {
     }
     let access = global.access()?;
     let revoked = revoked::read(&global.folder()?, &access.cluster)?;
-    let contents =
+    let restored @ Restored { contents, .. } =
         on_cluster(global, |cluster, bar| tablestack_backup::restore(cluster, &args.dir, &revoked, bar))?;
     // It serves already. But the stores read their bytes back, as after any start, and a script may ask `status` next.
     let settle = async {
@@ -55,5 +58,32 @@ fn from_folder(args: Args, global: &Global) -> anyhow::Result<()> {
     if contents.lost_values == 0 {
         block_on(async { Ok(timeout(global.timeout, settle).await.ok()) })?;
     }
-    report(global, "Restored", &contents, None)
+    report(global, "Restored", &contents, None)?;
+    block_on(keep_numbers(global, restored))
+}
+
+/// Raises the numbers of replicas and copies to the backup's, as far as the nodes go.
+async fn keep_numbers(global: &Global, restored: Restored) -> anyhow::Result<()> {
+    let client = global.client().await?;
+    let map = client.read(PartitionId::MAP, GetMap).await?;
+    let stores = map.members().count();
+    let holders = roll_call::list(&client, PartitionId::MAP).await?.len();
+    let within = |wanted: u16, nodes: usize| wanted.min(nodes.try_into().unwrap_or(u16::MAX));
+    let replicas = within(restored.replicas, stores).max(map.copies);
+    let volume_copies = within(restored.volume_copies, holders).max(map.volume_copies());
+    if (replicas, volume_copies) != (map.copies, map.volume_copies()) {
+        client.call(PartitionId::MAP, SetReplicas { replicas, volume_copies }).await?;
+        output::remark(format!(
+            "The cluster is going to {replicas} replicas, and {volume_copies} copies of a large file, after the backup's \
+             numbers. `tablestack node settle` waits for that."
+        ));
+    }
+    if replicas < restored.replicas || volume_copies < restored.volume_copies {
+        let Restored { replicas, volume_copies, .. } = restored;
+        output::remark(format!(
+            "warning: this cluster has too few nodes for the backup's {replicas} replicas and {volume_copies} copies of a \
+             large file; add nodes, and run `tablestack replicas set {replicas} --large-files {volume_copies}`"
+        ));
+    }
+    Ok(())
 }

@@ -190,6 +190,25 @@ fn a_holder_refuses_other_credentials_a_stores_folder_and_another_clusters_files
 }
 
 #[test]
+fn a_holder_whose_machine_has_a_stores_name_is_not_taken_for_that_store() {
+    let named = ["--map-root-user", "--uts", "sh", "-c", r#"hostname store-3 && exec "$@""#, "sh"];
+    if !Command::new("unshare").args(named).arg("true").status().is_ok_and(|it| it.success()) {
+        return report_untested("user namespaces");
+    }
+    let cluster = Cluster::start(&["--holders=1", "--workers=0"]);
+    cluster.kill(&["holder-1"]);
+    let usual = by_hand(&cluster, "holder-1.toml", "holder-1", "holder-1");
+    let words = usual.get_args().filter(|&word| word != "--name" && word != "holder-1");
+    let mut unnamed = Command::new("unshare");
+    let _holder =
+        Background::start(unnamed.args(named).arg(usual.get_program()).args(words).stderr(Stdio::null()));
+    eventually("it has the name", || {
+        cluster.csv("select count(*) from holders where holder = 'store-3'") == ["2"]
+    });
+    cluster.run(&["node", "drain", "store-3"]).fails(2, "write 3 for the store");
+}
+
+#[test]
 fn a_holder_cannot_pass_for_a_store_and_turns_away_a_revoked_credential() {
     let (cluster, _) = with_file(&["--holders=1"]);
     let address = format!("127.0.0.1:{}", cluster.node("holder-1").ports[0]);

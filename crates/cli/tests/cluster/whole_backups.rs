@@ -220,16 +220,73 @@ fn a_backup_keeps_the_earlier_one_if_an_unsafe_recovery_has_left_files_without_t
         old.wipe(&old.leader(2));
         old.up_with(&["--timeout=1"]);
         eventually("the loss is accepted", || old.abandon(&[]).code == Some(0));
-        old.run(&["fs", "get", &target, "-"]).fails(1, "damaged or missing");
+        // A large file's holder may be another store, which serves it until it hears that the owner has lost the volume.
+        eventually("the file is unreadable", || {
+            let read = old.run(&["fs", "get", &target, "-"]);
+            let is_intact = size > 3000 && read.code == Some(0) && read.stdout == noise(1, size);
+            if !is_intact {
+                read.fails(1, "damaged or missing");
+            }
+            !is_intact
+        });
         old.run(&["backup", &old.path("backup")]).fails(1, "keeps its earlier backup");
+        old.run(&["backup", &old.path("later")]).fails(1, "is not whole");
         let new = Cluster::start(&["--stores=1", "--partitions=2", "--workers=0"]);
         new.restore_from(&old).ok();
         assert!(new.get(&target) == noise(1, size));
-        for path in old.csv("select distinct path from blocks where lost") {
-            old.run(&["fs", "rm", &path]).ok();
-        }
-        eventually("a backup is whole again", || old.run(&["backup", &old.path("backup")]).code == Some(0));
+        // The wiped store reports its own lost volumes only once its last process counts as silent.
+        eventually("a backup is whole again", || {
+            for path in old.csv("select distinct path from blocks where lost") {
+                old.run(&["fs", "rm", &path]).ok();
+            }
+            old.run(&["backup", &old.path("later")]).code == Some(0)
+        });
+        // It cannot be told what else the recovery has lost.
+        old.run(&["backup", &old.path("backup")]).fails(1, "has had an unsafe recovery");
     }
+}
+
+#[test]
+fn a_quick_backup_mends_damaged_rows() {
+    let (cluster, folder) = (Cluster::start(&TINY), "backup/partitions/1");
+    cluster.put("/empty", b"");
+    cluster.take_backup();
+    for entry in fs::read_dir(cluster.path(folder)).unwrap() {
+        let path = entry.unwrap().path();
+        if path.extension().is_some_and(|it| it == "pack") {
+            fs::write(&path, noise(1, fs::metadata(&path).unwrap().len() as usize)).unwrap();
+        }
+    }
+    cluster.run(&["restore", "--check", &cluster.path("backup")]).fails(1, "damaged");
+    cluster.run(&["backup", "--quick", &cluster.path("backup")]).ok();
+    cluster.run(&["restore", "--check", &cluster.path("backup")]).ok();
+}
+
+#[test]
+fn a_restore_keeps_the_number_of_replicas_as_far_as_the_stores_go() {
+    let shape = ["--stores=4", "--partitions=1", "--workers=0"];
+    let (old, new, small) = (Cluster::start(&shape), Cluster::start(&shape), Cluster::start(&TINY));
+    old.run(&["replicas", "set", "4", "--large-files=4"]).ok();
+    old.put("/file", &noise(1, 300_000));
+    old.take_backup();
+    new.restore_from(&old).ok();
+    new.run(&["node", "settle"]).ok();
+    assert_eq!(new.run(&["replicas", "show"]).ok().text(), old.run(&["replicas", "show"]).ok().text());
+    assert_eq!(new.csv("select distinct copies from volumes"), ["4"]);
+    let restored = small.restore_from(&old);
+    assert!(restored.code == Some(0) && restored.stderr.contains("too few nodes"));
+}
+
+#[test]
+fn a_restore_keeps_the_teams_of_both_clusters() {
+    let (old, new) = (Cluster::start(&TINY), Cluster::start(&TINY));
+    old.run(&["team", "set", "vision", "--slots=1", "--directory=/vision"]).ok();
+    old.take_backup();
+    new.run(&["credentials", "issue", "submitter", "alice", "--team=vision"]).ok();
+    new.run(&["team", "set", "speech", "--slots=7"]).ok();
+    new.restore_from(&old).ok();
+    let teams = "select team, max_slots, members from teams where max_slots > 0 order by team";
+    assert_eq!(new.csv(teams), ["speech,7,0", "vision,1,1"]);
 }
 
 #[test]

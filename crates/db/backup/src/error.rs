@@ -37,7 +37,12 @@ pub enum Error {
         "the cluster has lost pieces of files or messages, {1} in all, so {0} keeps its earlier backup. `tablestack status` \
          names the files: replace or delete them, or back up into an empty folder"
     )]
-    Lacking(PathBuf, u64),
+    Lacking(String, u64),
+    #[error(
+        "the cluster has had an unsafe recovery, so {0} keeps its earlier backup, which may have the only copies of what \
+         was lost. Back up into an empty folder from now on"
+    )]
+    Recovered(String),
     #[error("{store} cannot take its replicas: {cause}")]
     NotStaged { store: Name, cause: String },
     #[error("{0}\nThe cluster serves nothing until a restore has finished; run this one again")]

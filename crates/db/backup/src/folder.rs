@@ -22,7 +22,7 @@ use tablestack_wire::backup::Head;
 use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::{Format, PartitionId, Time, codec};
 
-const MANIFEST: &str = "manifest";
+pub const MANIFEST: &str = "manifest";
 const PARTITIONS: &str = "partitions";
 const LOCK: &str = "lock";
 const INDEX: &str = "index";
@@ -79,6 +79,16 @@ impl Manifest {
             block_bytes: sum.block_bytes + contents.block_bytes,
             lost_values: sum.lost_values + contents.lost_values,
         })
+    }
+}
+
+/// Whether a backup's folder can have a file at this path within it.
+pub fn is_backups_file(path: &str) -> bool {
+    let is_number = |text: &str| text.parse::<u32>().is_ok();
+    match Vec::from_iter(path.strip_suffix(".draft").unwrap_or(path).split(['/', '.']))[..] {
+        [LOCK | MANIFEST] => true,
+        [PARTITIONS, partition, number, INDEX | PACK] => is_number(partition) && is_number(number),
+        _ => false,
     }
 }
 
@@ -240,7 +250,10 @@ fn write(path: &Path, value: &impl Serialize) -> Result<Hash> {
 }
 
 fn read<T: DeserializeOwned>(path: &Path) -> Result<(T, Hash)> {
-    let bytes = fs::read(path).map_err(|cause| Error::unreadable(path, cause))?;
+    decode(path, &fs::read(path).map_err(|cause| Error::unreadable(path, cause))?)
+}
+
+pub fn decode<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<(T, Hash)> {
     let intact = bytes.split_first_chunk().filter(|&(hash, rest): &(&Hash, _)| blake3::hash(rest) == *hash);
     let Some((&hash, rest @ &[format, ..])) = intact else {
         return Err(Error::damaged(path, "does not match its checksum"));

@@ -5,6 +5,7 @@
 //!
 //! - `error` and `context` are small tools.
 //! - `packs` holds a partition's bytes, and `folder` has the indexes and the manifest that name them.
+//! - `precedent` says whether a backup may replace an earlier one.
 //! - `pins` keeps the cluster from freeing bytes, `rows` copies the snapshots, and `values` copies the bytes.
 //! - `take` is a backup, `check` reads one through, and `restore` is a restore.
 
@@ -14,6 +15,7 @@ mod error;
 mod folder;
 mod packs;
 mod pins;
+mod precedent;
 mod restore;
 mod rows;
 mod take;
@@ -22,6 +24,7 @@ mod values;
 pub use check::check;
 pub use context::{Cluster, Progress};
 pub use error::Error;
-pub use folder::Contents;
-pub use restore::restore;
+pub use folder::{Contents, MANIFEST, is_backups_file};
+pub use precedent::{Precedent, Replaces};
+pub use restore::{Restored, restore};
 pub use take::{Taken, back_up};

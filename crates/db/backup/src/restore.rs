@@ -35,13 +35,21 @@ const SLOWEST_BYTES_A_SECOND: u64 = 1 << 20;
 const SPARE_SHARE: u64 = 64;
 const NAP: Duration = Duration::from_millis(200);
 
+#[derive(Clone, Copy, Debug)]
+pub struct Restored {
+    pub contents: Contents,
+    /// How many replicas of a partition, and copies of a large file, the backup's cluster kept.
+    pub replicas: u16,
+    pub volume_copies: u16,
+}
+
 /// Returns once the restored cluster serves. It refuses what the backup had revoked, and what is `revoked` besides.
 pub fn restore(
     cluster: &Cluster,
     path: &Path,
     revoked: &BTreeSet<Credential>,
     progress: &dyn Progress,
-) -> Result<Contents> {
+) -> Result<Restored> {
     let folder = Folder::for_reading(path)?;
     let mut manifest = folder.manifest()?;
     manifest.map.revoked.extend(revoked);
@@ -63,7 +71,8 @@ pub fn restore(
     // may have reopened one.
     restore.close(CloseForRestore::Close(attempt))?;
     restore.commit(&plan).map_err(|error| Error::Unconfirmed(error.into()))?;
-    Ok(restore.manifest.contents())
+    let (contents, origin) = (restore.manifest.contents(), &restore.manifest.map);
+    Ok(Restored { contents, replicas: origin.copies, volume_copies: origin.volume_copies() })
 }
 
 /// A new cluster gets its format with its history, and partition 0 answers a moment before it has either.

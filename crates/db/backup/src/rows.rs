@@ -59,14 +59,8 @@ impl Lists {
 }
 
 impl Copier {
-    pub fn new(
-        partition: PartitionId,
-        folder: &Path,
-        packs: PackWriter,
-        pages: &[Page],
-        rereads: bool,
-    ) -> Copier {
-        let known = pages.iter().map(|&page| (page.hash, (page, rereads))).collect();
+    pub fn new(partition: PartitionId, folder: &Path, packs: PackWriter, pages: &[Page]) -> Copier {
+        let known = pages.iter().map(|&page| (page.hash, (page, true))).collect();
         Copier { partition, folder: folder.into(), packs, known }
     }
 

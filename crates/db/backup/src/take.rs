@@ -5,6 +5,7 @@ use crate::error::{At, Error, Result};
 use crate::folder::{Contents, Earlier, Folder, Index, Manifest, Part, cluster_of};
 use crate::packs::{PackWriter, Value};
 use crate::pins::Pins;
+use crate::precedent::{Precedent, Replaces};
 use crate::rows::{Copier, Snapshot};
 use crate::values::Values;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,13 +28,19 @@ pub struct Taken {
     pub written_bytes: u64,
 }
 
-/// Brings the backup in `path` up to date. With `rereads`, whatever is damaged there is copied again.
-pub fn back_up(cluster: &Cluster, path: &Path, rereads: bool, progress: &dyn Progress) -> Result<Taken> {
+/// Brings the backup in `path` up to date. Rows that are damaged there are copied again, and with `rereads` values too.
+pub fn back_up(
+    cluster: &Cluster,
+    path: &Path,
+    replaces: Replaces,
+    rereads: bool,
+    progress: &dyn Progress,
+) -> Result<Taken> {
     let pins = Pins::new(cluster);
     // Whoever may not take a backup is refused here, before the folder is made.
     pins.take()?;
     let folder = Folder::for_writing(path)?;
-    copy_all(cluster, &pins, &folder, path, rereads, progress).inspect_err(|error| {
+    copy_all(cluster, &pins, &folder, path, replaces, rereads, progress).inspect_err(|error| {
         // What has been copied is otherwise kept for the next backup, but here it would leave that one no room.
         if matches!(error, Error::Disk { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded)) {
             let _ = folder.drop_unfinished(cluster.driver.map().partitions.keys().copied());
@@ -46,10 +53,22 @@ fn copy_all(
     pins: &Pins,
     folder: &Folder,
     path: &Path,
+    replaces: Replaces,
     rereads: bool,
     progress: &dyn Progress,
 ) -> Result<Taken> {
-    let (mut copiers, earlier) = prepare(cluster, folder, path, rereads)?;
+    let map = cluster.wait(cluster.driver.read(PartitionId::MAP, GetMap))?;
+    let earlier = earlier_backup(folder, path, &map)?;
+    let precedent = match replaces {
+        Replaces::WhatTheFolderHas => {
+            earlier.as_ref().map(|it| Precedent::of(path.display().to_string(), it))
+        }
+        Replaces::Elsewhere(precedent) => precedent,
+    };
+    let make_way = |map: &ClusterMap, lost| precedent.iter().try_for_each(|it| it.give_way(map, lost));
+    make_way(&map, 0)?;
+    let earlier = earlier.map(|it| it.parts).unwrap_or_default();
+    let mut copiers = prepare(folder, &map, &earlier)?;
     let (map, snapshots) = insist(cluster, || copy_rows(cluster, pins, &mut copiers, progress))?;
     for (copier, (snapshot, _)) in copiers.iter().zip(&snapshots) {
         pins.narrow(copier.partition, snapshot.head.bounds);
@@ -70,9 +89,9 @@ fn copy_all(
     let (parts, files): (_, Vec<_>) = finished.into_iter().unzip();
 
     let manifest = Manifest { map, parts };
-    // The earlier backup may have an earlier version of what is lost. What has been copied stays, for the next try.
-    let lost = manifest.contents().lost_values;
-    let keeps_earlier = lost > 0 && !earlier.is_empty();
+    // What has been copied stays, for the next try.
+    let way = make_way(&manifest.map, manifest.contents().lost_values);
+    let keeps_earlier = way.is_err();
     if !keeps_earlier {
         folder.write_manifest(&manifest)?;
     }
@@ -80,41 +99,33 @@ fn copy_all(
         let last_earlier = earlier.get(partition).filter(|_| keeps_earlier).map_or(0, |part| part.index);
         folder.keep_only(*partition, |number| number <= last_earlier || kept.contains(&number))?;
     }
-    if keeps_earlier {
-        return Err(Error::Lacking(path.into(), lost));
-    }
+    way?;
     let written_bytes = copiers.iter().map(|copier| copier.packs.written_bytes).sum();
     Ok(Taken { contents: manifest.contents(), written_bytes })
 }
 
-/// Also returns the parts of the folder's finished backup, if it has one.
-fn prepare(
-    cluster: &Cluster,
-    folder: &Folder,
-    path: &Path,
-    rereads: bool,
-) -> Result<(Vec<Copier>, BTreeMap<PartitionId, Part>)> {
-    let map = cluster.wait(cluster.driver.read(PartitionId::MAP, GetMap))?;
-    let earlier = match folder.manifest() {
-        Ok(earlier) if cluster_of(&earlier.map) != cluster_of(&map) => {
-            return Err(Error::OtherCluster(path.into()));
-        }
-        Err(Error::Unfinished(_)) => Default::default(),
-        Err(Error::Damaged { .. }) if folder.is_of(cluster_of(&map))? => Default::default(),
-        earlier => earlier?.parts,
-    };
-    let copiers = in_parallel(map.partitions.keys(), PARTITIONS_AT_ONCE, |&partition| {
+/// The folder's finished backup, if it has one.
+fn earlier_backup(folder: &Folder, path: &Path, map: &ClusterMap) -> Result<Option<Manifest>> {
+    match folder.manifest() {
+        Ok(earlier) if cluster_of(&earlier.map) != cluster_of(map) => Err(Error::OtherCluster(path.into())),
+        Err(Error::Unfinished(_)) => Ok(None),
+        Err(Error::Damaged { .. }) if folder.is_of(cluster_of(map))? => Ok(None),
+        earlier => earlier.map(Some),
+    }
+}
+
+fn prepare(folder: &Folder, map: &ClusterMap, earlier: &BTreeMap<PartitionId, Part>) -> Result<Vec<Copier>> {
+    in_parallel(map.partitions.keys(), PARTITIONS_AT_ONCE, |&partition| {
         let own = folder.of(partition);
         private::create_folder(&own).at(&own)?;
         // No new file may take the number of one that the manifest names, even if that one has gone missing.
         let finished = earlier.get(&partition).map_or(0, |part| part.index);
         let packs = PackWriter::new(&own, finished)?;
         folder.drop_unindexed(partition, finished)?;
-        let Earlier { mut index, dense } = folder.reusable(partition, cluster_of(&map))?;
+        let Earlier { mut index, dense } = folder.reusable(partition, cluster_of(map))?;
         index.pages.retain(|page| dense.contains(&page.location.pack));
-        Ok(Copier::new(partition, &own, packs, &index.pages, rereads))
-    })?;
-    Ok((copiers, earlier))
+        Ok(Copier::new(partition, &own, packs, &index.pages))
+    })
 }
 
 /// An election loses a partition's snapshot, and all partitions must then begin again.

@@ -112,15 +112,12 @@ impl Named {
     }
 
     async fn find_with(client: &Client, names: &[String], prefers_live: bool) -> anyhow::Result<Named> {
-        let mut named = Named::default();
-        let (stores, others): (Vec<_>, Vec<_>) = names.iter().partition(|name| store_number(name).is_ok());
-        named.stores.extend(stores.into_iter().flat_map(|name| store_number(name)));
-        if !others.is_empty() {
-            let all = list(client, PartitionId::MAP).await?;
-            named.holders = others
-                .into_iter()
-                .map(|name| find_holder(&all, name, prefers_live))
-                .collect::<anyhow::Result<_>>()?;
+        let (mut named, all) = (Named::default(), list(client, PartitionId::MAP).await?);
+        for name in names {
+            match find_store(&all, name, |node| client.map().stores.contains_key(&node))? {
+                Some(node) => named.stores.push(node),
+                None => named.holders.push(find_holder(&all, name, prefers_live)?),
+            }
         }
         Ok(named)
     }
@@ -165,6 +162,27 @@ impl Named {
 }
 
 /// A machine whose disk was replaced has two holders of one name. The id tells them apart.
+/// A holder's default name is its machine's, which may look like a store's.
+fn find_store(
+    all: &[(HolderId, Holder)],
+    name: &str,
+    is_store: impl Fn(NodeId) -> bool,
+) -> anyhow::Result<Option<NodeId>> {
+    let Ok(node) = store_number(name) else { return Ok(None) };
+    let mut holders = all.iter().filter(|(id, row)| id.store().is_none() && row.state != StoreState::Removed);
+    match holders.find(|(_, row)| row.name == name) {
+        None => Ok(Some(node)),
+        Some(_) if !is_store(node) => Ok(None),
+        Some((id, _)) => {
+            let other = if name == node.to_string() { format!("store-{node}") } else { node.to_string() };
+            let why = format!(
+                "{name} is a store and a holder; write {other} for the store, or {id} for the holder"
+            );
+            Err(Exit::Usage.because(why))
+        }
+    }
+}
+
 fn find_holder(all: &[(HolderId, Holder)], name: &str, prefers_live: bool) -> anyhow::Result<HolderId> {
     let named =
         all.iter().filter(|(id, row)| id.store().is_none() && (row.name == name || id.to_string() == name));

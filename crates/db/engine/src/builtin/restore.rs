@@ -5,6 +5,7 @@ use crate::{Run, Txn};
 use std::sync::Arc;
 use tablestack_wire::backup::{BackupRefusal, CloseForRestore, CommitRestore, Plan, PlanRestore, RESTORER};
 use tablestack_wire::cluster::{ClusterMap, Health, PartitionKind};
+use tablestack_wire::teams::Teams;
 use tablestack_wire::{Refusal, ensure};
 
 /// The empty cluster goes on making maps and holding elections until the plan is committed. The restored one begins
@@ -46,6 +47,9 @@ impl Run<Builtin> for PlanRestore {
         map.place_rows_like(&self.origin);
         map.revoked.extend(&self.origin.revoked);
         map.teams = self.origin.teams.restored(txn.now());
+        if txn.format().has::<15>() {
+            keep_new_teams(&mut map.teams, &txn.map().teams);
+        }
         map.raise(self.origin.format());
         for (id, partition) in &mut map.partitions {
             partition.configuration += CONFIGURATIONS_SKIPPED;
@@ -65,6 +69,15 @@ impl Run<Builtin> for PlanRestore {
         let holders = txn.holders.holders.iter().cloned().collect();
         let term = self.term.saturating_add(TERMS_SKIPPED);
         Ok(Plan { id, map, holders, stamp: txn.stamp(), term, full_from: Vec::new(), may_stripe: false })
+    }
+}
+
+/// Adds what has been set in the `new` cluster before the restore. Where both have a setting, the backup's holds.
+/// It has no team's directory, since it is empty.
+fn keep_new_teams(restored: &mut Teams, new: &Teams) {
+    restored.members.extend(new.members.clone());
+    for (name, team) in &new.rows {
+        restored.rows.entry(name.clone()).or_insert(*team);
     }
 }
 
