@@ -172,10 +172,14 @@ impl Driver {
         let is_sure =
             class == Class::Lookup || partition == PartitionId::MAP || catch_up_with_epoch(self).await;
         let mut errand = Errand::new(self, partition).of_class(class).reaching(|it| call.reach(it));
-        let mut has_expired = false;
+        let (mut has_expired, mut least_lifetime) = (false, Duration::ZERO);
         errand.is_unsure = !is_sure;
         loop {
-            let id = if errand.is_unsure { self.new_call_id().unsure() } else { self.new_call_id() };
+            let (began, lifetime) = (Instant::now(), errand.time_left().max(least_lifetime));
+            // A lookup undoes nothing, however late it comes.
+            let id =
+                self.new_call_id().lasting(if class == Class::Lookup { Duration::MAX } else { lifetime });
+            let id = if errand.is_unsure { id.unsure() } else { id };
             note(id);
             let ask = |id| envelope.clone().around(partition, self.invocation(Some(id), &call));
             let mut answer = errand.run(ask(id)).await;
@@ -202,11 +206,20 @@ impl Driver {
             match answer {
                 Err(Error::Refused(refusal @ Refusal::Expired)) => {
                     has_expired = true;
+                    if began.elapsed() >= lifetime {
+                        // Only a link that is slow, and keeps moving, leaves time for another try.
+                        least_lifetime = 2 * began.elapsed();
+                    }
                     errand.end_doubt();
                     errand.pause(refusal).await?
                 }
                 // No try can have been acted on, so this is still a new call, and may have a new id.
                 Err(Error::Refused(refusal @ Refusal::Forgotten)) => errand.pause(refusal).await?,
+                // The caller's next change must come after the last moment at which this one can take effect.
+                Err(error @ Error::OutcomeUnknown { .. }) if class != Class::Lookup && has_expired => {
+                    sleep_until(began + id.lifetime().unwrap_or_default()).await;
+                    return Err(error);
+                }
                 answer => return answer,
             }
         }

@@ -11,6 +11,7 @@ use crate::{Format, Limit, Misuse, Refusal, Time, limits};
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use std::time::Duration;
 use tablestack_schema::Row;
 
 /// A procedure's encoded output, or its refusal.
@@ -175,7 +176,7 @@ pub struct Subscriber {
 pub struct CallId {
     /// The cluster's time at the first try.
     pub at: Time,
-    /// A random number that the caller drew.
+    /// A random number that the caller drew, some of whose bits say [how long it waits](CallId::lasting).
     pub nonce: u128,
 }
 
@@ -184,6 +185,28 @@ impl CallId {
     const UNSURE: u128 = u128::MAX << 80;
     /// The one of them that a [reassured](CallId::reassured) id lacks.
     const REASSURED: u128 = 1 << 80;
+    /// These bits count the tenths of a second for which the call lasts. With none, it lasts for ever.
+    const TENTHS: u128 = 0xff_ffff << 56;
+    const TENTH: Duration = Duration::from_millis(100);
+
+    /// With such an id, a call takes effect within this time of its first try, or never. So it cannot undo what its
+    /// caller does after giving up.
+    pub fn lasting(self, time: Duration) -> CallId {
+        let shift = CallId::TENTHS.trailing_zeros();
+        let tenths = (time.as_nanos() / CallId::TENTH.as_nanos()).clamp(1, CallId::TENTHS >> shift);
+        CallId { nonce: self.nonce & !CallId::TENTHS | tenths << shift, ..self }
+    }
+
+    /// How long the call [lasts](CallId::lasting).
+    pub fn lifetime(self) -> Option<Duration> {
+        let tenths = (self.nonce & CallId::TENTHS) >> CallId::TENTHS.trailing_zeros();
+        (tenths > 0).then(|| CallId::TENTH * tenths as u32)
+    }
+
+    /// Whether a partition of this format must refuse the call as [expired](Refusal::Expired).
+    pub fn has_expired(self, format: Format, now: Time) -> bool {
+        format.has::<15>() && self.lifetime().is_some_and(|it| now.since(self.at) >= it)
+    }
 
     /// With such an id, a call [announces](crate::cluster::AnnounceUnsureSave) itself as an unsure save.
     pub fn unsure(self) -> CallId {

@@ -68,8 +68,9 @@ pub enum Refusal {
     /// Unlike after `NoBytes`, asking again may help.
     #[error("its copy of those bytes is damaged, and it is looking for a store that has a good one")]
     Mending,
-    /// A call that was [parked](Refusal::Parked) has not taken effect, and never will. It may be made anew, with a new id.
-    #[error("the call has waited too long for another partition, which seems down")]
+    /// A call that was [parked](Refusal::Parked), or has come late, has not taken effect, and never will. It may be made
+    /// anew, with a new id.
+    #[error("the call has waited too long, for this partition or for another that it needs")]
     Expired,
     /// The request was not acted on.
     #[error("the cluster is being repaired after an unsafe recovery; `tablestack status` shows the progress")]

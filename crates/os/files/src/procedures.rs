@@ -52,8 +52,14 @@ impl Files {
         id: CallId,
         ops: Vec<FileOp<Content>>,
     ) {
-        *self.parked_calls.like(&ops) -= weight_of_ops(&ops);
         let is_lookup = only_look(&ops);
+        // Its caller may have given up, or have been killed. One that still waits makes a light call anew at little cost.
+        let is_light = !has_upload(&ops) && weight_of_ops(&ops) <= LIGHT_WEIGHT;
+        let is_old = txn.format().has::<15>() && txn.now().since(parked.parked_at) > CALL_EXPIRES_AFTER;
+        if !is_lookup && (id.has_expired(txn.format(), txn.now()) || is_light && is_old) {
+            return self.refuse_calls(txn, vec![parked], Refusal::Expired);
+        }
+        *self.parked_calls.like(&ops) -= weight_of_ops(&ops);
         let answer = self.transact(txn, Some(parked), id, ops);
         txn.answer::<Transact>(id, is_lookup, answer);
     }

@@ -129,7 +129,10 @@ impl Database {
 
     fn earlier_answer(&self, id: CallId) -> Option<Answer> {
         // An id from the future would keep its row for ever, or push the horizon past everybody else's calls.
-        self.dedup.recall(id).or_else(|| (id.at > self.now()).then_some(Err(Refusal::Forgotten)))
+        let is_early = || (id.at > self.now()).then_some(Err(Refusal::Forgotten));
+        // The time never goes back, so this answer needs no row.
+        let is_late = || id.has_expired(self.format(), self.now()).then_some(Err(Refusal::Expired));
+        self.dedup.recall(id).or_else(is_early).or_else(is_late)
     }
 
     fn remember(&mut self, id: CallId, is_lookup: bool, answer: &Answer) {
