@@ -143,8 +143,8 @@ impl Connection {
         let at = existing_path(at)?;
         let node = self.home.wait(python, self.client.files().stat(&at))?;
         let (stat, version) = (stat(&node), VersionId::of(&node));
-        let content = node.into_bytes(at.as_str()).map_err(|error| Error::refused(error).raise())?;
-        Ok(Reader { home: self.home, file: self.client.files().open_content(&at, content), version, stat })
+        let file = self.client.files().open_node(&at, node).map_err(|error| error.raise())?;
+        Ok(Reader { home: self.home, file, version, stat })
     }
 
     fn create(&self, at: &str, replace: bool) -> PyResult<Writer> {

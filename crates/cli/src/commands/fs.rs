@@ -171,15 +171,15 @@ async fn run_verb(args: Args, client: &Client, global: &Global) -> anyhow::Resul
                 }
                 return trees::Transfer::new(client, global, url)?.get(&path, node, recursive).await;
             }
-            let Some(content) = node.content else {
+            if node.is_directory() {
                 ensure!(recursive, "{}; --recursive copies it", FileError::IsADirectory(path.to_string()));
                 if local.as_os_str() == "-" {
                     return Err(Exit::Usage.because("a directory cannot go to standard output"));
                 }
                 return trees::get(client, &path, node.inode, &local).await?.report(global);
-            };
+            }
             let range = offset..offset.saturating_add(length.unwrap_or(u64::MAX));
-            get(&files.open_content(&path, content), range, &local).await
+            get(&files.open_node(&path, node)?, range, &local).await
         }
         Verb::Ls { path, long } => list(files, &path, long, global.json).await,
         Verb::Lineage(args) => super::fs_lineage::run(args, global).await,

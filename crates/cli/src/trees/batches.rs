@@ -7,6 +7,7 @@ use anyhow::bail;
 use std::path::PathBuf;
 use std::sync::Arc;
 use tablestack_client::Client;
+use tablestack_client::files::Run;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::VersionId;
 use tablestack_protocol::limits::{BLOCK_BYTES, CALL_BYTES, MAX_BLOB_CONTENT_BYTES};
@@ -32,6 +33,7 @@ pub(super) struct Item {
     /// What the cluster has at `path`.
     pub stored: Option<Content>,
     pub version: Option<VersionId>,
+    pub run: Option<Run>,
     /// The source's time, and after the comparison the time that the target is to get.
     pub time: Time,
     /// The time of the file that the target has already.

@@ -138,7 +138,7 @@ impl<'a> Transfer<'a> {
             return Ok(self.skip(origin.size));
         }
         let mut upload = self.remote.reach.upload(url, &origin).await?;
-        let file = self.client.files().open_content(path, content);
+        let file = self.client.files().open_node(path, node.clone())?;
         let mut pieces = pin!(file.stream(0..u64::MAX));
         while let Some(piece) = pieces.try_next().await? {
             self.advance(piece.len());

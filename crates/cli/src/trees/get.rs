@@ -12,6 +12,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
+use tablestack_client::files::Run;
 use tablestack_client::files::Unreadable;
 use tablestack_client::files::local_file::{MOST_LINKS, Target};
 use tablestack_client::{Client, Error};
@@ -39,6 +40,7 @@ pub async fn get(
             tally.failed(&local, error);
             continue;
         }
+        let run = Some(Run::of(&node));
         match node.content {
             Some(content) => items.push(Item {
                 target_time: local.metadata().and_then(|it| it.modified()).ok().map(stored::time_of),
@@ -47,6 +49,7 @@ pub async fn get(
                 size: content.size(),
                 stored: Some(content),
                 version: None,
+                run,
                 time: node.created_at,
                 is_unchanged: false,
             }),

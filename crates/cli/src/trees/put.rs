@@ -69,6 +69,7 @@ fn walk(folder: &std::path::Path, root: &Path, tally: &Tally) -> (Vec<Path>, Vec
                 size: found.len(),
                 stored: None,
                 version: None,
+                run: None,
                 time: stored::time_of(found.modified()?),
                 target_time: None,
                 is_unchanged: false,

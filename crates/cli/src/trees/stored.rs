@@ -3,11 +3,14 @@
 use super::batches::Item;
 use super::tally::Tally;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::join_all;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use std::fs::File;
 use std::io::{self, Read};
 use std::pin::pin;
 use std::time::SystemTime;
+use tablestack_client::files::Entry;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, Node};
@@ -15,42 +18,74 @@ use tablestack_protocol::{Inode, Path, Refusal, Time};
 
 pub(super) const DIRECTORIES_AT_ONCE: usize = 32;
 
-/// All that is below a directory, parents first. Only directories that pass `is_wanted` are looked into.
-/// `on_gone` hears of each that is closed, or is deleted or replaced meanwhile.
+/// How many names of one directory a [`Walk`] takes at a time.
+const NAMES_AT_ONCE: usize = 1024;
+
+/// Lists all that is below a directory, parents first. It holds only the directories that it has yet to look into.
+pub(super) struct Walk<'a> {
+    client: &'a Client,
+    waiting: Vec<(Path, Inode)>,
+    open: Vec<(Path, BoxStream<'a, Result<Entry, Error>>)>,
+}
+
+impl<'a> Walk<'a> {
+    pub fn new(client: &'a Client, root: (Path, Inode)) -> Walk<'a> {
+        Walk { client, waiting: vec![root], open: Vec::new() }
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.waiting.is_empty() && self.open.is_empty()
+    }
+
+    /// Some more names. Only directories that pass `is_wanted` are looked into. `on_gone` hears of each that is closed,
+    /// or is deleted or replaced meanwhile. No request is left under way, so the caller may take its time.
+    pub async fn next(
+        &mut self,
+        is_wanted: impl Fn(&Path) -> bool,
+        on_gone: impl Fn(&Path, Error),
+    ) -> anyhow::Result<Vec<(Path, Node)>> {
+        while self.open.len() < DIRECTORIES_AT_ONCE
+            && let Some((directory, inode)) = self.waiting.pop()
+        {
+            let entries = self.client.files().list_found(&directory, inode).boxed();
+            self.open.push((directory, entries));
+        }
+        let pages =
+            self.open.iter_mut().map(|(_, entries)| entries.take(NAMES_AT_ONCE).try_collect::<Vec<_>>());
+        let (pages, mut found) = (join_all(pages).await, Vec::new());
+        for ((directory, rest), page) in std::mem::take(&mut self.open).into_iter().zip(pages) {
+            let page = match page {
+                Err(error) if error.named::<FileError>().is_some() || error.bar().is_some() => {
+                    on_gone(&directory, error);
+                    continue;
+                }
+                page => page?,
+            };
+            let has_more = page.len() == NAMES_AT_ONCE;
+            for Entry { name, node } in page {
+                let path =
+                    Path::of_any_length(&format!("{}/{name}", directory.as_str().trim_end_matches('/')))?;
+                if node.is_directory() && is_wanted(&path) {
+                    self.waiting.push((path.clone(), node.inode));
+                }
+                found.push((path, node));
+            }
+            self.open.extend(has_more.then_some((directory, rest)));
+        }
+        Ok(found)
+    }
+}
+
+/// A whole [`Walk`].
 pub(super) async fn list(
     client: &Client,
     root: (Path, Inode),
     is_wanted: impl Fn(&Path) -> bool,
     on_gone: impl Fn(&Path, Error),
 ) -> anyhow::Result<Vec<(Path, Node)>> {
-    let list_one = |(directory, inode): (Path, Inode)| async move {
-        let entries = client.files().list_found(&directory, inode).try_collect::<Vec<_>>().await;
-        (directory, entries)
-    };
-    let (mut found, mut level) = (Vec::new(), vec![root]);
-    while !level.is_empty() {
-        let directories = stream::iter(std::mem::take(&mut level));
-        let mut listings = directories.map(list_one).buffer_unordered(DIRECTORIES_AT_ONCE);
-        while let Some((directory, entries)) = listings.next().await {
-            let entries = match entries {
-                Err(error) if error.named::<FileError>().is_some() || error.bar().is_some() => {
-                    on_gone(&directory, error);
-                    continue;
-                }
-                entries => entries?,
-            };
-            for entry in entries {
-                let path = Path::of_any_length(&format!(
-                    "{}/{}",
-                    directory.as_str().trim_end_matches('/'),
-                    entry.name
-                ))?;
-                if entry.node.is_directory() && is_wanted(&path) {
-                    level.push((path.clone(), entry.node.inode));
-                }
-                found.push((path, entry.node));
-            }
-        }
+    let (mut walk, mut found) = (Walk::new(client, root), Vec::new());
+    while !walk.has_ended() {
+        found.extend(walk.next(&is_wanted, &on_gone).await?);
     }
     Ok(found)
 }
@@ -92,7 +127,10 @@ impl<'a> Stored<'a> {
             return Ok(take(bytes)?);
         }
         let Some(content) = self.item.stored.clone() else { return Ok(false) };
-        let file = self.client.files().open_content(&self.item.path, content);
+        let mut file = self.client.files().open_content(&self.item.path, content);
+        if let Some(run) = self.item.run {
+            file = file.within(run);
+        }
         let mut pieces = pin!(file.stream(0..u64::MAX));
         while let Some(piece) = pieces.try_next().await? {
             if !take(&piece)? {

@@ -1,6 +1,6 @@
 //! `fs cp --recursive`. No bytes move, so there is nothing to gain by comparing files first.
 
-use super::stored::{self, DIRECTORIES_AT_ONCE};
+use super::stored::{DIRECTORIES_AT_ONCE, Walk};
 use super::tally::Tally;
 use anyhow::bail;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -15,7 +15,11 @@ const FILES_AT_ONCE: usize = 64;
 pub async fn copy(client: &Client, from: &Path, inode: Inode, to: &Path) -> anyhow::Result<Tally> {
     let (tally, files) = (Tally::new(), client.files());
     let on_gone = |path: &Path, error| tally.failed(path.as_str().as_ref(), error);
-    let listed = stored::list(client, (from.clone(), inode), |_| true, on_gone).await?;
+    let (mut walk, mut listed) = (Walk::new(client, (from.clone(), inode)), Vec::new());
+    // A copy within its own tree must know all its sources first. Any other goes along with the listing.
+    while !walk.has_ended() && (from.contains(to) || to.contains(from)) {
+        listed.extend(walk.next(|_| true, on_gone).await?);
+    }
     let target_of = |path: &Path| {
         let suffix = path.as_str()[from.as_str().len()..].trim_start_matches('/');
         format!("{}/{suffix}", to.as_str().trim_end_matches('/'))
@@ -29,7 +33,7 @@ pub async fn copy(client: &Client, from: &Path, inode: Inode, to: &Path) -> anyh
         );
     }
     let size = |node: &Node| node.content.as_ref().map_or(0, Content::size);
-    tally.bar.set_length(listed.iter().map(|(_, node)| size(node)).sum());
+    tally.bar.set_length(0);
     files.make_directory(to, true).await?;
     let copy_one = async |(path, node): (Path, Node)| {
         let target = target_of(&path).parse::<Path>()?;
@@ -46,9 +50,16 @@ pub async fn copy(client: &Client, from: &Path, inode: Inode, to: &Path) -> anyh
         }
         anyhow::Ok(())
     };
-    let (directories, others): (Vec<_>, _) = listed.into_iter().partition(|(_, node)| node.is_directory());
-    for (nodes, at_once) in [(directories, DIRECTORIES_AT_ONCE), (others, FILES_AT_ONCE)] {
-        stream::iter(nodes).map(copy_one).buffer_unordered(at_once).try_collect::<()>().await?;
+    loop {
+        tally.bar.inc_length(listed.iter().map(|(_, node)| size(node)).sum());
+        let (directories, others): (Vec<_>, _) =
+            listed.into_iter().partition(|(_, node)| node.is_directory());
+        for (nodes, at_once) in [(directories, DIRECTORIES_AT_ONCE), (others, FILES_AT_ONCE)] {
+            stream::iter(nodes).map(copy_one).buffer_unordered(at_once).try_collect::<()>().await?;
+        }
+        if walk.has_ended() {
+            return Ok(tally);
+        }
+        listed = walk.next(|_| true, on_gone).await?;
     }
-    Ok(tally)
 }

@@ -65,3 +65,18 @@ fn a_task_may_read_a_copy_of_the_output_that_it_replaces() {
     }
     assert_eq!(cluster.run(&["fs", "get", "/in", "-"]).ok().stdout, b"aaaa");
 }
+
+#[test]
+fn a_recursive_copy_takes_a_wide_tree_in_pieces() {
+    let cluster = Cluster::start(&["--partitions=2", "--workers=0"]);
+    let folder = cluster.path("tree");
+    for (directory, files) in (0..40).map(|number| (number, [1024, 1030, 1][number.min(2)])) {
+        std::fs::create_dir_all(format!("{folder}/{directory}/empty")).unwrap();
+        (1..files).for_each(|file| std::fs::write(format!("{folder}/{directory}/{file}"), "").unwrap());
+    }
+    cluster.run(&["fs", "put", "-r", &folder, "/a"]).ok();
+    cluster.run(&["fs", "cp", "-r", "/a", "/b"]).ok();
+    let count =
+        |view| cluster.session().query(&format!("select count(*) from {view} where path like '/b/%'"));
+    assert_eq!([count("files"), count("directories")], ["2052", "80"]);
+}

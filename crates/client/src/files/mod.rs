@@ -13,7 +13,7 @@ mod transact;
 mod write;
 
 pub use list::Entry;
-pub use read::{File, Tail, Unreadable};
+pub use read::{File, Run, Tail, Unreadable};
 pub use steady_file::SteadyFile;
 pub use tickets::closed_directory;
 pub use together::Transaction;

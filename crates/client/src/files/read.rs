@@ -7,12 +7,13 @@ use crate::{Client, Error, Result};
 use bytes::Bytes;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use std::ops::Range;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::FileError;
+use tablestack_protocol::files::{FileError, Node};
 use tablestack_protocol::limits::{BLOCK_BYTES, MAX_TAIL_BLOCKS};
 use tablestack_protocol::path::any_length;
-use tablestack_protocol::{PartitionId, Path, Refusal, refusals};
+use tablestack_protocol::{Inode, PartitionId, Path, Refusal, Time, refusals};
 use tokio::time::Instant;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -38,6 +39,19 @@ pub struct File {
     path: Option<Path>,
     content: Content,
     blocks: Option<Blocks>,
+    run: Option<Run>,
+    /// A later version of that run. An append frees bytes of the version that it follows.
+    extension: Mutex<Option<Arc<File>>>,
+}
+
+/// What the versions of a file have in common for as long as it is only appended to.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Run(Inode, Time);
+
+impl Run {
+    pub fn of(node: &Node) -> Run {
+        Run(node.first_version(), node.appends().since)
+    }
 }
 
 /// What must be sent to [extend](tablestack_protocol::files::FileOp::Extend) a file.
@@ -51,11 +65,16 @@ pub struct Tail {
 
 impl Files<'_> {
     pub async fn open(self, path: &Path) -> Result<File> {
-        let content = self.stat(path).await?.into_bytes(path.as_str()).map_err(Error::refused)?;
-        Ok(self.open_content(path, content))
+        self.open_node(path, self.stat(path).await?)
     }
 
     /// Opens the file that a [listing](Files::list) or a [`stat`](Files::stat) found at `path`.
+    pub fn open_node(self, path: &Path, node: Node) -> Result<File> {
+        let run = Run::of(&node);
+        Ok(self.open_content(path, node.into_bytes(path.as_str()).map_err(Error::refused)?).within(run))
+    }
+
+    /// Like [`open_node`](Files::open_node), but an append counts as a replacement.
     pub fn open_content(self, path: &Path, content: Content) -> File {
         File { path: Some(path.clone()), ..self.open_without_path(content) }
     }
@@ -66,7 +85,7 @@ impl Files<'_> {
             Content::Large(striped) => Some(Blocks::new(self.0, striped.clone())),
             Content::Empty | Content::Small { .. } => None,
         };
-        File { client: self.0.clone(), path: None, content, blocks }
+        File { client: self.0.clone(), path: None, content, blocks, run: None, extension: Mutex::default() }
     }
 
     /// A whole file, in memory.
@@ -76,6 +95,11 @@ impl Files<'_> {
 }
 
 impl File {
+    /// Has it stay readable through the appends of its run.
+    pub fn within(self, run: Run) -> File {
+        File { run: Some(run), ..self }
+    }
+
     pub fn size(&self) -> u64 {
         self.content.size()
     }
@@ -113,18 +137,40 @@ impl File {
     /// Looks at the path if the bytes seem to be gone. Other errors are passed on: they say nothing about the bytes, and a
     /// file that is gone from its path may only have been moved.
     async fn block_or_why_not(&self, block: u64) -> Result<Bytes> {
-        let started = Instant::now();
-        let read = self.client.files().with_ticket(self.path.as_ref(), || self.block(block).boxed()).await;
-        match (read, &self.path) {
-            (Err(Error::Refused(Refusal::NoBytes)), Some(path)) => {
-                self.require_unchanged(path, started).await?;
-                Err(Error::refused(Unreadable::Damaged(path.clone())))
+        loop {
+            let (started, extension) = (Instant::now(), self.extension().clone());
+            let (source, files) = (extension.as_deref().unwrap_or(self), self.client.files());
+            let read = files.with_ticket(self.path.as_ref(), || source.block(block).boxed()).await;
+            let (error, path) = match (read, &self.path) {
+                (Err(error), Some(path)) => (error, path),
+                (outcome, _) => return outcome,
+            };
+            if !matches!(error, Error::Refused(Refusal::NoBytes)) && error.named::<FileError>().is_none() {
+                return Err(error);
             }
-            (Err(error), Some(path)) if error.named::<FileError>().is_some() => {
-                Err(Error::refused(Unreadable::Changed(path.clone())))
+            let path = path.clone();
+            match self.look_again(&path, started).await? {
+                Some(node) if node.content.as_ref() != Some(&source.content) && self.is_start_of(&node) => {
+                    *self.extension() = Some(Arc::new(files.open_node(&path, node)?));
+                }
+                Some(node)
+                    if node.content.as_ref() == Some(&source.content)
+                        && error.named::<FileError>().is_none() =>
+                {
+                    return Err(Error::refused(Unreadable::Damaged(path)));
+                }
+                _ => return Err(Error::refused(Unreadable::Changed(path))),
             }
-            (outcome, _) => outcome,
         }
+    }
+
+    fn extension(&self) -> MutexGuard<'_, Option<Arc<File>>> {
+        self.extension.lock().expect("nothing panics with this lock")
+    }
+
+    fn is_start_of(&self, node: &Node) -> bool {
+        let is_longer = node.content.as_ref().is_some_and(|it| it.size() > self.size());
+        is_longer && self.run == Some(Run::of(node)) && !node.appends().signatures.is_empty()
     }
 
     async fn block(&self, block: u64) -> Result<Bytes> {
@@ -138,12 +184,11 @@ impl File {
         }
     }
 
-    async fn require_unchanged(&self, path: &Path, started: Instant) -> Result<()> {
+    async fn look_again(&self, path: &Path, started: Instant) -> Result<Option<Node>> {
         let patience = self.client.timeout().saturating_sub(started.elapsed()).max(INQUIRY);
         match self.client.with_timeout(patience).files().stat(path).await {
-            Ok(node) if node.content.as_ref() == Some(&self.content) => Ok(()),
             Err(outage) if outage.named::<FileError>().is_none() => Err(outage),
-            _ => Err(Error::refused(Unreadable::Changed(path.clone()))),
+            found => Ok(found.ok()),
         }
     }
 }

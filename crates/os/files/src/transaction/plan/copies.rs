@@ -13,7 +13,9 @@ impl<'p> Plan<'_, 'p> {
             let _ = self.vacate(to, true, replace);
         }
         let (_, Found { node, .. }) = source?;
-        node.require_not_temporary(from.as_str(), None)?;
+        if !self.system.format().has::<15>() {
+            node.require_not_temporary(from.as_str(), None)?;
+        }
         let content = node.into_bytes(from.as_str())?;
         // An extension changes blocks that it takes for its file's alone.
         if !self.system.can_share(&content) || !self.changes.extensions.is_empty() {
