@@ -67,8 +67,8 @@ fn sluid(number: u64, restarts: u32) -> String {
 }
 
 pub fn create(path: &Path, appends: bool) -> io::Result<File> {
-    // On the mount, a file that is opened with truncation replaces the one that other jobs still write.
-    if !appends && path.metadata().is_ok_and(|found| found.is_file() && found.len() > 0) {
+    // A file that looks empty may have lines that a lost attempt's machine has yet to save.
+    if !appends && path.metadata().is_ok_and(|found| found.is_file()) {
         truncate(path, 0)?;
     }
     // Other jobs, and `>>/dev/stderr` in this one, write to the same file with offsets of their own.

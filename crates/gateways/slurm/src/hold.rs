@@ -3,13 +3,17 @@
 use crate::cluster::Cluster;
 use crate::listing::{Filter, list};
 use crate::record::JobId;
+use crate::status::State;
 use anyhow::{Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 use tablestack_protocol::growing::home;
 use tablestack_protocol::steering::HoldTask;
+use tokio::time::sleep;
 
 const AT_ONCE: usize = 64;
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Each word has job ids, with commas between them. An array's id stands for all its elements.
 pub async fn hold(words: &[&str], held: bool, cluster: &impl Cluster) -> Result<()> {
@@ -31,5 +35,11 @@ pub async fn hold(words: &[&str], held: bool, cluster: &impl Cluster) -> Result<
         let (queue, id) = (&queues[&job.queue], job.record.id.to_string());
         client.call(home(&queue.partitions, &id), HoldTask { job: queue.id, id: id.into(), held })
     });
-    Ok(calls.buffer_unordered(AT_ONCE).try_collect().await?)
+    calls.buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+    // Each worker gives back the jobs that wait in its reserve, unless it has started them.
+    let pending = Filter { states: Some(vec![State::Pending]), ..filter };
+    while held && list(cluster, &pending).await?.iter().any(|job| job.is_reserved) {
+        sleep(LOOK_EVERY).await;
+    }
+    Ok(())
 }

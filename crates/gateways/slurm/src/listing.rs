@@ -17,6 +17,9 @@ pub const QUEUE_PREFIX: &str = "slurm.";
 pub const MIN_JOB_AGE: Moment = 300;
 /// A store that is paused never answers. So each try has a limit, which doubles from the first of these to the second.
 const TRY_LIMITS: (Duration, Duration) = (Duration::from_secs(10), Duration::from_secs(160));
+/// After an array's number, this names the task that its `sbatch` saves last.
+pub const GATE: &str = ".saved";
+const NOT_FULLY_SUBMITTED: &str = "NotFullySubmitted";
 /// The SQL state of a store that has no session free.
 const CROWDED: &str = "53300";
 
@@ -27,6 +30,8 @@ pub struct Job {
     pub status: Status,
     /// Why it waits, or why it failed.
     pub reason: String,
+    /// Whether it is pending at a worker, which may start it without asking.
+    pub is_reserved: bool,
     pub node: String,
     pub attempts: u32,
     pub started: Option<Moment>,
@@ -188,6 +193,16 @@ async fn read_queues(session: &mut Client, queues: &[Queue], filter: &Filter) ->
             .await?;
         let found = rows.iter().filter_map(|row| read(queue, row));
         let mut found = Vec::from_iter(found.filter(|job| filter.admits(job)));
+        let is_doubtful = |job: &Job| job.reason == NOT_FULLY_SUBMITTED;
+        if found.iter().any(is_doubtful) {
+            let gates = format!("select id from tasks where {of_queue} and strpos(id, '{GATE}') > 0");
+            let gates: HashSet<_> = session.rows(&gates).await?.iter().map(|row| text(row, 0)).collect();
+            // A whole array's gate waits for a slot, like any task.
+            let is_whole = |job: &Job| gates.contains(&format!("{}{GATE}", job.record.id.0));
+            for job in found.iter_mut().filter(|job| is_doubtful(job) && is_whole(job)) {
+                job.reason = "Resources".into();
+            }
+        }
         if filter.with_usage && !found.is_empty() {
             let usage = "task, sum(cpu_ms)::bigint, max(peak_memory_bytes)";
             let rows =
@@ -230,7 +245,7 @@ fn read(queue: &Queue, row: &Row) -> Option<Job> {
         ("waiting", _) if !record.dependency.is_empty() => "Dependency",
         ("waiting", _) if record.at_a_time > 0 => "JobArrayTaskLimit",
         // An array's elements wait for the end of their `sbatch`.
-        ("waiting", _) if record.id.1.is_some() => "NotFullySubmitted",
+        ("waiting", _) if record.id.1.is_some() => NOT_FULLY_SUBMITTED,
         ("skipped", _) if error.starts_with("it needs task") => "DependencyNeverSatisfied",
         (_, State::Pending) => "Resources",
         (_, State::Timeout) => "TimeLimit",
@@ -244,6 +259,7 @@ fn read(queue: &Queue, row: &Row) -> Option<Job> {
     Some(Job {
         queue: queue.name.clone(),
         reason: reason.into(),
+        is_reserved: state == "reserved",
         node,
         attempts: number(row, 4)?,
         started,

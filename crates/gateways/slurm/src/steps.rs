@@ -8,11 +8,15 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::unistd::Pid;
 use rustix::process::{PidfdFlags, pidfd_open};
 use serde::{Deserialize, Serialize};
-use std::env;
+use std::ffi::{OsStr, OsString};
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::process::parent_id;
 use std::path::{Path, PathBuf};
+use std::{env, iter};
+use tablestack_client::settling::KEEPER_NAME;
 
 /// Names the folder.
 pub const REGISTER: &str = "TABLESTACK_SLURM_STEPS";
@@ -58,7 +62,11 @@ pub struct Register(pub PathBuf);
 impl Register {
     /// A task of `tablestack exec` has no runner, but it has its own `TMPDIR`.
     pub fn of_this_job() -> Register {
-        Register(env::var_os(REGISTER).map_or_else(|| env::temp_dir().join("slurm-steps"), PathBuf::from))
+        Register(
+            env::var_os(REGISTER)
+                .or_else(register_of_ancestors)
+                .map_or_else(|| env::temp_dir().join("slurm-steps"), PathBuf::from),
+        )
     }
 
     /// Waits until the other steps leave enough of `all`, and enters this process.
@@ -151,6 +159,26 @@ impl Register {
     pub fn unstarted(&self) -> Option<String> {
         fs::read(self.0.join(UNSTARTED)).ok().map(|why| String::from_utf8_lossy(&why).into())
     }
+}
+
+/// For an `srun` that has lost its variables, as under `env -i`. The script's own process began with them.
+fn register_of_ancestors() -> Option<OsString> {
+    let parent_of = |process: &u32| {
+        let status = fs::read(format!("/proc/{process}/stat")).ok()?;
+        String::from_utf8_lossy(&status).rsplit(')').next()?.split_whitespace().nth(1)?.parse().ok()
+    };
+    // A task of `tablestack exec` is no part of a job that may have started its worker.
+    let within_task = |process: &u32| {
+        fs::read(format!("/proc/{process}/comm"))
+            .is_ok_and(|it| it.trim_ascii_end() != KEEPER_NAME.to_bytes())
+    };
+    iter::successors(Some(parent_id()), parent_of).take_while(within_task).find_map(|process| {
+        let variables = fs::read(format!("/proc/{process}/environ")).ok()?;
+        let mut all = variables.split(|&byte| byte == 0);
+        all.find_map(|it| {
+            Some(OsStr::from_bytes(it.strip_prefix(REGISTER.as_bytes())?.strip_prefix(b"=")?).into())
+        })
+    })
 }
 
 /// The process of an entry, unless it has ended. Its parent need not have waited for it.

@@ -67,3 +67,25 @@ fn an_element_that_cancels_its_array_is_the_last_to_go() {
     ));
     eventually("all are cancelled", || slurm.says("sacct -nP -o state | sort -u") == "CANCELLED");
 }
+
+#[test]
+fn a_whole_array_waits_for_resources() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    assert_eq!(
+        slurm.says("sbatch -Q -a 1-2 --wrap true 2>/dev/null; squeue -h -o %r"),
+        "Resources; Resources"
+    );
+}
+
+#[test]
+fn no_pending_element_starts_once_a_hold_has_returned() {
+    let slurm = Slurm::start(&["--workers=2", "--slots=4"]);
+    slurm.says(
+        "touch started; sbatch -Q --export=NONE -o /dev/null -a 1-3000 --wrap 'echo $SLURM_ARRAY_TASK_ID >> started'
+         until [ $(wc -l < started) -gt 200 ]; do sleep 0.02; done
+         scontrol hold 1; squeue -h -t PENDING -o %K > pending",
+    );
+    let leased = "select count(*) from tasks where state in ('reserved', 'running')";
+    eventually("no worker has an element", || slurm.0.session().query(leased) == "0");
+    assert_eq!(slurm.says("test -s pending; sort pending started | uniq -d"), "");
+}

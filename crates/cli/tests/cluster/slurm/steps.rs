@@ -149,3 +149,46 @@ fn a_step_is_stopped_at_its_own_time_limit() {
     let printed = slurm.prints("", "srun -t 1 sleep 999 || echo $?");
     assert_eq!(printed, "srun: error: *** STEP CANCELLED DUE TO TIME LIMIT ***; 143");
 }
+
+#[test]
+fn a_lone_rank_writes_to_pipes() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    let script = "for flag in '' -u; do echo row$flag | srun $flag dd of=/dev/stdout status=none; done
+        srun yes | head -1; echo ${PIPESTATUS[0]}; seq 2 | { srun true; cat; }";
+    assert_eq!(slurm.prints("", script), "row; row-u; y; 141; 1; 2");
+}
+
+#[test]
+fn a_background_step_ignores_no_interrupt() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    let script = "for signal in INT QUIT; do
+            rm -f up; srun sh -c \"trap 'kill \\$!; echo $signal; exit' $signal; sleep 100 & touch up; wait\" &
+            until [ -e up ]; do sleep 0.05; done; kill -s $signal $!; wait
+        done";
+    assert_eq!(slurm.prints("", script), "INT; QUIT");
+}
+
+#[test]
+fn a_step_that_has_lost_its_variables_fails_its_job() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    let printed = slurm.prints("", "env -i $(command -v srun) true 2>/dev/null & wait");
+    assert!(printed.starts_with("failed; *** JOB"), "{printed}");
+}
+
+#[test]
+fn sacct_gives_no_step_the_state_of_its_job() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    slurm.prints("", "srun false || true");
+    assert_eq!(slurm.says("sacct -nP -j 1.batch -o state"), "COMPLETED");
+    let refused = slurm.shell("sacct -nP -j 1.0 -o state || echo refused").ok().text();
+    assert_eq!(refused, "refused\n");
+}
+
+#[test]
+fn the_lines_of_the_ranks_children_stay_whole_after_the_step() {
+    let slurm = Slurm::start(&["--workers=1", "--slots=4"]);
+    let late =
+        "(until [ -e ended ]; do sleep 0.05; done; seq -f %07g 100000 | sed s/^/rank$SLURM_PROCID:/) &";
+    let script = format!(r"(srun sh -c '{late}'; touch ended) | sort -u | grep -cx 'rank.:[0-9]\{{7\}}'");
+    assert_eq!(slurm.prints("-n 4", &script), "400000");
+}

@@ -62,7 +62,12 @@ struct Args {
 }
 
 fn job_of_step(text: &str) -> Result<JobId, String> {
-    text.split('.').next().unwrap_or_default().parse()
+    match text.split_once('.').unwrap_or((text, "batch")) {
+        (job, "batch" | "extern") => job.parse(),
+        _ => {
+            Err("steps are not recorded, so name only the job; its script gets each step's exit code".into())
+        }
+    }
 }
 
 pub async fn run(arguments: Vec<OsString>, cluster: &impl Cluster) -> Result<()> {

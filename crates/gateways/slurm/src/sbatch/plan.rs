@@ -5,6 +5,7 @@ use super::values;
 use crate::cluster::user;
 use crate::environment::Export;
 use crate::launch::Launch;
+use crate::listing::GATE;
 use crate::record::{JobId, Record};
 use crate::runner::KILL_WAIT;
 use crate::units;
@@ -142,7 +143,7 @@ impl Plan {
         if self.indices == [None] {
             return Ok(vec![self.task(JobId(number, None), number, after_ok, &variables)?]);
         }
-        let (gate, ids) = (Name::from(format!("{number}.saved")), Vec::from_iter(self.ids(number)));
+        let (gate, ids) = (Name::from(format!("{number}{GATE}")), Vec::from_iter(self.ids(number)));
         let turn = |at: usize| (is_limited && at >= lanes).then(|| Name::from(format!("{}.turn", ids[at])));
         let mut tasks = Vec::new();
         for ((at, &id), own_number) in ids.iter().enumerate().zip(number + 1..) {

@@ -12,10 +12,11 @@ use crate::runner::KILL_WAIT;
 use crate::steps::Register;
 use anyhow::{Context, Result};
 use clap::error::ErrorKind;
-use nix::sys::signal::{SigSet, Signal, kill, killpg};
+use nix::sys::signal::{Signal, kill, killpg};
 use nix::unistd::Pid;
 use options::Options;
 use rustix::process::{WaitId, WaitIdOptions, waitid};
+use signal_hook::iterator::Signals;
 use std::ffi::OsString;
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Stdio};
@@ -27,6 +28,9 @@ use streams::Streams;
 use watcher::Watcher;
 
 pub fn run(arguments: Vec<OsString>) -> Result<u8> {
+    if env::var_os(streams::RELAY).is_some() {
+        return Ok(streams::relay_lines().map(|()| 0)?);
+    }
     let register = Register::of_this_job();
     // A script's bare `wait` drops this process's status, so the runner is told.
     let ranks = start(arguments, &register).inspect_err(|error| {
@@ -46,7 +50,6 @@ struct Ranks {
     options: Options,
 }
 
-/// This process becomes a lone rank, unless that has to be watched.
 fn start(arguments: Vec<OsString>, register: &Register) -> Result<Ranks> {
     let options: Options = parse("srun", arguments)?;
     if let Some(folder) = &options.chdir {
@@ -54,32 +57,26 @@ fn start(arguments: Vec<OsString>, register: &Register) -> Result<Ranks> {
     }
     let step = Step::begin(&options, register)?;
     let cannot_run = || format!("cannot run {}", options.command[0].display());
-    if step.shape.ranks == 1 && !options.label && options.time == 0 {
-        let (input, [output, error]) =
-            (step.input(0)?.map_or(Stdio::inherit(), Stdio::from), step.outputs(0)?);
-        return Err(step.command(0).stdin(input).stdout(output).stderr(error).exec())
-            .with_context(cannot_run);
-    }
     // Ranks may share a file, so all are emptied before any rank writes.
     let outputs = (0..step.shape.ranks).map(|rank| step.outputs(rank)).collect::<Result<Vec<_>>>()?;
     let watcher = Watcher::start().context("cannot start /bin/sh to watch the step")?;
     let mut copies = Vec::<Child>::new();
-    for (rank, files) in (0..).zip(&outputs) {
-        let output = |stream: usize| match options.unbuffered && !options.label {
-            true => files[stream].try_clone().map(Stdio::from),
-            false => Ok(Stdio::piped()),
-        };
-        let input = step.input(rank)?.map_or(Stdio::piped(), Stdio::from);
+    let signals = catch_signals()?;
+    for rank in 0..step.shape.ranks {
+        // A lone rank leaves what it does not read to the script's next step.
+        let shared = if step.shape.ranks == 1 { Stdio::inherit() } else { Stdio::piped() };
+        let input = step.input(rank)?.map_or(shared, Stdio::from);
+        // A program that opens `/dev/stdout` would empty a file.
+        let [output, error] = [Stdio::piped(), Stdio::piped()];
         // In a group of its own, a copy gets each signal once, from this process.
-        let copy =
-            step.command(rank).process_group(0).stdin(input).stdout(output(0)?).stderr(output(1)?).spawn();
+        let copy = step.command(rank).process_group(0).stdin(input).stdout(output).stderr(error).spawn();
         let mut copy = copy.with_context(cannot_run)?;
         watcher.watch(&copy).inspect_err(|_| _ = copy.kill()).context("the step's watcher has gone")?;
         copies.push(copy);
     }
     let leaders = Vec::from_iter(copies.iter().map(|copy| Pid::from_raw(copy.id() as i32)));
-    forward_signals(leaders.clone())?;
-    let streams = Streams::connect(&mut copies, outputs, options.label)?;
+    forward(signals, leaders.clone())?;
+    let streams = Streams::connect(&mut copies, outputs, &options)?;
     Ok(Ranks { leaders, watcher, streams, options })
 }
 
@@ -130,18 +127,19 @@ fn await_code(copy: Pid) -> i32 {
     exit.and_then(|it| it.exit_status().or(it.terminating_signal().map(|signal| 128 + signal))).unwrap_or(1)
 }
 
-/// It must come before this process has another thread.
-fn forward_signals(copies: Vec<Pid>) -> Result<()> {
+/// A shell has its background commands ignore SIGINT and SIGQUIT. A rank would inherit that, but inherits no handler.
+fn catch_signals() -> Result<Signals> {
     use Signal::*;
-    let signals = SigSet::from_iter([
-        SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGURG, SIGXCPU, SIGCONT,
-    ]);
-    signals.thread_block()?;
+    let all = [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGURG, SIGXCPU, SIGCONT];
+    Ok(Signals::new(all.map(|signal| signal as i32))?)
+}
+
+fn forward(mut signals: Signals, copies: Vec<Pid>) -> Result<()> {
     thread::Builder::new().spawn(move || {
-        while let Ok(signal) = signals.wait() {
+        for signal in signals.forever().flat_map(Signal::try_from) {
             for &copy in &copies {
                 // The end of a step is for all its processes, and a warning only for those that expect it.
-                let _ = if signal == SIGTERM { killpg(copy, signal) } else { kill(copy, signal) };
+                let _ = if signal == Signal::SIGTERM { killpg(copy, signal) } else { kill(copy, signal) };
             }
         }
     })?;

@@ -1,5 +1,6 @@
 //! The standard streams of a step's copies. Each copy gets all of the input, and their output is merged by whole lines.
 
+use super::options::Options;
 use anyhow::{Context, Result};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -11,10 +12,17 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, ChildStdin, Command, Stdio};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
 use std::thread::{self, JoinHandle};
+use std::time::Instant;
 
 const BLOCK_BYTES: usize = 64 << 10;
 /// A longer line is passed on in pieces.
 const LINE_BYTES: usize = 16 << 20;
+/// A pipe takes so many bytes in one piece, however many processes write to it.
+const PIPE_BUF: usize = 4096;
+/// How long a step's end waits for the rest of a line that a copy's child may be writing, in milliseconds.
+const LINE_PATIENCE: u8 = 200;
+/// With this variable, an `srun` is only a [relay].
+pub const RELAY: &str = "TABLESTACK_SLURM_RELAY";
 
 pub struct Streams {
     input: Arc<Input>,
@@ -25,28 +33,34 @@ pub struct Streams {
 
 impl Streams {
     /// Takes the files for each copy's output and errors.
-    pub fn connect(copies: &mut [Child], outputs: Vec<[File; 2]>, has_labels: bool) -> Result<Streams> {
+    pub fn connect(copies: &mut [Child], outputs: Vec<[File; 2]>, options: &Options) -> Result<Streams> {
+        let (has_labels, holds_lines) = (options.label, options.label || !options.unbuffered);
         let kept = tempfile::tempfile().context("cannot keep the input in TMPDIR")?;
         let source = io::stdin().as_fd().try_clone_to_owned()?.into();
         let input = Arc::new(Input { source, kept, progress: Mutex::default(), news: Condvar::new() });
         let ((end, running), mut printers) = (io::pipe()?, Vec::new());
         // Any of them may be one file, so they share a lock.
         let (outputs, end) = (Arc::new(Mutex::new(outputs)), Arc::new(end));
+        let is_merged = holds_lines && copies.len() > 1;
         let width = (copies.len() - 1).to_string().len();
         for (rank, copy) in copies.iter_mut().enumerate() {
-            let (input, pipe) = (input.clone(), copy.stdin.take());
-            thread::Builder::new().spawn(move || pipe.map(|pipe| input.feed(pipe)))?;
+            if let Some(pipe) = copy.stdin.take() {
+                let input = input.clone();
+                thread::Builder::new().spawn(move || input.feed(pipe))?;
+            }
             let pipes = [copy.stdout.take().map(OwnedFd::from), copy.stderr.take().map(OwnedFd::from)];
             for (stream, pipe) in pipes.into_iter().enumerate().filter_map(|(at, pipe)| Some((at, pipe?))) {
                 let (outputs, end) = (outputs.clone(), end.clone());
                 let label = has_labels.then(|| format!("{rank:width$}: "));
                 let print = move || {
                     let write = |lines: &[u8]| lock(&outputs)[rank][stream].write_all(lines);
-                    let open = pass_lines(pipe.into(), &end, |lines| match &label {
+                    let open = pass_lines(pipe.into(), &end, holds_lines, |lines| match &label {
                         Some(label) => write(&labelled(label, lines)),
                         None => write(lines),
                     })?;
-                    open.map_or(Ok(()), |pipe| relay(pipe, lock(&outputs)[rank][stream].try_clone()?))
+                    open.map_or(Ok(()), |pipe| {
+                        relay(pipe, lock(&outputs)[rank][stream].try_clone()?, is_merged)
+                    })
                 };
                 printers.push(thread::Builder::new().spawn(print)?);
             }
@@ -59,7 +73,12 @@ impl Streams {
         drop(self.running);
         let outcomes =
             Vec::from_iter(self.printers.into_iter().map(|it| it.join().expect("copying does not panic")));
-        outcomes.into_iter().collect::<io::Result<()>>().context("cannot pass on the output")?;
+        // A reader that has had enough, as `head`, is passed on to the copy, which gets SIGPIPE if it writes more.
+        let mut failures = outcomes.into_iter().filter_map(Result::err);
+        failures
+            .find(|it| it.kind() != io::ErrorKind::BrokenPipe)
+            .map_or(Ok(()), Err)
+            .context("cannot pass on the output")?;
         let failure = lock(&self.input.progress).failure.take();
         failure.map_or(Ok(()), Err).context("cannot pass on the input")
     }
@@ -79,6 +98,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 fn pass_lines(
     mut pipe: File,
     end: &PipeReader,
+    holds_lines: bool,
     print: impl Fn(&[u8]) -> io::Result<()>,
 ) -> io::Result<Option<File>> {
     let (mut held, mut block) = (Vec::new(), vec![0; BLOCK_BYTES]);
@@ -92,6 +112,9 @@ fn pass_lines(
             let is_closed = sources[1].revents().is_some_and(|it| it.contains(PollFlags::POLLHUP));
             let left = rustix::io::ioctl_fionread(&pipe)?;
             (&pipe).take(left).read_to_end(&mut held)?;
+            if !is_closed && holds_lines {
+                finish_line(&pipe, &mut held)?;
+            }
             return print(&held).map(|()| (!is_closed).then_some(pipe));
         }
         let len = pipe.read(&mut block)?;
@@ -100,18 +123,55 @@ fn pass_lines(
         }
         let lines = block[..len].iter().rposition(|&byte| byte == b'\n').map(|last| held.len() + last + 1);
         held.extend(&block[..len]);
-        if let Some(whole) = lines.or((held.len() >= LINE_BYTES).then_some(held.len())) {
+        if let Some(whole) =
+            lines.filter(|_| holds_lines).or((!holds_lines || held.len() >= LINE_BYTES).then_some(held.len()))
+        {
             print(&held[..whole])?;
             held.drain(..whole);
         }
     }
 }
 
+/// It reads no byte of the next line.
+fn finish_line(mut pipe: &File, held: &mut Vec<u8>) -> io::Result<()> {
+    let began = Instant::now();
+    while held.last().is_some_and(|&byte| byte != b'\n')
+        && began.elapsed().as_millis() < LINE_PATIENCE.into()
+        && poll(&mut [PollFd::new(pipe.as_fd(), PollFlags::POLLIN)], LINE_PATIENCE) == Ok(1)
+        && (&mut pipe).take(1).read_to_end(held)? == 1
+    {}
+    Ok(())
+}
+
 /// Leaves a process behind that passes on what a copy's children still write, such as the `tee` of a `>(tee log)`.
-fn relay(pipe: File, stream: File) -> io::Result<()> {
-    let mut cat = Command::new("cat");
-    cat.env_clear().env("PATH", "/usr/bin:/bin").process_group(0);
-    cat.stdin(pipe).stdout(stream).stderr(Stdio::null()).spawn().map(drop)
+fn relay(pipe: File, stream: File, is_merged: bool) -> io::Result<()> {
+    let mut relay = Command::new(if is_merged { "/proc/self/exe" } else { "cat" });
+    relay.env_clear().env("PATH", "/usr/bin:/bin").process_group(0);
+    if is_merged {
+        relay.arg0("srun").env(RELAY, "");
+    }
+    relay.stdin(pipe).stdout(stream).stderr(Stdio::null()).spawn().map(drop)
+}
+
+/// Passes standard input on by whole lines, beside other processes that do the same.
+pub fn relay_lines() -> io::Result<()> {
+    let [input, output] =
+        [io::stdin().as_fd().try_clone_to_owned(), io::stdout().as_fd().try_clone_to_owned()];
+    let (output, (no_end, _running)) = (File::from(output?), io::pipe()?);
+    let print = |mut lines: &[u8]| {
+        while !lines.is_empty() {
+            let is_end = |&byte: &u8| byte == b'\n';
+            let last = lines[..lines.len().min(PIPE_BUF)]
+                .iter()
+                .rposition(is_end)
+                .or_else(|| lines.iter().position(is_end));
+            let piece;
+            (piece, lines) = lines.split_at(last.map_or(lines.len(), |it| it + 1));
+            (&output).write_all(piece)?;
+        }
+        Ok(())
+    };
+    pass_lines(input?.into(), &no_end, true, print).map(drop)
 }
 
 /// Standard input is read as far as the fastest copy wants it, and kept on disk for the others, which may wait for that one.

@@ -25,6 +25,12 @@ impl Run<Scheduler> for HoldTask {
             part.tasks.edit(number).state = TaskState::Waiting;
         }
         part.reconsider(txn, number);
+        // One that waits at its worker is held when that has given it back. One that may run only once could be spent by that.
+        let leased = part.tasks.get(number).filter(|task| task.is_leased() && !task.terms().runs_once);
+        if let Some(worker) = leased.map(|task| task.worker).filter(|_| self.held && txn.format().has::<15>())
+        {
+            scheduler.recall_lease(txn, worker, self.job, number);
+        }
         Ok(())
     }
 }

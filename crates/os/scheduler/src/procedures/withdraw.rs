@@ -64,7 +64,7 @@ impl Scheduler {
         held.or_broken("a running task has a lease")
     }
 
-    fn recall_lease(&mut self, txn: &mut Txn, worker: WorkerId, job: JobId, number: TaskNumber) {
+    pub(super) fn recall_lease(&mut self, txn: &mut Txn, worker: WorkerId, job: JobId, number: TaskNumber) {
         let Some((id, lease_id)) = self.find_lease(worker, job, number) else { return };
         if let Some(session) =
             self.open_session_mut(id).filter(|session| !session.withdrawn.contains(&lease_id))
