@@ -76,6 +76,7 @@ class Executor(RemoteExecutor):
         program = os.path.join(start, settings.program) if os.sep in settings.program else settings.program
         self.cluster = Cluster(program, access_file and os.path.join(start, access_file))
         self.run_name = f"snakemake-{secrets.token_hex(4)}"
+        self.receipts = f"/.snakemake-runs/{self.run_name}"
         self.batches_made = 0
         # The ids of each batch's unfinished tasks. `active_jobs` cannot tell what to cancel: it is empty
         # during every check, and lacks a batch that is being submitted.
@@ -150,6 +151,8 @@ class Executor(RemoteExecutor):
         # Snakemake ends a service by killing its shell, and not what that has started.
         if self.executor_settings.leftovers == "kill" or outputs_flagged(job, "service"):
             program["leftovers"] = "kill"
+        if not self.workflow.remote_execution_settings.immediate_submit:
+            program["outputs"] = {launch.RECEIPT: self.receipt(batch, task_id(job))}
         return {
             "id": task_id(job),
             "slots": slots,
@@ -157,6 +160,9 @@ class Executor(RemoteExecutor):
             **needs(job, slots),
             "exec": program,
         }
+
+    def receipt(self, batch: str, task: str) -> str:
+        return f"{self.receipts}/{batch}-{task.rpartition('/')[2]}"
 
     def snakemake_for(self, job: Any, slots: int) -> str:
         command = self.format_job_exec(job)
@@ -209,7 +215,7 @@ class Executor(RemoteExecutor):
         rows = self.try_to_look_up({info.aux["batch"] for info in active_jobs})
         for info in active_jobs:
             batch, task = info.aux["batch"], info.aux["id"]
-            row = None if rows is None else rows.get((batch, task), {"state": "removed", "error": None})
+            row = None if rows is None else rows.get((batch, task))
             if row is None or row["state"] not in ENDED:
                 self.warn_if_unfit(task, row)
                 yield info
@@ -256,7 +262,14 @@ class Executor(RemoteExecutor):
             return {}
         names = ", ".join(f"'{batch}'" for batch in batches)
         rows = self.cluster.query(f"select job, id, state, error, waits_for, needs from tasks where job in ({names})")
-        return {(row["job"], row["id"]): row for row in rows}
+        found = {(row["job"], row["id"]): row for row in rows}
+        for batch in batches:
+            for task in self.unfinished[batch].copy():
+                if (batch, task) not in found:
+                    # An operator may remove a job as soon as it is done.
+                    is_done = self.cluster.has_file(self.receipt(batch, task))
+                    found[batch, task] = {"state": "done" if is_done else "removed", "error": None, "waits_for": None}
+        return found
 
     def explain(self, batch: str, task: str, row: dict) -> str:
         if row["state"] != "failed":
@@ -292,3 +305,7 @@ class Executor(RemoteExecutor):
         if not self.workflow.remote_execution_settings.immediate_submit:
             self.cancel_jobs([])
         super().shutdown()
+        if self.batches_made:
+            # There is none if no task was done.
+            with contextlib.suppress(WorkflowError):
+                self.cluster.remove_directory(self.receipts)

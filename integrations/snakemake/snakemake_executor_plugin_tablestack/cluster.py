@@ -28,6 +28,19 @@ class Cluster:
         """Returns when its programs have been stopped."""
         self._run("job", "cancel", job)
 
+    def has_file(self, path: str) -> bool:
+        """An outage is an error."""
+        try:
+            self._run("fs", "stat", path)
+        except Unavailable:
+            raise
+        except WorkflowError:
+            return False
+        return True
+
+    def remove_directory(self, path: str) -> None:
+        self._run("fs", "rm", "--recursive", path)
+
     def printed(self, job: str, task: str) -> str:
         """The last lines of a task's standard error, if they can be had."""
         try:

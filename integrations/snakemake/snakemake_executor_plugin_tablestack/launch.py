@@ -19,6 +19,8 @@ from pathlib import Path
 from typing import Any
 
 ORDERS = "TABLESTACK_SNAKEMAKE_"
+# An empty output of each task. It is saved in the commit that makes the task done, and outlasts the task's job.
+RECEIPT = "receipt"
 # Linux allows 128 KiB in one argument or variable, and a character takes up to four bytes.
 PIECE_CHARACTERS = 30_000
 # These describe the attempt or its machine, so the submitter's values would be wrong.
@@ -137,6 +139,7 @@ def run_directly(direct: dict[str, Any], variables: dict[str, str]) -> None:
 def main() -> None:
     packed = "".join(value for name, value in sorted(os.environ.items()) if name.startswith(ORDERS))
     orders = json.loads(zlib.decompress(base64.b64decode(packed)))
+    Path(RECEIPT).touch()
     os.umask(orders["umask"])
     if os.environ["TABLESTACK_ATTEMPT"] != "1":
         unprotect(orders["protected"])

@@ -199,3 +199,23 @@ def test_a_later_attempt_may_replace_the_protected_output_of_an_earlier_one(lab)
     start_worker()
     assert snakemake.wait(DEADLINE) == 0
     assert (lab.work / "index").read_text() == "reads\n"
+
+
+def test_a_job_that_is_removed_once_it_is_done_keeps_its_outputs(lab):
+    snakefile = """
+        rule only:
+            output: "result"
+            shell: "touch began; until [ -e go ]; do sleep 0.1; done; echo made > {output}"
+    """
+    snakemake = lab.start(snakefile)
+    eventually((lab.work / "began").exists)
+    job = lab.only_job()
+    snakemake.send_signal(signal.SIGSTOP)
+    (lab.work / "go").touch()
+    lab.run("tablestack", "job", "wait", job)
+    lab.run("tablestack", "job", "rm", job)
+    eventually(lambda: lab.query("select count(*) from tasks") == [(0,)])
+    snakemake.send_signal(signal.SIGCONT)
+    assert snakemake.wait(DEADLINE) == 0
+    assert (lab.work / "result").read_text() == "made\n"
+    assert lab.query("select count(*) from files") == [(0,)]
