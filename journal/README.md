@@ -224,6 +224,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Open output](open-output.md) | An interpreter that has a file open for writing exits as a program does | measured |
 | [Remnants](remnants.md) | Under `--reuse`, another job's output is refused unless it is given, or a fact shows that it is an input | reasoning |
 | [The mount's truncations and appends](mount-truncations-and-appends.md) | The store orders them, and no clock decides whose save wins | measured |
+| [A call has a deadline](calls-have-deadlines.md) | Its id says when its caller gives up, and no partition runs it later | reasoning |
+| [A mount reads its tasks' leases](mount-reads-leases.md) | The keeper's timer tells it which attempts are lost | reasoning |
 | [Slurm's steps](slurm-steps.md) | They take turns for their job's CPUs, memory and GPUs | reasoning |
 | [Readers of a busy log](mount-readers-of-busy-logs.md) | A file that Linux may take for too long gives no more pages | rivals |
 | [A function's values](python-values.md) | Sealed files in memory, mapped by each task; small values come with their task | measured |

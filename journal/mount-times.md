@@ -20,4 +20,4 @@ A task's `renames` is not dated, since that would enlarge the row of every file 
 ## The rules in detail
 
 A file's `ctime` moves when the file is saved, when its time is set, and when anything but a task's `renames` moves it. A file that was saved while the stores' clocks were wrong keeps its time.
-At its first `stat` ever, a directory has the times of its newest entry. A directory that cannot be listed within 5 s shows the present.
+At its first `stat` ever, a directory had the times of its newest entry. That [missed deletions](bugs/first-stat-dates-a-directory-too-early.md), so it now shows the present. A directory that cannot be listed within 5 s shows the present.

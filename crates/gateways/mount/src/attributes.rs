@@ -3,6 +3,7 @@
 use crate::errors::Result;
 use crate::process::Thread;
 use crate::state::entries::{Entry, Kind, Setting};
+use crate::state::refusals::Step;
 use crate::volume::Volume;
 use fuser::{Errno, FileAttr, FileHandle, FileType, INodeNo, TimeOrNow};
 use rustix::process::{getegid, geteuid};
@@ -123,7 +124,8 @@ impl Volume {
         }
         let mut setting = self.setting(entry, &changes)?;
         self.await_backlog(thread, Some(entry).filter(|it| it.has_changes_to_save())).await?;
-        self.require_no_refusal(thread, Some(entry.identity))?;
+        let step = if changes.size.is_some() { Step::Truncate } else { Step::Make };
+        self.require_no_refusal(thread, step, Some(entry.identity))?;
         if let Kind::Directory(directory) = &entry.kind {
             // The root has no row. Its mode stays, without an error, so that a tree can be copied into it.
             if entry.number != INodeNo::ROOT {

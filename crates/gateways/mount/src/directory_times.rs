@@ -1,8 +1,8 @@
 //! A directory's times, which move when its names change.
 //!
 //! The cluster does not date a directory when a name changes, since every task would pay for that. So `stat` lists the
-//! directory, and compares a digest of the names with the one that the cluster has on record. If the two differ, the
-//! present becomes the directory's time. That is never before the real change, so `make` and `tar` miss nothing.
+//! directory, and compares a digest of the names with the one that the cluster has on record. If the two differ, or it
+//! has none, the present becomes the directory's time. That is never before the real change, so `make` and `tar` miss nothing.
 
 use crate::errors::Result;
 use crate::state::directory::{Directory, Seen};
@@ -44,16 +44,14 @@ impl Directory {
     async fn record(&self, volume: &Volume, set_to: Option<Time>) -> Result<()> {
         let (client, directory) = (&volume.client, self.inode);
         let recorded = async { Ok(client.read(directory.maker(), GetDirectoryTimes { directory }).await?) };
-        let (recorded, found) = tokio::try_join!(recorded, self.survey(volume))?;
+        let (recorded, digest) = tokio::try_join!(recorded, self.digest(volume))?;
         // A mount that may not write keeps a record of its own.
         let known = [recorded, self.seen.lock().times.filter(|_| !volume.may_write)];
-        let mut times = known.into_iter().flatten().find(|it| it.digest == found.digest && set_to.is_none());
+        let mut times = known.into_iter().flatten().find(|it| it.digest == digest && set_to.is_none());
         if times.is_none() {
             let (now, overrides) = (volume.date(), set_to.is_some());
-            let is_first_look = recorded.is_none() && self.seen.lock().times.is_none() && !overrides;
-            let present = DirectoryTimes { modified_at: set_to.unwrap_or(now), changed_at: now, ..found };
-            let call =
-                DateDirectory { directory, times: if is_first_look { found } else { present }, overrides };
+            let present = DirectoryTimes { modified_at: set_to.unwrap_or(now), changed_at: now, digest };
+            let call = DateDirectory { directory, times: present, overrides };
             times =
                 Some(if volume.may_write { client.call(directory.maker(), call).await? } else { call.times });
         }
@@ -61,15 +59,13 @@ impl Directory {
         Ok(())
     }
 
-    /// Digests the names. The times are those of the newest, which is the best guess without a record.
-    async fn survey(&self, volume: &Volume) -> Result<DirectoryTimes> {
-        let (mut digest, mut newest) = (0u64, self.created_at);
+    async fn digest(&self, volume: &Volume) -> Result<u64> {
+        let mut digest = 0u64;
         let mut entries = pin!(volume.client.files().list_directory(self.inode));
         while let Some(entry) = entries.try_next().await? {
             digest =
                 digest.wrapping_add(stable_hash(&format!("{}/{}", entry.node.first_version().0, entry.name)));
-            newest = newest.max(entry.node.ctime());
         }
-        Ok(DirectoryTimes { digest, modified_at: newest, changed_at: newest })
+        Ok(digest)
     }
 }

@@ -11,6 +11,7 @@ use crate::state::cache::Version;
 use crate::state::directory::Directory;
 use crate::state::entries::{ChildName, Entry, Kind, Setting};
 use crate::state::file::File;
+use crate::state::refusals::Step;
 use crate::volume::Volume;
 use fuser::{Errno, FileType, INodeNo};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -207,7 +208,7 @@ impl Volume {
     }
 
     pub async fn remove_file(&self, thread: Thread, place: &ChildName) -> Result<()> {
-        self.await_turn(thread).await?;
+        self.await_turn(thread, Step::Remove).await?;
         let doomed = self.entries.lock().at(place);
         self.save_under_locks_on(&doomed).await?;
         let _doomed = self.prepare_to_lose(&doomed).await?;
@@ -216,7 +217,7 @@ impl Volume {
     }
 
     pub async fn remove_directory(&self, thread: Thread, place: &ChildName) -> Result<()> {
-        self.await_turn(thread).await?;
+        self.await_turn(thread, Step::Remove).await?;
         let _paths = self.paths.read().await;
         self.remove(thread, place, self.client.files().removal_if_empty(&place.path()?).await?).await
     }
@@ -228,7 +229,7 @@ impl Volume {
         to: &ChildName,
         replace: bool,
     ) -> Result<()> {
-        self.await_turn(thread).await?;
+        self.await_turn(thread, Step::Remove).await?;
         let [moved, doomed] = [from, to].map(|place| self.entries.lock().at(place));
         self.save_under_locks_on(&[&moved[..], &doomed].concat()).await?;
         // Whoever writes a file and then renames it wants it to appear whole. A writer whom another machine has
@@ -311,7 +312,7 @@ impl Volume {
         attributes: Attributes,
         op: impl FnOnce(Path) -> FileOp,
     ) -> Result<Arc<Entry>> {
-        self.await_turn(thread).await?;
+        self.await_turn(thread, Step::Make).await?;
         let _paths = self.paths.read().await;
         let (path, asked_at) = (place.new_path()?, Instant::now());
         // The usual mode takes no room in the row.
@@ -365,6 +366,8 @@ impl Volume {
             // Nothing may take effect after the call has timed out.
             patience = patience.min(self.client.timeout());
             let guards = fence.step()?.into_iter().chain([FileOp::Before(self.now().after(patience))]);
+            // This follows the deadline, in case the machine freezes in between.
+            self.await_lease(thread).await?;
             match run(guards.chain(ops.clone()).collect()).await {
                 Err(error) if error.is(FileError::TooLate) && thread.is_dying() => {
                     return Err(Errno::EINTR.into());

@@ -3,6 +3,7 @@
 use nix::time::ClockId;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, chownat, statx};
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{LazyLock, mpsc};
 use std::time::{Duration, Instant};
@@ -24,6 +25,18 @@ pub struct Process {
 impl Process {
     pub fn is_gone(self) -> bool {
         self.id.stat(START_TIME) != Some(self.began_at) || self.id.is_gone()
+    }
+
+    /// Whether this is a keeper whose worker's lease may have ended, so that its task may be running again elsewhere. It
+    /// then kills its processes. But when a frozen machine wakes, they may get a turn before it does.
+    pub fn has_lost_its_lease(self) -> bool {
+        // The worker keeps setting a timer of the keeper's to the lease's end. Nothing else sets one to an absolute time.
+        let has_run_out = |about: String| {
+            text_field(&about, "settime flags:") == Some("01")
+                && text_field(&about, "it_value:") == Some("(0, 0)")
+        };
+        let files = fs::read_dir(format!("/proc/{}/fdinfo", self.id.0)).into_iter().flatten().flatten();
+        files.filter_map(|it| fs::read_to_string(it.path()).ok()).any(has_run_out) && !self.is_gone()
     }
 
     pub fn began_before(self, uptime: Duration) -> bool {
@@ -151,7 +164,7 @@ impl Thread {
     pub fn asks_to_append(self) -> Option<bool> {
         const RWF_APPEND: u64 = 0x10;
         const RWF_NOAPPEND: u64 = 0x20;
-        let (_, flags) = self.system_call().filter(|(number, _)| *number == nix::libc::SYS_pwritev2)?;
+        let (_, [.., flags]) = self.system_call().filter(|(number, _)| *number == nix::libc::SYS_pwritev2)?;
         (flags & (RWF_APPEND | RWF_NOAPPEND) != 0).then_some(flags & RWF_APPEND != 0)
     }
 
@@ -162,13 +175,30 @@ impl Thread {
             .is_some_and(|(number, _)| [SYS_writev, SYS_pwritev, SYS_pwritev2].contains(&number))
     }
 
+    /// How many bytes the call in which the thread waits is to write in all, if Linux says.
+    pub fn bytes_being_written(self) -> Option<u64> {
+        use nix::libc::{SYS_pwrite64, SYS_pwritev, SYS_pwritev2, SYS_write, SYS_writev, UIO_MAXIOV};
+        let (number, [_, address, count, ..]) = self.system_call()?;
+        if [SYS_write, SYS_pwrite64].contains(&number) {
+            return Some(count);
+        }
+        if ![SYS_writev, SYS_pwritev, SYS_pwritev2].contains(&number) || count > UIO_MAXIOV as u64 {
+            return None;
+        }
+        // Each buffer has an address and a length.
+        let mut buffers = vec![[0; 8]; 2 * count as usize];
+        let memory = fs::File::open(format!("/proc/{}/mem", self.0)).ok()?;
+        memory.read_exact_at(buffers.as_flattened_mut(), address).ok()?;
+        buffers.chunks(2).try_fold(0u64, |sum, buffer| sum.checked_add(u64::from_ne_bytes(buffer[1])))
+    }
+
     /// Whether the thread is known to wait in `lseek`.
     pub fn is_in_seek(self) -> bool {
         self.system_call().is_some_and(|(number, _)| number == nix::libc::SYS_lseek)
     }
 
-    /// The number and the sixth argument of the call in which the thread waits. Linux may show that only to root.
-    fn system_call(self) -> Option<(nix::libc::c_long, u64)> {
+    /// The number and the arguments of the call in which the thread waits. Linux may show that only to root.
+    fn system_call(self) -> Option<(nix::libc::c_long, [u64; 6])> {
         let began = Instant::now();
         loop {
             let line = self.read_unless_in_exec(format!("task/{}/syscall", self.0))?;
@@ -177,11 +207,10 @@ impl Thread {
                 ["running"] if began.elapsed() < EXEC_PATIENCE => {
                     std::thread::sleep(Duration::from_micros(100))
                 }
-                [number, _, _, _, _, _, last, ..] => {
-                    return Some((
-                        number.parse().ok()?,
-                        u64::from_str_radix(last.strip_prefix("0x")?, 16).ok()?,
-                    ));
+                [number, ref arguments @ .., _, _] => {
+                    let parse = |it: &&str| u64::from_str_radix(it.strip_prefix("0x")?, 16).ok();
+                    let arguments: Vec<_> = arguments.iter().map(parse).collect::<Option<_>>()?;
+                    return Some((number.parse().ok()?, arguments.try_into().ok()?));
                 }
                 _ => return None,
             }
@@ -267,6 +296,12 @@ impl Thread {
 
     pub fn is_of_a_task(self) -> bool {
         matches!(self.keeper(), Ok(Some(_)))
+    }
+
+    /// The keeper of the thread's task, unless `/proc` hides that.
+    pub fn visible_keeper(self) -> Option<Process> {
+        let id = self.lineage().skip(1).find(|it| it.is_keeper())?;
+        Some(Process { id, began_at: id.stat(START_TIME)? })
     }
 
     /// The keeper of the task that the thread belongs to, and the name of that keeper's socket.

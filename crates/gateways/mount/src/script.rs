@@ -1,16 +1,19 @@
 //! Stopping a script whose output the cluster has refused.
 //!
 //! Linux drops the error of a `close` at a program's exit, so in `program > out && rm input` the shell goes on. The mount
-//! therefore fails the script's next change.
+//! therefore fails the script's next change, and after that each [step](Step) that could do more harm.
 
 use crate::errors::Result;
-use crate::process::{Thread, uptime};
+use crate::process::{Process, Thread, uptime};
 use crate::state::entries::Entry;
-use crate::state::refusals::{Author, Notice, Refusal};
+use crate::state::refusals::{Author, Notice, Refusal, Step};
 use crate::volume::Volume;
 use fuser::Errno;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use tablestack_protocol::Inode;
+
+const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 impl Volume {
     pub fn note_refusal(&self, entry: &Entry, notice: Notice) {
@@ -22,19 +25,27 @@ impl Volume {
         for author in history.authors {
             let (file, version) = (entry.identity, entry.version());
             match refusals.iter_mut().find(|it| it.version == version && Arc::ptr_eq(&it.author, &author)) {
-                Some(Refusal { notice: Notice::Script(_), .. }) => {}
+                Some(Refusal { notice: Notice::Script, .. }) => {}
                 Some(_) if notice == Notice::Nobody => {}
                 Some(known) => known.notice = notice,
                 None => {
                     let (wrote_at, put_off) = (history.wrote_at, history.put_off_at.unwrap_or(now)..now);
-                    refusals.push(Refusal { author, file, version, wrote_at, put_off, notice });
+                    refusals.push(Refusal {
+                        author,
+                        file,
+                        version,
+                        wrote_at,
+                        put_off,
+                        notice,
+                        stopped: Vec::new(),
+                    });
                 }
             }
         }
     }
 
     /// Comes before each change. A script may try the refused `file` again.
-    pub fn require_no_refusal(&self, thread: Thread, file: Option<Inode>) -> Result<()> {
+    pub fn require_no_refusal(&self, thread: Thread, step: Step, file: Option<Inode>) -> Result<()> {
         if self.refusals.0.lock().is_empty() {
             return Ok(());
         }
@@ -43,12 +54,14 @@ impl Volume {
         let mut is_stopped = false;
         for it in self.refusals.0.lock().iter_mut().filter(|it| Some(it.file) != file) {
             match it.notice {
-                Notice::Script(step) => is_stopped |= step == Some(process),
+                _ if it.stopped.iter().any(|(_, program)| *program == Some(process)) => is_stopped = true,
+                Notice::Script => {}
                 Notice::Caller(told) if told == process => {}
+                _ if it.stopped.iter().any(|(failed, _)| failed.clears_the_way_for(step)) => {}
                 _ if it.author.is_followed_by(&next, it.wrote_at) => {
                     let mut ancestors = it.author.lineage.iter().zip(&it.author.programs);
                     let is_the_script = ancestors.any(|it| it == (&process, &next.programs[0]));
-                    it.notice = Notice::Script((!is_the_script).then_some(process));
+                    it.stopped.push((step, (!is_the_script).then_some(process)));
                     is_stopped = true;
                 }
                 _ => {}
@@ -60,6 +73,19 @@ impl Volume {
                 process.id.0
             );
             return Err(Errno::EIO.into());
+        }
+        Ok(())
+    }
+
+    /// Comes before a change that is saved at once. A task's attempt that has lost its lease must not touch its rerun's files.
+    /// This waits until the attempt is killed, or its lease is renewed after all.
+    pub async fn await_lease(&self, thread: Thread) -> Result<()> {
+        let (keeper, began) = (thread.visible_keeper(), Instant::now());
+        while keeper.is_some_and(Process::has_lost_its_lease) {
+            if thread.is_dying() || began.elapsed() > self.client.timeout() {
+                return Err(Errno::EIO.into());
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
         }
         Ok(())
     }

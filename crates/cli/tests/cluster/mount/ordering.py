@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import subprocess
 import sys
+import time
 
 from remote import Remote, Script, log_of, writer
 from saving import paused_mount, shell
@@ -81,6 +83,112 @@ def refused_before_the_last_step():
     (THERE / "out").write_text("theirs")
     script.finish()
     assert sorted(os.listdir(THERE)) == ["a", "b", "c", "out"]
+
+
+def unheeded_failures():
+    write = f"{writer(1, b'mine')} 1<> out"
+    for steps in [
+        f"exec 2>> log; set -x; {write} && rm input",
+        f"{write} && {{ touch unheeded; : > log; rm input; }}",
+        f"setsid -w {write} && rm input",
+    ]:
+        shell("echo data > input; echo first > out; echo > log", HERE)
+        script = Script(HERE, steps)
+        (THERE / "out").write_text("theirs")
+        script.finish()
+        assert (THERE / "input").read_text() == "data\n", steps
+
+
+def redirect_that_was_overtaken():
+    for theirs, status in [("theirs\n", "1"), ("mine\n", "0")]:
+        script = Script(HERE, "{ pause; echo mine; } > file; echo $?")
+        (THERE / "file").write_text(theirs)
+        assert script.finish() == [status]
+        assert (THERE / "file").read_text() == theirs
+
+
+def synchronous_writes():
+    """The size is asked of the cluster, since a look through the writer's mount would save the file."""
+    ways = [
+        ("O_APPEND | os.O_SYNC", "os.write(file, data)"),
+        ("O_APPEND | os.O_DSYNC", "os.writev(file, [data[:7], data[7:]])"),
+        ("O_APPEND", "os.pwritev(file, [data], -1, os.RWF_DSYNC)"),
+        ("O_APPEND", "os.pwritev(file, [data], -1, os.RWF_SYNC)"),
+        ("os.O_SYNC", "os.write(file, data)"),
+        ("0", "os.pwritev(file, [data], -1, os.RWF_APPEND | os.RWF_DSYNC)"),
+    ]
+    for number, (flags, write) in enumerate(ways):
+        program = Remote(HERE, f"file = os.open('{number}', O_WRONLY | O_CREAT | {flags})")
+        total = 0
+        for size in [10, 300, 1 << 20, (3 << 20) + 5]:
+            total += size
+            program.do(f"data = mmap.mmap(-1, {size}); data = memoryview(data); {write}")
+            assert (THERE / f"{number}").stat().st_size == total, (flags, write, size)
+
+
+def long_synchronous_appends():
+    size, count = 3 << 20, 5
+    programs = [
+        Remote(it, "file = os.open('log', O_WRONLY | O_CREAT | O_APPEND | os.O_SYNC)") for it in [HERE, THERE]
+    ]
+    programs[0].begin(f"for _ in range({count}): os.write(file, b'a' * {size})")
+    programs[1].begin(f"for _ in range({count}): os.writev(file, [b'b' * {size // 2}] * 2)")
+    assert [it.answer() for it in programs] == [None, None]
+    log = (THERE / "log").read_bytes()
+    appends = [log[start : start + size] for start in range(0, len(log), size)]
+    assert sorted(appends) == [b"a" * size] * count + [b"b" * size] * count
+
+
+def killed_writer_that_wrote_after_the_truncation():
+    program = Remote(HERE, "file = os.open('out', O_WRONLY | O_CREAT | O_APPEND); os.write(file, b'before')")
+    (THERE / "out").write_text("rerun")
+    program.do("os.write(file, b'after')")
+    program.process.kill()
+    program.process.wait()
+    assert (THERE / "out").read_text() == "rerun"
+
+
+def unplaced_appends():
+    (HERE / "log").write_text("start\n")
+    reader = Remote(HERE, "file = os.open('log', O_RDONLY); pipe = os.pipe()")
+    logger = Remote(HERE, "file = os.open('log', O_WRONLY | O_APPEND)")
+    theirs = Remote(THERE, "file = os.open('log', O_WRONLY | O_APPEND); os.write(file, b'a longer line\\n')")
+    theirs.do("os.close(file)")
+    logger.do("os.write(file, b'mine\\n')")
+    # Neither a `stat` nor a `sendfile` from the end has the mount save the line.
+    until(lambda: sorted((THERE / "log").read_text().splitlines()) == ["a longer line", "mine", "start"])
+    whole = (THERE / "log").read_bytes()
+    until(lambda: reader.ask("os.read(pipe[0], os.sendfile(pipe[1], file, 0, 100))") == whole)
+
+
+def refused_append():
+    (HERE / "log").write_text("start\n")
+    logger = Remote(HERE, "file = os.open('log', O_WRONLY | O_APPEND); reader = os.open('log', O_RDWR)")
+    (THERE / "log").unlink()
+    logger.do("os.write(file, b'refused\\n')")
+    assert logger.ask("os.fsync(file)") == "ESTALE"
+    assert logger.ask("os.pread(reader, 100, 0)") in ["ESTALE", "EIO", b"start\n"]
+
+
+def first_look_at_a_directory():
+    def fs(*words):
+        subprocess.run([os.environ["TABLESTACK"], "fs", *words], input=b"x", check=True)
+
+    for name in ["/samples/a", "/samples/b", "/report"]:
+        fs("put", "-", name)
+    fs("rm", "/samples/b")
+    assert (HERE / "samples").stat().st_mtime_ns > (HERE / "report").stat().st_mtime_ns
+
+
+def get_of_a_growing_log():
+    size = (40 << 20) + 5
+    (HERE / "log").write_bytes(b"a" * size)
+    get = subprocess.Popen([os.environ["TABLESTACK"], "fs", "get", "/log", "-"], stdout=subprocess.PIPE)
+    first = get.stdout.read(1)
+    append(HERE / "log", b"more")
+    # The stores keep the bytes that an append has replaced for a while.
+    time.sleep(15)
+    assert first + get.stdout.read() == b"a" * size and get.wait() == 0
 
 
 if __name__ == "__main__":

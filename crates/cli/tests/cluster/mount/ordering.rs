@@ -31,3 +31,48 @@ fn a_file_that_is_refused_after_an_outage_replaces_no_other() {
 fn a_shell_that_becomes_its_last_step_deletes_no_input() {
     play_from("ordering.py", "refused_before_the_last_step", &[]);
 }
+
+#[test]
+fn no_failure_that_a_script_ignores_clears_the_way_for_a_deletion() {
+    play_from("ordering.py", "unheeded_failures", &[]);
+}
+
+#[test]
+fn a_shell_hears_that_its_redirect_was_overtaken() {
+    play_from("ordering.py", "redirect_that_was_overtaken", &[]);
+}
+
+#[test]
+fn a_synchronous_write_is_saved_when_it_returns() {
+    play_from("ordering.py", "synchronous_writes", &[]);
+}
+
+#[test]
+fn a_long_synchronous_append_lands_in_one_piece() {
+    play_from("ordering.py", "long_synchronous_appends", &[]);
+}
+
+#[test]
+fn a_killed_writers_last_line_brings_no_earlier_ones_back() {
+    play_from("ordering.py", "killed_writer_that_wrote_after_the_truncation", &[]);
+}
+
+#[test]
+fn a_readers_log_takes_in_its_neighbours_unsaved_appends() {
+    play_from("ordering.py", "unplaced_appends", &[]);
+}
+
+#[test]
+fn no_reader_gets_a_refused_append() {
+    play_from("ordering.py", "refused_append", &[]);
+}
+
+#[test]
+fn the_first_look_at_a_directory_misses_no_deletion() {
+    play_from("ordering.py", "first_look_at_a_directory", &[]);
+}
+
+#[test]
+fn a_slow_copy_outlasts_appends() {
+    play_from("ordering.py", "get_of_a_growing_log", &[]);
+}

@@ -1,6 +1,7 @@
 """Tasks that write through a mount: tasks.py SCENARIO HERE THERE STORE_PID..."""
 
 import contextlib
+import ctypes
 import json
 import os
 import signal
@@ -9,9 +10,10 @@ import sys
 import tempfile
 from pathlib import Path
 
+from remote import Remote
 from saving import SCRATCH, paused_mount
 from scenarios import HERE, THERE
-from sharing import outage, until
+from sharing import append, outage, until
 
 MOUNT = int(os.environ["MOUNT_PID"])
 
@@ -68,6 +70,9 @@ def temporary_output():
             f"echo mine {redirection} {HERE}/part", shell=True, capture_output=True, check=False
         )
         assert shell.returncode != 0 and b"not permitted" in shell.stderr, shell
+    subprocess.run([os.environ["TABLESTACK"], "fs", "cp", "/part", "/copy"], check=True)
+    subprocess.run(f"echo mine >> {HERE}/copy", shell=True, check=True)
+    assert (THERE / "copy").read_text() == "made\nmine\n"
     (HERE / "part").rename(HERE / "kept")
     subprocess.run(f"echo mine >> {HERE}/kept", shell=True, check=True)
     assert (THERE / "kept").read_text() == "made\nmine\n"
@@ -123,6 +128,69 @@ def mount_ends():
     GO.touch()
     assert task.wait() == 0
     assert (THERE / "out").read_text() == "result\n"
+
+
+def lost_attempt():
+    """The worker and its keeper stay frozen, so the program outlives its lease as on a machine that wakes."""
+    program = f"""
+import os, pathlib, time
+log = os.open("{HERE}/log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+os.write(log, b"lost\\n")
+pathlib.Path("{WRITTEN}").write_text(f"{{os.getppid()}} ")
+while not os.path.exists("{GO}"):
+    time.sleep(0.01)
+outcomes = []
+for step in [lambda: os.close(log), lambda: open("{HERE}/result", "w"), lambda: os.unlink("{HERE}/log")]:
+    try:
+        step()
+        outcomes.append("done")
+    except OSError:
+        outcomes.append("failed")
+pathlib.Path("{WRITTEN}.outcomes").write_text(" ".join(outcomes))
+time.sleep(1000)
+"""
+    task = run(sys.executable, "-c", program, retries=0)
+    until(lambda: WRITTEN.exists() and WRITTEN.read_text())
+    keeper = int(WRITTEN.read_text())
+    worker = int(Path(f"/proc/{keeper}/stat").read_text().rsplit(") ", 1)[1].split()[1])
+    helpers = [
+        int(it) for path in Path(f"/proc/{worker}/task").glob("*/children") for it in path.read_text().split()
+    ]
+    # A stopped keeper would be woken by its alarms. One that is traced is not.
+    libc, seize, interrupt, detach = ctypes.CDLL(None), 0x4206, 0x4207, 17
+    os.kill(worker, signal.SIGSTOP)
+    try:
+        for helper in helpers:
+            assert (
+                libc.ptrace(seize, helper, None, None) == 0
+                and libc.ptrace(interrupt, helper, None, None) == 0
+            )
+        timers = list(Path(f"/proc/{keeper}/fdinfo").iterdir())
+        until(lambda: any("it_value: (0, 0)" in it.read_text() for it in timers))
+        # The rerun empties neither file.
+        append(THERE / "log", b"rerun\n")
+        (THERE / "result").write_text("rerun")
+        GO.touch()
+        outcomes = Path(f"{WRITTEN}.outcomes")
+        until(lambda: outcomes.exists() and outcomes.read_text())
+        assert outcomes.read_text() == "failed failed failed"
+        assert [(THERE / name).read_text() for name in ["log", "result"]] == ["rerun\n", "rerun"]
+    finally:
+        for helper in helpers:
+            libc.ptrace(detach, helper, None, None)
+        os.kill(worker, signal.SIGCONT)
+        task.kill()
+
+
+def output_that_looks_empty():
+    earlier = Remote(HERE, "file = os.open('out', O_WRONLY | O_CREAT | O_APPEND); os.write(file, b'earlier')")
+    subprocess.run([os.environ["TABLESTACK"], "slurm-commands", GO.with_name("bin")], check=True)
+    subprocess.run(
+        [GO.with_name("bin") / "sbatch", "-W", "-o", "out", "--wrap", "echo later"], cwd=THERE, check=True
+    )
+    earlier.process.kill()
+    earlier.process.wait()
+    assert (THERE / "out").read_text() == "later\n"
 
 
 def mount_has_gone():

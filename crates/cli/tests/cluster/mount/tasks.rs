@@ -48,6 +48,19 @@ fn a_task_is_done_though_its_mount_was_told_to_stop() {
 }
 
 #[test]
+fn an_attempt_that_outlives_its_lease_leaves_no_trace_in_its_reruns_files() {
+    if !rustix::process::geteuid().is_root() {
+        return report_untested("root");
+    }
+    play("lost_attempt");
+}
+
+#[test]
+fn a_slurm_job_empties_an_output_that_only_looks_empty() {
+    play("output_that_looks_empty");
+}
+
+#[test]
 fn a_mount_that_cannot_identify_a_writer_refuses_it() {
     let apart = ["unshare", "--pid", "--kill-child"];
     if Outcome::of(Command::new(apart[0]).args(&apart[1..]).arg("true"), b"").code != Some(0) {

@@ -9,6 +9,7 @@ use crate::errors::{Failure, Result};
 use crate::process::Thread;
 use crate::state::backlog::PutOff;
 use crate::state::entries::Entry;
+use crate::state::refusals::Step;
 use crate::volume::Volume;
 use fuser::INodeNo;
 use futures::future::join_all;
@@ -38,9 +39,9 @@ impl Volume {
     }
 
     /// Comes before the thread changes a name. What its script has written before is saved, or this fails.
-    pub async fn await_turn(&self, thread: Thread) -> Result<()> {
+    pub async fn await_turn(&self, thread: Thread, step: Step) -> Result<()> {
         self.await_backlog(thread, None).await?;
-        self.require_no_refusal(thread, None)
+        self.require_no_refusal(thread, step, None)
     }
 
     /// Comes before the thread changes a name or saves `file`. Fails only in an outage. The caller locks no file.

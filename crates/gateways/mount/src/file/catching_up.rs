@@ -13,7 +13,7 @@ use crate::state::cache::Version;
 use crate::state::draft::Draft;
 use crate::state::entries::Entry;
 use crate::state::file::{File, Writer};
-use crate::state::status::{Standing, Status};
+use crate::state::status::{Change, Standing, Status};
 use crate::volume::Volume;
 use fuser::{Errno, FileHandle, INodeNo};
 use std::sync::{Arc, Weak};
@@ -28,15 +28,22 @@ const LOOKS_AT_ONCE: usize = 16;
 const YIELD: Duration = Duration::from_millis(1);
 
 /// `sendfile`, `splice` and `copy_file_range` stop at the size that Linux remembers, and never ask the mount. So the mount
-/// looks for appends to the files that are open for reading, in turns.
+/// looks for appends to the files that are open for reading, in turns, and saves this machine's own.
 pub async fn keep_following(volume: Weak<Volume>) {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
         let Some(volume) = volume.upgrade() else { return };
         let mut open = volume.openers.being_read();
-        open.retain(|it| !it.has_changes_to_save() && !it.is_removed() && it.require_not_failed().is_ok());
+        let may_follow =
+            |it: Status| matches!(it.standing, Standing::Clean | Standing::Changed(Change::Appended));
+        open.retain(|it| !it.is_removed() && it.status().is_some_and(may_follow));
         open.sort_by_cached_key(|it| it.file().ok().map(|file| file.status.lock().looked_at));
-        open.iter().take(LOOKS_AT_ONCE).for_each(|entry| volume.watch_for_appends(entry, &Handle::current()));
+        for entry in open.iter().take(LOOKS_AT_ONCE) {
+            match entry.has_appends_to_save() {
+                true => volume.place_appends(entry.clone()),
+                false => volume.watch_for_appends(entry, &Handle::current()),
+            }
+        }
     }
 }
 
@@ -107,6 +114,17 @@ impl Volume {
                 volume.lock(&entry).await?.follow(Version::new(&volume.client, &entry.last_path(), &node));
             }
             Ok::<_, Failure>(())
+        });
+    }
+
+    /// Saves a file's appends in the background. The size that Linux has counted may otherwise end inside another machine's.
+    fn place_appends(self: &Arc<Self>, entry: Arc<Entry>) {
+        let volume = self.clone();
+        tokio::spawn(async move {
+            let File { status, placing, .. } = entry.file()?;
+            status.lock().looked_at = Instant::now();
+            let Ok(_placing) = placing.try_lock() else { return Ok(()) };
+            volume.save(&entry, Occasion::Look(Thread::UNKNOWN)).await
         });
     }
 

@@ -105,6 +105,7 @@ impl Locked<'_> {
             change == Change::Appended && is_anothers && it.is_running()
         });
         let began = self.volume.now();
+        self.note_if_lost();
         if matches!(occasion, Occasion::Close(_)) {
             self.note_if_killed(thread);
         }
@@ -124,8 +125,9 @@ impl Locked<'_> {
             Err(failure) if is_half_way && failure.is_stale() => return saved,
             Err(_) => {}
         }
-        let abandoned = self.state.abandoned.unwrap_or(Abandoned { since: began, was_killed: false });
-        self.state.abandoned = saved.is_err().then_some(abandoned);
+        // Only the writer's own failure makes it start again.
+        let failed = (!matches!(occasion, Occasion::Look(_))).then_some(Abandoned::Failed(began));
+        self.state.abandoned = self.state.abandoned.or(failed).filter(|_| saved.is_err());
         match (saved, left_out) {
             (Ok(()), None) => self.note_all_saved(),
             (Ok(()), Some(append)) => {
@@ -149,7 +151,16 @@ impl Locked<'_> {
 
     pub(super) fn note_if_killed(&mut self, writer: Thread) {
         if writer.was_killed() || writer.is_dying() {
-            self.state.abandoned = Some(Abandoned { since: self.state.written_at, was_killed: true });
+            self.state.abandoned = self.state.abandoned.max(Some(Abandoned::Killed));
+        }
+    }
+
+    pub(super) fn note_if_lost(&mut self) {
+        let authors = self.volume.drafts.history(self.entry.number).unwrap_or_default().authors;
+        let lost = authors.iter().filter(|it| it.is_lost()).count();
+        if lost > 0 {
+            let reason = if lost == authors.len() { Abandoned::Lost } else { Abandoned::Killed };
+            self.state.abandoned = Some(reason);
         }
     }
 
@@ -183,8 +194,12 @@ impl Locked<'_> {
         let is_final =
             !self.state.fence.0.is_empty() || matches!(before, Standing::Refused { is_final: true, .. });
         self.status.lock().standing = Standing::Refused { change, errno, is_final };
-        for (handle, _) in self.state.writers.iter().filter(|(_, writer)| writer.has_changes) {
+        for (handle, writer) in self.state.writers.iter().filter(|(_, writer)| writer.has_changes) {
             volume.accounts.note_refusal(*handle);
+            // A writer in a session of its own, as under `setsid` or `sudo`, does not show whose script it is.
+            if !volume.drafts.sessions(number).contains(&writer.opener.session) {
+                volume.drafts.note_author(number, writer.opener.clone());
+            }
         }
         // Whoever waits for the backlog must find the refusal.
         volume.note_refusal(self.entry, occasion.notice());
@@ -192,6 +207,9 @@ impl Locked<'_> {
         if !before.is_refused() {
             let (path, kept) = (self.entry.last_path(), volume.drafts.keep(number, &volume.space.scratch));
             let why = match errno {
+                Errno::ESTALE if self.state.abandoned == Some(Abandoned::Lost) => {
+                    "its task has lost its lease, and another machine has changed it".into()
+                }
                 Errno::ESTALE => "another machine has changed its name or its bytes".into(),
                 _ => std::io::Error::from_raw_os_error(errno.code()).to_string(),
             };

@@ -8,7 +8,7 @@ use crate::state::file::{Access, File, State, Writer};
 use crate::state::lease::Fence;
 use crate::state::pages::Pages;
 use crate::state::readers::Readers;
-use crate::state::refusals::Author;
+use crate::state::refusals::{Author, Step};
 use crate::state::status::{Change, Standing, Status};
 use crate::volume::Volume;
 use fuser::{Errno, FileHandle};
@@ -111,14 +111,21 @@ impl Locked<'_> {
     /// Ties the draft to the locks under which this thread changes it. Fails if one of them has expired, or if the
     /// thread's script must stop.
     pub(super) fn require_leases(&mut self, thread: Thread) -> Result<()> {
-        self.volume.require_no_refusal(thread, Some(self.entry.identity))?;
+        let file = self.entry.identity;
+        self.volume.require_no_refusal(thread, Step::Write(file), Some(file))?;
         let current = Some((thread, self.volume.locks.grants()));
         if self.state.fenced_for != current {
             let fence = self.volume.fence(thread, Some(self.entry.identity));
             fence.step()?;
             self.add_fence(fence);
             if thread != Thread::UNKNOWN {
-                self.volume.drafts.note_author(self.entry.number, Author::of(thread));
+                let author = Author::of(thread);
+                if author.is_lost() {
+                    // The file may have taken in its rerun's version. If the attempt goes on after all, it lacks these bytes.
+                    self.volume.accounts.note_loss(thread);
+                    return Err(Errno::EIO.into());
+                }
+                self.volume.drafts.note_author(self.entry.number, author);
             }
             self.state.fenced_for = current;
         }
@@ -153,6 +160,6 @@ impl Locked<'_> {
         let now = self.volume.client.stamp();
         (status.size, status.time, status.changed_at) = (self.state.draft.size, now.date(), now.date());
         status.has_chosen_time = false;
-        (self.state.written_at, self.state.changes) = (now.time, self.state.changes + 1);
+        self.state.changes += 1;
     }
 }

@@ -22,4 +22,4 @@ pub use backlog::{RETRY, keep_retrying};
 pub use catching_up::keep_following;
 pub use locked::Locked;
 pub use occasion::Occasion;
-pub use writing::Where;
+pub use writing::{How, Where};

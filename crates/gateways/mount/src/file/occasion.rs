@@ -33,7 +33,7 @@ impl Occasion {
     /// Who hears of a refusal.
     pub fn notice(self) -> Notice {
         match self {
-            Occasion::Close(caller) if caller.thread.is_failing() => Notice::Script(None),
+            Occasion::Close(caller) if caller.thread.is_failing() => Notice::Script,
             Occasion::Close(caller) if !caller.thread.is_in_close() => Notice::Nobody,
             _ => self.thread().script().first().map_or(Notice::Nobody, |it| Notice::Caller(*it)),
         }

@@ -58,10 +58,14 @@ impl Volume {
         let (file, len) = (entry.file()?, range.end - range.start);
         let lacks_places =
             file.status.lock().standing.change() == Some(Change::Appended) && !entry.is_removed();
-        // What is left unsaved is a `write` that has not ended. A page must have it, or Linux would show zeros there.
-        let end = if is_direct && lacks_places { state.draft.base.size().min(range.end) } else { range.end };
+        // What is left unsaved has been refused, or is a `write` that has not ended. That may need this very page's lock.
+        let end = if lacks_places { state.draft.base.size().min(range.end) } else { range.end };
         if end < range.end {
             entry.require_not_failed()?;
+        }
+        // Linux would show zeros for the rest of the page.
+        if !is_direct && end < range.end.min(state.draft.size) {
+            return Err(Errno::ESTALE.into());
         }
         let bytes = state
             .draft

@@ -11,7 +11,7 @@ use crate::process::Thread;
 use crate::state::cache::Version;
 use crate::state::draft::Draft;
 use crate::state::entries::Setting;
-use crate::state::file::Attempt;
+use crate::state::file::{Abandoned, Attempt};
 use crate::state::lease::Fence;
 use crate::state::signatures;
 use crate::state::status::Change;
@@ -77,6 +77,8 @@ impl Locked<'_> {
         let may_follow = match change {
             Change::Appended if end <= self.state.draft.saved => return Ok(false),
             _ if newest.id == self.state.draft.base.id => true,
+            // That version may be its rerun's.
+            _ if self.state.abandoned == Some(Abandoned::Lost) => false,
             Change::Appended => self.may_append_to(newest),
             Change::Edited if self.state.patches.fit(newest) => true,
             Change::Edited if self.state.placed_in.is_some() => false,
@@ -98,7 +100,10 @@ impl Locked<'_> {
         let (state, run) = (&self.state, &newest.appends);
         // On a local disk a later truncation would have wiped these bytes. They must not end up in a rerun's output.
         let is_wiped = run.since != state.draft.base.appends.since
-            && state.abandoned.is_some_and(|it| run.since > it.since && (it.was_killed || !run.follows_edit));
+            && state.abandoned.is_some_and(|it| match it {
+                Abandoned::Failed(since) => run.since > since && !run.follows_edit,
+                Abandoned::Killed | Abandoned::Lost => true,
+            });
         // An unanswered append may lie under another machine's bytes, and nothing must be appended twice.
         let has_missed = |it: &Attempt| {
             it.replaces.id == newest.id || signatures::has_missed(it.signature, &it.replaces.appends, run)
@@ -146,6 +151,10 @@ impl Locked<'_> {
         may_extend: bool,
         is_half_way: bool,
     ) -> Result<()> {
+        if newest.id != self.state.draft.base.id {
+            // The machine may have been frozen since the save began.
+            self.note_if_lost();
+        }
         if !self.has_work(change, end, &newest).await? {
             return Ok(());
         }

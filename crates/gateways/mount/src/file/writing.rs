@@ -1,13 +1,17 @@
 //! Writing to a draft.
 
 use super::locked::Locked;
+use super::occasion::Occasion;
 use crate::errors::{Failure, Result};
 use crate::process::Thread;
+use crate::state::cache::Version;
+use crate::state::draft::Draft;
 use crate::state::entries::Entry;
 use crate::state::long_writes::{Caller, LongWrite};
-use crate::state::status::Change;
+use crate::state::status::{Change, Standing};
 use crate::volume::Volume;
 use fuser::Errno;
+use std::time::Duration;
 
 #[derive(Clone, Copy)]
 pub enum Where {
@@ -18,15 +22,28 @@ pub enum Where {
     Mapped(u64),
 }
 
+/// What Linux says about a write.
+#[derive(Clone, Copy)]
+pub struct How {
+    /// Whether the caller has no right to keep the file's set-user-ID and set-group-ID bits.
+    pub drops_privileges: bool,
+    /// Whether it must be saved before it returns, as with `O_SYNC` or `RWF_DSYNC`.
+    pub is_synchronous: bool,
+}
+
+/// A file that was seen this recently is not looked at again before its first write.
+const JUST_SEEN: Duration = Duration::from_millis(2);
+/// A first write goes on without that look if the cluster takes longer than this.
+const LOOK_PATIENCE: Duration = Duration::from_secs(1);
+
 impl Volume {
-    /// With `drops_privileges`, the caller has no right to keep the file's set-user-ID and set-group-ID bits.
     pub async fn write(
         &self,
         entry: &Entry,
         caller: Caller,
         at: Where,
         bytes: &[u8],
-        drops_privileges: bool,
+        How { drops_privileges, is_synchronous }: How,
     ) -> Result<()> {
         if drops_privileges && entry.has_privileges() {
             self.drop_privileges(caller.thread, entry).await?;
@@ -39,7 +56,15 @@ impl Volume {
             Where::At(offset) => file.write(caller, offset, false, is_direct, bytes).await?,
             Where::End(offset) => file.write(caller, offset, true, is_direct, bytes).await?,
         };
+        // Linux follows any other synchronous write with an `fsync`. A long append is saved in one piece.
+        let size = file.state.draft.size;
+        let must_save = is_synchronous
+            && is_direct
+            && file.state.long_write.is_none_or(|it| it.goes_on_after(size) != Some(true));
         drop(file);
+        if must_save {
+            self.save(entry, Occasion::Sync(caller.thread, Some(caller.handle))).await?;
+        }
         match at {
             // Linux keeps this write's pages locked until it is answered, so none can be dropped.
             _ if !is_direct => Ok(()),
@@ -98,6 +123,9 @@ impl Locked<'_> {
         let range = offset..offset + bytes.len() as u64;
         self.require_not_overtaken(caller, range.end)?;
         self.require_leases(caller.thread)?;
+        if offset == 0 && self.is_filled_otherwise(caller.thread, bytes).await {
+            return Err(self.refuse_write(caller));
+        }
         self.note_overwritten(range.clone()).await;
         self.write_to_draft(caller.thread, Some(offset), bytes, |file| {
             file.require_not_overtaken(caller, range.end)
@@ -106,6 +134,27 @@ impl Locked<'_> {
         self.note_patch(range);
         self.note(caller.handle, Change::Edited);
         Ok(())
+    }
+
+    /// Whether these are the first bytes for an empty file, which another machine has filled with others. Their save would be
+    /// refused, but a shell heeds only the error of a `write`.
+    async fn is_filled_otherwise(&self, thread: Thread, bytes: &[u8]) -> bool {
+        let (status, volume) = (*self.status.lock(), self.volume);
+        let is_first = status.standing == Standing::Clean && status.size == 0 && !self.entry.is_removed();
+        let seen_at = status.saved_at.map_or(status.newest_at, |it| it.max(status.newest_at));
+        if !is_first
+            || seen_at.elapsed() < JUST_SEEN
+            || !volume.fence(thread, Some(self.entry.identity)).0.is_empty()
+        {
+            return false;
+        }
+        let differs = async {
+            let node = volume.newest_version(self.entry).await?;
+            let newest = Version::new(&volume.client, &self.entry.last_path(), &node);
+            let theirs = Draft::new(newest.clone()).read(&volume.space, 0, bytes.len() as u64).await?;
+            Ok::<_, Failure>(!theirs.is_empty() && !newest.is_half_way && theirs != bytes)
+        };
+        matches!(tokio::time::timeout(LOOK_PATIENCE, differs).await, Ok(Ok(true)))
     }
 
     /// Linux names any one of the writers, so the page counts as written by them all.
@@ -174,11 +223,15 @@ impl Locked<'_> {
         if is_in_bounds && (!is_overtaken || self.volume.reads_under_lock(thread, self.entry, handle)) {
             return Ok(());
         }
+        Err(self.refuse_write(Caller { handle, thread }))
+    }
+
+    fn refuse_write(&self, caller: Caller) -> Failure {
         tracing::warn!(
             "a write to {} fails, since another machine has changed the file; to share a log, open it with `>>`",
             self.entry.last_path()
         );
-        self.volume.accounts.note_refusal(handle);
-        Err(Errno::ESTALE.into())
+        self.volume.accounts.note_refusal(caller.handle);
+        Errno::ESTALE.into()
     }
 }

@@ -291,7 +291,8 @@ impl Filesystem for Requests {
             false => Where::At(offset),
         };
         let drops_privileges = how.contains(WriteFlags::FUSE_WRITE_KILL_SUIDGID);
-        answer!(self, request, reply, |volume, _| volume.write(&*entry?, caller, at, &bytes, drops_privileges).await, |()| reply.written(len))
+        let how = How { drops_privileges, is_synchronous: flags & nix::libc::O_DSYNC != 0 };
+        answer!(self, request, reply, |volume, _| volume.write(&*entry?, caller, at, &bytes, how).await, |()| reply.written(len))
     }
 
     fn flush(

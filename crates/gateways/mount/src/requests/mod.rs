@@ -3,7 +3,7 @@
 use crate::attributes::Changes;
 use crate::directory_times::PATIENCE;
 use crate::errors::Result;
-use crate::file::{Occasion, Where};
+use crate::file::{How, Occasion, Where};
 use crate::permissions::{READ, SEARCH, User, WRITE};
 use crate::process::Thread;
 use crate::state::entries::{ChildName, Entry, Kind};

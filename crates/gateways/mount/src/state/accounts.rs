@@ -81,6 +81,15 @@ impl Accounts {
         }
     }
 
+    /// Fails the attempt that the thread belongs to.
+    pub fn note_loss(&self, thread: Thread) {
+        if let Ok(Some((_, socket))) = thread.keeper()
+            && let Some(account) = self.0.lock().by_socket.get(&socket)
+        {
+            account.has_refusal.store(true, Ordering::SeqCst);
+        }
+    }
+
     pub fn forget(&self, handle: FileHandle) {
         self.0.lock().writers.remove(&handle);
     }

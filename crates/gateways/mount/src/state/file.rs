@@ -35,6 +35,8 @@ pub struct File {
     pub releasing_size: tokio::sync::Mutex<()>,
     /// Held while Linux is being given a smaller size.
     pub correcting_size: tokio::sync::Mutex<()>,
+    /// Held while appends are being saved for the file's readers, though none has asked.
+    pub placing: tokio::sync::Mutex<()>,
 }
 
 pub struct State {
@@ -53,8 +55,6 @@ pub struct State {
     pub fenced_for: Option<(Thread, u64)>,
     /// How often the draft or its times have been changed.
     pub changes: u64,
-    /// When the draft was last changed.
-    pub written_at: Time,
     /// The latest version that has this draft's saved changes together with another machine's.
     pub placed_in: Option<Arc<Version>>,
     pub abandoned: Option<Abandoned>,
@@ -69,11 +69,14 @@ pub struct State {
     pub is_awaited: bool,
 }
 
-/// The writer has been killed, or has been told that its save has failed. So its work may be done again elsewhere.
-#[derive(Clone, Copy)]
-pub struct Abandoned {
-    pub since: Time,
-    pub was_killed: bool,
+/// Why the writer's work may be done again elsewhere. Of two reasons, the later in this list counts.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Abandoned {
+    /// It has been told that the save which began then has failed.
+    Failed(Time),
+    Killed,
+    /// All its writers belong to attempts that have lost their leases.
+    Lost,
 }
 
 /// How a file is opened.
@@ -122,6 +125,7 @@ impl File {
             dropping_pages: Default::default(),
             releasing_size: Default::default(),
             correcting_size: Default::default(),
+            placing: Default::default(),
         }
     }
 }
@@ -139,7 +143,6 @@ impl State {
             fence: Fence::default(),
             fenced_for: None,
             changes: 0,
-            written_at: Time::default(),
             placed_in: None,
             abandoned: None,
             drops_privileges: false,

@@ -48,7 +48,17 @@ impl LongWrite {
         let writes_before = caller.thread.writes_done();
         let same = last.filter(|it| it.caller == caller && it.writes_before == writes_before);
         let only_if_vectored = is_direct && len < LEAST_CUT_OF_ONE_BUFFER;
-        Some(LongWrite { start: same.map_or(start, |it| it.start), caller, writes_before, only_if_vectored })
+        let write =
+            LongWrite { start: same.map_or(start, |it| it.start), caller, writes_before, only_if_vectored };
+        // Readers of Linux's pages are refused while a write may go on, so it pays to ask whether a large one does.
+        (len < LEAST_CUT_OF_ONE_BUFFER || write.goes_on_after(start + len as u64) != Some(false))
+            .then_some(write)
+    }
+
+    /// Whether more of the `write` is to come once the draft has this size, if Linux says. The thread waits in that call.
+    pub fn goes_on_after(&self, size: u64) -> Option<bool> {
+        self.writes_before?;
+        Some(size - self.start < self.caller.thread.bytes_being_written()?)
     }
 
     /// Whether Linux will show when the `write` is over.

@@ -15,17 +15,23 @@ pub struct Author {
     pub lineage: Vec<Process>,
     /// What each of those ran. A shell becomes its last command.
     pub programs: Vec<Option<PathBuf>>,
+    pub keeper: Option<Process>,
 }
 
 impl Author {
     pub fn of(thread: Thread) -> Arc<Author> {
         let lineage = thread.script();
         let programs = lineage.iter().map(|it| it.id.program()).collect();
-        Arc::new(Author { session: thread.session(), lineage, programs })
+        Arc::new(Author { session: thread.session(), lineage, programs, keeper: thread.visible_keeper() })
     }
 
     pub fn process(&self) -> Option<Process> {
         self.lineage.first().copied()
+    }
+
+    /// Whether it belongs to a task's attempt that may have a rerun by now.
+    pub fn is_lost(&self) -> bool {
+        self.keeper.is_some_and(Process::has_lost_its_lease)
     }
 
     pub fn descends_from(&self, process: Thread) -> bool {
@@ -51,6 +57,27 @@ pub struct Refusal {
     /// While the save was put off, the script went on as if it had succeeded.
     pub put_off: Range<Duration>,
     pub notice: Notice,
+    /// The steps that have failed for it. If one was a program's, all that program's changes fail, so that `rm a b` keeps both.
+    pub stopped: Vec<(Step, Option<Process>)>,
+}
+
+/// A script's change, by how much harm it can do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Step {
+    Write(Inode),
+    /// It makes a name, or sets attributes.
+    Make,
+    Truncate,
+    /// It deletes or moves a name.
+    Remove,
+}
+
+impl Step {
+    /// Whether a script that has gone on after this step failed may take the `next`. Nobody heeds the failure of a trace
+    /// line, or of a program's log, so that must not clear the way for anything worse.
+    pub fn clears_the_way_for(self, next: Step) -> bool {
+        if matches!(self, Step::Write(_)) { self == next } else { self >= next }
+    }
 }
 
 /// Who knows of a refusal.
@@ -59,8 +86,8 @@ pub enum Notice {
     Nobody,
     /// A call of this process has returned the error. Its script may still not know.
     Caller(Process),
-    /// A step of the script has failed. If that is a program, all its changes fail, so that `rm a b` keeps both.
-    Script(Option<Process>),
+    /// The writer has exited with a failure.
+    Script,
 }
 
 #[derive(Default)]

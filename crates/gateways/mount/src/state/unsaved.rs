@@ -39,7 +39,7 @@ impl Drafts {
     pub fn note_author(&self, file: INodeNo, author: Arc<Author>) {
         let mut drafts = self.0.lock();
         let authors = &mut drafts.entry(file).or_default().history.authors;
-        if authors.iter().all(|it| it.process() != author.process()) {
+        if authors.iter().all(|it| (it.process(), it.session) != (author.process(), author.session)) {
             authors.push(author);
         }
     }
