@@ -276,7 +276,15 @@ fn lineage_passes_an_outside_file_whose_mode_has_changed_and_tells_of_one_that_w
     let url = format!("{outside}/bam");
     let copy = |from: &str, to: &str| {
         cluster
-            .run(&["exec", &format!("--input=a={from}"), &format!("--output=b={to}"), "--", "cp", "a", "b"])
+            .run(&[
+                "exec",
+                &format!("--input=a={from}"),
+                &format!("--output=b={to}"),
+                "--",
+                "sh",
+                "-c",
+                "cp a b",
+            ])
             .ok()
     };
     let walk = |arguments: &[&str]| {
@@ -368,4 +376,37 @@ fn the_nodes_history_tells_namesakes_apart_and_forgets_a_holders_old_disk() {
     }
     assert_eq!(query(&cluster, "select 1 from holders where condition = 'dead'").len(), 1);
     assert_eq!(seen("condition = 'dead'"), [""; 0]);
+}
+
+#[test]
+fn the_history_agrees_with_the_tasks_on_failures_reruns_and_all_kinds_of_input() {
+    let cluster = Cluster::start(&["--partitions=2", "--workers=0"]);
+    let _worker = cluster.start_worker(&["--slots=32", "--programs=2"]);
+    (0..3).for_each(|n| cluster.put(&format!("/in/{n}"), &[0; 1000]));
+    let reader = |n| {
+        let mut task = script(
+            &format!("r{n}"),
+            &[],
+            "sleep 0.2; test $TABLESTACK_ATTEMPT = 2",
+            json!({"a": "/in/0", "d/": "/in"}),
+            json!({}),
+        );
+        task["retries"] = json!(1);
+        task
+    };
+    cluster.with_job("run", "readers", (0..24).map(reader)).ok();
+    let attempts =
+        query(&cluster, "select sum(attempts) as attempts from tasks")[0]["attempts"].as_u64().unwrap();
+    let sum = |column: &str| {
+        query(&cluster, &format!("select sum({column}) as sum from history"))[0]["sum"].clone()
+    };
+    assert_eq!([sum("read_bytes"), sum("reruns"), sum("tasks_done")], [4000 * attempts, attempts - 24, 24]);
+
+    let broken = (0..20).map(|n| script(&format!("b{n}"), &[], "true", json!({"a": "/missing"}), json!({})));
+    cluster.with_job("run", "broken", broken).fails(1, "");
+    for round in 2..5 {
+        cluster.run(&["job", "retry", "broken"]).ok();
+        cluster.run(&["job", "wait", "broken"]).fails(1, "");
+        assert_eq!(sum("tasks_failed"), 20 * round);
+    }
 }

@@ -303,7 +303,7 @@ fn a_submitters_lineage_passes_its_own_exports_and_says_where_it_is_cut() {
     cluster.put("/open/sample", b"x");
     let copy = |who, from: &str, to: &str| {
         let (from, to) = (format!("--input=a={from}"), format!("--output=b={to}"));
-        cluster.run_as(who, &["exec", &from, &to, "--", "cp", "a", "b"]).ok()
+        cluster.run_as(who, &["exec", &from, &to, "--", "sh", "-c", "cp a b"]).ok()
     };
     let walk = |words: &[&str]| cluster.run_as("bob", &[&["fs", "lineage"], words].concat()).ok();
     copy("bob", "/open/sample", &format!("{prefix}/calls"));

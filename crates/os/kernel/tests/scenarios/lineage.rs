@@ -9,13 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tablestack_engine::Header;
 use tablestack_lineage::KEPT_FOR;
-use tablestack_protocol::Format;
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::{FileOp, Transact};
 use tablestack_protocol::jobs::OpenJob;
 use tablestack_protocol::outside::OutsideAccess;
 use tablestack_protocol::tasks::{NewTask, Spec, Submit, Work};
+use tablestack_protocol::{Format, PartitionId, TaskRef};
 
 const ALL: [usize; 4] = [0, 1, 2, 3];
 const TASKS: u32 = 40;
@@ -203,6 +203,36 @@ fn a_record_stays_while_a_file_descends_from_it_and_then_goes() {
         }
         assert_eq!(world.scenario.databases[MAP].os().lineage.job(JOB), None, "seed {seed}");
     }
+}
+
+#[test]
+fn a_task_that_is_saved_as_another_ends_has_not_waited_for_that() {
+    let mut scenario = Scenario::new(1);
+    scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false }).unwrap();
+    let puppet = Puppet::hire(&mut scenario, 1, 1);
+    let submit = |scenario: &mut Scenario, number, after, edges| {
+        let spec = Spec { after, ..Spec::default() };
+        let tasks = vec![NewTask { number, id: format!("{number}").into(), slots: 1, spec }];
+        scenario.call(1, Submit { job: JOB, reuses: false, chunk: number, tasks, edges }).unwrap();
+        scenario.drain(&[0, 1]);
+    };
+    let finish = |scenario: &mut Scenario| {
+        scenario.leap(1, Duration::from_millis(1));
+        let lease = puppet.leases(scenario).remove(0);
+        puppet.report(scenario, &lease, 0, Effects::default(), DONE);
+        scenario.drain(&[0, 1]);
+        scenario.databases[1].now()
+    };
+    let edge = |earlier, number| vec![(earlier, TaskRef { partition: PartitionId(1), number })];
+    submit(&mut scenario, 0, 0, Vec::new());
+    submit(&mut scenario, 1, 1, edge(0, 1));
+    let first_end = finish(&mut scenario);
+    finish(&mut scenario);
+    submit(&mut scenario, 2, 0, Vec::new());
+    submit(&mut scenario, 3, 1, edge(0, 3));
+    finish(&mut scenario);
+    let part = scenario.databases[1].os().scheduler.parts.get(&JOB).unwrap();
+    assert_eq!([1, 2, 3].map(|it| part.tasks.get(it).unwrap().prompted_at()), [Some(first_end), None, None]);
 }
 
 #[test]

@@ -155,6 +155,7 @@ impl PartMut<'_> {
         let number = lease.task;
         if let Some(worked) = worked {
             self.record_times(cx.txn, lease, worked);
+            self.count_given(cx.txn, worked.input_bytes.saturating_sub(lease.input_bytes()));
         }
         if let Some(log) = effects.log.take() {
             self.keep_log(cx.txn, number, *log);

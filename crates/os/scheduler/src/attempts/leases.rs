@@ -8,8 +8,20 @@ use tablestack_protocol::jobs::JobState;
 use tablestack_protocol::{JobId, LeaseId, SessionId};
 
 impl Scheduler {
-    /// Removes a live lease and frees its slots, with whatever it had staged. Returns it with its job's part.
+    /// Like [`free_lease`](Self::free_lease), for one that counts as an attempt.
     pub(crate) fn end_lease(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        lease_id: LeaseId,
+    ) -> Option<(Lease, PartMut<'_>)> {
+        let (lease, mut part) = self.free_lease(cx, id, lease_id)?;
+        part.count_given(cx.txn, lease.input_bytes());
+        Some((lease, part))
+    }
+
+    /// Removes a live lease and frees its slots, with whatever it had staged. Returns it with its job's part.
+    fn free_lease(
         &mut self,
         cx: &mut Context,
         id: SessionId,
@@ -46,7 +58,7 @@ impl Scheduler {
 
     /// Ends a lease whose task the worker has not started.
     pub(crate) fn on_return(&mut self, cx: &mut Context, session: SessionId, lease_id: LeaseId) {
-        if let Some((lease, mut part)) = self.end_lease(cx, session, lease_id) {
+        if let Some((lease, mut part)) = self.free_lease(cx, session, lease_id) {
             part.uncount_attempt(lease.task);
             part.strand(cx.txn, lease.task);
         }

@@ -92,7 +92,7 @@ impl Part {
             let (first, bag) = pending.close_bag();
             self.bags.insert((number, first), bag);
         }
-        task.ready_at = task.ready_at.max(at);
+        task.prompt(at);
         self.unconsumed += 1;
         true
     }

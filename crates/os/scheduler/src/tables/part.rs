@@ -3,7 +3,9 @@
 use super::attempts::AttemptRow;
 use super::bag::Bag;
 use super::descent::Descent;
+use super::followers::FurtherFollowers;
 use super::growth::Growth;
+use super::kinds::Kinds;
 use super::levels::Levels;
 use super::queue::{QueueKey, SizeKey};
 use super::roster::Roster;
@@ -137,7 +139,7 @@ pub struct Part {
     /// The tasks that came after each program or function that is done, for the critical path.
     #[table(name = "task_followers", key(number), value(followers))]
     #[since(14)]
-    pub followers: Tree<TaskNumber, TaskRefs>,
+    pub(crate) followers: Tree<TaskNumber, TaskRefs>,
     /// The job's team, whether it is paused, and the priority that it was given while it ran.
     #[since(14)]
     pub steering: Steering,
@@ -150,6 +152,18 @@ pub struct Part {
     /// While a retry puts the cancelled tasks back in line, the number of the next. None starts meanwhile.
     #[since(14)]
     pub(crate) reopening: Option<TaskNumber>,
+    /// How many of its tasks failed before its latest retry.
+    #[since(15)]
+    pub(crate) failed_before: u64,
+    /// The sizes of the inputs of its attempts that have ended.
+    #[since(15)]
+    pub(crate) given_bytes: u64,
+    #[tables]
+    #[since(15)]
+    pub(crate) further_followers: FurtherFollowers,
+    #[tables]
+    #[since(15)]
+    pub(crate) kinds: Kinds,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]
@@ -175,6 +189,13 @@ impl Part {
         self.leases += 1;
         self.reservations += u32::from(is_reserved);
         *self.slots_mut(is_reserved) += u64::from(slots);
+    }
+
+    /// Counts the bytes that an attempt was given.
+    pub(crate) fn count_given(&mut self, system: &System, bytes: u64) {
+        if system.format().has::<15>() {
+            self.given_bytes = self.given_bytes.saturating_add(bytes);
+        }
     }
 
     pub(crate) fn uncount_lease(&mut self, slots: u32, is_reserved: bool) {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tablestack_engine::System;
 use tablestack_protocol::aging::AgeClock;
 use tablestack_protocol::limits::{LONGEST_SILENCE_TICKS, TICK};
-use tablestack_protocol::{JobId, Name, Time};
+use tablestack_protocol::{Format, JobId, Name, Time};
 use tablestack_tables::{Row, Tables, Tree};
 
 pub const MINUTE: u64 = 60_000_000;
@@ -56,7 +56,7 @@ pub struct Use {
     pub failed: u64,
     /// The attempts beyond each task's first.
     pub reruns: u64,
-    /// The sizes of the declared inputs of the attempts that began.
+    /// The sizes of the inputs of the attempts that ended.
     pub read_bytes: u64,
     /// The sizes of the files that tasks wrote.
     pub written_bytes: u64,
@@ -74,13 +74,14 @@ struct Counted {
 
 impl Use {
     fn of(part: &Part) -> Use {
-        let (done, failed, reruns) = (part.progress.done, part.progress.failed, part.progress.reruns);
+        let (done, failed, reruns) =
+            (part.progress.done, part.failed_before + part.progress.failed, part.progress.reruns);
         Use {
             slot_micros: 0,
             done,
             failed,
             reruns,
-            read_bytes: part.read_bytes,
+            read_bytes: if Format::in_force().has::<15>() { part.given_bytes } else { part.read_bytes },
             written_bytes: part.progress.file_bytes,
         }
     }
@@ -123,13 +124,17 @@ impl Past {
 
     /// Counts what a part has done since it was last noted. The time must have been [advanced](Self::advance).
     pub(crate) fn note(&mut self, now: Time, job: JobId, part: &Part) {
-        let new =
+        let mut new =
             Counted { team: part.steering.team.clone(), busy_slots: part.busy_slots, totals: Use::of(part) };
         if part.progress.tasks == 0 {
             return;
         }
+        // A rerun that its worker returns is taken back, and counted again with its next lease.
+        if let Some(old) = self.counted.get(&job).filter(|_| Format::in_force().has::<15>()) {
+            new.totals.reruns = new.totals.reruns.max(old.totals.reruns);
+        }
         let old = self.counted.insert(job, new.clone()).unwrap_or_default();
-        // A retry resets the count of failures.
+        // Before format 15, a retry resets the count of failures.
         let added = new.totals.with(old.totals, u64::saturating_sub);
         if added != Use::default() {
             let row =

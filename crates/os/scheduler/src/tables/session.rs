@@ -368,6 +368,11 @@ impl Finished {
 }
 
 impl Lease {
+    /// The sizes of the task's reads.
+    pub(crate) fn input_bytes(&self) -> u64 {
+        self.inputs.files.iter().fold(0, |sum, (_, content)| sum.saturating_add(content.size()))
+    }
+
     /// Whether its worker has reported an outcome, and runs it no longer.
     pub fn is_committing(&self) -> bool {
         self.finished.as_ref().is_some_and(|finished| finished.outcome.is_some())

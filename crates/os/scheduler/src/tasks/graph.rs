@@ -3,13 +3,16 @@
 //! A task knows only how many tasks and messages it waits for. A task that ends tells those that wait for it by a
 //! partition message, whether they are on this partition or another.
 
-use crate::messages::SchedulerMessage;
-use crate::tables::{Part, PartMut, Pending, Task};
+use crate::messages::{SchedulerMessage, Telling};
+use crate::tables::{IN_ROW, Part, PartMut, Pending, Task};
 use smol_str::format_smolstr;
 use tablestack_engine::{OrBroken, Txn};
 use tablestack_protocol::mail::Body;
 use tablestack_protocol::tasks::{NewTask, TaskState};
 use tablestack_protocol::{Name, TaskNumber, TaskRef, Time};
+
+/// How many further followers are told of a task's end in one step.
+const FOLLOWERS_A_STEP: u32 = 4096;
 
 impl PartMut<'_> {
     /// Saves a task's row, unless it has one or some of its sections have yet to come.
@@ -24,7 +27,7 @@ impl PartMut<'_> {
         let task = part.tasks.edit(new.number);
         task.id = new.id;
         task.slots = new.slots;
-        task.ready_at = txn.now();
+        task.begin_to_wait(txn.now());
         if let Some(pending) = task.pending_mut().or_broken("a task is defined before it is done") {
             pending.spec = spec;
             task.follow(&part.steering);
@@ -36,10 +39,17 @@ impl PartMut<'_> {
     /// Makes `later` wait for `earlier`, which may have ended already, or not have been defined yet.
     pub(crate) fn add_follower(&mut self, txn: &mut Txn, earlier: TaskNumber, later: TaskRef) {
         let job = self.job;
-        let task = self.tasks.edit(earlier);
+        let part: &mut Part = self;
+        let task = part.tasks.edit(earlier);
         match task.pending_mut() {
+            Some(pending) if pending.followers.len() >= IN_ROW && txn.format().has::<15>() => {
+                part.further_followers.push(earlier, later)
+            }
             Some(pending) => pending.followers.push(later),
-            None => return self.tell_of_done(txn, earlier, &[later]),
+            None => {
+                let since = txn.format().has::<15>().then_some(task.finished_at);
+                return self.tell_of_done(txn, earlier, &[later], since);
+            }
         }
         // The task may have failed in an earlier round, since a retry revives tasks only gradually.
         if let Some(round) = task.given_up_in() {
@@ -54,7 +64,7 @@ impl PartMut<'_> {
         // In an invalid job, a task may be done before all that claim to precede it.
         let Some(pending) = task.pending_mut() else { return };
         pending.satisfied = pending.satisfied.saturating_add(1);
-        task.ready_at = task.ready_at.max(at);
+        task.prompt(at);
         self.reconsider(txn, number);
     }
 
@@ -62,7 +72,13 @@ impl PartMut<'_> {
     pub(crate) fn doom(&mut self, txn: &mut Txn, number: TaskNumber, cause: Name) {
         if self.tasks.get(number).is_some_and(|task| task.terms().follows_any_end) {
             let now = txn.now();
-            return self.satisfy(txn, number, now);
+            self.satisfy(txn, number, now);
+            // The critical path has only tasks that are done.
+            let task = self.tasks.edit(number);
+            if task.ready_at == now {
+                task.begin_to_wait(now);
+            }
+            return;
         }
         let round = self.round;
         // A task may be done without the message that `cause` was to send it.
@@ -124,6 +140,37 @@ impl PartMut<'_> {
             let doomed = SchedulerMessage::Doomed { job, task: later.number, round, cause: task.culprit() };
             txn.send(later.partition, &doomed);
         }
+        self.begin_telling(txn, number, Some(round));
+    }
+
+    /// Begins to tell a task's further followers that it is done, or has been `given_up_in` a round. Any that come later
+    /// are told when they come.
+    pub(crate) fn begin_telling(&self, txn: &mut Txn, number: TaskNumber, given_up_in: Option<u32>) {
+        let (job, left) = (self.job, (0, self.further_followers.count(number)));
+        if left.1 > 0 {
+            txn.send(txn.here(), &SchedulerMessage::Tell(Telling { job, number, given_up_in, left }));
+        }
+    }
+
+    pub(crate) fn continue_telling(&self, txn: &mut Txn, telling: Telling) -> Option<()> {
+        let Telling { job, number, given_up_in, left: (from, end) } = telling;
+        let task = self.tasks.get(number).or_broken("a task with followers has a row")?;
+        let until = end.min(from.saturating_add(FOLLOWERS_A_STEP));
+        let followers = self.further_followers.of(number, from).take((until - from) as usize);
+        match given_up_in {
+            None => self.tell_of_done(txn, number, followers, Some(task.finished_at)),
+            // A retry has begun, and the followers would ignore the news.
+            Some(round) if round < self.round => return None,
+            Some(round) => followers.for_each(|later| {
+                let (task, cause) = (later.number, task.culprit());
+                txn.send(later.partition, &SchedulerMessage::Doomed { job, task, round, cause });
+            }),
+        }
+        txn.spend((until - from) as usize);
+        if until < end {
+            txn.send(txn.here(), &SchedulerMessage::Tell(Telling { left: (until, end), ..telling }));
+        }
+        Some(())
     }
 
     /// Lists a task of a growing job as ended, and frees the value of its earlier end.

@@ -31,7 +31,7 @@ view! {
         tasks_failed: Integer = row.1.failed,
         /// The attempts beyond each task's first.
         reruns: Integer = row.1.reruns,
-        /// The sizes of the input files of the attempts that began.
+        /// The sizes of the inputs of the attempts that ended: files, folders, outside objects, and the files that functions opened.
         read_bytes: Integer = row.1.read_bytes,
         /// The sizes of the files that tasks wrote.
         written_bytes: Integer = row.1.written_bytes,
