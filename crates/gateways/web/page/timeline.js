@@ -55,7 +55,7 @@ function drawTimeline(path, stragglers, retries, began, until, note) {
   const straggler = (it) => row(it.task, it.worker, moment(it.started_at), [["straggling", `attempt ${it.attempt}`, it.run_ms / 1000]]);
   const retry = (it) => row(it.task, it.worker, moment(it.started_at), [["retrying", it.outcome, moment(it.finished_at) - moment(it.started_at)]]);
   const axis = make("tr", make("td"), make("td.counts"), make("td", make("div.times", [0, 1, 2, 3, 4].map((at) => make("span", at ? brief((at * span) / 4) : "0")))));
-  const legend = make("p.legend.phases", [...PHASES, [null, "straggling", "straggling"]].map(([, kind, words]) => [make(`i.swatch.${kind}`), words]));
+  const legend = make("p.legend.phases", [...PHASES, [null, "straggling", "straggling"]].map(([, kind, words]) => make("div", make(`i.swatch.${kind}`), words)));
   const rows = [
     group("Critical path", path.toSorted((a, b) => a.position - b.position).map(onPath)),
     group("Stragglers", stragglers.map(straggler)),

@@ -148,7 +148,10 @@ group by version order by at desc limit ${NAMES_A_PAGE}`);
 
   async #trace(path, version, facts, skipped = 0) {
     const number = ++this.#asked;
-    const show = (lineage) => number === this.#asked && this.#show(path, facts, make("div.lineage", lineage));
+    const show = (lineage) => {
+      if (number === this.#asked) this.#show(path, facts, make("div.lineage", lineage));
+      return number === this.#asked;
+    };
     const turn = () => this.#trace(path, version, facts, skipped + ROWS_A_PAGE);
     show(make("p.quiet", "Loading…"));
     await trace(version, skipped, { show, turn, follow: (row) => this.#follow(row), note: (query) => (this.panel.query = [this.panel.query, query].filter(Boolean).join(";\n")) });

@@ -209,6 +209,7 @@ fn a_record_stays_while_a_file_descends_from_it_and_then_goes() {
 fn a_task_that_is_saved_as_another_ends_has_not_waited_for_that() {
     let mut scenario = Scenario::new(1);
     scenario.call(MAP, OpenJob { name: "job".into(), block_lines: 1, user: None, reuses: false }).unwrap();
+    scenario.leap(1, Duration::from_millis(1));
     let puppet = Puppet::hire(&mut scenario, 1, 1);
     let submit = |scenario: &mut Scenario, number, after, edges| {
         let spec = Spec { after, ..Spec::default() };
