@@ -229,6 +229,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [A function's values](python-values.md) | Sealed files in memory, mapped by each task; small values come with their task | measured |
 | [Short programs](short-programs.md) | A program's files move while others run | measured |
 | [A quiet store](quiet-store.md) | What it spends, and two changes that gained too little | measured |
+| [Whose output a URL is](claims-on-urls.md) | Each object's copy keeps its jobs' claims, and the commit orders them | reasoning |
 | [S3 and shared disks](outside.md) | An output is committed in the cluster, and then exported | reasoning |
 
 ## Checking

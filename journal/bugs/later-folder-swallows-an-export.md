@@ -19,3 +19,5 @@ A program that finds its URL's copy missing now expects that at its commit, so t
 The export's work now has the outputs' names, which say what is a folder. That also ended a hang: an export asked for a worker that reaches the folder above its URL, and none did if the URL was the prefix itself.
 
 **Test.** `crates/outside/tests/test_folders.py`. The race is not forced there, but 200 files make its window wide.
+
+**Since then.** [Claims on URLs](../claims-on-urls.md) have replaced this fix. Jobs that write different names into one folder now both succeed, and a reader fails only if its own job's output was replaced.

@@ -20,3 +20,5 @@
 
 **Limits.** The task also fails if its job never wrote the URL, or if the later job made the same bytes. What somebody else puts at a URL after the export is read as it is, as `job retry` needs.
 A task that is after no program or function reads what is there, even if it was submitted once the writer's future was done.
+
+**Since then.** [Claims on URLs](../claims-on-urls.md) have replaced this fix. Jobs that write different names into one folder now both succeed, and a reader fails only if its own job's output was replaced.

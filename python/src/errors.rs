@@ -77,7 +77,7 @@ fn errno(refusal: &Refusal) -> Option<Errno> {
     }
     Some(match refusal.named()? {
         FileError::NotFound(_) => Errno::ENOENT,
-        FileError::Exists(_) => Errno::EEXIST,
+        FileError::Exists(_) | FileError::Claimed(_) => Errno::EEXIST,
         FileError::NotADirectory(_) => Errno::ENOTDIR,
         FileError::IsADirectory(_) => Errno::EISDIR,
         FileError::NotEmpty(_) => Errno::ENOTEMPTY,

@@ -33,6 +33,8 @@ mod _native {
     #[pymodule_export]
     const RELEASED: &[u8] = tablestack_protocol::growing::RELEASED;
     #[pymodule_export]
+    const AWAITS_EXPORT: &[u8] = tablestack_protocol::outside::AWAITS_EXPORT;
+    #[pymodule_export]
     const MAX_ID_BYTES: usize = tablestack_protocol::limits::MAX_ID_BYTES;
     #[pymodule_export]
     const LEFTOVER_SECONDS: u64 = tablestack_worker::sandbox::LEFTOVER_WAIT.as_secs();

@@ -25,13 +25,14 @@ pub fn url_of(name: &Path) -> anyhow::Result<Option<Url>> {
 impl Remote {
     pub fn new(url: Url, global: &Global) -> anyhow::Result<Remote> {
         Ok(Remote {
-            reach: Reach::new(vec![url.clone()]).or_exit(Exit::Usage)?,
+            reach: Reach::new(vec![url.clone()], Some(global.timeout)).or_exit(Exit::Usage)?,
             url,
             patience: global.timeout,
         })
     }
 
-    /// Repeats `step` while S3 is unavailable or its object changes, for `--timeout` after the first failure.
+    /// Repeats `step` while S3 is unavailable or its object changes, for `--timeout` after the first failure. A transfer
+    /// that has begun waits out its outages by itself, and keeps what it has done.
     pub async fn persist<T>(&self, mut step: impl AsyncFnMut() -> anyhow::Result<T>) -> anyhow::Result<T> {
         let mut first_failure = None;
         loop {

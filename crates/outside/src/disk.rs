@@ -3,6 +3,8 @@
 //! Links are followed, but must lead to one of the prefixes. That is checked on a descriptor that gives no access, and
 //! the file is then opened through that descriptor. So a link that is swapped meanwhile changes nothing.
 
+use crate::mounts::{MountPoints, bare_folders};
+use crate::rights;
 use crate::threads::blocking;
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -11,32 +13,42 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags, linkat, statx};
 use rustix::io::Errno;
-use std::fs::{self, File, Metadata, Permissions};
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind, Write};
 use std::os::fd::AsRawFd;
-use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use tablestack_protocol::Time;
 use tablestack_protocol::limits::BLOCK_BYTES;
 use tablestack_protocol::outside::{Place, Url};
-use tablestack_worker::outside::{Found, Listing, Object, Origin, OutsideError, Result, Upload};
+use tablestack_worker::outside::{Found, Listing, Location, Object, Origin, OutsideError, Result, Upload};
 
 /// How many blocks of one file are read at a time.
 const WINDOW: usize = 8;
 /// A file that is not published yet has such a name, if it has one.
 const DRAFT: &str = ".tablestack-draft-";
+/// Two changes to a file that are closer than this may leave the same times.
+const TICK: Duration = Duration::from_millis(20);
+/// The same, on a disk whose times have no fraction of a second.
+const COARSE_TICK: Duration = Duration::from_secs(2);
+/// Linux has long since written a page back that has been dirty for this long.
+const DIRTY_FOR: Duration = Duration::from_secs(3600);
 
 pub struct Disk {
     prefixes: Vec<PathBuf>,
+    mount_points: MountPoints,
 }
 
 impl Disk {
     pub fn new(prefixes: &[Url]) -> Disk {
         let on_disk = prefixes.iter().filter(|url| matches!(url.place(), Place::File(_)));
-        Disk { prefixes: on_disk.map(|url| path_of(url).into()).collect() }
+        let mut prefixes = Vec::from_iter(on_disk.map(|url| PathBuf::from(path_of(url))));
+        // Each comes before those that it holds.
+        prefixes.sort();
+        Disk { mount_points: MountPoints::new(&prefixes), prefixes }
     }
 
     pub fn holds(&self, real: &Path) -> bool {
@@ -89,15 +101,58 @@ impl Disk {
         }
     }
 
+    /// The deepest name that exists on the way to `url`, and its path without links.
+    fn follow(&self, url: &Url) -> Result<(Url, PathBuf)> {
+        for above in url.upward() {
+            if let Some((opened, _)) = self.look(&above)? {
+                return Ok((above, fs::read_link(handle(&opened)).map_err(|error| explain(url, error))?));
+            }
+        }
+        Err(OutsideError::Changed(url.clone()))
+    }
+
+    fn mount_point<'a>(&self, real: &'a Path) -> Result<Option<&'a Path>> {
+        self.mount_points.check(real).map_err(|folder| {
+            OutsideError::Unavailable(format!(
+                "no disk is mounted at {}, which had one or is in /etc/fstab",
+                folder.display()
+            ))
+        })
+    }
+
+    fn require_mounted(&self, url: &Url) -> Result<()> {
+        self.mount_point(&self.follow(url)?.1).map(drop)
+    }
+
+    pub fn locate(&self, folder: &Url) -> Result<Location> {
+        self.refresh_folders_above(folder);
+        let (existing, real) = self.follow(folder)?;
+        let mount_point = self.mount_point(&real)?;
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.prefixes.iter().partition(|it| path_of(folder).starts_with(it));
+        let name_under =
+            |prefix: &PathBuf| Some(prefix.join(real.strip_prefix(prefix.canonicalize().ok()?).ok()?));
+        let named = own.into_iter().chain(others).find_map(name_under);
+        let url = named.and_then(|it| format!("file://{}", it.to_str()?).parse::<Url>().ok());
+        let url = url.and_then(|it| it.join(existing.suffix_of(folder)?).ok());
+        let text = |path: &Path| path.to_string_lossy().into_owned();
+        Ok(Location {
+            url: url.unwrap_or_else(|| folder.clone()),
+            mount_point: mount_point.map(text),
+            bare_folders: bare_folders(&real, mount_point).into_iter().map(text).collect(),
+        })
+    }
+
     pub fn find(&self, url: Url) -> Result<Option<Found>> {
         self.refresh_folders_above(&url);
-        let Some((_, metadata)) = self.look(&url)? else { return Ok(None) };
+        let Some((_, metadata)) = self.look(&url)? else { return self.require_mounted(&url).map(|()| None) };
         Ok(Some(Found { object: describe(url, &metadata)?, tag: None }))
     }
 
     /// It stops when it has more than `limit` names.
     pub fn list(&self, top: Url, limit: usize) -> Result<Option<Listing>> {
         self.refresh_folders_above(&top);
+        self.require_mounted(&top)?;
         let (mut listing, mut unlisted) = (Listing::default(), vec![top.clone()]);
         while let Some(folder) = unlisted.pop() {
             let Some((opened, _)) = self.look(&folder)? else {
@@ -135,8 +190,9 @@ impl Disk {
             let changed = || OutsideError::Changed(object.url.clone());
             let is_same =
                 |(_, metadata): &(File, Metadata)| metadata.is_file() && version(metadata) == object.version;
-            let (reached, _) = self.look(&object.url)?.filter(is_same).ok_or_else(changed)?;
+            let (reached, metadata) = self.look(&object.url)?.filter(is_same).ok_or_else(changed)?;
             let file = File::open(handle(&reached)).map_err(|error| explain(&object.url, error))?;
+            settle(&file, &metadata);
             Ok(Arc::new((file, object)))
         };
         let blocks = |opened: Arc<(File, Object)>| {
@@ -151,8 +207,7 @@ impl Disk {
     }
 
     pub fn provide_folder(&self, url: &Url) -> Result<()> {
-        // The look tells whether the disk is there.
-        self.look(url)?;
+        self.require_mounted(url)?;
         self.make_folder(path_of(url)).map(drop).map_err(|error| explain(url, error))
     }
 
@@ -172,6 +227,7 @@ impl Disk {
     }
 
     pub fn upload(&self, url: Url, origin: Origin) -> Result<Drafted> {
+        self.require_mounted(&url.parent())?;
         let make = || {
             let folder = self.make_folder(path_of(&url).parent().ok_or(ErrorKind::IsADirectory)?)?;
             let folder = File::open(handle(&folder))?;
@@ -183,7 +239,7 @@ impl Disk {
                 Ok(file) => (file.into(), false),
                 Err(_) => (File::create_new(&path)?, true),
             };
-            Ok(Draft {
+            let draft = Draft {
                 folder,
                 file,
                 number,
@@ -191,7 +247,8 @@ impl Disk {
                 is_named: AtomicBool::new(is_named),
                 url: url.clone(),
                 time: origin.time,
-            })
+            };
+            rights::inherit(&draft.file, &draft.target()).map(|()| draft)
         };
         make().map(|draft| Drafted(Arc::new(draft))).map_err(|error| explain(&url, error))
     }
@@ -205,6 +262,18 @@ impl Disk {
             Err(error) if error.kind() != ErrorKind::NotFound => Err(explain(url, error)),
             _ => Ok(()),
         }
+    }
+}
+
+/// Sees to it that any later change to the file changes its version. Otherwise the bytes that are read now could stand for
+/// later ones, in the cache of inputs and in a seal.
+fn settle(file: &File, metadata: &Metadata) {
+    let changed_at = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+    let age = SystemTime::now().duration_since(UNIX_EPOCH + changed_at).unwrap_or_default();
+    std::thread::sleep(if metadata.ctime_nsec() == 0 { COARSE_TICK } else { TICK }.saturating_sub(age));
+    // A write through a map changes the times only if its page is clean. Not every disk syncs a file that is only read.
+    if age < DIRTY_FOR {
+        let _ = file.sync_data();
     }
 }
 
@@ -261,11 +330,7 @@ impl Upload for Drafted {
     }
 
     async fn ticket(&mut self) -> Result<Option<String>> {
-        self.with(|draft| {
-            draft.take_mode_of(draft.target().metadata().ok());
-            draft.name().map(|()| Some(draft.number.to_string()))
-        })
-        .await
+        self.with(|draft| draft.name().map(|()| Some(draft.number.to_string()))).await
     }
 
     async fn publish(self: Box<Self>, over: Option<String>) -> Result<String> {
@@ -279,11 +344,6 @@ impl Draft {
         handle(&self.folder).join(path_of(&self.url).file_name().unwrap_or_default())
     }
 
-    /// A private file stays private. Not every disk has modes.
-    fn take_mode_of(&self, target: Option<Metadata>) {
-        let _ = target.map(|it| self.file.set_permissions(Permissions::from_mode(it.mode() & 0o777)));
-    }
-
     fn name(&self) -> io::Result<()> {
         if !self.is_named.swap(true, SeqCst) {
             linkat(CWD, handle(&self.file), CWD, &self.path, AtFlags::SYMLINK_FOLLOW)?;
@@ -294,8 +354,7 @@ impl Draft {
     /// `None` if the name has another version than `over`, or the draft has been revoked.
     fn publish(&self, over: Option<String>) -> io::Result<Option<String>> {
         let target = self.target();
-        // The lock keeps other exports from coming between the look and the rename. Not every disk has locks.
-        let _ = self.folder.lock();
+        // No other export comes between the look and the rename: it would have revoked this draft first.
         let now = match target.metadata() {
             Err(error) if error.kind() == ErrorKind::NotFound => None,
             metadata => Some(metadata?),
@@ -303,13 +362,12 @@ impl Draft {
         if now.as_ref().map(version) != over {
             return Ok(None);
         }
-        self.take_mode_of(now);
+        rights::inherit(&self.file, &target)?;
         self.name()?;
         match fs::rename(&self.path, target) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             renamed => renamed?,
         }
-        let _ = self.folder.unlock();
         self.folder.sync_all()?;
         Ok(Some(version(&self.file.metadata()?)))
     }

@@ -4,10 +4,15 @@
 //! part or waiting for NFS never holds up a worker's heartbeat.
 
 mod disk;
+mod mounts;
+mod requests;
+mod rights;
 mod s3;
 mod threads;
 
-pub use tablestack_worker::outside::{Found, Listing, Object, Origin, Outside, OutsideError, Result, Upload};
+pub use tablestack_worker::outside::{
+    Found, Listing, Location, Object, Origin, Outside, OutsideError, Result, Upload,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -16,6 +21,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use s3::Buckets;
 use std::sync::Arc;
+use std::time::Duration;
 use tablestack_protocol::outside::{Place, Url};
 use threads::{blocking, spawn};
 
@@ -27,8 +33,10 @@ pub struct Reach {
 
 impl Reach {
     /// It takes S3's endpoint and keys from the `AWS_` variables, and fails if a prefix needs keys and there are none.
-    pub fn new(prefixes: Vec<Url>) -> Result<Reach> {
-        let buckets = Buckets::new(&prefixes)?;
+    ///
+    /// A transfer that has begun waits out each outage for the `patience`. Without one, it waits as long as it has run.
+    pub fn new(prefixes: Vec<Url>, patience: Option<Duration>) -> Result<Reach> {
+        let buckets = Buckets::new(&prefixes, patience)?;
         Ok(Reach { buckets: Arc::new(buckets), disk: Arc::new(Disk::new(&prefixes)), prefixes })
     }
 
@@ -58,6 +66,14 @@ impl Reach {
 
 #[async_trait]
 impl Outside for Reach {
+    async fn locate(&self, folder: &Url) -> Result<Location> {
+        let disk = self.disk.clone();
+        match self.admit(folder)? {
+            (url, true) => Ok(Location { url, mount_point: None, bare_folders: Vec::new() }),
+            (url, false) => blocking(move || disk.locate(&url)).await,
+        }
+    }
+
     async fn find(&self, url: &Url) -> Result<Option<Found>> {
         let (buckets, disk) = (self.buckets.clone(), self.disk.clone());
         match self.admit(url)? {

@@ -1,27 +1,26 @@
 //! Objects in S3, through `object_store`.
 
+use crate::requests::{BadListing, Lister, MARKER, Sender};
 use crate::threads::{RUNTIME, spawn};
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, select};
 use futures::stream::{self, FuturesOrdered};
-use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use http::header::{HeaderName, HeaderValue, IF_MATCH, IF_NONE_MATCH};
+use futures::{FutureExt, Stream, StreamExt, TryFutureExt, TryStreamExt};
+use http::header::{IF_MATCH, IF_NONE_MATCH};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey as Key};
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-};
+use object_store::client::HttpError;
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
 use object_store::{
-    Attribute, Attributes, ClientConfigKey, ClientOptions, Error, GetOptions, MultipartId, ObjectMeta,
-    ObjectStore, ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, RetryConfig,
-    UpdateVersion,
+    Attribute, Attributes, ClientConfigKey, Error, GetOptions, MultipartId, ObjectMeta, ObjectStore,
+    ObjectStoreExt, PutMode, PutMultipartOptions, PutOptions, PutPayload, RetryConfig, UpdateVersion,
 };
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{iter, mem};
 use tablestack_protocol::Time;
 use tablestack_protocol::limits::BLOCK_BYTES;
@@ -37,18 +36,25 @@ const WINDOW: usize = 8;
 /// A request that fails is repeated for this long. After that S3 counts as unavailable.
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A server that is silent for this long is taken for dead.
-const SILENCE: &str = "60s";
+const SILENCE: Duration = Duration::from_secs(60);
+/// While its server answers other requests, one that sends bytes may be as slow as this.
+const LEAST_BYTES_A_SECOND: u64 = 1 << 10;
+/// See [`Reach::new`](crate::Reach::new).
+const LEAST_OUTAGE: Duration = Duration::from_secs(20);
+const PAUSE: Duration = Duration::from_millis(500);
 const TAG: Attribute = Attribute::Metadata(std::borrow::Cow::Borrowed("tablestack-origin"));
 
 pub struct Buckets {
     settings: AmazonS3Builder,
     stores: BTreeMap<String, AmazonS3>,
-    /// All uploads are completed over its connections.
-    completer: Arc<OnceLock<HttpClient>>,
+    /// The same buckets, for the requests that write.
+    senders: BTreeMap<String, AmazonS3>,
+    sender: Sender,
+    patience: Option<Duration>,
 }
 
 impl Buckets {
-    pub fn new(prefixes: &[Url]) -> Result<Buckets> {
+    pub fn new(prefixes: &[Url], patience: Option<Duration>) -> Result<Buckets> {
         let settings = AmazonS3Builder::from_env();
         let get = |key| settings.get_config_value(&key);
         let is_plain =
@@ -65,12 +71,13 @@ impl Buckets {
         let retry = RetryConfig { retry_timeout: PATIENCE, ..RetryConfig::default() };
         let mut settings = settings
             .with_retry(retry)
-            .with_config(Key::Client(ClientConfigKey::Timeout), "1h")
-            .with_config(Key::Client(ClientConfigKey::ReadTimeout), SILENCE);
+            .with_config(Key::Client(ClientConfigKey::Timeout), "1d")
+            .with_config(Key::Client(ClientConfigKey::ReadTimeout), format!("{}s", SILENCE.as_secs()));
         if is_plain {
             settings = settings.with_allow_http(true);
         }
-        let mut buckets = Buckets { settings, stores: BTreeMap::new(), completer: Arc::default() };
+        let (stores, senders, sender) = Default::default();
+        let mut buckets = Buckets { settings, stores, senders, sender, patience };
         for prefix in prefixes {
             let Place::S3 { bucket, .. } = prefix.place() else { continue };
             if !has_keys {
@@ -82,12 +89,63 @@ impl Buckets {
             // An error means that there is a provider already.
             #[allow(deprecated, reason = "`ring` is the provider of the cluster's own connections")]
             let _ = rustls::crypto::ring::default_provider().install_default();
-            let store = buckets.settings.clone().with_bucket_name(bucket).build();
-            let store =
-                store.map_err(|error| OutsideError::Failed(format!("bad AWS_ variables: {error}")))?;
-            buckets.stores.insert(bucket.into(), store);
+            let store = buckets.settings.clone().with_bucket_name(bucket).with_http_connector(Lister).build();
+            let bad = |error| OutsideError::Failed(format!("bad AWS_ variables: {error}"));
+            buckets.stores.insert(bucket.into(), store.map_err(bad)?);
+            let sender = buckets.sender_to(bucket, buckets.sender.clone()).map_err(bad)?;
+            buckets.senders.insert(bucket.into(), sender);
         }
         Ok(buckets)
+    }
+
+    fn sender_to(&self, bucket: &str, sender: Sender) -> object_store::Result<AmazonS3> {
+        let keys = self.stores[bucket].credentials().clone();
+        self.settings
+            .clone()
+            .with_bucket_name(bucket)
+            .with_credentials(keys)
+            .with_http_connector(sender)
+            .build()
+    }
+
+    /// Repeats a request of a transfer that `began` then, so that an outage does not undo the rest of it.
+    async fn persist<T, F: Future<Output = Result<T>>>(
+        &self,
+        began: Instant,
+        request: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut deadline = None;
+        loop {
+            let patience = self.patience.unwrap_or(began.elapsed().max(LEAST_OUTAGE));
+            match request().await {
+                Err(OutsideError::Unavailable(_))
+                    if Instant::now() < *deadline.get_or_insert_with(|| Instant::now() + patience) =>
+                {
+                    tokio::time::sleep(PAUSE).await
+                }
+                outcome => return outcome,
+            }
+        }
+    }
+
+    /// Waits for a request that sends so many bytes. On a slow link it shows no sign of life, so another request must.
+    async fn attend<T>(
+        &self,
+        url: &Url,
+        bytes: usize,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let deadline = Instant::now() + SILENCE + Duration::from_secs(bytes as u64 / LEAST_BYTES_A_SECOND);
+        let watch = async {
+            while Instant::now() < deadline {
+                tokio::time::sleep(SILENCE).await;
+                if let Err(error @ OutsideError::Unavailable(_)) = self.find(url.clone()).await {
+                    return Err(error);
+                }
+            }
+            Err(OutsideError::Unavailable(format!("S3 does not answer for {url}: a request has timed out")))
+        };
+        select(pin!(request), pin!(watch)).await.factor_first().0
     }
 
     fn locate<'a>(&self, url: &'a Url) -> Result<(&AmazonS3, Path, &'a str)> {
@@ -118,11 +176,17 @@ impl Buckets {
             store.list(Some(&key)).take(limit.saturating_add(1)).map_err(|it| explain(&folder, &it));
         let top = &folder;
         let classify = |meta: ObjectMeta| async move {
-            let url = format!("s3://{bucket}/{}", meta.location).parse::<Url>();
-            let url =
-                url.map_err(|why| OutsideError::Failed(format!("{top} holds {:?}: {why}", meta.location)))?;
-            // An empty object whose key ends in `/` stands for a folder. The listing has dropped that `/`.
-            let is_folder = url == *top || meta.size == 0 && self.find(url.clone()).await?.is_none();
+            // An object whose key ends in `/` stands for a folder, whatever it holds.
+            let key = meta.location.as_ref();
+            let (key, is_folder) = key.strip_suffix(MARKER).map_or((key, false), |folder| (folder, true));
+            let unfit = |why: &str| OutsideError::Failed(format!("{top} holds {key:?}: {why}"));
+            let url = format!("s3://{bucket}/{key}").parse::<Url>().map_err(|why| unfit(&why))?;
+            if key.contains(char::REPLACEMENT_CHARACTER)
+                && !is_folder
+                && self.find(url.clone()).await?.is_none()
+            {
+                return Err(unfit("its key has a character that a listing cannot show"));
+            }
             Ok((describe(url, meta)?, is_folder))
         };
         let (mut entries, mut listing) = (entries.map_ok(classify).try_buffered(WINDOW).boxed(), None);
@@ -150,12 +214,15 @@ impl Buckets {
         let (size, object) = (object.size, Arc::new(object));
         let ranges =
             (0..size).step_by(PART_BYTES as usize).map(move |start| start..size.min(start + PART_BYTES));
-        let ranges =
-            stream::iter(ranges).map(move |range| spawn(self.clone().read_range(object.clone(), range)));
+        let began = Instant::now();
+        let ranges = stream::iter(ranges).map(move |range| {
+            let (buckets, object) = (self.clone(), object.clone());
+            spawn(async move { buckets.persist(began, || buckets.read_range(&object, range.clone())).await })
+        });
         ranges.buffered(WINDOW).map_ok(|blocks| stream::iter(blocks).map(Ok)).try_flatten()
     }
 
-    async fn read_range(self: Arc<Self>, object: Arc<Object>, range: Range<u64>) -> Result<Vec<Bytes>> {
+    async fn read_range(&self, object: &Object, range: Range<u64>) -> Result<Vec<Bytes>> {
         let (store, key, _) = self.locate(&object.url)?;
         let (if_match, mut left) = (Some(object.version.clone()), (range.end - range.start) as usize);
         let blame = |error| match error {
@@ -183,7 +250,8 @@ impl Buckets {
     }
 
     pub async fn upload(self: Arc<Self>, url: Url, origin: Origin) -> Result<Parts> {
-        let (store, key, _) = self.locate(&url)?;
+        let (store, key, bucket) = self.locate(&url)?;
+        let sender = self.senders[bucket].clone();
         let (store, attributes) = (store.clone(), Attributes::from_iter([(TAG, origin.tag)]));
         let mut id = None;
         if origin.size > PART_BYTES || origin.needs_ticket {
@@ -195,6 +263,8 @@ impl Buckets {
         Ok(Parts {
             buckets: self,
             store,
+            sender,
+            began: Instant::now(),
             url,
             key,
             attributes,
@@ -211,6 +281,8 @@ impl Buckets {
 pub struct Parts {
     buckets: Arc<Buckets>,
     store: AmazonS3,
+    sender: AmazonS3,
+    began: Instant,
     url: Url,
     key: Path,
     attributes: Attributes,
@@ -228,10 +300,15 @@ impl Parts {
     async fn send(&mut self, in_flight: usize) -> Result<()> {
         let Some(id) = self.id.clone() else { return Ok(()) };
         if mem::take(&mut self.filled) > 0 || self.sent.is_empty() && self.sending.is_empty() {
-            let (store, key, url) = (self.store.clone(), self.key.clone(), self.url.clone());
-            let (index, part) = (self.sent.len() + self.sending.len(), self.filling.drain(..).collect());
-            let put =
-                async move { store.put_part(&key, &id, index, part).await.map_err(|it| explain(&url, &it)) };
+            let (store, key, url) = (self.sender.clone(), self.key.clone(), self.url.clone());
+            let (buckets, began) = (self.buckets.clone(), self.began);
+            let (index, part) =
+                (self.sent.len() + self.sending.len(), PutPayload::from_iter(self.filling.drain(..)));
+            let put = async move {
+                let put =
+                    || store.put_part(&key, &id, index, part.clone()).map_err(|it| blame_upload(&url, &it));
+                buckets.persist(began, || buckets.attend(&url, part.content_length(), put())).await
+            };
             self.sending.push_back(spawn(put).boxed());
         }
         while self.sending.len() > in_flight {
@@ -241,36 +318,40 @@ impl Parts {
     }
 
     async fn finish(mut self: Box<Self>, over: Option<String>) -> Result<String> {
-        let published = match self.id.clone() {
+        let Parts { buckets, url, key, began, sender, .. } = &*self;
+        let published = match &self.id {
             None => {
                 let update = |e_tag| PutMode::Update(UpdateVersion { e_tag: Some(e_tag), version: None });
                 let (mode, attributes) = (over.map_or(PutMode::Create, update), self.attributes.clone());
                 let options = PutOptions { mode, attributes, ..PutOptions::default() };
-                self.store.put_opts(&self.key, PutPayload::from_iter(self.filling.drain(..)), options).await
+                let whole = PutPayload::from_iter(self.filling.iter().cloned());
+                let put =
+                    || sender.put_opts(key, whole.clone(), options.clone()).map_err(|it| explain(url, &it));
+                buckets.attend(url, whole.content_length(), put()).await?
             }
             Some(id) => {
                 // `object_store` completes no upload on a condition, so a client of its own adds the header.
                 let (name, value) = over.map_or((IF_NONE_MATCH, "*".into()), |e_tag| (IF_MATCH, e_tag));
-                let value = value.try_into().map_err(|_| OutsideError::Changed(self.url.clone()))?;
-                let settings =
-                    self.buckets.settings.clone().with_bucket_name(self.buckets.locate(&self.url)?.2);
-                let settings = settings.with_credentials(self.store.credentials().clone());
-                let store = settings
-                    .with_http_connector(WithHeader(self.buckets.completer.clone(), name, value))
-                    .build();
-                let store = store.map_err(|error| explain(&self.url, &error))?;
-                store.complete_multipart(&self.key, &id, mem::take(&mut self.sent)).await
+                let value = value.try_into().map_err(|_| OutsideError::Changed(url.clone()))?;
+                let store =
+                    buckets.sender_to(buckets.locate(url)?.2, buckets.sender.with_header(name, value));
+                let (store, parts) = (store.map_err(|error| explain(url, &error))?, &self.sent);
+                let complete =
+                    || store.complete_multipart(key, id, parts.clone()).map_err(|it| blame_upload(url, &it));
+                // A server may take minutes to join many parts.
+                buckets.persist(*began, || buckets.attend(url, parts.len() << 10, complete())).await?
             }
         };
-        match published {
-            Ok(result) => {
-                self.id = None;
-                Ok(result.e_tag.unwrap_or_default())
-            }
-            // The object was deleted, the upload was revoked, or a repeated request has found the upload completed.
-            Err(Error::NotFound { .. }) if self.id.is_some() => Err(OutsideError::Changed(self.url.clone())),
-            Err(error) => Err(explain(&self.url, &error)),
-        }
+        self.id = None;
+        Ok(published.e_tag.unwrap_or_default())
+    }
+}
+
+fn blame_upload(url: &Url, error: &Error) -> OutsideError {
+    match error {
+        // The object was deleted, the upload was revoked, or a repeated request has found the upload completed.
+        Error::NotFound { .. } => OutsideError::Changed(url.clone()),
+        _ => explain(url, error),
     }
 }
 
@@ -312,26 +393,6 @@ impl Drop for Parts {
     }
 }
 
-#[derive(Clone, Debug)]
-struct WithHeader(Arc<OnceLock<HttpClient>>, HeaderName, HeaderValue);
-
-impl HttpConnector for WithHeader {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        if self.0.get().is_none() {
-            let _ = self.0.set(ReqwestConnector::default().connect(options)?);
-        }
-        Ok(HttpClient::new(self.clone()))
-    }
-}
-
-#[async_trait]
-impl HttpService for WithHeader {
-    async fn call(&self, mut request: HttpRequest) -> std::result::Result<HttpResponse, HttpError> {
-        request.headers_mut().insert(self.1.clone(), self.2.clone());
-        self.0.get().expect("`connect` has set it").execute(request).await
-    }
-}
-
 fn describe(url: Url, meta: ObjectMeta) -> Result<Object> {
     let version = meta.e_tag.ok_or_else(|| OutsideError::Failed(format!("{url} has no ETag")))?;
     // A listing has finer times than a look at one object.
@@ -342,6 +403,9 @@ fn describe(url: Url, meta: ObjectMeta) -> Result<Object> {
 /// S3's refusals quote the key's id and the session's token, so only their status and code are passed on.
 fn explain(url: &Url, error: &Error) -> OutsideError {
     let causes = || iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
+    if let Some(why) = causes().find_map(|cause| cause.downcast_ref::<BadListing>()) {
+        return OutsideError::Failed(format!("cannot list {url}: {why}"));
+    }
     if causes().any(|cause| cause.is::<HttpError>()) {
         let cause = causes().last().map(ToString::to_string).unwrap_or_default();
         return OutsideError::Unavailable(format!("S3 does not answer for {url}: {cause}"));

@@ -158,3 +158,12 @@ def disk(s3, shared):
 @pytest.fixture(params=["bucket", "disk"])
 def place(request):
     return request.getfixturevalue(request.param)
+
+
+def pytest_terminal_summary(terminalreporter):
+    """`scripts/test` repeats these lines at its end."""
+    for report in terminalreporter.stats.get("skipped", []):
+        line = f"NOT TESTED: {report.nodeid} {report.longrepr[-1].removeprefix('Skipped: ')}"
+        terminalreporter.write_line(line)
+        with open(os.environ.get("UNTESTED", os.devnull), "a") as untested:
+            print(line, file=untested)

@@ -23,9 +23,18 @@ def unexported(cluster, tmp_path, script, outputs):
     return name, tasks
 
 
-@pytest.mark.parametrize(
-    "later", [("out/", "d"), ("out/", "d/sub"), ("out/c", "d"), ("out/c", "d/sub"), ("out/c", "d/a/x")]
-)
+@pytest.mark.parametrize("later", [("out/", "d"), ("out/", "d/sub"), ("out/c", "d/c")])
+def test_jobs_that_write_different_names_into_one_folder_both_succeed(cluster, place, tmp_path, later):
+    earlier, _ = unexported(cluster, tmp_path, TREE, {"out/": place / "d"})
+    cluster.run([task("t", "mkdir out; echo 2 >out/c", outputs={later[0]: place / later[1]})])
+    assert place.get("d/a") is None
+    cluster("job", "resume", earlier)
+    cluster("job", "wait", earlier)
+    assert place.get("d/a") == place.get("d/sub/b") == b"1\n"
+    assert (place.get("d/c") or place.get("d/sub/c")) == b"2\n"
+
+
+@pytest.mark.parametrize("later", [("out/c", it) for it in ("d", "d/a", "d/sub", "d/a/x")])
 def test_a_job_is_not_done_if_a_later_one_has_taken_its_files_away(cluster, place, tmp_path, later):
     earlier, _ = unexported(cluster, tmp_path, TREE, {"out/": place / "d"})
     cluster.run([task("t", "mkdir out; echo 2 >out/c", outputs={later[0]: place / later[1]})])
@@ -49,7 +58,7 @@ def test_a_later_job_may_make_the_same_folder_again(cluster, place, tmp_path, fl
     assert place.get("d/a") == place.get("d/sub/b") == b"1\n"
 
 
-def test_of_two_jobs_that_race_for_a_new_folder_the_later_wins(cluster, disk, tmp_path):
+def test_two_jobs_that_race_for_a_new_folder_both_succeed(cluster, disk, tmp_path):
     def racer(letter, other, folder):
         meet = f"touch {tmp_path}/{letter}{folder}; until [ -e {tmp_path}/{other}{folder} ]; do :; done"
         make = f"mkdir out; for n in $(seq 200); do echo >out/{letter}$n; done"
@@ -58,9 +67,8 @@ def test_of_two_jobs_that_race_for_a_new_folder_the_later_wins(cluster, disk, tm
     for folder in "12345":
         earlier, later = racer("a", "b", folder), racer("b", "a", folder)
         cluster("job", "wait", later)
-        said = cluster("job", "wait", earlier, code=None)
-        count = {letter: len(list((disk.path / folder).glob(f"{letter}*"))) for letter in "ab"}
-        assert count["b"] == 200 and (count["a"] == 200 or "a later job has made" in said)
+        cluster("job", "wait", earlier)
+        assert [len(list((disk.path / folder).glob(f"{letter}*"))) for letter in "ab"] == [200, 200]
 
 
 def test_an_output_folder_may_be_the_prefix_itself(bare, place):
@@ -106,14 +114,10 @@ def held_reader_of_tree(cluster, place, tmp_path, inputs, is_exported):
     ("read", "later"),
     [
         (("in/", "top/d"), ("out/", "top/d")),
-        (("in/", "top/d"), ("out/", "top")),
-        (("in/", "top/d"), ("out/", "top/d/sub")),
         (("in/", "top/d"), ("out/a", "top/d/a")),
-        (("in/", "top/d"), ("out/a", "top/d/new")),
         (("in/", "top"), ("out/", "top/d")),
         (("in", "top/d/a"), ("out/a", "top/d/a")),
         (("in", "top/d/a"), ("out/", "top/d")),
-        (("in", "top/d/sub/b"), ("out/", "top/d")),
     ],
 )
 def test_a_reader_fails_if_a_later_job_has_replaced_its_jobs_output(
@@ -142,3 +146,23 @@ def test_a_task_that_is_after_none_may_read_a_later_jobs_output(cluster, place):
     cluster.run([task("t", TREE, outputs={"out/": place / "d"})])
     cluster("job", "retry", earlier)
     cluster("job", "wait", earlier)
+
+
+@pytest.mark.parametrize("is_exported", [False, True])
+@pytest.mark.parametrize(
+    ("read", "later"),
+    [
+        (("in/", "top/d"), ("out/", "top")),
+        (("in/", "top/d"), ("out/", "top/d/sub")),
+        (("in/", "top/d"), ("out/a", "top/d/new")),
+        (("in", "top/d/sub/b"), ("out/", "top/d")),
+    ],
+)
+def test_a_reader_sees_just_its_own_jobs_files_beside_a_later_jobs(
+    cluster, place, tmp_path, read, later, is_exported
+):
+    earlier, _ = held_reader_of_tree(cluster, place, tmp_path, {read[0]: place / read[1]}, is_exported)
+    cluster.run([task("t", "mkdir out; echo 2 >out/a", outputs={later[0]: place / later[1]})])
+    cluster("job", "resume", earlier)
+    cluster("job", "wait", earlier, code=None)
+    assert (tmp_path / "seen").read_text() == ("1\n1\n" if read[0] == "in/" else "1\n")

@@ -97,7 +97,7 @@ def test_a_delayed_export_loses_to_a_later_job_that_restores_the_old_bytes(bare,
         workers.append(subprocess.Popen(bare.command("worker", "--name=prompt", *flags)))
         bare.run(usual)
         assert delayer.release() in REFUSED
-        bare("job", "wait", old)
+        assert "a later job has made" in bare("job", "wait", old, code=1)
     finally:
         for worker in workers:
             worker.kill()

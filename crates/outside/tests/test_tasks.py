@@ -300,7 +300,7 @@ def test_a_delayed_export_does_not_replace_a_later_jobs_object(bare, s3, bucket,
         workers.append(subprocess.Popen(bare.command("worker", "--name=prompt", *flags)))
         bare.run([task("t", "echo new >out", outputs=outputs)])
         assert delayer.release() in REFUSED
-        bare("job", "wait", old)
+        assert "a later job has made" in bare("job", "wait", old, code=1)
     finally:
         for worker in workers:
             worker.kill()

@@ -1,10 +1,10 @@
 """An export whose last request comes when its task, or even its job, is long over."""
 
 import contextlib
-import fcntl
 import os
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 from conftest import eventually
@@ -45,8 +45,10 @@ def test_a_late_request_replaces_no_object_that_has_the_old_bytes_again(bare, s3
     assert status in REFUSED
 
 
-def test_a_later_job_removes_the_draft_of_an_export_that_is_about_to_rename_it(bare, disk):
+def test_a_later_job_removes_the_draft_of_an_export_that_is_about_to_rename_it(bare, disk, tmp_path):
     outputs, flags = {"out": disk / "out"}, ("--slots=1", f"--outside={disk.url}")
+    source, library = Path(__file__).with_name("hold_renames.c"), tmp_path / "hold.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
 
     def drafts():
         with contextlib.suppress(FileNotFoundError):
@@ -55,21 +57,18 @@ def test_a_later_job_removes_the_draft_of_an_export_that_is_about_to_rename_it(b
     def tickets():
         return bare.sql("select count(*) from files where path like '/.outside/tickets/%'") != [["0"]]
 
-    # Exports take this lock for their last step.
-    fcntl.flock(folder := os.open(disk.path, os.O_RDONLY), fcntl.LOCK_EX)
-    workers = [subprocess.Popen(bare.command("worker", "--name=one", *flags))]
+    held = os.environ | {"LD_PRELOAD": str(library), "RENAME_GATE": str(gate := tmp_path / "gate")}
+    workers = [subprocess.Popen(bare.command("worker", "--name=one", *flags), env=held)]
     try:
         old = submit(bare, [task("t", "echo old >out", outputs=outputs)])
-        eventually(tickets)
-        assert drafts() == {b"old\n"}
+        eventually(gate.exists)
+        assert tickets() and drafts() == {b"old\n"}
         workers.append(subprocess.Popen(bare.command("worker", "--name=two", *flags)))
-        new = submit(bare, [task("t", "echo new >out", outputs=outputs)])
-        eventually(lambda: drafts() == {b"new\n"})
-        fcntl.flock(folder, fcntl.LOCK_UN)
-        for job in old, new:
-            bare("job", "wait", job)
+        bare.run([task("t", "echo new >out", outputs=outputs)])
+        assert drafts() == set()
+        gate.unlink()
+        assert "a later job has made" in bare("job", "wait", old, code=1)
     finally:
-        os.close(folder)
         for worker in workers:
             worker.kill()
     assert (disk.get("out"), drafts(), tickets()) == (b"new\n", set(), False)

@@ -60,8 +60,20 @@ pub struct Listing {
     pub folders: Vec<Url>,
 }
 
+/// Where a folder is, or would be made.
+pub struct Location {
+    /// It has no links, but for those of a prefix.
+    pub url: Url,
+    /// That of its disk, unless that is the root.
+    pub mount_point: Option<String>,
+    /// The folders on the way that hold no file, as a mount point without its disk does.
+    pub bare_folders: Vec<String>,
+}
+
 #[async_trait]
 pub trait Outside: Send + Sync {
+    /// It is unavailable if this machine knows that a disk is missing on the way.
+    async fn locate(&self, folder: &Url) -> Result<Location>;
     async fn find(&self, url: &Url) -> Result<Option<Found>>;
     /// It fails if there are more than `limit` names. `None` means that there is no such folder.
     async fn list(&self, folder: &Url, limit: usize) -> Result<Option<Listing>>;

@@ -3,6 +3,7 @@ from os import PathLike
 from typing import TypeAlias, TypeVar, final
 
 __all__ = [
+    "AWAITS_EXPORT",
     "Connection",
     "Reader",
     "Transaction",
@@ -29,6 +30,7 @@ __all__ = [
 
 VERSION: str
 RELEASED: bytes
+AWAITS_EXPORT: bytes
 MAX_ID_BYTES: int
 LEFTOVER_SECONDS: int
 EXIT_WITHOUT_LEFTOVERS: int

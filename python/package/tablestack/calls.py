@@ -45,6 +45,7 @@ class TaskId:
     id: str
     # Whether `spawn` gave it, so that the task is on its way once its parent is done.
     _was_spawned: bool = field(default=False, compare=False, repr=False)
+    _has_export: bool = field(default=False, compare=False, repr=False)
 
 
 def taken_id(id: str) -> str:

@@ -21,6 +21,7 @@ from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
 from . import _native
 from .calls import Described, taken_id
 from .errors import Error, NotFound, RemoteTraceback, TaskFailed, TaskSkipped
+from .exports import export_id
 from .failures import Failures
 from .unpickling import load_value
 
@@ -97,7 +98,7 @@ class Future(concurrent.futures.Future[T]):
     """One task. As an argument of another, it makes that one wait, and is replaced by the result."""
 
     # `_has_heir` says whether a task that waits for this one has been put on its partition.
-    _was_submitted = _was_spawned = _has_heir = False
+    _was_submitted = _was_spawned = _has_heir = _has_export = False
     # Whether a task has succeeded with its value, and whether somebody may ask for that without this future.
     _was_taken = _must_stay = False
     # Notes that the program has seen how it failed.
@@ -380,6 +381,10 @@ class Resolver:
             self._hold_failure(waiter, id, after if state == "skipped" else None)
         if self._taken:
             self._let_go(id, state == "done")
+        if state == "done" and isinstance(waiter, Future):
+            waiter._has_export |= stored == _native.AWAITS_EXPORT
+            if waiter._has_export:
+                return self._await_export(waiter)
         value = None
         error: BaseException | None = None
         try:
@@ -408,6 +413,20 @@ class Resolver:
             error.__cause__ = raised
         self._withdrawn.discard(id)
         _tell(waiter, id, value, error)
+
+    def _await_export(self, program: Future[Any]) -> None:
+        """A program's future ends as its export does."""
+
+        def pass_on(export: Any) -> None:
+            program._show = export._show
+            _tell(program, program._id, None, export._peek())
+
+        self._withdrawn.discard(program._id)
+        export = self._pending.get(id := export_id(program._id))
+        try:
+            (export if isinstance(export, Future) else self.find(id)).add_done_callback(pass_on)
+        except Error as error:
+            _tell(program, program._id, None, error)
 
     def _hold_failure(
         self, waiter: Future[Any] | Batch, id: str, skipped_after: Sequence[str] | None

@@ -23,7 +23,7 @@ from typing import Any, Literal, NamedTuple, TypeVar
 from . import _native, exits
 from .calls import DEFAULTS, Caller, Described, Leftovers, Options, TaskId, made_up_id, taken_id
 from .errors import Error, NotFound, OutcomeUnknown, TaskFailed, Unavailable
-from .exports import export_id, export_of, has_export, with_export
+from .exports import export_id, export_of, has_export
 from .failures import Failures
 from .futures import Batch, Future, Resolver
 
@@ -135,12 +135,12 @@ class Submitter:
             argv, inputs, outputs, env, timeout, leftovers, deletes, self._options
         )
         future = self._add(None, lambda _: described)
-        if not has_export(outputs):
-            return future
-        export = self._add_as(export_id(future.id), lambda: export_of(future.id, described))
-        export._was_submitted = True
-        self._job._save_if_unattended()
-        return with_export(future, export)
+        if has_export(outputs):
+            future._has_export = True
+            export = self._add_as(export_id(future.id), lambda: export_of(future.id, described))
+            export._was_submitted = True
+            self._job._save_if_unattended()
+        return future
 
     def _add(self, fn: object, describe: Callable[..., Described], *what: Any) -> Future[Any]:
         job, id = self._job, self._options.id
@@ -255,6 +255,7 @@ class Job(Submitter, concurrent.futures.Executor):
         future = self._resolver.find(id if isinstance(id, str) else id.id)
         if isinstance(id, TaskId):
             future._was_spawned |= id._was_spawned
+            future._has_export |= id._has_export
         return future
 
     def completed(self) -> Iterator[Future[Any]]:
@@ -262,11 +263,20 @@ class Job(Submitter, concurrent.futures.Executor):
         self._native.stop_releasing()
         self._hand_over()
         follower, seen = self._native.endings(), set()
+        # The endings of programs, by the ids of their exports.
+        held = {}
         while (endings := follower.next()) is not None:
             for ending in endings:
-                if ending[0] not in seen:
-                    seen.add(ending[0])
-                    yield self._resolver.resolved(ending)
+                if (id := ending[0]) in seen:
+                    continue
+                seen.add(id)
+                if ending[3] == _native.AWAITS_EXPORT and export_id(id) not in seen:
+                    held[export_id(id)] = ending
+                    continue
+                yield self._resolver.resolved(ending)
+                if id in held:
+                    yield self._resolver.resolved(held.pop(id))
+        yield from map(self._resolver.resolved, held.values())
 
     def log(self, task: str | Future[Any] | TaskId, attempt: int | None = None) -> Log | None:
         """What a task has printed so far, if anything: in this attempt, counted from 1, or in its latest."""
@@ -543,8 +553,20 @@ class Job(Submitter, concurrent.futures.Executor):
         return id
 
     def _task_of(self, item: object) -> str | None:
-        if not isinstance(item, Future):
-            return item.id if isinstance(item, TaskId) else None
-        if item._job is not self._native:
-            raise ValueError(f"task {item.id} is of another job; pass its result instead")
-        return item._id
+        """The task to wait for, which is a program's export if it has one."""
+        if isinstance(item, Future):
+            if item._job is not self._native:
+                raise ValueError(f"task {item.id} is of another job; pass its result instead")
+            id, is_known = item._id, item._was_submitted or item._was_spawned or item.done()
+        elif isinstance(item, TaskId):
+            id, is_known = item.id, item._was_spawned or self._is_new
+        else:
+            return None
+        chosen = self._resolver.chosen
+        if item._has_export or (chosen and export_id(id) in chosen):
+            return export_id(id)
+        if is_known or id in chosen:
+            return id
+        with contextlib.suppress(Unavailable):
+            return export_id(id) if self._native.has_task(export_id(id)) else id
+        return id

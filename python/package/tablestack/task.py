@@ -21,7 +21,7 @@ from typing import IO, Any
 from . import _native
 from .calls import DEFAULTS, Caller, Described, Leftovers, Options, TaskId, made_up_id, taken_id
 from .errors import Error
-from .exports import export_id, export_of, has_export
+from .exports import export_id, export_of, has_export, last_task
 
 _BLOCK_BYTES = 1 << 20
 _SPOOLED_BYTES = 64 << 20
@@ -153,9 +153,10 @@ class Spawner:
             what = (argv, inputs, outputs, env, timeout, leftovers, deletes)
             described = self._task._caller.program(*what, self._options)
             program = self._add(described)
-            if has_export(outputs):
-                self._add(export_of(program.id, described), export_id(program.id))
-            return program
+            if not has_export(outputs):
+                return program
+            self._add(export_of(program.id, described), export_id(program.id))
+            return TaskId(program.id, _was_spawned=True, _has_export=True)
 
     def _add(self, described: Described, id: str | None = None) -> TaskId:
         task, id = self._task, id or self._next_id()
@@ -183,10 +184,15 @@ class Task(Spawner):
         self._running = running
         worker, self.id, self.attempt, self.slots, reads, sizes, resumes = running
         self._reads = {path: (input, size) for input, (path, size) in enumerate(zip(reads, sizes))}
-        self._caller = Caller(worker, _id_of, self.id.encode(), resumes)
+        self._caller = Caller(worker, self._task_of, self.id.encode(), resumes)
         self._caller.inherit_modules()
         self._children, self._changes = itertools.count(), Changes()
         self._spawned: set[str] = set()
+
+    def _task_of(self, item: object) -> str | None:
+        if not isinstance(item, TaskId):
+            return None
+        return export if (export := export_id(item.id)) in self._spawned else last_task(item)
 
     def options(
         self,
@@ -285,10 +291,6 @@ class Task(Spawner):
             if running is not self._running:
                 raise Error(f"task {self.id} has ended")
             yield self._running[0]
-
-
-def _id_of(item: object) -> str | None:
-    return item.id if isinstance(item, TaskId) else None
 
 
 def _knows_its_size(file: IO[bytes]) -> bool:

@@ -30,8 +30,8 @@ pub struct Reuse {
     /// Skip each program whose outputs were made from the same definition and inputs, and replace stale outputs
     #[arg(long)]
     reuse: bool,
-    /// With --reuse: other jobs' outputs at or below this path are inputs, and no leftovers of an earlier run
-    #[arg(long, value_name = "PATH", requires = "reuse")]
+    /// With --reuse: other jobs' outputs at or below this path or URL are inputs, and no leftovers of an earlier run
+    #[arg(long, value_name = "PATH", requires = "reuse", value_parser = tablestack_protocol::outside::parse_path_or_url)]
     given: Vec<tablestack_protocol::Path>,
 }
 

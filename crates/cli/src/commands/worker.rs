@@ -149,7 +149,7 @@ impl Args {
         if self.equipment.outside.is_empty() {
             return Ok(None);
         }
-        let reach = Reach::new(self.equipment.outside.clone())?;
+        let reach = Reach::new(self.equipment.outside.clone(), None)?;
         // Through /proc, a task could read the worker's environment and its descriptors.
         for secret in global.access_file()?.canonicalize().into_iter().chain(["/proc/self".into()]) {
             ensure!(!reach.exposes(&secret), "--outside would let tasks read {}", secret.display());

@@ -115,7 +115,7 @@ fn has_changed_while_read(error: &Error) -> bool {
 fn of_file(error: &FileError) -> Errno {
     match error {
         FileError::NotFound(_) => Errno::ENOENT,
-        FileError::Exists(_) => Errno::EEXIST,
+        FileError::Exists(_) | FileError::Claimed(_) => Errno::EEXIST,
         FileError::NotADirectory(_) => Errno::ENOTDIR,
         FileError::IsADirectory(_) => Errno::EISDIR,
         FileError::IntoItself { .. } => Errno::EINVAL,

@@ -173,6 +173,7 @@ impl Namespace<'_> {
         let mut invalid = None;
         let planned = self.0.plan(txn, parked, Some(writer), Some(trails), |plan| {
             plan.may_be_partial = !waits && !is_before14;
+            plan.has_seals = has_seals;
             if is_traced {
                 plan.trace();
             }

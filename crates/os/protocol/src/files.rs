@@ -862,6 +862,9 @@ refusals! {
              ask an admin for a higher ceiling"
         )]
         Full { directory: Name, team: Name, max_bytes: u64 },
+        /// A job has a [claim](crate::claims) on a URL. It is since format 15.
+        #[error("{0}")]
+        Claimed(String),
     }
 }
 

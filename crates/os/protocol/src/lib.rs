@@ -14,6 +14,7 @@
 
 pub mod admin;
 pub mod capture;
+pub mod claims;
 pub mod command_line;
 pub mod delivery;
 pub mod encrypted;

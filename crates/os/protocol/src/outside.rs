@@ -2,12 +2,16 @@
 
 use crate::{Inode, Name, Path};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
+use std::iter::successors;
 use std::str::FromStr;
 
 /// An output is committed below this directory before it is exported.
 pub const COPIES: &str = "/.outside";
+/// In a growing job, the value of a program that has an export. It is a pickle of `None`, with a word that is dropped.
+pub const AWAITS_EXPORT: &[u8] = b"\x80\x02U\x06export0N.";
 const S3: &str = "s3://";
 const FILE: &str = "file://";
 /// A worker's prefix, and a folder that a task needs, are labels that begin with this. No user's label has a space.
@@ -107,6 +111,11 @@ impl Url {
         format!("{REACH}{self}/").into()
     }
 
+    /// This URL, and then each folder above it.
+    pub fn upward(&self) -> impl Iterator<Item = Url> + use<> {
+        successors(Some(self.clone()), |it| (!it.is_top()).then(|| it.parent()))
+    }
+
     /// The top is its own parent.
     pub fn parent(&self) -> Url {
         match self.0.rsplit_once('/') {
@@ -119,6 +128,29 @@ impl Url {
 /// Whether `path` lies among the [copies](Url::copy).
 pub fn is_copy(path: &Path) -> bool {
     path.as_str().strip_prefix(COPIES).is_some_and(|rest| rest.starts_with('/'))
+}
+
+/// What users call `path`: the URL, if it is a [copy](Url::copy).
+pub fn name_of(path: &str) -> String {
+    let below = |kind: &str| path.strip_prefix(COPIES)?.strip_prefix(kind).filter(|it| it.starts_with('/'));
+    match (below("/s3"), below("/file")) {
+        (Some(rest), _) => format!("{S3}{}", &rest[1..]),
+        (_, Some(rest)) => format!("{FILE}{rest}"),
+        _ => path.into(),
+    }
+}
+
+/// The path of a cluster's file, or of a URL's [copy](Url::copy).
+pub fn parse_path_or_url(text: &str) -> Result<Path, String> {
+    match Url::is_meant(text) {
+        true => text.parse().map(|url: Url| url.copy()),
+        false => text.parse::<Path>().map_err(|error| error.to_string()),
+    }
+}
+
+/// The file by which the cluster remembers that a worker has found a disk mounted at this folder.
+pub fn mount_record(folder: &str) -> Path {
+    format!("{COPIES}/mounts/{}", blake3::hash(folder.as_bytes())).parse().expect("a hash is a good name")
 }
 
 fn copy_of(url: &str) -> Result<Path, String> {
@@ -168,11 +200,27 @@ impl Transfers {
         let folder =
             |(name, url): &(String, Url)| if name.ends_with('/') { url.clone() } else { url.parent() };
         let mut folders: BTreeSet<_> = self.inputs.iter().chain(&self.outputs).map(folder).collect();
-        while folders.len() > FOLDERS && !folders.iter().all(Url::is_top) {
-            let depth = |url: &Url| if url.is_top() { 0 } else { url.0.matches('/').count() };
-            let deepest = folders.iter().map(depth).max().unwrap_or(0);
-            folders =
-                folders.into_iter().map(|it| if depth(&it) == deepest { it.parent() } else { it }).collect();
+        while folders.len() > FOLDERS {
+            // The deepest folder that covers several of them, so that no other is widened for nothing.
+            let mut covered = BTreeMap::<_, usize>::new();
+            for folder in &folders {
+                folder.upward().for_each(|above| *covered.entry(above).or_default() += 1);
+            }
+            covered.retain(|_, count| *count > 1);
+            let depth = |url: &Url| url.0.matches('/').count();
+            let Some(deepest) = covered.keys().map(depth).max() else { break };
+            let mut wider = Vec::from_iter(covered.into_iter().filter(|(url, _)| depth(url) == deepest));
+            wider.sort_by_key(|(_, count)| Reverse(*count));
+            // Those that cover the most go first.
+            let (mut left, mut chosen) = (folders.len(), BTreeSet::new());
+            for (url, count) in wider {
+                if left > FOLDERS {
+                    left -= count - 1;
+                    chosen.insert(url);
+                }
+            }
+            let widen = |folder: Url| folder.upward().find(|it| chosen.contains(it)).unwrap_or(folder);
+            folders = folders.into_iter().map(widen).collect();
         }
         folders.into_iter().map(|folder| folder.label())
     }
@@ -228,5 +276,13 @@ mod tests {
         assert!(reaches(&["s3://b/lab/a".into()]));
         assert!(!reaches(&["s3://b/lab2/a".into()]) && !reaches(&["s3://b/lab".into()]));
         assert!(reaches(&Vec::from_iter((0..100).map(|it| format!("s3://b/lab/{it}/x/a")))));
+    }
+
+    #[test]
+    fn only_folders_that_merge_are_widened() {
+        let inputs = (0..16).map(|it| ("in".into(), url(&format!("file:///s/calls/{it}/vcf")))).collect();
+        let outputs = vec![("out".into(), url("file:///s/results/cohort/all"))];
+        let labels = Vec::from_iter(Transfers { inputs, outputs, exports: Vec::new() }.labels());
+        assert_eq!(labels, ["file:///s/calls", "file:///s/results/cohort"].map(|it| url(it).label()));
     }
 }

@@ -7,8 +7,9 @@
 pub use crate::files::Sight;
 
 use crate::files::Node;
+use crate::outside::name_of;
 use crate::path::ancestors;
-use crate::{JobId, Path, Refusal, ensure, refusals};
+use crate::{Format, JobId, Path, Refusal, ensure, refusals};
 use serde::{Deserialize, Serialize};
 
 /// The most paths that a job can be given.
@@ -88,10 +89,10 @@ impl Reader<'_> {
             remnants.iter().max_by_key(|(_, node, _)| (!node.is_directory(), node.last_job()))?;
         let others =
             if remnants.len() > 1 { format!(" (with {} more)", remnants.len() - 1) } else { String::new() };
+        let path = if Format::in_force().has::<15>() { name_of(path.as_ref()) } else { path.as_ref().into() };
         Some(format!(
-            "it reads {}, which an earlier job left{others}, and which this job has neither made nor reused; \
-             remove it, have this task wait for one that makes it, or name it with --given if it is meant as an input",
-            path.as_ref()
+            "it reads {path}, which an earlier job left{others}, and which this job has neither made nor reused; \
+             remove it, have this task wait for one that makes it, or name it with --given if it is meant as an input"
         ))
     }
 }

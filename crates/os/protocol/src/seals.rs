@@ -2,6 +2,7 @@
 //!
 //! The record is part of each output's node. So it outlives its job, and goes with the version that it describes.
 
+use crate::claims::Claims;
 use crate::unix::Unix;
 use crate::{Inode, JobId, Since, TaskRef, Time};
 use serde::{Deserialize, Serialize};
@@ -91,6 +92,9 @@ pub struct Sealed {
     /// piece of the pipeline that made its inputs, so this run does not show that they are another pipeline's.
     #[serde(with = "Since::<14>")]
     pub may_be_partial: bool,
+    /// Only the [copy](crate::outside::Url::copy) of a URL has these.
+    #[serde(with = "Since::<15>")]
+    pub claims: Option<Box<Claims>>,
 }
 
 impl Sealed {

@@ -1,21 +1,24 @@
 //! `exec`, a real program: its inputs are put into a fresh folder, it runs there, and its outputs are copied
 //! out. The outputs become files when the task's result is recorded. That result is a hash of them.
 
+use super::copies::Displaced;
 use super::derived::declare_temporary;
+use super::imports::KeptInputs;
 use super::input_folders::{InputFolder, ROOT_ADVICE};
 use super::recipe::{Product, Recipe, maker};
 use super::remnants::Remnants;
 use super::reuse::OldOutputs;
-use super::{exports, imports, program_inputs, program_outputs, symptoms};
+use super::{exports, imports, locations, program_inputs, program_outputs, symptoms};
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{Exit, LEFTOVER_WAIT, SLOTS_VARIABLE, Sandbox, Unfinished};
+use futures::stream;
 use std::mem;
 use std::time::Duration;
+use tablestack_protocol::Path;
 use tablestack_protocol::exchange::Outcome;
-use tablestack_protocol::outside::{Transfers, Url, is_copy};
+use tablestack_protocol::outside::{AWAITS_EXPORT, Transfers, is_copy};
 use tablestack_protocol::programs::{Command, Program, is_local_name};
 use tablestack_protocol::seals::Imprint;
-use tablestack_protocol::{JobId, Path};
 
 const SIGKILL: u8 = 9;
 /// How much of the last line of standard error an error quotes.
@@ -27,17 +30,28 @@ pub async fn run(attempt: &mut Attempt, mut program: Program) -> Result<Outcome,
     }
     program.require_outputs_kept().map_err(AttemptError::Failed)?;
     let (temporary, deletes) = (mem::take(&mut program.temporary), program.deletes.clone());
+    let has_export = program.outside.as_ref().is_some_and(|it| !it.outputs.is_empty());
     let outcome = run_or_reuse(attempt, program).await?;
     declare_temporary(attempt, temporary).await?;
     for path in deletes {
         attempt.delete(path).await?;
+    }
+    if has_export && attempt.assignment.values.is_some() {
+        let value = Box::pin(stream::iter([Ok(AWAITS_EXPORT.into())]));
+        attempt.return_value(AWAITS_EXPORT.len() as u64, value).await?;
     }
     Ok(outcome)
 }
 
 async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome, AttemptError> {
     let Program { command, inputs, mut outputs, input_folders, deletes, outside, .. } = program;
-    let outside = outside.map_or_else(Transfers::default, |it| *it);
+    let mut outside = outside.map_or_else(Transfers::default, |it| *it);
+    let urls = Vec::from_iter(outside.inputs.iter_mut().chain(&mut outside.outputs));
+    if !urls.is_empty()
+        && let Err(setback) = Box::pin(locations::resolve(attempt, urls)).await
+    {
+        return Err(setback.settle(attempt).await);
+    }
     if !outside.outputs.is_empty() {
         outputs.extend(outside.outputs.iter().map(|(name, url)| (name.clone(), url.copy())));
         outputs.sort_by(|(one, _), (other, _)| one.cmp(other));
@@ -52,7 +66,7 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     {
         return Err(AttemptError::Failed(format!("it has / as an input, and changes files; {ROOT_ADVICE}")));
     }
-    let (job, maker) = (attempt.assignment.job, maker(&attempt.assignment, &input_folders));
+    let (job, maker) = (attempt.assignment.job, maker(&attempt.assignment, &input_folders, &outside.inputs));
     let executable = match &attempt.host().settings.sandboxes {
         Some(sandboxes) => sandboxes.identify(&command).await,
         None => None,
@@ -65,41 +79,44 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
     let old_outputs = OldOutputs::find(attempt, &outputs, &outside.outputs).await?;
     let remnants = Remnants::new(&attempt.assignment, &old_outputs, maker);
     let mut inputs = program_inputs::files(attempt, inputs);
-    inputs.extend(imports::pin(attempt, outside.inputs).await?);
     let files = inputs.len();
-    folders.iter().try_for_each(|folder| remnants.require_not_overtaken(folder))?;
+    let urls = imports::pin(attempt, outside.inputs).await?;
+    let sources = Vec::from_iter(urls.iter().chain(&folders));
+    sources.iter().try_for_each(|source| remnants.require_not_overtaken(source))?;
     if attempt.assignment.reuses {
         // The seal tells whether the earlier run saw the folders in one of these ways.
-        for hides_later in [false, true].into_iter().take(1 + folders.len()) {
-            let hidden = folders.iter().map(|folder| remnants.hidden_before(folder, hides_later));
+        for hides_later in [false, true].into_iter().take(1 + sources.len()) {
+            let hidden = sources.iter().map(|source| remnants.hidden_before(source, hides_later));
             let Some(hidden) = hidden.collect::<Option<Vec<_>>>() else { continue };
-            inputs.extend(folders.iter().zip(&hidden).map(|(folder, hidden)| folder.input(hidden)));
+            inputs.extend(sources.iter().zip(&hidden).map(|(source, hidden)| source.input(hidden)));
             let recipe = Recipe::new(&attempt.assignment, &command, &inputs);
-            inputs.truncate(files);
             if let Some(reused) = old_outputs.reuse(attempt, &recipe, executable, &folders, maker).await? {
-                for (folder, hidden) in folders.iter().zip(&hidden) {
-                    remnants.tell_commit(attempt, folder, hidden).await?;
+                for (source, hidden) in sources.iter().zip(&hidden) {
+                    remnants.tell_commit(attempt, source, hidden).await?;
                 }
+                imports::note(attempt, &inputs).await?;
                 return Ok(Outcome::Sealed(reused.into()));
             }
+            inputs.truncate(files);
         }
     }
-    for folder in &folders {
-        let hidden = remnants.hidden_from_run(folder)?;
-        remnants.tell_commit(attempt, folder, &hidden).await?;
-        inputs.push(folder.input(&hidden));
+    for source in sources {
+        let hidden = remnants.hidden_from_run(source)?;
+        remnants.tell_commit(attempt, source, &hidden).await?;
+        inputs.push(source.input(&hidden));
     }
+    imports::note(attempt, &inputs).await?;
     let recipe = Recipe::new(&attempt.assignment, &command, &inputs).run_by(executable);
     old_outputs.require_stale(job, inputs.iter().flat_map(program_inputs::Input::contents))?;
     old_outputs.expect(attempt).await?;
-    let result = run_in_sandbox(attempt, command, inputs, &folders, outputs, &outside.outputs).await;
+    let result = run_in_sandbox(attempt, command, inputs, &folders, outputs).await;
     // The steps of an attempt that has failed are dropped, so its commit would not know what it has seen.
     if matches!(result, Err(AttemptError::Failed(_) | AttemptError::Blamed(..))) {
         for folder in &folders {
             folder.require_unchanged(attempt.client()).await?;
         }
     }
-    let (products, rival) = result?;
+    let (products, cleared) = result?;
     let sealed = recipe.conclude(&attempt.assignment.id, &products);
     let imprint = Imprint {
         seal: sealed.seal,
@@ -112,36 +129,36 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
         exported: None,
     };
     for product in &products {
-        let first_displaced =
-            if is_copy(&product.path) { rival } else { old_outputs.first_writer(&product.path) };
-        let displaced = imprint.displaced.filter(|_| !is_copy(&product.path));
+        let (first_displaced, displaced) = match is_copy(&product.path) {
+            true => (None, cleared.get(&product.path).copied()),
+            false => (old_outputs.first_writer(&product.path), imprint.displaced),
+        };
         product.seal(attempt, Imprint { first_displaced, displaced, ..imprint }).await?;
     }
     Ok(Outcome::Sealed(sealed.into()))
 }
 
-/// Also returns what [`exports::clear_copies`] does.
 async fn run_in_sandbox(
     attempt: &mut Attempt,
     command: Command,
     inputs: Vec<program_inputs::Input>,
     folders: &[InputFolder],
     outputs: Vec<(String, Path)>,
-    exported: &[(String, Url)],
-) -> Result<(Vec<Product>, Option<JobId>), AttemptError> {
+) -> Result<(Vec<Product>, Displaced), AttemptError> {
+    let kept = KeptInputs::of(attempt, &inputs);
+    kept.require_spared(outputs.iter().map(|(_, path)| path))?;
     let host = attempt.host();
     let _turn = attempt.await_turn(host.programs.take(attempt.assignment.slots)).await;
     let mut sandbox = attempt.open_sandbox().await?;
     program_inputs::give(attempt, &mut *sandbox, inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;
-    let rival = exports::clear_copies(attempt, exported).await?;
-    let products = program_outputs::save(attempt, &mut *sandbox, outputs).await?;
+    let saved = program_outputs::save(attempt, &mut *sandbox, outputs, &kept).await?;
     attempt.vacate();
     // The later a folder is looked at, the less can arrive unseen.
     for folder in folders {
         folder.expect_with_arrivals(attempt).await?;
     }
-    Ok((products, rival))
+    Ok(saved)
 }
 
 async fn execute(

@@ -1,79 +1,38 @@
 //! A program's outputs that go outside the cluster.
 //!
 //! The program commits each as a file of the cluster, its URL's [copy](Url::copy), which only a later job can replace. A
-//! task of its own then exports that copy: it notes the version at the URL, uploads, checks that the copy is still the
+//! task of its own then exports the copies that are still [its job's](tablestack_protocol::claims), and fails if any is not.
+//! For each, it notes the version at the URL, uploads, checks that the copy is still the
 //! same, and publishes only over the version that it noted. That alone would not keep out an export that was paused after
 //! its check, since a later job may bring the same bytes back, and with them the same ETag. [Tickets](super::tickets) do.
 //!
 //! The export's commit frees the copy's bytes. It leaves an empty *receipt*, which has the program's seal and the version
 //! that was published.
 
+use super::copies::{self, find_copy, require_not_lost};
 use super::derived::hasher_of;
-use super::imports::{Setback, find_copy, outside_of};
-use super::input_folders::{Tree, list_within, path_within};
+use super::imports::{Setback, outside_of};
+use super::input_folders::Tree;
+use super::locations;
 use super::tickets::Ticket;
 use crate::attempt::{Attempt, AttemptError};
 use crate::outside::{Origin, OutsideError};
 use futures::{StreamExt, TryStreamExt, stream};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use tablestack_protocol::capture::Captured;
+use tablestack_protocol::claims::Standing;
 use tablestack_protocol::exchange::Outcome;
-use tablestack_protocol::files::{FileError, FileOp, Node};
+use tablestack_protocol::files::{FileOp, Node};
 use tablestack_protocol::ids::stable_hash;
 use tablestack_protocol::outside::{OutsideAccess, Url};
-use tablestack_protocol::seals::{Imprint, Seal, Sealed, SealedResult};
-use tablestack_protocol::{Inode, JobId};
+use tablestack_protocol::seals::{Imprint, Seal, SealedResult};
+use tablestack_protocol::{Inode, codec};
 
 /// How many files are exported at a time.
 const WINDOW: usize = 4;
 /// How many objects are compared with their receipts at a time.
 const LOOKS: usize = 16;
-
-/// Has the commit delete what earlier jobs have left in the way of the new copies. Returns the first of those jobs whose
-/// copy was not exported yet.
-pub async fn clear_copies(
-    attempt: &mut Attempt,
-    outputs: &[(String, Url)],
-) -> Result<Option<JobId>, AttemptError> {
-    let (job, mut cleared, mut rivals) = (attempt.assignment.job, BTreeSet::new(), BTreeSet::new());
-    for (_, url) in outputs {
-        let Some((url, node)) = in_the_way(attempt, url.clone()).await? else {
-            attempt.add_step(FileOp::ExpectNothing { path: url.copy() }).await?;
-            continue;
-        };
-        if !cleared.insert(node.inode) {
-            continue;
-        }
-        let within = match node.is_directory() {
-            true => list_within(attempt.client(), &url.copy(), node.inode).await?,
-            false => Tree::new(),
-        };
-        let nodes = || within.values().chain([&node]);
-        let latest = nodes().filter_map(Node::last_job).max();
-        if latest >= Some(job) {
-            let who = if latest == Some(job) { "another task of this job" } else { "a later job" };
-            return Err(AttemptError::Failed(format!("{who} has made {url}")));
-        }
-        let unexported = nodes().filter(|it| !it.is_directory() && it.exported().is_none());
-        rivals.extend(unexported.filter_map(Node::first_job));
-        attempt.add_step(FileOp::Expect { path: url.copy(), inode: node.inode }).await?;
-        attempt.delete(url.copy()).await?;
-    }
-    Ok(rivals.pop_first())
-}
-
-/// The copy of `url`, or a file that has the place of a folder above it.
-async fn in_the_way(attempt: &Attempt, mut url: Url) -> Result<Option<(Url, Node)>, AttemptError> {
-    loop {
-        match attempt.look_up(url.copy()).await {
-            Err(error) if matches!(error.named(), Some(FileError::NotADirectory(_))) && !url.is_top() => {
-                url = url.parent()
-            }
-            node => return Ok(node?.map(|node| (url, node))),
-        }
-    }
-}
 
 /// Whether each receipt in the copy of `url` is for the version that is there now.
 pub async fn is_untouched(attempt: &Attempt, url: &Url, copy: &Tree) -> Result<bool, Setback> {
@@ -98,8 +57,12 @@ pub async fn run(attempt: &mut Attempt, outputs: Vec<Url>) -> Result<Outcome, At
     for Exported { url, inode, .. } in &files {
         attempt.add_step(FileOp::Expect { path: url.copy(), inode: *inode }).await?;
     }
-    for Exported { url, imprint, version, .. } in files {
+    for Exported { url, real, imprint, version, .. } in files {
         let imprint = Box::new(Imprint { exported: Some(stable_hash(&version)), ..imprint });
+        if real != url {
+            attempt.write_blocks(real.copy(), 0, Box::pin(stream::empty()), false).await?;
+            attempt.add_step(FileOp::Seal { path: real.copy(), imprint: imprint.clone() }).await?;
+        }
         attempt.add_step(FileOp::Seal { path: url.copy(), imprint }).await?;
         attempt.note_access(OutsideAccess { wrote: true, url, version, copy: None }).await?;
     }
@@ -113,69 +76,92 @@ pub async fn run(attempt: &mut Attempt, outputs: Vec<Url>) -> Result<Outcome, At
 
 struct Exported {
     url: Url,
+    /// It differs if a link in an output folder leads elsewhere. That URL gets a receipt too.
+    real: Url,
     /// The copy's.
     inode: Inode,
     imprint: Imprint,
     version: String,
 }
 
-/// The copy of an output, with all that it holds.
-///
-/// A later job's file may stand in for a file, since it would have replaced that anyway. But its folder takes the place of
-/// the whole copy, whose files would then be missing outside.
-async fn list_copy(attempt: &Attempt, url: &Url) -> Result<Tree, AttemptError> {
-    let gone = || AttemptError::Failed(format!("{} was removed before its export", url.copy()));
-    let top = find_copy(attempt, url).await?.ok_or_else(gone)?;
-    let (is_folder, task) = (top.is_directory(), &attempt.assignment);
-    let mut tree =
-        if is_folder { list_within(attempt.client(), &url.copy(), top.inode).await? } else { Tree::new() };
-    tree.insert(String::new(), top);
-    // An export comes only after its program, so its lineage is that program's seal.
-    let is_rival = |it: &Sealed| {
-        it.writer.is_some_and(|(job, _)| job > task.job) && task.lineage.as_deref() != Some(&it.imprint.seal)
-    };
-    if is_folder && (tree[""].sealed().is_none() || tree.values().filter_map(Node::sealed).any(is_rival)) {
-        return Err(AttemptError::Failed(format!(
-            "a later job has made {url}, or a part of it, before this job's was exported; run the program again"
-        )));
-    }
-    Ok(tree)
-}
-
-async fn export_all(attempt: &mut Attempt, outputs: Vec<Url>) -> Result<Vec<Exported>, Setback> {
-    let mut files = Vec::new();
-    for url in outputs {
-        let tree = list_copy(attempt, &url).await?;
-        if tree[""].is_directory() {
-            outside_of(attempt)?.make_folder(&url).await?;
+/// The URL under which the job has committed an output, and the job's copies there.
+async fn own_copies(attempt: &Attempt, named: &Url) -> Result<(Url, Tree), Setback> {
+    let job = attempt.assignment.job;
+    let counts = |node: &Node| node.standing(job) != Standing::Foreign;
+    let (mut url, mut top) = (named.clone(), find_copy(attempt, named).await?.filter(counts));
+    // The program has followed links: to the end for a folder, and for a file all but its own.
+    for folder in [named.clone(), named.parent()] {
+        if top.is_none() && outside_of(attempt)?.locate(&folder).await.is_ok_and(|it| it.url != folder) {
+            let real = locations::of_folders(attempt, [folder.clone()].into()).await?;
+            url = locations::moved(named, &folder, &real)?;
+            top = find_copy(attempt, &url).await?.filter(counts);
         }
-        for (suffix, node) in tree {
-            if node.is_directory() {
-                // One that was deleted while it was listed has seemed to hold less.
-                let path = path_within(&url.copy(), &suffix)?;
-                attempt.add_step(FileOp::Expect { path, inode: node.inode }).await?;
-            } else {
-                let unfit = |why| AttemptError::Failed(format!("cannot export {suffix:?} to {url}: {why}"));
-                files.push((url.join(&suffix).map_err(unfit)?, node));
+    }
+    let Some(top) = top else {
+        locations::of_folders(attempt, [named.clone()].into()).await?;
+        for (above, node) in copies::above(attempt, &url).await? {
+            require_not_lost(attempt, above.as_str(), &node)?;
+        }
+        let why = match find_copy(attempt, &url).await?.is_some_and(|it| it.last_job() > Some(job)) {
+            true => format!("a later job has made {url}, in place of this job's output"),
+            false => {
+                format!("{} was removed before its export, or a link on its way has changed", url.copy())
             }
+        };
+        return Err(AttemptError::Failed(format!("{why}; submit this job again")).into());
+    };
+    let tree = copies::list(attempt, &url, top, counts).await?;
+    for (suffix, node) in &tree {
+        // The files of a folder that many jobs share still know theirs.
+        if !node.is_directory() || node.has_overtaken(job) || node.standing(job) == Standing::Lost {
+            require_not_lost(attempt, &format!("{url}/{suffix}"), node)?;
         }
     }
-    files.retain(|(_, node)| node.exported().is_none());
-    let exports = stream::iter(files).map(|(url, node)| export(attempt, url, node)).buffer_unordered(WINDOW);
-    exports.try_collect().await
+    Ok((url, tree))
 }
 
-async fn export(attempt: &Attempt, url: Url, node: Node) -> Result<Exported, Setback> {
+async fn export_all(attempt: &Attempt, outputs: Vec<Url>) -> Result<Vec<Exported>, Setback> {
+    let (mut files, mut folders) = (BTreeMap::new(), BTreeSet::new());
+    for named in outputs {
+        let (url, tree) = own_copies(attempt, &named).await?;
+        folders.extend(tree[""].is_directory().then(|| url.clone()));
+        for (suffix, node) in tree.into_iter().filter(|(_, it)| !it.is_directory() && it.exported().is_none())
+        {
+            let unfit = |why| AttemptError::Failed(format!("cannot export {suffix:?} to {url}: {why}"));
+            files.insert(url.join(&suffix).map_err(unfit)?, node);
+        }
+    }
+    let real = locations::of_folders(attempt, files.keys().map(Url::parent).chain(folders.clone()).collect())
+        .await?;
+    for url in folders {
+        outside_of(attempt)?.make_folder(&url).await?;
+    }
+    let mut due = Vec::new();
+    for (url, node) in files {
+        due.push((locations::moved(&url, &url.parent(), &real)?, url, node));
+    }
+    let exports = stream::iter(due).map(|(real, url, node)| export(attempt, url, real, node));
+    exports.buffer_unordered(WINDOW).try_collect().await
+}
+
+async fn export(attempt: &Attempt, url: Url, real: Url, node: Node) -> Result<Exported, Setback> {
     let (outside, imprint) = (outside_of(attempt)?, node.sealed().map(|it| it.imprint));
     let (Some(content), Some(imprint @ Imprint { hash: Some(hash), .. })) = (node.content.clone(), imprint)
     else {
         return Err(AttemptError::Failed(format!("{} is not as its program left it", url.copy())).into());
     };
-    let require_current = async || match find_copy(attempt, &url).await? {
-        Some(now) if now.inode == node.inode => Ok(()),
-        _ => Err(Setback::from(OutsideError::Changed(url.clone()))),
+    let require_current = async || {
+        if real != url
+            && let Some(other) = find_copy(attempt, &real).await?
+        {
+            copies::require_replaceable(&real.copy(), &other, attempt.assignment.job)?;
+        }
+        match find_copy(attempt, &url).await? {
+            Some(now) if now.inode == node.inode => Ok(()),
+            _ => Err(Setback::from(OutsideError::Changed(url.clone()))),
+        }
     };
-    if let Some(earlier) = Ticket::find(attempt, &url).await? {
+    if let Some(earlier) = Ticket::find(attempt, &real).await? {
         // Otherwise it may be a later job's.
         require_current().await?;
         outside.revoke(&url, earlier.text.clone()).await?;
@@ -183,11 +169,12 @@ async fn export(attempt: &Attempt, url: Url, node: Node) -> Result<Exported, Set
     }
     let before = outside.find(&url).await?;
     let over = before.as_ref().map(|found| found.object.version.clone());
-    let tag = blake3::Hash::from(hash).to_string();
+    // A tool that edits an object may keep its tag. So the tag shows only that an earlier attempt has sent this very copy.
+    let tag = blake3::hash(&codec::encode(&(hash, node.inode, node.created_at))).to_string();
     // A request that only fills a free name replaces nothing, however late it comes.
     let origin = Origin { size: content.size(), tag, time: node.created_at, needs_ticket: over.is_some() };
     if let Some(found) = before.filter(|found| found.is_copy_of(&origin)) {
-        return Ok(Exported { url, inode: node.inode, imprint, version: found.object.version });
+        return Ok(Exported { url, real, inode: node.inode, imprint, version: found.object.version });
     }
     let mut upload = outside.upload(&url, &origin).await?;
     let file = attempt.client().files().open_without_path(content);
@@ -204,7 +191,7 @@ async fn export(attempt: &Attempt, url: Url, node: Node) -> Result<Exported, Set
         return Err(error.into());
     }
     let ticket = match upload.ticket().await? {
-        Some(text) => Some(Ticket::post(attempt, &url, text).await?),
+        Some(text) => Some(Ticket::post(attempt, &real, text).await?),
         None => None,
     };
     // If the publishing fails, its request may yet arrive, so the ticket stays.
@@ -215,5 +202,5 @@ async fn export(attempt: &Attempt, url: Url, node: Node) -> Result<Exported, Set
     if let Some(ticket) = ticket {
         ticket.remove(attempt).await?;
     }
-    Ok(Exported { url, inode: node.inode, imprint, version: published? })
+    Ok(Exported { url, real, inode: node.inode, imprint, version: published? })
 }

@@ -4,22 +4,23 @@
 //! What the task's own job has committed for a URL is read from the cluster until it has been exported. Such an output is
 //! known by its hash, so that the recipe is the same before the export and after it.
 
-use super::input_folders::{Tree, list_within};
-use super::later_outputs;
+use super::copies::{self, find_copy, require_not_lost};
+use super::input_folders::{InputFolder, Tree};
 use super::program_inputs::{Input, Item};
 use crate::attempt::{Attempt, AttemptError};
-use crate::outside::{Object, Outside, OutsideError};
+use crate::outside::{Listing, Object, Outside, OutsideError};
 use crate::sandbox::{FOLDER_ITEMS, InputPiece, Printout, Sandbox};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
-use tablestack_protocol::Inode;
 use tablestack_protocol::capture::Capture;
+use tablestack_protocol::claims::Standing;
 use tablestack_protocol::exchange::{self, Blame};
 use tablestack_protocol::files::{FileError, Node};
 use tablestack_protocol::limits::BLOCK_BYTES;
-use tablestack_protocol::outside::{OutsideAccess, Url};
+use tablestack_protocol::outside::{OutsideAccess, Url, name_of};
+use tablestack_protocol::{Inode, Path};
 
 /// How many inputs are looked up at a time, and how many small objects are fetched.
 const WINDOW: usize = 16;
@@ -85,15 +86,6 @@ pub fn outside_of(attempt: &Attempt) -> Result<Arc<dyn Outside>, AttemptError> {
     outside.ok_or_else(|| AttemptError::Blamed(Blame::Unclear, "its worker has no --outside".into()))
 }
 
-/// The cluster's copy of what a task has made for `url`.
-pub async fn find_copy(attempt: &Attempt, url: &Url) -> Result<Option<Node>, AttemptError> {
-    match attempt.look_up(url.copy()).await {
-        // A file is in the way of the path.
-        Err(error) if error.named::<FileError>().is_some() => Ok(None),
-        node => Ok(node?),
-    }
-}
-
 /// A program's output that an item is.
 #[derive(Clone)]
 pub struct Made {
@@ -103,12 +95,16 @@ pub struct Made {
     pub hash: [u8; 32],
 }
 
-pub async fn pin(attempt: &mut Attempt, inputs: Vec<(String, Url)>) -> Result<Vec<Input>, AttemptError> {
-    let pinned = stream::iter(inputs).map(|(name, url)| pin_checked(attempt, name, url));
-    let inputs: Vec<_> = match pinned.buffered(WINDOW).try_collect().await {
-        Ok(pinned) => pinned,
-        Err(setback) => return Err(setback.settle(attempt).await),
-    };
+pub async fn pin(attempt: &Attempt, inputs: Vec<(String, Url)>) -> Result<Vec<InputFolder>, AttemptError> {
+    let pinned = stream::iter(inputs).map(|(name, url)| pin_one(attempt, name, url));
+    match pinned.buffered(WINDOW).try_collect().await {
+        Ok(pinned) => Ok(pinned),
+        Err(setback) => Err(setback.settle(attempt).await),
+    }
+}
+
+/// Tells the lineage what the program is given.
+pub async fn note(attempt: &mut Attempt, inputs: &[Input]) -> Result<(), AttemptError> {
     for Item { object, made, .. } in inputs.iter().flat_map(|input| &input.items) {
         let (url, version, copy) = match (object, made) {
             (Some(object), _) => (object.url.clone(), object.version.clone(), None),
@@ -117,7 +113,28 @@ pub async fn pin(attempt: &mut Attempt, inputs: Vec<(String, Url)>) -> Result<Ve
         };
         attempt.note_access(OutsideAccess { wrote: false, url, version, copy }).await?;
     }
-    Ok(inputs)
+    Ok(())
+}
+
+/// The copies' paths of the objects that a program reads, and may not replace because its job reuses.
+pub struct KeptInputs(BTreeSet<Path>);
+
+impl KeptInputs {
+    pub fn of(attempt: &Attempt, inputs: &[Input]) -> KeptInputs {
+        let items = inputs.iter().filter(|_| attempt.assignment.reuses).flat_map(|input| &input.items);
+        KeptInputs(items.filter_map(|item| Some(item.object.as_ref()?.url.copy())).collect())
+    }
+
+    pub fn require_spared<'a>(
+        &self,
+        mut outputs: impl Iterator<Item = &'a Path>,
+    ) -> Result<(), AttemptError> {
+        let Some(path) = outputs.find(|path| self.0.contains(path)) else { return Ok(()) };
+        Err(AttemptError::Failed(format!(
+            "{}, and the task reads it",
+            FileError::Exists(name_of(path.as_str()))
+        )))
+    }
 }
 
 /// Has the task begin again if a copy among its `inputs` has gone. Its export frees its bytes, even while they are read.
@@ -133,92 +150,124 @@ pub async fn require_copies(attempt: &Attempt, inputs: &[Input]) -> Result<(), A
     Ok(())
 }
 
-async fn pin_checked(attempt: &Attempt, name: String, url: Url) -> Result<Input, Setback> {
-    let input = pin_one(attempt, name.clone(), url.clone()).await;
-    // A later job may also be why the input is missing.
-    later_outputs::refuse(attempt, &name, &url, input.as_ref().map_or(&[], |it| &it.items)).await?;
-    input
+/// The copies at and below a URL. None has taken the place of an output of the reader's job.
+struct Copies {
+    tree: Tree,
+    /// The suffixes of the job's own output folders. The empty one also stands for any above the URL.
+    outputs: BTreeSet<String>,
 }
 
-async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<Input, Setback> {
-    let (outside, job) = (outside_of(attempt)?, attempt.assignment.job);
-    let folder = |suffix| Item { suffix, file: None, time: None, object: None, made: None };
+impl Copies {
+    async fn of(attempt: &Attempt, url: &Url, is_folder: bool) -> Result<Copies, AttemptError> {
+        let job = attempt.assignment.job;
+        let is_own = |node: &Node| node.standing(job) == Standing::Own;
+        let top = find_copy(attempt, url).await?;
+        let is_own_top = top.as_ref().is_some_and(is_own);
+        let keeps =
+            |node: &Node| !is_own_top || node.is_directory() || node.standing(job) != Standing::Foreign;
+        let tree = match top {
+            Some(top) if is_folder => copies::list(attempt, url, top, keeps).await?,
+            top => Tree::from_iter(top.map(|top| (String::new(), top))),
+        };
+        let mut outputs = BTreeSet::new();
+        for (suffix, node) in &tree {
+            require_not_lost(attempt, &format!("{url}/{suffix}"), node)?;
+            outputs.extend((node.is_directory() && is_own(node)).then(|| suffix.clone()));
+        }
+        for (above, node) in if is_own_top { Vec::new() } else { copies::above(attempt, url).await? } {
+            require_not_lost(attempt, above.as_str(), &node)?;
+            outputs.extend((node.is_directory() && is_own(&node)).then(String::new));
+        }
+        Ok(Copies { tree, outputs })
+    }
+
+    /// An export deletes nothing, so an output folder's URL may also hold what others have put there.
+    fn is_in_output(&self, suffix: &str) -> bool {
+        self.outputs.contains("")
+            || suffix.match_indices('/').any(|(end, _)| self.outputs.contains(&suffix[..=end]))
+    }
+}
+
+/// What is at `url` now, by suffix. `None` means that there is no such folder.
+async fn look_outside(
+    outside: &dyn Outside,
+    url: &Url,
+    is_folder: bool,
+) -> Result<Option<Vec<(String, Option<Object>)>>, OutsideError> {
+    if !is_folder {
+        return Ok(outside.find(url).await?.map(|found| vec![(String::new(), Some(found.object))]));
+    }
+    let Some(Listing { objects, folders }) = outside.list(url, FOLDER_ITEMS).await? else { return Ok(None) };
+    let suffix = |it: &Url| url.suffix_of(it).unwrap_or("").to_owned();
+    let folders = folders.iter().filter(|&it| it != url).map(|it| (suffix(it) + "/", None));
+    Ok(Some(folders.chain(objects.into_iter().map(|it| (suffix(&it.url), Some(it)))).collect()))
+}
+
+async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<InputFolder, Setback> {
+    let (outside, job, is_folder) = (outside_of(attempt)?, attempt.assignment.job, name.ends_with('/'));
+    let missing = |what: &str, url: &str| {
+        Setback::from(OutsideError::Failed(format!("`inputs` has {name:?}: there is no {what} {url}")))
+    };
+    let mut copies = Copies::of(attempt, &url, is_folder).await?;
+    copies.tree.retain(|suffix, node| !suffix.is_empty() || node.is_directory() == is_folder);
     let made = |suffix: &str, node: &Node| {
         let hash = node.sealed()?.imprint.hash?;
         Some(Box::new(Made { url: url.join(suffix).ok()?, inode: node.inode, hash }))
     };
-    let of_object = |suffix: String, object: Object, copy: Option<&Node>| {
-        let made = copy.filter(|copy| object.has_receipt(copy)).and_then(|copy| made(&suffix, copy));
-        Item { time: Some(object.time), object: Some(Box::new(object)), made, ..folder(suffix) }
-    };
-    // A later job's copy counts only if it may have taken the place of this job's, which then never reaches the URL.
-    let is_current = |node: &Node| node.last_job() >= Some(job) && node.first_job() <= Some(job);
-    let of_copy = |suffix: &str, node: &Node| {
-        let content = node.content.clone().filter(|_| is_current(node) && node.exported().is_none())?;
-        let (file, made) = (Some(exchange::Input { content, bytes: None }), Some(made(suffix, node)?));
-        Some(Item { file, made, time: Some(node.created_at), ..folder(suffix.into()) })
-    };
-    let missing = |what: &str, url: &str| {
-        OutsideError::Failed(format!("`inputs` has {name:?}: there is no {what} {url}"))
-    };
-    let copy = find_copy(attempt, &url).await?;
-    if !name.ends_with('/') {
-        let item = match copy.as_ref().and_then(|node| of_copy("", node)) {
-            Some(item) => item,
-            None => {
-                let found = outside.find(&url).await?.ok_or_else(|| missing("file", url.as_str()))?;
-                of_object(String::new(), found.object, copy.as_ref())
-            }
-        };
-        return Ok(Input { name, items: vec![item] });
+    let (mut items, mut exported) = (BTreeMap::new(), BTreeMap::new());
+    for (suffix, node) in copies.tree.iter().filter(|(_, node)| node.standing(job) == Standing::Own) {
+        if node.exported().is_some() {
+            exported.insert(suffix.clone(), node);
+            continue;
+        }
+        let file = node.content.clone().map(|content| exchange::Input { content, bytes: None });
+        let time = file.as_ref().map(|_| node.created_at);
+        items.insert(
+            suffix.clone(),
+            Item { file, time, made: made(suffix, node), ..Item::folder(suffix.clone()) },
+        );
     }
-    let mut copies = Tree::new();
-    if let Some(top) = copy.filter(Node::is_directory) {
-        copies = list_within(attempt.client(), &url.copy(), top.inode).await?;
-        copies.insert(String::new(), top);
+    let is_all_here = exported.is_empty() && (copies.is_in_output("") || items.contains_key(""));
+    let found = if is_all_here { None } else { look_outside(&*outside, &url, is_folder).await? };
+    let exists = found.is_some() && !copies.is_in_output("");
+    for (suffix, object) in found.into_iter().flatten() {
+        if exported.contains_key(&suffix) || !copies.is_in_output(&suffix) {
+            let receipt =
+                copies.tree.get(&suffix).filter(|it| object.as_ref().is_some_and(|o| o.has_receipt(it)));
+            let (made, time) = (receipt.and_then(|it| made(&suffix, it)), object.as_ref().map(|it| it.time));
+            let item = Item { time, object: object.map(Box::new), made, ..Item::folder(suffix.clone()) };
+            items.entry(suffix).or_insert(item);
+        }
     }
-    // An export deletes nothing, so an output folder's URL may also hold what an earlier job left there.
-    let is_output = |node: &Node| node.is_directory() && node.sealed().is_some() && is_current(node);
-    let outputs =
-        BTreeSet::from_iter(copies.iter().filter(|(_, it)| is_output(it)).map(|(it, _)| it.clone()));
-    let is_in_output = |suffix: &str| {
-        outputs.contains("") || suffix.match_indices('/').any(|(end, _)| outputs.contains(&suffix[..=end]))
-    };
-    let mut awaited = BTreeSet::from_iter(
-        copies
-            .iter()
-            .filter(|(it, node)| node.exported().is_some() && is_in_output(it))
-            .map(|it| it.0.clone()),
-    );
-    let is_all_here = outputs.contains("") && awaited.is_empty();
-    let listing = if is_all_here { None } else { outside.list(&url, FOLDER_ITEMS).await? };
-    let is_listed = listing.is_some();
-    let (listing, suffix) =
-        (listing.unwrap_or_default(), |it: &Url| url.suffix_of(it).unwrap_or("").to_owned());
-    let folders = listing.folders.iter().filter(|it| **it != url).map(|it| folder(suffix(it) + "/"));
-    let objects = listing
-        .objects
-        .into_iter()
-        .map(|it| of_object(suffix(&it.url), it.clone(), copies.get(&suffix(&it.url))));
-    let is_shown = |Item { suffix, .. }: &Item| awaited.remove(suffix) || !is_in_output(suffix);
-    let mut items = Vec::from_iter(folders.chain(objects).filter(is_shown));
-    if let Some(suffix) = awaited.first() {
-        return Err(missing("file", &format!("{url}/{suffix}")).into());
+    for (suffix, receipt) in
+        exported.into_iter().filter(|it| items.get(&it.0).is_none_or(|it| it.made.is_none()))
+    {
+        // Another job commits its copy before it exports. So if the receipt is still there, no job has changed the object.
+        let url = url.join(&suffix).map_err(OutsideError::Failed)?;
+        if find_copy(attempt, &url).await?.is_none_or(|now| now.inode != receipt.inode) {
+            return Err(OutsideError::Changed(url).into());
+        }
+        if !items.contains_key(&suffix) {
+            return Err(missing("file", url.as_str()));
+        }
     }
-    items.extend(outputs.iter().cloned().map(folder));
-    items.extend(copies.iter().filter_map(|(suffix, node)| of_copy(suffix, node)));
-    if items.is_empty() && !is_listed {
-        return Err(missing("folder", url.as_str()).into());
+    if items.is_empty() && !exists {
+        let what = if is_folder { "folder" } else { "file" };
+        let place = if copies.is_in_output("") { " in this job's output" } else { "" };
+        return Err(missing(what, &format!("{url}{place}")));
     }
-    items.push(folder(String::new()));
-    // Of two items with one suffix, the later stays.
-    let mut items = BTreeMap::from_iter(items.into_iter().map(|item| (item.suffix.clone(), item)));
     // A folder that holds something needs no item. Whether it had one depends on how far the exports have got.
+    items.entry(String::new()).or_insert(Item::folder(String::new()));
     let suffixes = Vec::from_iter(items.keys().cloned());
     for pair in suffixes.windows(2).filter(|pair| pair[0].ends_with('/') && pair[1].starts_with(&pair[0])) {
         items.remove(&pair[0]);
     }
-    Ok(Input { name, items: items.into_values().collect() })
+    // An object is no job's output if it has another version than its receipt.
+    copies.tree.retain(|suffix, node| {
+        let is_shown = !suffix.is_empty() || items.len() == 1;
+        is_shown && items.get(suffix).is_some_and(|it| it.made.is_some() || node.exported().is_none())
+    });
+    Ok(InputFolder::of_url(Input { name, items: items.into_values().collect() }, &url, copies.tree))
 }
 
 /// Writes the objects among the `inputs` into the sandbox.

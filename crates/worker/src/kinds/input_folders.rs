@@ -16,7 +16,8 @@ use std::fmt::Display;
 use std::mem;
 use tablestack_client::files::Entry;
 use tablestack_client::{Client, Error};
-use tablestack_protocol::files::{FileError, FileOp, Node, VersionId};
+use tablestack_protocol::files::{FileError, FileOp, Node, Sight, VersionId};
+use tablestack_protocol::outside::Url;
 use tablestack_protocol::{Format, Inode, JobId, Path, Time, exchange};
 
 /// How many directories are listed at a time.
@@ -35,9 +36,20 @@ pub struct InputFolder {
     pub tree: Tree,
     /// From when on clients may add files. A task that deletes in the folder must see them all.
     open_since: Option<Time>,
+    /// What a URL holds. The `tree` then has only the copies of those items that are jobs' outputs.
+    outside: Option<Vec<Item>>,
 }
 
 impl InputFolder {
+    /// A URL as [`Remnants`](super::remnants::Remnants) sees it. It may be that of a single file.
+    pub fn of_url(Input { name, items }: Input, url: &Url, tree: Tree) -> InputFolder {
+        InputFolder { name, path: url.copy(), tree, open_since: None, outside: Some(items) }
+    }
+
+    pub fn sight(&self) -> Sight {
+        if self.name.ends_with('/') { Sight::InFolder } else { Sight::File }
+    }
+
     pub async fn list(
         attempt: &Attempt,
         name: String,
@@ -63,13 +75,20 @@ impl InputFolder {
                     )
                     .map_err(|error| flaw(&name, error))?;
                 }
-                return Ok(InputFolder { name, path, tree, open_since });
+                return Ok(InputFolder { name, path, tree, open_since, outside: None });
             }
         }
     }
 
     /// The folder as a program is given it, without the `hidden` suffixes.
     pub fn input(&self, hidden: &BTreeSet<&str>) -> Input {
+        if let Some(all) = &self.outside {
+            let mut items = Vec::from_iter(all.iter().filter(|it| !hidden.contains(&*it.suffix)).cloned());
+            if items.is_empty() {
+                items.push(Item::folder(String::new()));
+            }
+            return Input { name: self.name.clone(), items };
+        }
         let item = |(suffix, node): (&String, &Node)| {
             let (content, time) = node.content.clone().map(|content| (content, node.created_at)).unzip();
             Item {
@@ -103,7 +122,7 @@ impl InputFolder {
 
     /// Like [`expect`](Self::expect), for a program that has run. The commit expects clients' new files too.
     pub async fn expect_with_arrivals(&self, attempt: &mut Attempt) -> Result<(), AttemptError> {
-        let InputFolder { name, path, tree, open_since } = self;
+        let InputFolder { name, path, tree, open_since, .. } = self;
         let has_grown = |top: Node| VersionId::of(&top) != VersionId::of(&tree[""]) || *path == Path::root();
         // If these looks fail, the commit decides by the first listing.
         if open_since.is_some()
@@ -206,6 +225,16 @@ async fn list(client: &Client, name: &str, path: &Path, top: Node) -> Result<Tre
 
 /// All that the directory at `path` holds, without the directory itself.
 pub async fn list_within(client: &Client, path: &Path, directory: Inode) -> Result<Tree, AttemptError> {
+    list_some(client, path, directory, |_| true).await
+}
+
+/// A directory that is not kept is not entered.
+pub async fn list_some(
+    client: &Client,
+    path: &Path,
+    directory: Inode,
+    keeps: impl Fn(&Node) -> bool,
+) -> Result<Tree, AttemptError> {
     let (mut tree, mut unlisted) = (Tree::new(), vec![(String::new(), directory)]);
     while !unlisted.is_empty() {
         let list_one = |(above, inode): (String, Inode)| {
@@ -214,6 +243,9 @@ pub async fn list_within(client: &Client, path: &Path, directory: Inode) -> Resu
         };
         let mut level = stream::iter(mem::take(&mut unlisted)).flat_map_unordered(WINDOW, list_one).boxed();
         while let Some((mut suffix, node)) = level.try_next().await? {
+            if !keeps(&node) {
+                continue;
+            }
             if node.is_directory() {
                 suffix.push('/');
                 unlisted.push((suffix.clone(), node.inode));

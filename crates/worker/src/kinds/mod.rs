@@ -1,12 +1,13 @@
 //! The kinds of task. To add one, give it a variant of [`Work`] and a file here.
 
 mod collect;
+mod copies;
 mod derived;
 mod exec;
 mod exports;
 mod imports;
 mod input_folders;
-mod later_outputs;
+mod locations;
 mod program_inputs;
 mod program_outputs;
 mod python;

@@ -37,6 +37,12 @@ pub struct Item {
     pub made: Option<Box<Made>>,
 }
 
+impl Item {
+    pub fn folder(suffix: String) -> Item {
+        Item { suffix, file: None, time: None, object: None, made: None }
+    }
+}
+
 impl Input {
     fn bytes(&self, for_each_item: u64) -> u64 {
         let size = |item: &Item| item.file.as_ref().map_or(0, |file| file.content.size());

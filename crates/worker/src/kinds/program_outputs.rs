@@ -1,5 +1,7 @@
 //! Saving the files and folders that a program has left. All of them appear in the transaction that records its result.
 
+use super::copies::{self, Displaced};
+use super::imports::KeptInputs;
 use super::recipe::Product;
 use crate::attempt::{Attempt, AttemptError};
 use crate::sandbox::{FOLDER_ITEMS, Sandbox};
@@ -9,6 +11,7 @@ use futures::{TryStreamExt, stream};
 use tablestack_protocol::Path;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::limits::BLOCK_BYTES;
+use tablestack_protocol::outside::is_copy;
 
 /// A folder with more outputs than this stays for a while. Unless its task has asked for the disk that it takes, the next
 /// program must then wait, or the two might fill the disk together.
@@ -19,8 +22,9 @@ pub async fn save(
     attempt: &mut Attempt,
     sandbox: &mut dyn Sandbox,
     outputs: Vec<(String, Path)>,
-) -> Result<Vec<Product>, AttemptError> {
-    let products = save_all(attempt, sandbox, outputs).await;
+    kept: &KeptInputs,
+) -> Result<(Vec<Product>, Displaced), AttemptError> {
+    let products = save_all(attempt, sandbox, outputs, kept).await;
     sandbox.confirm().await?;
     products
 }
@@ -29,7 +33,8 @@ async fn save_all(
     attempt: &mut Attempt,
     sandbox: &mut dyn Sandbox,
     outputs: Vec<(String, Path)>,
-) -> Result<Vec<Product>, AttemptError> {
+    kept: &KeptInputs,
+) -> Result<(Vec<Product>, Displaced), AttemptError> {
     let mut items = Vec::with_capacity(outputs.len());
     for (name, path) in outputs {
         let is_folder = name.ends_with('/');
@@ -42,6 +47,9 @@ async fn save_all(
     for (name, ..) in &items {
         sizes.push(if name.ends_with('/') { 0 } else { sandbox.size(name).await? });
     }
+    kept.require_spared(items.iter().map(|(_, path, _)| path))?;
+    let has_claims = copies::has_claims();
+    let displaced = Box::pin(copies::make_way(attempt, &items, has_claims)).await?;
     attempt.make_room(sizes.iter().copied()).await;
     let has_own_disk = attempt.assignment.needs.amounts.disk_mb > 0;
     if has_own_disk || sizes.iter().fold(0, |sum: u64, &size| sum.saturating_add(size)) <= BRIEF_BYTES {
@@ -53,12 +61,13 @@ async fn save_all(
         match name.ends_with('/') {
             false => hash = Some(save_file(attempt, sandbox, &name, path.clone(), size).await?.into()),
             true => {
-                attempt.add_step(FileOp::MakeDirectory { path: path.clone(), existing_ok: false }).await?
+                let existing_ok = has_claims && is_copy(&path);
+                attempt.add_step(FileOp::MakeDirectory { path: path.clone(), existing_ok }).await?
             }
         }
         products.push(Product { name, path, is_in_folder, hash });
     }
-    Ok(products)
+    Ok((products, displaced))
 }
 
 /// The name and the path of everything in an output folder.

@@ -2,7 +2,7 @@
 //!
 //! An attempt sees one version of each path, and its commit checks that the path still has that version.
 
-use super::input_folders::ROOT_ADVICE;
+use super::input_folders::{ROOT_ADVICE, path_within};
 use super::remnants_before14::ListedRemnants;
 use super::sights::Sights;
 use crate::attempt::{Attempt, AttemptError};
@@ -99,10 +99,15 @@ impl Opened {
         node: Option<&Node>,
         entries: &[(Name, Node)],
     ) -> Result<(), AttemptError> {
+        let is_overtaken =
+            |node: &Node| node.has_replaced_output_of(job) || reuses && node.has_overtaken(job);
+        let found = node.filter(|it| !matches!(look, Look::ToEnsure) && is_overtaken(it)).map(|_| "");
+        let listed = || entries.iter().find(|(_, it)| is_overtaken(it)).map(|(name, _)| name.as_str());
+        if let Some(name) = found.or_else(listed) {
+            let path = path_within(path, name)?;
+            return Err(AttemptError::Failed(format!("it reads {path}, which a later job has replaced")));
+        }
         match (look, node) {
-            (Look::Open, Some(node)) if node.has_replaced_output_of(job) => {
-                return Err(AttemptError::Failed(format!("it reads {path}, which a later job has replaced")));
-            }
             _ if !reuses => {}
             (Look::Within, _) => {
                 self.sights.note_listing(job, path, entries)?;
@@ -142,7 +147,7 @@ impl Opened {
             inode: node.inode,
             time: node.created_at,
         };
-        let (mut listing, mut found_node, mut nodes) = (None, None, Vec::new());
+        let (mut listing, mut found_node, mut listed_node, mut nodes) = (None, None, None, Vec::new());
         let found = async {
             let mut all = Vec::new();
             if let Look::Within = look {
@@ -154,13 +159,15 @@ impl Opened {
                     false => None,
                 };
                 listing = watched.as_ref().and_then(Node::names_watch).map(Listing::Watched);
+                listed_node = watched.clone();
                 let mut entries = std::pin::pin!(match watched {
                     // The path may lead to another directory by now.
                     Some(directory) => client.files().list_found(&path, directory.inode).left_stream(),
                     None => client.files().list(&path).await?.right_stream(),
                 });
                 while let Some(entry) = entries.try_next().await?.filter(|_| all.len() <= MOST_NAMES) {
-                    nodes.extend(attempt.assignment.reuses.then(|| (entry.name.clone(), entry.node.clone())));
+                    let matters = attempt.assignment.reuses || entry.node.displaced().is_some();
+                    nodes.extend(matters.then(|| (entry.name.clone(), entry.node.clone())));
                     all.push(seen(entry.name, &entry.node));
                 }
                 listing.get_or_insert_with(|| {
@@ -194,7 +201,13 @@ impl Opened {
                 error => Err(error),
             },
         };
-        self.note_outputs(&attempt.assignment, &path, look, found_node.as_ref(), &nodes)?;
+        self.note_outputs(
+            &attempt.assignment,
+            &path,
+            look,
+            found_node.as_ref().or(listed_node.as_ref()),
+            &nodes,
+        )?;
         let inode = found_node.map(|node| node.inode);
         match (listing, &answer) {
             (Some(listing), _) => {

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use tablestack_protocol::exchange::Assignment;
 use tablestack_protocol::files::FileOp;
 use tablestack_protocol::growing::is_made_up;
+use tablestack_protocol::outside::Url;
 use tablestack_protocol::programs::Command;
 use tablestack_protocol::seals::{Imprint, Seal, SealedResult};
 use tablestack_protocol::{Name, Path, codec};
@@ -81,8 +82,9 @@ impl Recipe {
 }
 
 /// See [`Imprint::maker`].
-pub fn maker(task: &Assignment, input_folders: &[(String, Path)]) -> u32 {
-    let paths = BTreeSet::from_iter(input_folders.iter().map(|(_, path)| path.as_str()));
+pub fn maker(task: &Assignment, input_folders: &[(String, Path)], urls: &[(String, Url)]) -> u32 {
+    let urls = urls.iter().filter(|(name, _)| name.ends_with('/')).map(|(_, url)| url.as_str());
+    let paths = BTreeSet::from_iter(input_folders.iter().map(|(_, path)| path.as_str()).chain(urls));
     codec::checksum(&codec::encode(&(lasting_id(task), paths)))
 }
 

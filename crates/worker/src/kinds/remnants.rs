@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 use tablestack_protocol::exchange::Assignment;
 use tablestack_protocol::files::{FileOp, Node};
-use tablestack_protocol::remnants::{Reader, Sight, is_given};
+use tablestack_protocol::outside::name_of;
+use tablestack_protocol::remnants::{Reader, is_given};
 use tablestack_protocol::{Format, Inode, JobId, Path};
 
 /// The suffixes of a folder's nodes that a program is not shown.
@@ -44,7 +45,7 @@ impl<'a> Remnants<'a> {
     /// What the run that made the old outputs may have lacked. That run lacked what its job added later, but an output
     /// that was made again can be later too. No program is shown this view: only its seal is compared.
     pub fn hidden_before<'f>(&self, folder: &'f InputFolder, hides_later: bool) -> Option<Hidden<'f>> {
-        let (own, first) = (self.own_nodes(|_| true), self.old.sealed().next()?.top());
+        let (own, first) = (self.own_nodes(folder, |_| true), self.old.sealed().next()?.top());
         let writer = |node: &Node| node.writer().map(|(job, _)| job);
         let runs = [writer(first), first.last_job()];
         let is_later = |suffix: &str, node: &Node| {
@@ -60,7 +61,7 @@ impl<'a> Remnants<'a> {
 
     /// What a program that runs is not shown. If the folder holds a remnant, it fails before its work.
     pub fn hidden_from_run<'f>(&self, folder: &'f InputFolder) -> Result<Hidden<'f>, AttemptError> {
-        let own = self.own_nodes(|maker| maker == Some(self.maker));
+        let own = self.own_nodes(folder, |maker| maker == Some(self.maker));
         let hidden = hide(folder, |_, node| own.contains(&node.inode));
         if self.is_before14 {
             self.require_none_before14(folder, &hidden)?;
@@ -73,7 +74,7 @@ impl<'a> Remnants<'a> {
             old_output: self.old.sealed().next().map(|old| old.top()),
             is_reused: false,
         };
-        let seen = shown.iter().map(|(path, node)| (path.as_str(), *node, Sight::InFolder));
+        let seen = shown.iter().map(|(path, node)| (path.as_str(), *node, folder.sight()));
         reader.objection(seen).map_or(Ok(hidden), |why| Err(AttemptError::Failed(why)))
     }
 
@@ -84,7 +85,7 @@ impl<'a> Remnants<'a> {
         hidden: &Hidden<'_>,
     ) -> Result<(), AttemptError> {
         for (path, _) in self.outputs_shown(folder, hidden)? {
-            attempt.add_step(FileOp::Saw { path, sight: Sight::InFolder }).await?;
+            attempt.add_step(FileOp::Saw { path, sight: folder.sight() }).await?;
         }
         Ok(())
     }
@@ -114,22 +115,30 @@ impl<'a> Remnants<'a> {
     /// Fails if a later job has replaced something in the folder that this job may have made. The task's own outputs are
     /// no input.
     pub fn require_not_overtaken(&self, folder: &InputFolder) -> Result<(), AttemptError> {
-        let own = self.own_nodes(|_| true);
+        let own = self.own_nodes(folder, |_| true);
         let is_overtaken = |node: &Node| match self.reuses {
             true => node.has_overtaken(self.job),
             false => node.has_replaced_output_of(self.job),
         };
         let found = folder.tree.iter().find(|(_, node)| is_overtaken(node) && !own.contains(&node.inode));
         let Some((suffix, _)) = found else { return Ok(()) };
-        let path = path_within(&folder.path, suffix)?;
+        let path = name_of(path_within(&folder.path, suffix)?.as_str());
         Err(AttemptError::Failed(format!("it reads {path}, which a later job has replaced")))
     }
 
-    /// All the nodes of those old outputs whose maker `is_own`.
-    fn own_nodes(&self, is_own: impl Fn(Option<u32>) -> bool) -> BTreeSet<Inode> {
+    /// All the nodes of those old outputs whose maker `is_own`. A URL's folder also keeps what the task made before its
+    /// last run.
+    fn own_nodes(&self, folder: &InputFolder, is_own: impl Fn(Option<u32>) -> bool) -> BTreeSet<Inode> {
         let own =
             self.old.sealed().filter(|old| old.top().sealed().is_some_and(|it| is_own(it.imprint.maker)));
-        own.flat_map(|old| old.tree.values()).map(|node| node.inode).collect()
+        let older = folder.tree.iter().filter(|(suffix, node)| {
+            node.sealed().is_some_and(|it| it.claims.is_some() && it.imprint.maker == Some(self.maker))
+                && path_within(&folder.path, suffix).is_ok_and(|path| self.old.covers(&path))
+        });
+        own.flat_map(|old| old.tree.values())
+            .chain(older.map(|(_, node)| node))
+            .map(|node| node.inode)
+            .collect()
     }
 }
 

@@ -3,8 +3,8 @@
 //! The attempt then commits like any other. The commit checks that the inputs and the outputs are still the versions
 //! that were compared, and marks the outputs as this job's, so that no earlier job replaces them.
 
+use super::copies::{self, find_copy};
 use super::exports;
-use super::imports::find_copy;
 use super::input_folders::{InputFolder, Tree, expect_tree, list_within, path_within};
 use super::recipe::{Product, Recipe};
 use crate::attempt::{Attempt, AttemptError};
@@ -14,7 +14,7 @@ use tablestack_client::Error;
 use tablestack_protocol::capture::Captured;
 use tablestack_protocol::content::Content;
 use tablestack_protocol::files::{FileError, Node};
-use tablestack_protocol::outside::Url;
+use tablestack_protocol::outside::{Url, is_copy};
 use tablestack_protocol::path::ancestors;
 use tablestack_protocol::seals::{Imprint, SealedResult};
 use tablestack_protocol::{Format, JobId, Path, Time, codec};
@@ -66,7 +66,7 @@ impl OldOutputs {
         self.found.iter().filter(|old| old.top().sealed().is_some())
     }
 
-    /// Those that a program replaces under the rules of reuse. It [clears](exports::clear_copies) the others as in any job.
+    /// Those that the commit replaces only if it is told their versions. It decides about the [others](copies) by itself.
     fn inside(&self) -> impl Iterator<Item = &OldOutput> {
         self.found.iter().filter(|old| old.url.is_none())
     }
@@ -74,6 +74,11 @@ impl OldOutputs {
     /// The latest job that has made or reused one of those.
     pub fn last_job(&self) -> Option<JobId> {
         self.inside().filter_map(|old| old.top().last_job()).max()
+    }
+
+    /// Whether `path` lies at or below one of them.
+    pub fn covers(&self, path: &Path) -> bool {
+        self.node_at(path).is_some()
     }
 
     /// The old node at `path`, or else the old folder in which `path` lies.
@@ -124,7 +129,7 @@ impl OldOutputs {
         for OldOutput { path, tree, .. } in &self.found {
             expect_tree(attempt, path, tree).await?;
         }
-        let displaced = imprints().find_map(|it| it?.displaced);
+        let displaced = self.inside().find_map(|old| old.top().displaced());
         // Format 12 has no field for the executable that is trusted, so the seal must cover it from now on.
         let seal = match Format::agreed().has::<13>() {
             true => sealed.seal,
@@ -136,7 +141,10 @@ impl OldOutputs {
                 seal,
                 hash: None,
                 maker: Some(maker),
-                displaced,
+                displaced: match is_copy(&product.path) {
+                    true => self.node_at(&product.path).and_then(Node::displaced),
+                    false => displaced,
+                },
                 executable,
                 first_displaced,
                 folder_files: None,
@@ -227,11 +235,15 @@ impl OldOutput {
         name: String,
         path: Path,
     ) -> Result<Option<OldOutput>, AttemptError> {
-        let node = match &url {
-            Some(url) => find_copy(attempt, url).await?,
-            None => attempt.look_up(path.clone()).await.map_err(blame)?,
-        };
-        let Some(mut node) = node else { return Ok(None) };
+        if let Some(url) = url {
+            let Some(top) = find_copy(attempt, &url).await? else { return Ok(None) };
+            // Other tasks may write into the same folder.
+            let seal_of = |node: &Node| node.sealed().map(|it| it.imprint.seal);
+            let seal = seal_of(&top);
+            let tree = copies::list(attempt, &url, top, |it| seal.is_some() && seal_of(it) == seal).await?;
+            return Ok(Some(OldOutput { name, path, tree, url: Some(url) }));
+        }
+        let Some(mut node) = attempt.look_up(path.clone()).await.map_err(blame)? else { return Ok(None) };
         let mut tree = Tree::new();
         if node.is_directory() && node.sealed().is_some() {
             let Some(watched) = attempt.watch(path.clone()).await.map_err(blame)? else { return Ok(None) };

@@ -58,6 +58,7 @@ mod thrashing;
 mod transplants;
 mod two_names;
 mod uploads;
+mod url_copies;
 mod values;
 mod versions;
 mod volume_moves;

@@ -1,6 +1,7 @@
 //! Planning a transaction: working out its changes, without making them.
 
 mod ceilings;
+mod claims;
 mod copies;
 mod listings;
 mod mounts;
@@ -111,6 +112,10 @@ pub(crate) struct Plan<'a, 'p> {
     /// See [`Plan::replace_stale`].
     replaces_stale_but: Option<BTreeSet<Inode>>,
     is_program: bool,
+    /// Whether this is the commit of a program or an export.
+    pub has_seals: bool,
+    /// The [copies](claims) that the plan has written over, until it has sealed the new ones.
+    replaced_copies: BTreeMap<&'p str, Node>,
     /// The files and watched directories whose versions a step has expected.
     expected: BTreeSet<Inode>,
     listed: BTreeMap<Inode, Listed>,
@@ -153,6 +158,8 @@ impl<'a, 'p> Plan<'a, 'p> {
             has_expected_version: false,
             replaces_stale_but: None,
             is_program: false,
+            has_seals: false,
+            replaced_copies: BTreeMap::new(),
             expected: BTreeSet::new(),
             listed: BTreeMap::new(),
             temporary_folders: Vec::new(),
@@ -317,6 +324,7 @@ impl<'a, 'p> Plan<'a, 'p> {
     }
 
     fn write(&mut self, path: &'p Path, content: &Content, replace: bool) -> Result<(), Halt> {
+        let replace = replace || self.has_seals && self.replaces_copy(path)?;
         let (key, replaced) = self.vacate(path, true, replace)?;
         self.add_version(path, key, content.clone(), replaced);
         Ok(())

@@ -38,7 +38,7 @@ impl<'p> Plan<'_, 'p> {
         old.first_job().zip(latest)
     }
 
-    pub(super) fn seal(&mut self, path: &'p Path, imprint: Imprint) -> Result<(), Halt> {
+    pub(super) fn seal(&mut self, path: &'p Path, mut imprint: Imprint) -> Result<(), Halt> {
         let Some((job, _)) = self.writer.or_broken("only a task seals") else { return Ok(()) };
         let (key, Found { mut node, .. }) = self.existing_or_temporary(path.as_str(), Need::Write)?;
         // A later job that reuses a temporary output takes it over, as if it had replaced it by the same bytes.
@@ -53,6 +53,7 @@ impl<'p> Plan<'_, 'p> {
             self.note_name(&key);
             self.changes.deleted.push(mem::replace(&mut node, receipt));
         }
+        let claims = self.claim(path, &node, &mut imprint);
         let job = node.sealed().map_or(job, |earlier| earlier.job.max(job));
         let (first, lead_micros) = (node.first_version(), node.lead_micros());
         let unix = node.unix().cloned().map(Box::new);
@@ -70,6 +71,7 @@ impl<'p> Plan<'_, 'p> {
             temporary_of: None,
             also_read_by: Box::default(),
             may_be_partial: self.may_be_partial,
+            claims,
         };
         self.changes.rows.insert(key, Some(Node { mark: Mark::Sealed(Box::new(sealed)), ..node }));
         Ok(())

@@ -1,0 +1,105 @@
+"""URLs follow the rules of cluster files: for the order of jobs, for readers, and for what earlier runs have left."""
+
+import pytest
+from conftest import eventually
+from test_folders import unexported
+from test_tasks import submit, task
+
+SUM = "cat $(find in -type f) | awk '{n += $1} END {print n}'"
+
+
+def held(cluster, tmp_path, script, outputs):
+    """A job whose program runs, and the file that lets it end."""
+    began, gate = tmp_path / "began", tmp_path / "gate"
+    wait = f"touch {began}; until [ -e {gate} ]; do sleep 0.05; done"
+    name = submit(cluster, [task("t", f"{script}; {wait}", outputs=outputs)])
+    eventually(began.exists)
+    return name, gate
+
+
+def test_no_job_publishes_a_cancelled_jobs_bytes(cluster, place, tmp_path):
+    (tmp_path / "bad").mkdir()
+    good, _ = unexported(cluster, tmp_path, "echo good >out", {"out": place / "x"})
+    bad, _ = unexported(cluster, tmp_path / "bad", "echo bad >out", {"out": place / "x"})
+    cluster("job", "cancel", bad)
+    cluster("job", "resume", good)
+    assert "a later job has made" in cluster("job", "wait", good, code=1)
+    assert place.get("x") is None
+
+
+def test_an_object_stays_a_later_jobs_though_a_third_writes_its_folder(cluster, place, tmp_path):
+    slow, gate = held(cluster, tmp_path, "echo old >out", {"out": place / "d/a"})
+    for name in "ab":
+        cluster.run([task("t", f"mkdir out; echo new >out/{name}", outputs={"out/": place / "d"})])
+    gate.touch()
+    assert "a later job has made" in cluster("job", "wait", slow, code=1)
+    assert place.get("d/a") == b"new\n"
+
+
+@pytest.mark.parametrize("inputs", [{"in": "d/y/reads"}, {"in/": "d/y"}])
+def test_a_reader_gets_no_file_that_its_writer_no_longer_makes(cluster, place, inputs):
+    def job(names):
+        make = f"for it in {names}; do mkdir -p out/$it; echo >out/$it/reads; done"
+        read = task("r", "true", {name: place / it for name, it in inputs.items()}, after="w")
+        return [task("w", make, outputs={"out/": place / "d"}), read]
+
+    cluster.run(job("x y"))
+    assert "in this job's output" in cluster.run(job("x"), code=1)
+
+
+def test_a_dropped_tasks_object_is_no_input_unless_it_is_given(cluster, place):
+    def job(ids):
+        writers = [task(it, f"echo {it} >out", outputs={"out": place / f"parts/{it}"}) for it in ids]
+        return [*writers, task("all", "cat in/* >out", {"in/": place / "parts"}, {"out": place / "all"}, ids)]
+
+    cluster.run(job("abc"))
+    assert f"it reads {place / 'parts/c'}, which an earlier job left" in cluster.run(
+        job("ab"), "--reuse", code=1
+    )
+    cluster.run(job("ab"), "--reuse", f"--given={place / 'parts/c'}")
+
+
+@pytest.mark.parametrize("output", [("out/n", "d/total"), ("out/n", "d/sub/total"), ("out/", "d/sub")])
+def test_an_input_folder_hides_a_programs_own_old_objects(cluster, place, output):
+    tasks = [task("t", f"mkdir out; {SUM} >out/n", {"in/": place / "d"}, {output[0]: place / output[1]})]
+    total = output[1] + "/n" * (output[0] == "out/")
+    for number in 1, 2, 3:
+        place.put(f"d/{number}", b"1\n")
+        assert [cluster.run(tasks, "--reuse")["reused"] for _ in range(2)] == [0, 2]
+        assert place.get(total) == b"%d\n" % number
+
+
+def test_a_job_that_reuses_replaces_no_input(cluster, place):
+    place.put("x", b"1\n2\n")
+    tasks = [task("t", "tail -n +2 in >out", {"in": place / "x"}, {"out": place / "x"})]
+    assert "the task reads it" in cluster.run(tasks, "--reuse", code=1)
+    assert place.get("x") == b"1\n2\n"
+
+
+def test_a_later_jobs_reuse_hides_nothing_from_a_job_that_only_reads(cluster, place, tmp_path):
+    def day(name):
+        return [task("t", f"mkdir out; echo {name} >out/{name}", outputs={"out/": place / "d"})]
+
+    cluster.run(day("monday"))
+    cluster.run(day("tuesday"))
+    wait = task("w", f"until [ -e {tmp_path}/gate ]; do sleep 0.05; done")
+    merge = submit(
+        cluster, [wait, task("r", "cat in/* >out", {"in/": place / "d"}, {"out": place / "all"}, "w")]
+    )
+    assert cluster.run(day("tuesday"), "--reuse")["reused"] == 2
+    (tmp_path / "gate").touch()
+    cluster("job", "wait", merge)
+    assert place.get("all") == b"monday\ntuesday\n"
+
+
+@pytest.mark.parametrize("is_reversed", [False, True])
+@pytest.mark.parametrize("linked", [("out/latest/x", "latest/x"), ("out/latest/", "latest"), ("out/", "")])
+def test_a_link_does_not_let_an_earlier_job_win(cluster, disk, tmp_path, linked, is_reversed):
+    (disk.path / "run7").mkdir()
+    (disk.path / "latest").symlink_to("run7")
+    outputs = [{linked[0]: disk / linked[1]}, {"out/latest/x": disk / "run7/x"}][:: -1 if is_reversed else 1]
+    slow, gate = held(cluster, tmp_path, "mkdir -p out/latest; echo old >out/latest/x", outputs[0])
+    cluster.run([task("t", "mkdir -p out/latest; echo new >out/latest/x", outputs=outputs[1])])
+    gate.touch()
+    assert "a later job has made" in cluster("job", "wait", slow, code=1)
+    assert disk.get("run7/x") == b"new\n"
