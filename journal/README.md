@@ -220,6 +220,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Leads about roles](leads-about-roles.md) | Which are rights on purpose, and why the others got no fix | reasoning |
 | [Private content](private-content.md) | Messages, values and logs on a blob log are encrypted under a key in their row | reasoning |
 | [One pickle](one-pickle.md) | A function and its arguments travel together, and nobody inspects users' objects | measured |
+| [Lost scratch writes](lost-scratch-writes.md) | The cache is synced, and an empty overlay tells a keeper of any other loss | reasoning |
+| [Like a pool](like-a-pool.md) | Eight admitted flaws are no bugs, since a process pool or a shell shares them | measured |
 | [Ids and resuming](ids-and-resuming.md) | An id's second use is an error, unless the job is being resumed | reasoning |
 | [Open output](open-output.md) | An interpreter that has a file open for writing exits as a program does | measured |
 | [Remnants](remnants.md) | Under `--reuse`, another job's output is refused unless it is given, or a fact shows that it is an input | reasoning |

@@ -16,6 +16,7 @@ const AS_LINES: &str = "To make each whole line an item, name the file .txt";
 /// Blank lines are left out.
 pub fn read(path: &Path) -> anyhow::Result<Items> {
     let place = |number| format!("cannot read line {number} of {}", path.display());
+    let is_csv = path.to_string_lossy().to_lowercase().trim_end_matches(".gz").ends_with(".csv");
     let mut lines = Vec::new();
     for (number, line) in (1..).zip(decode(Input::open(path)?)?.lines()) {
         let line = line.with_context(|| place(number))?;
@@ -24,9 +25,11 @@ pub fn read(path: &Path) -> anyhow::Result<Items> {
             "{}: it has a NUL; save the list as UTF-8, one item a line",
             place(number)
         );
-        lines.extend(item(number, &line));
+        // In a table, a first tab may end an empty cell.
+        let margin = if is_csv && line.starts_with('\t') { "\t" } else { "" };
+        lines.extend(item(number, &line).map(|(number, text)| (number, format!("{margin}{text}"))));
     }
-    if path.to_string_lossy().to_lowercase().trim_end_matches(".gz").ends_with(".csv") {
+    if is_csv {
         return values_of_csv(lines).map_err(|flaw| anyhow::anyhow!("{}: {}", place(flaw.line), flaw.cause));
     }
     let padded = |separator| Table::read(separator, &lines).and_then(|table| table.only_column()).ok();

@@ -123,3 +123,15 @@ def test_the_scaler_keeps_its_ceiling_and_backs_off(bare, tmp_path):
         scaler.wait()
     signs = (tmp_path / "counts").read_text().split()
     assert max(signs[:end].count("+") - signs[:end].count("-") for end in range(len(signs))) == 2
+
+
+def test_the_scaler_starts_no_worker_for_a_paused_job(bare, tmp_path):
+    for name, tasks in ("paused", "1-6"), ("other", "1-2"):
+        bare("exec", "--no-wait", f"--name={name}", f"--array={tasks}", "--", "true")
+    bare("job", "pause", "paused")
+    path = f"{Path(PROGRAM).parent}:{os.environ['PATH']}"
+    settings = os.environ | {"TABLESTACK_CLUSTER": str(bare.access), "PATH": path}
+    with subprocess.Popen([SCALER, "1", "1", "true"], env=settings, stderr=subprocess.PIPE) as scaler:
+        said = scaler.stderr.readline()
+        scaler.terminate()
+    assert b"since 2 slots are wanted" in said

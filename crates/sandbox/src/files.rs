@@ -38,11 +38,12 @@ impl Fingerprint {
     }
 }
 
-pub fn append(folder: &Path, piece: &InputPiece) -> io::Result<()> {
+/// Returns the file, unless the piece is a folder.
+pub fn append(folder: &Path, piece: &InputPiece) -> io::Result<Option<File>> {
     let InputPiece { name, offset, bytes, time } = piece;
     make_parents(folder, name)?;
     if name.ends_with('/') {
-        return Ok(());
+        return Ok(None);
     }
     let mut file =
         File::options().create_new(*offset == 0).append(true).mode(MODE).open(folder.join(name))?;
@@ -50,7 +51,8 @@ pub fn append(folder: &Path, piece: &InputPiece) -> io::Result<()> {
         return Err(io::Error::other("something else has changed it"));
     }
     file.write_all(bytes)?;
-    time.map_or(Ok(()), |time| file.set_modified(UNIX_EPOCH + Duration::from_micros(time.0)))
+    time.map_or(Ok(()), |time| file.set_modified(UNIX_EPOCH + Duration::from_micros(time.0)))?;
+    Ok(Some(file))
 }
 
 pub fn make_parents(folder: &Path, name: &str) -> io::Result<()> {
@@ -84,7 +86,7 @@ mod tests {
         let write = |offset, text: &'static str| {
             append(folder.path(), &InputPiece { name: "a/in".into(), offset, bytes: text.into(), time: None })
         };
-        write(0, "one").and_then(|()| write(3, "two")).unwrap();
+        write(0, "one").and_then(|_| write(3, "two")).unwrap();
         assert!(write(0, "again").is_err() && write(3, "again").is_err());
         assert_eq!(fs::read(folder.path().join("a/in")).unwrap(), b"onetwo");
     }

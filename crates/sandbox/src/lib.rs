@@ -10,6 +10,7 @@
 //! - `pool` is the worker's side. Keepers are used again, so a task costs no process but its own.
 //! - `talk` is what the two say to each other.
 //! - `cache` keeps large inputs for all of a machine's workers, `supply` is an attempt's way to it, and `files` writes them.
+//! - `room` keeps ended programs and the cache from filling the disk.
 //! - `memory_files` are how interpreters share a large value.
 //! - `timer` tells the keeper when the lease may have ended.
 //! - `printout` holds what a running program has printed.
@@ -31,6 +32,7 @@ mod pool;
 mod printout;
 mod reaper;
 mod remains;
+mod room;
 mod saves;
 mod secrets;
 mod supply;

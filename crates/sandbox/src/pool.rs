@@ -6,6 +6,7 @@ use crate::keeper::cannot;
 use crate::memory_files::{Anonymous, Socket};
 use crate::printout::{Pipes, Told};
 use crate::reaper::Process;
+use crate::room::{Promise, Room};
 use crate::saves::Callers;
 use crate::secrets::{Above, Survey, Tethers};
 use crate::supply::Supply;
@@ -24,6 +25,8 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path;
 use std::process::{self, Stdio};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, Once, OnceLock, PoisonError, Weak};
 use std::thread::{self, ThreadId};
 use std::time::{Duration, Instant};
@@ -95,6 +98,8 @@ struct Pool {
     user: Option<u32>,
     /// Whether this system allows secrets to be hidden, as the first keeper found.
     can_hide: OnceLock<bool>,
+    /// The most free bytes that a keeper has found on the scratch disk.
+    most_room: AtomicU64,
 }
 
 impl Keepers {
@@ -132,6 +137,7 @@ impl Keepers {
             warden: Warden::new()?,
             user: user_id,
             can_hide: OnceLock::new(),
+            most_room: AtomicU64::new(0),
         })))
     }
 
@@ -158,7 +164,9 @@ impl Keepers {
 impl Sandboxes for Keepers {
     async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError> {
         while let Some(mut keeper) = self.0.take_idle() {
-            if let Ok(Ok(Ok(true))) = timeout(CLEANING, keeper.ask(&Request::Open)).await {
+            if let Ok(Ok(Ok(true))) =
+                timeout(CLEANING, keeper.ask(&Request::Open { is_resident: false })).await
+            {
                 return Ok(Box::new(self.0.hire(keeper)));
             }
         }
@@ -186,6 +194,14 @@ impl Sandboxes for Keepers {
         Ok(Resident { line, hatch, printout, ended, watchdog, secrets, saves })
     }
 
+    fn promise_room(&self, megabytes: u32) -> Box<dyn Send + Sync> {
+        Box::new(Promise::new(self.0.cache.clone(), megabytes))
+    }
+
+    async fn keep_promises(&self) {
+        self.0.keep_promises().await;
+    }
+
     fn memory_file(&self) -> io::Result<Box<dyn MemoryFile>> {
         Ok(Box::new(Anonymous::new()?))
     }
@@ -202,6 +218,17 @@ impl Sandboxes for Keepers {
 impl Pool {
     fn settings(&self) -> Settings {
         self.tethers.follow(self.settings.clone())
+    }
+
+    fn has_promised(&self) -> bool {
+        self.cache.promised.load(Relaxed) > 0
+    }
+
+    async fn keep_promises(&self) {
+        if self.has_promised() {
+            let cache = self.cache.clone();
+            let _ = tokio::task::spawn_blocking(move || cache.keep_promises()).await;
+        }
     }
 
     fn idle(&self) -> MutexGuard<'_, VecDeque<(Keeper, Instant)>> {
@@ -225,6 +252,8 @@ impl Pool {
             keeper: Some(keeper),
             supply: Supply::new(self.cache.clone()),
             is_running: false,
+            is_cramped: false,
+            is_cleared: false,
             unconfirmed_bytes: 0,
             doubt: None,
             small_outputs: HashMap::new(),
@@ -236,7 +265,7 @@ impl Pool {
     async fn hire_new(self: &Arc<Pool>, output: Option<&OwnedFd>) -> Result<Hired, SandboxError> {
         for _ in 0..STARTS {
             let mut hired = self.hire(self.start(output).await?);
-            if hired.ask(Request::Open).await? {
+            if hired.ask(Request::Open { is_resident: output.is_some() }).await? {
                 return Ok(hired);
             }
             drop(hired.keeper.take());
@@ -350,6 +379,8 @@ struct Hired {
     timer: Arc<Timer>,
     /// Whether the attempt has yet to hear that its program has ended.
     is_running: bool,
+    is_cramped: bool,
+    is_cleared: bool,
     unconfirmed_bytes: usize,
     /// Set while a program's success has yet to be confirmed.
     doubt: Option<Doubt>,
@@ -375,7 +406,8 @@ impl Hired {
 
     async fn await_program(&mut self, request: Request) -> Result<Ended, SandboxError> {
         let has_outputs = matches!(request, Request::Run(_));
-        let ended: Ended = self.ask(request).await?;
+        let (ended, room): (Ended, Room) = self.ask(request).await?;
+        self.is_cramped = room.is_short(self.pool.most_room.fetch_max(room.before, Relaxed));
         // A shell passes on the signal that ended its command as a code.
         let by_signal = matches!(ended.exit, Exit::Signal(_) | Exit::Code(129..));
         let Ended { doubt: lasts, without_handler, .. } = ended;
@@ -424,6 +456,16 @@ impl Hired {
         }
         let unsaved = (!is_saved && ended.exit == Exit::Code(0)).then_some(Unfinished::Unsaved);
         Ok(Ended { leftovers: ended.leftovers.or(unsaved), ..ended })
+    }
+
+    /// Comes when nothing more is wanted of the folder. See [`room`](crate::room).
+    async fn finish(&mut self) -> Result<(), SandboxError> {
+        let is_sound = self.supply.confirm().await;
+        if self.is_cramped || self.pool.has_promised() {
+            self.is_cleared = self.ask::<()>(Request::Clear).await.is_ok();
+            self.supply = Supply::new(self.pool.cache.clone());
+        }
+        is_sound
     }
 
     async fn dismiss(&mut self) {
@@ -499,15 +541,26 @@ impl Sandbox for Hired {
 
     async fn run(&mut self, command: Command) -> Result<Ended, SandboxError> {
         let limit = command.timeout.map_or(Duration::MAX, |limit| limit.saturating_add(OVERDUE));
+        // By now the attempt has locked the entries that it needs.
+        self.pool.keep_promises().await;
         if let Ok(ended) = timeout(limit, self.run_program(Request::Run(command))).await {
-            return self.await_saves(ended).await;
+            let ended = self.await_saves(ended).await?;
+            if ended.exit != Exit::Code(0) || ended.leftovers.is_some() {
+                self.finish().await?;
+            }
+            return Ok(ended);
         }
         self.dismiss().await;
         Err(SandboxError::Failed("it timed out, and the process that kept its program did not answer".into()))
     }
 
     async fn confirm(&mut self) -> Result<(), SandboxError> {
-        self.dispel_doubt().await
+        self.dispel_doubt().await?;
+        self.finish().await
+    }
+
+    fn is_cramped(&self) -> bool {
+        self.is_cramped
     }
 
     async fn list(&mut self, folder: &str, is_first: bool) -> Result<Vec<String>, SandboxError> {
@@ -537,9 +590,9 @@ impl Drop for Hired {
     /// A keeper that is in the middle of something is hung up on, which ends its program. An attempt that was
     /// stopped while it ran waits for that keeper to be [gone](Watchdog::gone).
     fn drop(&mut self) {
-        let close = talk::frame(&Request::Close);
+        let close = if self.is_cleared { Vec::new() } else { talk::frame(&Request::Close) };
         if let Some(mut keeper) = self.keeper.take().filter(|keeper| !keeper.owes_answer && !self.is_running)
-            && keeper.requests.try_write(&close).is_ok_and(|len| len == close.len())
+            && (close.is_empty() || keeper.requests.try_write(&close).is_ok_and(|len| len == close.len()))
         {
             keeper.unsent.clear();
             self.pool.idle().push_back((keeper, Instant::now()));

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 use tablestack_worker::sandbox::{InputPiece, LargeInput, SandboxError};
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use tokio::time::sleep;
 
 /// The pause between two looks at an entry that another attempt fills doubles from the first of these to the second.
@@ -15,11 +15,13 @@ const PAUSES: (Duration, Duration) = (Duration::from_millis(1), Duration::from_m
 pub struct Supply {
     cache: Arc<Cache>,
     holder: Option<Box<Holder>>,
+    /// The entries that it has filled are synced while its program runs.
+    sealings: Vec<JoinHandle<io::Result<()>>>,
 }
 
 impl Supply {
     pub fn new(cache: Arc<Cache>) -> Supply {
-        Supply { cache, holder: None }
+        Supply { cache, holder: None, sealings: Vec::new() }
     }
 
     /// Whether the cache has the input. If the cache is unusable, the attempt does without it.
@@ -56,8 +58,26 @@ impl Supply {
     }
 
     pub async fn seal(&mut self) -> Result<(), SandboxError> {
-        let sealed = if self.is_filling() { self.with_holder(Holder::seal).await } else { Ok(()) };
-        sealed.map_err(cannot(format_args!("keep an input in {}", self.cache.folder.display())))
+        if self.is_filling() {
+            let unsealed = self.with_holder(Holder::finish).await.map_err(|error| self.cannot_keep(error))?;
+            self.sealings.push(spawn_blocking(|| unsealed.seal()));
+        }
+        Ok(())
+    }
+
+    /// Fails if the disk has not kept an entry that this attempt has filled. Its program may have read other bytes.
+    pub async fn confirm(&mut self) -> Result<(), SandboxError> {
+        while let Some(sealing) = self.sealings.pop() {
+            sealing
+                .await
+                .unwrap_or_else(|error| Err(error.into()))
+                .map_err(|error| self.cannot_keep(error))?;
+        }
+        Ok(())
+    }
+
+    fn cannot_keep(&self, error: io::Error) -> SandboxError {
+        cannot(format_args!("keep an input in {}", self.cache.folder.display()))(error)
     }
 
     async fn with_holder<T: Send + 'static>(

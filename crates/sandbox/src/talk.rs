@@ -24,13 +24,13 @@ pub type News = [Vec<Excerpt>; 2];
 pub enum Request {
     /// Comes first. Answer: why the secrets could not be hidden, if so, and then the keeper ends.
     Begin { settings: Settings, folder: PathBuf, cache: PathBuf },
-    /// Makes a fresh folder. Answer: `false` if the secrets or the mounts have changed, so that another keeper must.
-    Open,
+    /// Makes a fresh folder. Answer: `false` if the secrets or the mounts have changed, or the disk has lost a write, so that another keeper must.
+    Open { is_resident: bool },
     /// The piece's `len` bytes follow the frame. If it fails, that is the answer to the next request that has one.
     Append { piece: InputPiece, len: usize },
     /// Adds inputs from the cache to the folder. It comes at most once for a program. Answer: `()`.
     Give(Vec<Cached>),
-    /// Answer: [`Ended`](tablestack_worker::sandbox::Ended).
+    /// Answer: [`Ended`](tablestack_worker::sandbox::Ended), and [`Room`](crate::room::Room).
     Run(Command),
     /// Like `Run`, but the program's standard input is the keeper's standard output.
     RunResident(Command),
@@ -42,6 +42,8 @@ pub enum Request {
     Read { name: String, offset: u64, len: usize },
     /// Answer: `()`, which shows that the keeper lives.
     Ping,
+    /// Clears the folder away, and keeps no input for the next program. Answer: `()`.
+    Clear,
     /// Clears the folder away.
     Close,
 }

@@ -49,6 +49,12 @@ pub trait Sandboxes: Send + Sync {
     async fn open(&self) -> Result<Box<dyn Sandbox>, SandboxError>;
     /// Starts a program that serves one task after another, in a sandbox of its own.
     async fn start_resident(&self, command: Command) -> Result<Resident, SandboxError>;
+    /// Counts a task's `disk_mb` as promised, until the answer is dropped.
+    fn promise_room(&self, _megabytes: u32) -> Box<dyn Send + Sync> {
+        Box::new(())
+    }
+    /// Frees the promised room of what is only kept in case. [`Sandbox::run`] does that by itself.
+    async fn keep_promises(&self) {}
     fn memory_file(&self) -> io::Result<Box<dyn MemoryFile>> {
         Err(io::ErrorKind::Unsupported.into())
     }
@@ -148,7 +154,12 @@ pub trait Sandbox: Send {
     /// Returns once the program and all that it started have gone, and its [`Saves`] are settled.
     async fn run(&mut self, command: Command) -> Result<Ended, SandboxError>;
     /// Fails if a program that seemed to succeed may have stopped early, for a signal: see [`signal_wait`].
+    /// It comes last, and waits until the folder has gone if another task may need its room.
     async fn confirm(&mut self) -> Result<(), SandboxError>;
+    /// Whether the program has left so little room on the disk that the next must wait until this folder has gone.
+    fn is_cramped(&self) -> bool {
+        false
+    }
     /// The first or the next names in a folder that the program has left, at any depth, or none if there are no more.
     /// They are relative to that folder, and a folder's ends in `/`.
     async fn list(&mut self, folder: &str, is_first: bool) -> Result<Vec<String>, SandboxError>;

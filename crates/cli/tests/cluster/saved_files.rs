@@ -73,6 +73,7 @@ fn a_table_of_one_column_gives_its_values_and_a_wider_one_an_error() {
         ("\"liver\";\"1\"\nlung;2\n", 1, "second column"),
         ("liver\t1\nlung\t2\n", 1, "second column"),
         (",liver\n,lung\n", 1, "second column"),
+        ("liver\t\n\tlung\n", 2, "second column"),
         ("liver\nlung, left\n", 2, "second column"),
         ("sep=|\nliver|1\n", 2, "second column"),
         ("liver;;\nlung\n", 2, "unequal width"),

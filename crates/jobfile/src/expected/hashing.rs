@@ -98,8 +98,10 @@ impl Sum {
     fn run(&self, program: &Program, mut hasher: Hasher, known: &Known) -> Result<Outcome, Error> {
         let task = &self.task.id;
         let scratch = known.scratch.ok_or_else(|| Error::Unpredictable(task.clone()))?;
-        let outputs = programs::run(scratch, task, program, &self.reads, self.files.clone())
-            .map_err(|cause| Error::ProgramFails { task: task.clone(), cause })?;
+        let (slots, memory_mb) = (self.task.slots, self.task.needs.amounts.memory_mb);
+        let outputs =
+            programs::run(scratch, task, slots, memory_mb, program, &self.reads, self.files.clone())
+                .map_err(|cause| Error::ProgramFails { task: task.clone(), cause })?;
         outputs.iter().for_each(|(hash, _)| _ = hasher.update(hash));
         Ok(self.outcome(hasher.finalize().into(), outputs))
     }

@@ -2,12 +2,12 @@
 
 use blake3::Hasher;
 use std::fs::{self, File, Permissions};
-use std::io;
 use std::ops::Range;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::process::{Command, Stdio};
-use tablestack_protocol::programs::Program;
+use std::{env, io};
+use tablestack_protocol::programs::{Program, default_variables};
 
 /// Whether all that it reads and writes are single files of the cluster.
 pub(super) fn has_only_files(program: &Program) -> bool {
@@ -20,6 +20,8 @@ pub(super) fn has_only_files(program: &Program) -> bool {
 pub(super) fn run(
     scratch: &Path,
     id: &str,
+    slots: u32,
+    memory_mb: u32,
     program: &Program,
     inputs: &[usize],
     outputs: Range<usize>,
@@ -33,7 +35,15 @@ pub(super) fn run(
     }
     let (name, arguments) = program.command.argv.split_first().ok_or(io::ErrorKind::InvalidInput)?;
     let mut command = Command::new(name);
-    command.args(arguments).envs(program.command.env.iter().cloned()).env("TABLESTACK_TASK", id);
+    let (own, slots) = (&program.command.env, slots.to_string());
+    let is_set = |name: &str| {
+        own.iter().any(|(it, _)| it == name) || env::var_os(name).is_some_and(|it| !it.is_empty())
+    };
+    command.args(arguments).envs(default_variables(Some(&slots), is_set)).envs(own.iter().cloned());
+    command.envs([("TABLESTACK_TASK", id), ("TABLESTACK_ATTEMPT", "1"), ("TABLESTACK_SLOTS", &slots)]);
+    if memory_mb > 0 {
+        command.env("TABLESTACK_MEMORY_MB", memory_mb.to_string());
+    }
     let status = command
         .current_dir(&folder)
         .stdin(Stdio::null())

@@ -12,6 +12,30 @@ use std::time::Duration;
 use tablestack_schema::Row;
 use tablestack_wire::Since;
 
+/// Most libraries fall back on this variable when their own is not set.
+const THREADS: &str = "OMP_NUM_THREADS";
+const LIBRARY_THREADS: [&str; 6] = [
+    "OPENBLAS_NUM_THREADS",
+    "MKL_NUM_THREADS",
+    "NUMEXPR_NUM_THREADS",
+    "NUMBA_NUM_THREADS",
+    "RAYON_NUM_THREADS",
+    "POLARS_MAX_THREADS",
+];
+/// Tasks that share out keys by Python's `hash` must agree on each key's hash.
+const HASH_SEED: (&str, &str) = ("PYTHONHASHSEED", "0");
+
+/// The variables that a program of so many `slots` gets, unless its task or its worker has set them.
+pub fn default_variables(slots: Option<&str>, is_set: impl Fn(&str) -> bool) -> Vec<(&'static str, &str)> {
+    let mut variables = vec![HASH_SEED];
+    // A library's own variable would overrule the user's `OMP_NUM_THREADS`.
+    if let Some(slots) = slots.filter(|_| !is_set(THREADS)) {
+        variables.extend(LIBRARY_THREADS.into_iter().chain([THREADS]).map(|name| (name, slots)));
+    }
+    variables.retain(|(name, _)| !is_set(name));
+    variables
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Program {
     pub command: Command,

@@ -1,6 +1,7 @@
 //! What one attempt holds of the cache: the entries that it uses, and the one that it fills.
 
 use super::locks::{Lock, Locks};
+use super::written::Written;
 use super::{Cache, LAYER, SEAL, WORKING, entry_name};
 use crate::files::{self, Fingerprint};
 use crate::litter::remove_folder;
@@ -72,7 +73,7 @@ pub enum Lookup {
 pub struct Holder {
     cache: Arc<Cache>,
     key: [u8; 32],
-    locks: Locks,
+    locks: Arc<Locks>,
     pub found: Vec<Cached>,
     filling: Option<Filling>,
     wait: Option<Wait>,
@@ -82,6 +83,25 @@ struct Filling {
     entry: String,
     name: String,
     bytes: u64,
+    written: Written,
+}
+
+/// An entry that is whole in memory, and that only its own attempt may use so far.
+#[must_use]
+pub struct Unsealed {
+    locks: Arc<Locks>,
+    folder: PathBuf,
+    cached: Cached,
+    written: Written,
+}
+
+impl Unsealed {
+    /// Lets others use the entry, once the disk has said that it has kept the bytes.
+    pub fn seal(mut self) -> io::Result<()> {
+        self.written.sync()?;
+        fs::write(self.folder.join(SEAL), codec::encode(&self.cached.seal))?;
+        self.locks.set(&self.cached.entry, Lock::Shared).map(drop)
+    }
 }
 
 struct Wait {
@@ -92,7 +112,7 @@ struct Wait {
 
 impl Holder {
     pub fn new(cache: Arc<Cache>) -> io::Result<Holder> {
-        let (key, locks) = (cache.join()?, Locks::of(&cache.folder)?);
+        let (key, locks) = (cache.join()?, Arc::new(Locks::of(&cache.folder)?));
         Ok(Holder { cache, key, locks, found: Vec::new(), filling: None, wait: None })
     }
 
@@ -110,8 +130,10 @@ impl Holder {
         let mut namesake = None;
         for number in 0..NAMES {
             let entry = entry_name(&self.key, &input.version, number, input.bytes);
-            let mut cached = None;
-            for lock in [Lock::Shared, Lock::Exclusive] {
+            // This attempt's own entry may have no seal yet, and has its lock.
+            let own = self.found.iter().find(|it| it.entry == entry);
+            let mut cached = own.map(|it| Cached { name: input.name.clone(), ..it.clone() });
+            for lock in [Lock::Shared, Lock::Exclusive].into_iter().filter(|_| own.is_none()) {
                 if !self.locks.set(&entry, lock)? {
                     self.locks.set(&entry, Lock::None)?;
                     return Ok(self.wait_for(&entry));
@@ -158,7 +180,8 @@ impl Holder {
     fn claim(&mut self, entry: String, input: &LargeInput, same: Option<Cached>) -> io::Result<Lookup> {
         let path = self.cache.folder.join(&entry);
         let bytes = same.as_ref().map_or(0, |same| same.seal.fingerprint.bytes);
-        self.filling = Some(Filling { entry, name: input.name.clone(), bytes });
+        let written = Written::on_disk_of(&self.cache.folder)?;
+        self.filling = Some(Filling { entry, name: input.name.clone(), bytes, written });
         if !remove_folder(&path) {
             return Err(io::ErrorKind::DirectoryNotEmpty.into());
         }
@@ -170,7 +193,9 @@ impl Holder {
         if !same.is_intact(&self.cache.folder) {
             return Err(meddled());
         }
-        self.seal().map(|()| Lookup::Found)
+        let mut unsealed = self.finish()?;
+        unsealed.written.note_copy(&working(&path))?;
+        unsealed.seal().map(|()| Lookup::Found).inspect_err(|_| drop(self.found.pop()))
     }
 
     /// The folder of the entry that is being filled.
@@ -182,12 +207,14 @@ impl Holder {
     pub fn append(&mut self, piece: &InputPiece) -> io::Result<()> {
         let path = self.folder_in_filling()?;
         touch(&path)?;
-        self.filling.iter_mut().for_each(|filling| filling.bytes += piece.bytes.len() as u64);
-        files::append(&working(&path), piece)
+        let file = files::append(&working(&path), piece)?;
+        let filling = self.filling.as_mut().ok_or_else(meddled)?;
+        filling.bytes += piece.bytes.len() as u64;
+        filling.written.note(file.filter(|_| piece.offset == 0), piece.bytes.len())
     }
 
-    /// Lets others use the entry that has been filled.
-    pub fn seal(&mut self) -> io::Result<()> {
+    /// Comes after the last piece of the entry that is being filled.
+    pub fn finish(&mut self) -> io::Result<Unsealed> {
         let path = self.folder_in_filling()?;
         if self.cache.is_for_another_user {
             for entry in WalkDir::new(&path) {
@@ -196,12 +223,10 @@ impl Holder {
         }
         let fingerprint = Fingerprint::of(&path.join(LAYER))?;
         let whole = self.filling.take_if(|filling| filling.bytes == fingerprint.bytes);
-        let Filling { entry, name, .. } = whole.ok_or_else(meddled)?;
-        let seal = Seal { name: name.clone(), fingerprint };
-        fs::write(path.join(SEAL), codec::encode(&seal))?;
-        self.locks.set(&entry, Lock::Shared)?;
-        self.found.push(Cached { name, entry, seal });
-        Ok(())
+        let Filling { entry, name, written, .. } = whole.ok_or_else(meddled)?;
+        let cached = Cached { name: name.clone(), entry, seal: Seal { name, fingerprint } };
+        self.found.push(cached.clone());
+        Ok(Unsealed { locks: self.locks.clone(), folder: path, cached, written })
     }
 
     fn abandon_filling(&mut self) {
@@ -216,7 +241,10 @@ impl Drop for Holder {
     fn drop(&mut self) {
         if self.is_filling() || self.cache.is_overfull.load(Relaxed) {
             self.abandon_filling();
-            self.found.iter().for_each(|cached| _ = self.locks.set(&cached.entry, Lock::None));
+            // An entry that is yet to be sealed must keep its lock.
+            if let Some(locks) = Arc::get_mut(&mut self.locks) {
+                self.found.iter().for_each(|cached| _ = locks.set(&cached.entry, Lock::None));
+            }
             let cache = self.cache.clone();
             let _ = thread::Builder::new().spawn(move || cache.keep_within_limit());
         }
@@ -251,7 +279,7 @@ mod tests {
     fn get(holder: &mut Holder, version: u8) -> Lookup {
         let lookup = holder.look_up(&input(version)).unwrap();
         if lookup == Lookup::Claimed {
-            holder.append(&piece(&[version; 1000])).and_then(|()| holder.seal()).unwrap();
+            holder.append(&piece(&[version; 1000])).and_then(|()| holder.finish()?.seal()).unwrap();
         }
         let path = holder.found.last().unwrap().path(&holder.cache.folder);
         assert_eq!(fs::read(path).unwrap(), [version; 1000]);
@@ -280,6 +308,17 @@ mod tests {
         get(&mut user, 1);
         let is_found = |version| get(&mut holder(scratch.path()), version) == Lookup::Found;
         assert_eq!([2, 3, 2, 4, 1, 2, 3].map(is_found), [false, false, true, false, true, true, false]);
+    }
+
+    #[test]
+    fn nobody_else_gets_an_entry_before_it_is_synced() {
+        let scratch = tempfile::tempdir().unwrap();
+        let [mut first, mut second] = [(); 2].map(|()| holder(scratch.path()));
+        assert_eq!(first.look_up(&input(1)).unwrap(), Lookup::Claimed);
+        let unsealed = first.append(&piece(&[1; 1000])).and_then(|()| first.finish()).unwrap();
+        assert_eq!(second.look_up(&input(1)).unwrap(), Lookup::Busy);
+        drop((first, unsealed));
+        assert_eq!(get(&mut second, 1), Lookup::Claimed);
     }
 
     #[test]

@@ -8,10 +8,12 @@
 
 mod holder;
 mod locks;
+mod written;
 
 pub use holder::{Cached, Holder, Lookup};
 
 use crate::litter::remove_folder;
+use crate::room::free_bytes;
 use locks::{Lock, Locks};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -46,6 +48,8 @@ pub struct Cache {
     allowance: AtomicU64,
     /// Whether entries that were in use kept the cache above its limit.
     is_overfull: AtomicBool,
+    /// The bytes that this process's attempts have been promised by `disk_mb`. The cache takes none of that room.
+    pub promised: AtomicU64,
 }
 
 impl Cache {
@@ -60,6 +64,7 @@ impl Cache {
             membership: Mutex::default(),
             allowance: AtomicU64::new(0),
             is_overfull: AtomicBool::new(false),
+            promised: AtomicU64::new(0),
         }
     }
 
@@ -89,7 +94,7 @@ impl Cache {
         }
         let secret = self.folder.join("private/secret");
         unless_there(symlink(random_name()? + &random_name()?, &secret))?;
-        // Entries are never synced, so none may be believed after the machine has started again.
+        // An entry's seal and names are never synced, so none may be believed after the machine has started again.
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let key = blake3::hash(format!("{:?} {boot}", fs::read_link(secret)?).as_bytes()).into();
         *membership = Some((locks, key));
@@ -123,11 +128,23 @@ impl Cache {
         }
     }
 
+    /// Gives up entries if the disk lacks the room that is promised.
+    pub fn keep_promises(&self) {
+        if self.is_in_the_way() {
+            self.keep_within_limit();
+        }
+    }
+
+    fn is_in_the_way(&self) -> bool {
+        let promised = self.promised.load(Relaxed);
+        promised > 0 && free_bytes(&self.folder).is_ok_and(|free| free < promised)
+    }
+
     /// Makes room for an entry whose folder has just been made.
     fn admit(&self, bytes: u64) -> io::Result<()> {
         match self.allowance.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)) {
-            Ok(_) => Ok(()),
-            Err(_) => self.trim(self.size),
+            Ok(_) if !self.is_in_the_way() => Ok(()),
+            _ => self.trim(self.size),
         }
     }
 
@@ -137,9 +154,9 @@ impl Cache {
             fs::read_dir(&self.folder)?.filter_map(|entry| entry.ok()?.file_name().into_string().ok());
         let mut entries: Vec<_> = names.filter_map(|name| Some((size_in(&name)?, name))).collect();
         let mut held: u64 = entries.iter().map(|(bytes, _)| bytes).sum();
-        let disk = rustix::fs::statvfs(&self.folder)?;
-        let room = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(held);
+        let room = free_bytes(&self.folder)?.saturating_add(held);
         let limit = size.map_or(room / PART_OF_ROOM, |size| size.min(room - room / PART_OF_ROOM));
+        let limit = limit.min(room.saturating_sub(self.promised.load(Relaxed)));
         let allowance = limit / PART_UNCOUNTED;
         if held > limit - allowance {
             let locks = Locks::of(&self.folder)?;

@@ -3,34 +3,15 @@
 use std::env;
 use std::ffi::OsStr;
 use std::path::Path;
-use tablestack_protocol::programs::Command;
+use tablestack_protocol::programs::{Command, default_variables};
 use tablestack_worker::sandbox::{GPU_VARIABLES, MEMORY_VARIABLE, SLOTS_VARIABLE};
-
-/// Most libraries fall back on this variable when their own is not set.
-const THREADS: &str = "OMP_NUM_THREADS";
-const LIBRARY_THREADS: [&str; 6] = [
-    "OPENBLAS_NUM_THREADS",
-    "MKL_NUM_THREADS",
-    "NUMEXPR_NUM_THREADS",
-    "NUMBA_NUM_THREADS",
-    "RAYON_NUM_THREADS",
-    "POLARS_MAX_THREADS",
-];
-/// Tasks that share out keys by Python's `hash` must agree on each key's hash.
-const HASH_SEED: (&str, &str) = ("PYTHONHASHSEED", "0");
 
 /// These replace the worker's variables, and the task's own replace these.
 pub fn defaults<'a>(command: &'a Command, temporary: &'a Path) -> Vec<(&'static str, &'a OsStr)> {
     let of_task = |name: &str| command.env.iter().rfind(|(it, _)| it == name).map(|(_, value)| &**value);
     let is_set = |name: &str| of_task(name).is_some() || env::var_os(name).is_some_and(|it| !it.is_empty());
 
-    let mut unless_set = vec![HASH_SEED];
-    // A library's own variable would overrule the user's `OMP_NUM_THREADS`.
-    if let Some(slots) = of_task(SLOTS_VARIABLE).filter(|_| !is_set(THREADS)) {
-        unless_set.extend(LIBRARY_THREADS.into_iter().chain([THREADS]).map(|name| (name, slots)));
-    }
-    unless_set.retain(|(name, _)| !is_set(name));
-
+    let unless_set = default_variables(of_task(SLOTS_VARIABLE), is_set);
     let folders = ["TMP", "TEMP"].into_iter().filter(|name| is_set(name)).chain(["TMPDIR"]);
     let folders = folders.map(|name| (name, temporary.as_os_str()));
     unless_set.into_iter().map(|(name, value)| (name, value.as_ref())).chain(folders).collect()

@@ -78,7 +78,7 @@ impl Inputs {
         Ok(())
     }
 
-    fn discard_spares(&mut self, wanted: &[Cached]) {
+    pub fn discard_spares(&mut self, wanted: &[Cached]) {
         for spare in self.spares.extract_if(.., |spare| wanted.iter().all(|it| it.entry != spare.entry)) {
             remove_folder(&spare.path);
         }

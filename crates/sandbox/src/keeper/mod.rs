@@ -14,11 +14,13 @@ mod listing;
 mod measures;
 mod overlay;
 mod program;
+mod sentinel;
 mod teller;
 mod tree;
 
 pub(crate) use folder::shortcut_for;
 
+use crate::room::{Room, free_bytes};
 use crate::secrets::Above;
 use crate::talk::{self, Request};
 use crate::{Confinement, Settings, files};
@@ -33,6 +35,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::prctl;
 use nix::sys::signal::SigSet;
 use program::Watch;
+use sentinel::Sentinel;
 use serde::Serialize;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use std::fmt::Display;
@@ -172,6 +175,9 @@ struct Keeper {
     watch: Watch,
     measures: Measures,
     listing: Option<Listing>,
+    /// A resident program has none.
+    sentinel: Option<Sentinel>,
+    free_at_opening: u64,
 }
 
 impl Keeper {
@@ -193,6 +199,8 @@ impl Keeper {
             watch,
             measures: Measures::default(),
             listing: None,
+            sentinel: None,
+            free_at_opening: 0,
         })
     }
 
@@ -205,12 +213,17 @@ impl Keeper {
                     appended = appended.and_then(|()| self.append(&InputPiece { bytes, ..piece }));
                 }
                 Request::Close => {
-                    (self.measures, self.listing, appended) = (Measures::default(), None, Ok(()));
-                    self.inputs.take_back(&self.folders);
-                    self.folders.close()
+                    appended = Ok(());
+                    self.close()
+                }
+                Request::Clear => {
+                    appended = Ok(());
+                    self.close();
+                    self.inputs.discard_spares(&[]);
+                    line.answer(Ok(()))?
                 }
                 _ if appended.is_err() => line.answer(appended.clone())?,
-                Request::Open => line.answer(self.open())?,
+                Request::Open { is_resident } => line.answer(self.open(is_resident))?,
                 Request::Give(inputs) => line.answer(self.inputs.give(inputs, &mut self.folders))?,
                 Request::Run(command) => self.run(command, Stdio::null(), line)?,
                 Request::RunResident(command) => self.run(command, take_output()?, line)?,
@@ -235,10 +248,32 @@ impl Keeper {
         }
         self.inputs.before_program();
         let ended = self.watch.run(command, input, &self.folders, line);
-        line.answer(self.inputs.after_program().and(ended))
+        let room = Room { before: self.free_at_opening, after: self.free_bytes() };
+        line.answer(
+            self.inputs.after_program().and(self.require_sound_disk()).and(ended).map(|ended| (ended, room)),
+        )
     }
 
-    fn open(&mut self) -> Result<bool, SandboxError> {
+    fn free_bytes(&self) -> u64 {
+        free_bytes(&self.folders.home.path).unwrap_or(0)
+    }
+
+    fn require_sound_disk(&self) -> Result<(), SandboxError> {
+        self.sentinel.iter().try_for_each(Sentinel::check).map_err(|error| self.lost_write(error))
+    }
+
+    fn lost_write(&self, error: io::Error) -> SandboxError {
+        let scratch = self.folders.scratch().display();
+        cannot(format_args!("trust its files, since the disk of {scratch} has lost a write"))(error)
+    }
+
+    fn close(&mut self) {
+        (self.measures, self.listing) = (Measures::default(), None);
+        self.inputs.take_back(&self.folders);
+        self.folders.close()
+    }
+
+    fn open(&mut self, is_resident: bool) -> Result<bool, SandboxError> {
         let is_new = std::mem::take(&mut self.is_new);
         let is_current = match &mut self.guard {
             Guard::None => true,
@@ -246,15 +281,22 @@ impl Keeper {
             Guard::Fence(above) => is_new || !above.have_changed(),
             Guard::User(forbidden) => forbidden.check()? || is_new,
         };
-        if !is_current || !self.folders.is_usable() {
+        if !is_current || !self.folders.is_usable() || self.require_sound_disk().is_err() {
             return Ok(false);
         }
-        self.folders.open().map(|()| true).map_err(no_folder(self.folders.scratch()))
+        self.folders.open().map_err(no_folder(self.folders.scratch()))?;
+        if self.sentinel.is_none() && !is_resident {
+            let sentinel = Sentinel::new(&self.folders.home.path, matches!(self.guard, Guard::Covers(_)));
+            self.sentinel = Some(sentinel.map_err(no_folder(self.folders.scratch()))?);
+        }
+        self.free_at_opening = self.free_bytes();
+        Ok(true)
     }
 
     fn append(&mut self, piece: &InputPiece) -> Result<(), SandboxError> {
         let name = &piece.name;
         files::append(&self.folders.working(), piece)
+            .map(drop)
             .map_err(cannot(format_args!("write the input {name:?} in {}", self.folders.home.path.display())))
     }
 
@@ -297,15 +339,20 @@ impl Keeper {
         let real_paths = folder.join(name).canonicalize().ok().zip(folder.canonicalize().ok());
         let is_outside = real_paths.is_none_or(|(output, folder)| !output.starts_with(folder));
         let file = self.output(name)?;
-        let measured = self.measures.take(name, &file, is_outside).and_then(|size| {
-            let bytes = (size <= room).then(|| self.measures.read(name, &file, 0, size as usize));
-            Ok((size, bytes.transpose()?))
-        });
-        measured.map_err(cannot(format_args!("read the output {name:?}")))
+        let size = self.measures.take(name, &file, is_outside);
+        let size = size.map_err(cannot(format_args!("read the output {name:?}")))?;
+        let checked = self.sentinel.iter().try_for_each(|sentinel| sentinel.check_output(&file, size));
+        checked.map_err(|error| self.lost_write(error))?;
+        Ok((size, (size <= room).then(|| self.read_file(name, &file, 0, size as usize)).transpose()?))
     }
 
     fn read(&mut self, name: &str, offset: u64, len: usize) -> Result<Bytes, SandboxError> {
-        let bytes = self.measures.read(name, &self.output(name)?, offset, len);
+        self.read_file(name, &self.output(name)?, offset, len)
+    }
+
+    fn read_file(&mut self, name: &str, file: &File, offset: u64, len: usize) -> Result<Bytes, SandboxError> {
+        let bytes = self.measures.read(name, file, offset, len);
+        self.require_sound_disk()?;
         bytes.map_err(cannot(format_args!("read the output {name:?}")))
     }
 }

@@ -73,6 +73,26 @@ impl Drop for Overlay {
     }
 }
 
+/// Opens an overlay that holds nothing, and lies nowhere. The folder `base` is needed only meanwhile.
+pub fn empty(base: &Path) -> io::Result<File> {
+    fs::create_dir(base)?;
+    let open = || {
+        fs::set_permissions(base, Permissions::from_mode(0o700))?;
+        [TOP, WORKSHOP, LAYER].iter().try_for_each(|name| fs::create_dir(base.join(name)))?;
+        let options = format!("userxattr,volatile,upperdir={TOP},workdir={WORKSHOP},lowerdir={LAYER}");
+        env::set_current_dir(base)?;
+        let mounted = mount(Some("sentinel"), TOP, Some("overlay"), MsFlags::empty(), Some(&*options));
+        env::set_current_dir("/")?;
+        mounted?;
+        let top = File::open(base.join(TOP));
+        umount2(&base.join(TOP), MntFlags::MNT_DETACH)?;
+        top
+    };
+    let top = open();
+    remove_folder(base);
+    top
+}
+
 /// Makes the cache read-only in the keeper's namespace.
 pub fn protect(cache: &Path) -> nix::Result<()> {
     let found = statvfs(cache)?.flags();

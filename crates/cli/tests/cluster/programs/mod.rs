@@ -16,10 +16,12 @@ pub mod pipeline;
 mod resources;
 mod reuse;
 mod reuse_at_random;
+mod scratch;
 mod shared_inputs;
 mod stopping;
 mod temporary;
 mod trees;
+mod turns;
 mod variants;
 
 use crate::driving::Background;

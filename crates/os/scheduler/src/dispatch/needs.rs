@@ -139,7 +139,12 @@ impl Scheduler {
                     self.send_on(txn, dispatch.pool.remove(emptiest).session, from);
                     self.balancer.requests.retain(|it| (it.from, &it.want.needs) != (from, &want.needs));
                 }
-                None if want.gathered == 0 => self.earmark(dispatch, &want.needs, want.waited, may_use),
+                None if want.gathered == 0 => {
+                    let search = want.search().filter(|_| txn.format().has::<15>());
+                    let meets =
+                        |offer: &Offer| search.is_none_or(|(_, need)| self.meets(offer.session, need));
+                    self.earmark(dispatch, &want.needs, want.waited, |offer| may_use(offer) && meets(offer));
+                }
                 _ => {}
             }
         }
