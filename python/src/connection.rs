@@ -21,6 +21,7 @@ use tablestack_client::{Client, Error, Options};
 use tablestack_net::{Access, Connector};
 use tablestack_protocol::files::VersionId;
 use tablestack_protocol::jobs::JobState;
+use tablestack_protocol::outside::{Url, parse_path_or_url};
 use tablestack_sql_client::{self as sql, Piece};
 
 #[pyclass(frozen, module = "tablestack._native")]
@@ -221,6 +222,10 @@ impl Connection {
 }
 
 fn check_given<'a>(client: &'a Client, given: &[String]) -> PyResult<Given<'a>> {
-    let paths = given.iter().map(|it| path(it)).collect::<PyResult<Vec<_>>>()?;
+    let parse = |it: &String| match Url::is_meant(it) {
+        true => parse_path_or_url(it).map_err(PyValueError::new_err),
+        false => path(it),
+    };
+    let paths = given.iter().map(parse).collect::<PyResult<Vec<_>>>()?;
     Given::check(client, &paths).map_err(|error| PyValueError::new_err(error.to_string()))
 }
