@@ -15,6 +15,7 @@
 pub mod admin;
 pub mod aging;
 pub mod capture;
+pub mod claims;
 pub mod command_line;
 pub mod delivery;
 pub mod encrypted;

@@ -8,10 +8,12 @@
 
 mod holder;
 mod locks;
+mod written;
 
 pub use holder::{Cached, Holder, Lookup};
 
 use crate::litter::remove_folder;
+use crate::room::free_bytes;
 use locks::{Lock, Locks};
 use rand::TryRngCore;
 use rand::rngs::OsRng;
@@ -21,7 +23,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, chown, symli
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// The folder of an entry that is a layer.
 pub const LAYER: &str = "l";
@@ -48,6 +50,8 @@ pub struct Cache {
     allowance: AtomicU64,
     /// Whether entries that were in use kept the cache above its limit.
     is_overfull: AtomicBool,
+    /// The bytes that this process's attempts have been promised by `disk_mb`. The cache takes none of that room.
+    pub promised: Arc<AtomicU64>,
 }
 
 impl Cache {
@@ -63,6 +67,7 @@ impl Cache {
             membership: Mutex::default(),
             allowance: AtomicU64::new(0),
             is_overfull: AtomicBool::new(false),
+            promised: Arc::default(),
         }
     }
 
@@ -71,6 +76,7 @@ impl Cache {
         Cache {
             folder: realm.join(self.folder.file_name().unwrap_or_default()),
             realms: self.realms.clone(),
+            promised: self.promised.clone(),
             is_for_another_user: self.is_for_another_user,
             ..Cache::new(realm, self.size, None)
         }
@@ -111,7 +117,7 @@ impl Cache {
         }
         let secret = self.folder.join("private/secret");
         unless_there(symlink(random_name()? + &random_name()?, &secret))?;
-        // Entries are never synced, so none may be believed after the machine has started again.
+        // An entry's seal and names are never synced, so none may be believed after the machine has started again.
         let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let key = blake3::hash(format!("{:?} {boot}", fs::read_link(secret)?).as_bytes()).into();
         *membership = Some((locks, key));
@@ -145,11 +151,23 @@ impl Cache {
         }
     }
 
+    /// Gives up entries if the disk lacks the room that is promised.
+    pub fn keep_promises(&self) {
+        if self.is_in_the_way() {
+            self.keep_within_limit();
+        }
+    }
+
+    fn is_in_the_way(&self) -> bool {
+        let promised = self.promised.load(Relaxed);
+        promised > 0 && free_bytes(&self.folder).is_ok_and(|free| free < promised)
+    }
+
     /// Makes room for an entry whose folder has just been made.
     fn admit(&self, bytes: u64) -> io::Result<()> {
         match self.allowance.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(bytes)) {
-            Ok(_) => Ok(()),
-            Err(_) => self.trim(self.size),
+            Ok(_) if !self.is_in_the_way() => Ok(()),
+            _ => self.trim(self.size),
         }
     }
 
@@ -168,9 +186,9 @@ impl Cache {
             entries.extend(names.filter_map(|name| Some((size_in(&name)?, folder, name))));
         }
         let mut held: u64 = entries.iter().map(|(bytes, ..)| bytes).sum();
-        let disk = rustix::fs::statvfs(&self.folder)?;
-        let room = disk.f_bavail.saturating_mul(disk.f_frsize).saturating_add(held);
+        let room = free_bytes(&self.folder)?.saturating_add(held);
         let limit = size.map_or(room / PART_OF_ROOM, |size| size.min(room - room / PART_OF_ROOM));
+        let limit = limit.min(room.saturating_sub(self.promised.load(Relaxed)));
         let allowance = limit / PART_UNCOUNTED;
         if held > limit - allowance {
             let used_at = |folder: &Path, name: &str| folder.join(name).join(SEAL).metadata()?.modified();
