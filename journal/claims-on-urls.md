@@ -42,6 +42,8 @@ None of this was timed.
 - A folder's copy keeps a receipt for every object that was ever exported there, until somebody removes them.
 - With `--reuse`, an object that another job has exported may need `--given`, as a cluster file does.
 
-## What was not done
+## How it is tested
 
-The simulator still runs no programs. `url_copies.rs` among the scenarios runs the commit's rule against a model, and `crates/outside/tests/test_overlaps.py` runs seeded jobs on real processes, on cluster paths and on URLs.
+- `url_copies.rs` among the scenarios runs the commit's rule against a model.
+- `stories/exports.rs` in the simulator has programs and a bucket in memory. Its jobs are paused, cancelled and retried while workers and a store fail. It is a story with seeds of its own, and no workload of the sweeps. It has no `--reuse`, and was not run on the old code.
+- `crates/outside/tests/test_overlaps.py` runs seeded jobs on real processes, on cluster paths and on URLs. On `e2210dd9` all of its four seeds fail, on a disk. After the change, twenty seeds passed, on a disk and on MinIO.

@@ -14,7 +14,7 @@ use std::io::Read;
 use std::iter;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use tablestack_protocol::tasks::Work;
+use tablestack_protocol::targets::{Target, Verb};
 use tablestack_protocol::{Name, path};
 
 /// A job with more tasks, edges and paths than this, taken together, is not searched.
@@ -58,43 +58,12 @@ pub fn find(input: impl Read + Send + 'static) -> Result<Findings, Error> {
     Ok(search.findings)
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Verb {
-    Reads,
-    ReadsAll,
-    Writes,
-    WritesAll,
-    Removes,
-}
-
 fn paths_of(task: &Definition) -> Vec<(Name, Verb)> {
-    let mut paths = Vec::from_iter(task.reads.iter().map(|path| (path.into(), Verb::Reads)));
-    let mut add = |path: &tablestack_protocol::Path, verb| paths.push((path.as_str().into(), verb));
-    match &task.work {
-        Work::Sim { outputs, .. } | Work::Collect { outputs } => {
-            outputs.writes.iter().for_each(|(path, _)| add(path, Verb::Writes));
-            outputs.deletes.iter().for_each(|path| add(path, Verb::Removes));
-            for (from, to) in &outputs.renames {
-                add(from, Verb::Removes);
-                add(to, Verb::WritesAll);
-            }
-        }
-        Work::Exec(program) => {
-            program.input_folders.iter().for_each(|(_, path)| add(path, Verb::ReadsAll));
-            program.deletes.iter().for_each(|path| add(path, Verb::Removes));
-            for (name, url) in program.outside.iter().flat_map(|it| &it.outputs) {
-                add(&url.copy(), if name.ends_with('/') { Verb::WritesAll } else { Verb::Writes });
-            }
-            for (name, url) in program.outside.iter().flat_map(|it| &it.inputs) {
-                add(&url.copy(), if name.ends_with('/') { Verb::ReadsAll } else { Verb::Reads });
-            }
-            for (name, path) in &program.outputs {
-                add(path, if name.ends_with('/') { Verb::WritesAll } else { Verb::Writes });
-            }
-        }
-        Work::Python { .. } => {}
-    }
-    paths
+    let named = task.work.targets().map(|(target, verb)| match target {
+        Target::Path(path) => (path.as_str().into(), verb),
+        Target::Url(url) => (url.copy().as_str().into(), verb),
+    });
+    task.reads.iter().map(|path| (path.into(), Verb::Reads)).chain(named).collect()
 }
 
 #[derive(Clone, Default)]

@@ -5,6 +5,7 @@ use crate::names::Key;
 use foldhash::HashMap;
 use std::ops::Range;
 use tablestack_protocol::ids::stable_hash;
+use tablestack_protocol::targets::Verb;
 use tablestack_protocol::tasks::Work;
 use tablestack_protocol::{Path, path};
 
@@ -89,14 +90,6 @@ impl UsageBuilder {
 }
 
 fn changes(work: &Work) -> impl Iterator<Item = (&Path, Act)> {
-    let (writes, outputs, renames, deletes): (&[_], &[_], &[_], &[_]) = match work {
-        Work::Sim { outputs, .. } | Work::Collect { outputs } => {
-            (&outputs.writes, &[], &outputs.renames, &outputs.deletes)
-        }
-        Work::Exec(program) => (&[], &program.outputs, &[], &program.deletes),
-        Work::Python { .. } => Default::default(),
-    };
-    let made = writes.iter().map(|it| &it.0).chain(outputs.iter().map(|it| &it.1));
-    let moved = renames.iter().flat_map(|(from, to)| [(from, Act::Remove), (to, Act::Make)]);
-    made.map(|path| (path, Act::Make)).chain(moved).chain(deletes.iter().map(|path| (path, Act::Remove)))
+    let changed = work.paths(&[Verb::Writes, Verb::WritesAll, Verb::Removes]);
+    changed.map(|(path, verb)| (path, if verb == Verb::Removes { Act::Remove } else { Act::Make }))
 }

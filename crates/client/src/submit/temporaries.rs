@@ -12,6 +12,7 @@ use tablestack_jobfile::plan::Placed;
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::jobs::Job;
 use tablestack_protocol::path::ancestors;
+use tablestack_protocol::targets::Verb;
 use tablestack_protocol::tasks::{Kind, Work};
 
 /// How many inputs are looked up at a time.
@@ -30,10 +31,10 @@ pub(super) async fn find_foreign(client: &Client, job: &Job, block: &Placed) -> 
         return None;
     }
     for task in sections::tasks_of(block) {
-        let Some(Work::Exec(program)) = task.work() else { continue };
-        own.extend(program.outputs.iter().map(|(_, path)| path.to_string()));
+        let Some(work @ Work::Exec(_)) = task.work() else { continue };
+        own.extend(work.paths(&[Verb::Writes, Verb::WritesAll]).map(|(path, _)| path.to_string()));
         if task.waits() {
-            let paths = task.reads().chain(program.input_folders.into_iter().map(|(_, path)| path));
+            let paths = task.reads().chain(work.paths(&[Verb::ReadsAll]).map(|(path, _)| path.clone()));
             inputs.extend(paths.map(|path| (path, task.id.clone())));
         }
     }

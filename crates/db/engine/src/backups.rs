@@ -7,10 +7,10 @@ use crate::content::Storage;
 use serde::{Deserialize, Serialize};
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
-use tablestack_wire::UploadId;
 use tablestack_wire::backup::Bounds;
 use tablestack_wire::cluster::ClusterMap;
 use tablestack_wire::content::Address;
+use tablestack_wire::{Time, UploadId};
 
 /// Whether a backup is being restored into the cluster.
 #[derive(Clone, Default, Tables)]
@@ -32,6 +32,9 @@ pub struct Backups {
     pub(crate) last_number: u64,
     /// On partition 0: the map that this plan imposes when it is committed.
     pub(crate) planned_map: Option<ClusterMap>,
+    /// The dates of the backup from which the partition was last restored, and of that restore.
+    #[since(15)]
+    pub undone: Option<(Time, Time)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, Row)]

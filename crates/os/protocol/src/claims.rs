@@ -19,6 +19,8 @@ pub struct Claims {
     jobs: Vec<(JobId, bool)>,
     /// The latest job that has been dropped from the list.
     forgotten: Option<JobId>,
+    /// What the last receipt that this copy has replaced had [exported](crate::seals::Imprint::exported).
+    pub earlier_export: Option<u64>,
 }
 
 /// What a copy is to a job.

@@ -280,6 +280,9 @@ pub struct Assignment {
     /// For a program or a function, while any team has a directory.
     #[serde(with = "Since::<15>")]
     pub realm: Option<Box<Realm>>,
+    /// If a restore has set its job back: the dates of the backup and of the restore.
+    #[serde(with = "Since::<15>")]
+    pub undone: Option<Box<(Time, Time)>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -41,6 +41,7 @@ pub mod resources;
 pub mod seals;
 pub mod sections;
 pub mod steering;
+pub mod targets;
 pub mod tasks;
 pub mod unix;
 mod workers;

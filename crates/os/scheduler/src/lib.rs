@@ -25,6 +25,7 @@ mod invariants;
 mod messages;
 mod procedures;
 mod repair;
+mod restores;
 mod service;
 mod tables;
 mod tasks;

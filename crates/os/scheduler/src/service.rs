@@ -71,6 +71,7 @@ impl Service for Scheduler {
         let cx = &mut cx;
         match occasion {
             Occasion::Elected { last_term } => {
+                self.note_restore(cx.txn);
                 self.allow_for_election(cx.txn, last_term);
                 self.expire_sessions(cx);
             }

@@ -2,10 +2,12 @@
 
 mod backups;
 mod crowds;
+mod exports;
 mod holders;
 mod locality;
 mod mail;
 mod needs;
+mod pretence;
 mod reassignment;
 mod shares;
 mod slots;

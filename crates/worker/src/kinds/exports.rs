@@ -16,12 +16,12 @@ use super::input_folders::Tree;
 use super::locations;
 use super::tickets::Ticket;
 use crate::attempt::{Attempt, AttemptError};
-use crate::outside::{Origin, OutsideError};
+use crate::outside::{Object, Origin, OutsideError};
 use futures::{StreamExt, TryStreamExt, stream};
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use tablestack_protocol::capture::Captured;
-use tablestack_protocol::claims::Standing;
+use tablestack_protocol::claims::{Claims, Standing};
 use tablestack_protocol::exchange::Outcome;
 use tablestack_protocol::files::{FileOp, Node};
 use tablestack_protocol::ids::stable_hash;
@@ -173,7 +173,9 @@ async fn export(attempt: &Attempt, url: Url, real: Url, node: Node) -> Result<Ex
     let tag = blake3::hash(&codec::encode(&(hash, node.inode, node.created_at))).to_string();
     // A request that only fills a free name replaces nothing, however late it comes.
     let origin = Origin { size: content.size(), tag, time: node.created_at, needs_ticket: over.is_some() };
-    if let Some(found) = before.filter(|found| found.is_copy_of(&origin)) {
+    if let Some(found) = before
+        && (found.is_copy_of(&origin) || was_exported_before_restore(attempt, &found.object, &node).await?)
+    {
         return Ok(Exported { url, real, inode: node.inode, imprint, version: found.object.version });
     }
     let mut upload = outside.upload(&url, &origin).await?;
@@ -203,4 +205,35 @@ async fn export(attempt: &Attempt, url: Url, real: Url, node: Node) -> Result<Ex
         ticket.remove(attempt).await?;
     }
     Ok(Exported { url, real, inode: node.inode, imprint, version: published? })
+}
+
+/// A restore forgets the jobs that came after its backup, but their objects stay. So a job that it has set back replaces no
+/// object from that time. It fails unless the object has the bytes of its `copy`.
+async fn was_exported_before_restore(
+    attempt: &Attempt,
+    object: &Object,
+    copy: &Node,
+) -> Result<bool, Setback> {
+    let Some(&(backed_up_at, restored_at)) = attempt.assignment.undone.as_deref() else { return Ok(false) };
+    // S3 gives whole seconds.
+    let latest = object.time.0 + if object.time.0.is_multiple_of(1_000_000) { 1_000_000 } else { 0 };
+    let is_known = Claims::of(copy).earlier_export == Some(stable_hash(&object.version));
+    if is_known || latest < backed_up_at.0 || object.time > restored_at {
+        return Ok(false);
+    }
+    let (mut hasher, has_size) =
+        (blake3::Hasher::new(), copy.content.as_ref().map(|it| it.size()) == Some(object.size));
+    let mut pieces = outside_of(attempt)?.read(object);
+    while has_size && let Some(bytes) = pieces.try_next().await? {
+        hasher.update(&bytes);
+    }
+    if has_size && copy.sealed().and_then(|it| it.imprint.hash) == Some(hasher.finalize().into()) {
+        return Ok(true);
+    }
+    let why = format!(
+        "{} was written after the backup from which this job was restored, perhaps by a later job; remove it and retry, \
+         or submit this job again",
+        object.url
+    );
+    Err(AttemptError::Failed(why).into())
 }

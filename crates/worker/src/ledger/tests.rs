@@ -145,6 +145,7 @@ fn assignments(session: SessionId, lease_ids: Range<LeaseId>) -> Assignments {
         lineage: None,
         rights: None,
         realm: None,
+        undone: None,
         is_capped: false,
         needs: Default::default(),
     };

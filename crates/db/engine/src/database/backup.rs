@@ -74,6 +74,7 @@ impl Database {
         system.map = Arc::new(plan.map.clone());
         system.header.stamp = plan.stamp.at_least(system.header.stamp);
         system.content.asks_for_heirs_at = None;
+        system.backups.undone = system.format().has::<15>().then(|| (taken_at, plan.stamp.date()));
         system.holders = destinations.holders.clone();
         if plan.map.format().has::<13>() {
             let (copies, format) = (system.copies(), system.format());

@@ -7,6 +7,7 @@ use tablestack_protocol::exchange::Effects;
 use tablestack_protocol::files::{FileOp, Node, Transact, VersionId};
 use tablestack_protocol::seals::{Imprint, Seal};
 use tablestack_protocol::tasks::{NewTask, Spec, Submit};
+use tablestack_protocol::unix::Attributes;
 use tablestack_protocol::{JobId, Path, codec};
 
 const HERE: usize = 1;
@@ -120,4 +121,24 @@ fn a_receipt_is_a_new_version_that_stays_the_later_jobs() {
     assert_eq!((receipt.exported(), receipt.last_job()), (Some(7), Some(JobId(5))));
     assert_eq!(receipt.content, Some(Content::Empty));
     assert_ne!(receipt.inode, receipt.first_version());
+}
+
+#[test]
+fn a_change_of_mode_leaves_an_output_its_tasks() {
+    let mut folder = Folder::made();
+    let (job, file) = (JobId(2), "/sealed");
+    let tasks = vec![NewTask { number: 0, id: "seal".into(), slots: 1, spec: Spec::default() }];
+    folder.scenario.call(HERE, Submit { job, reuses: false, chunk: 0, tasks, edges: Vec::new() }).unwrap();
+    let imprint = Imprint { displaced: Some(JobId(1)), ..imprint(job) };
+    let files = vec![write(file, false), FileOp::Seal { path: path(file), imprint: Box::new(imprint) }];
+    let lease = folder.worker.leases(&folder.scenario).remove(0);
+    folder.worker.report(&mut folder.scenario, &lease, 0, Effects { files, ..Effects::default() }, DONE);
+
+    for (file, imprint) in [(file, Some(imprint)), ("/d/sub/old", None)] {
+        let attributes = Attributes { mode: Some(0o600), ..Attributes::default() };
+        folder.run(FileOp::SetAttributes { path: path(file), attributes: Box::new(attributes) });
+        let node = folder.run(FileOp::Stat { path: path(file) }).unwrap();
+        assert!(node.is_output() && node.attributes().mode == attributes.mode);
+        assert_eq!(node.sealed().map(|it| it.imprint), imprint);
+    }
 }

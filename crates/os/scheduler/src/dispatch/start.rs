@@ -10,6 +10,7 @@ use tablestack_files::{Inputs, Starter, Trail, TxnTimestamp, Unapplied};
 use tablestack_protocol::codec;
 use tablestack_protocol::files::FileError;
 use tablestack_protocol::programs::Program;
+use tablestack_protocol::targets::Verb;
 use tablestack_protocol::tasks::{Kind, Spec, TaskState, Work};
 use tablestack_protocol::{Format, JobId, PartitionId, Path, SessionId, TaskNumber, WorkerId};
 
@@ -342,10 +343,7 @@ fn consumed_paths(spec: &Spec, format: Format) -> Vec<Path> {
         })
         .map(|_| spec.work.decode())
     {
-        Some(Ok(Work::Sim { outputs, .. })) => {
-            outputs.renames.into_iter().map(|(from, _)| from).chain(outputs.deletes).collect()
-        }
-        Some(Ok(Work::Exec(program))) => program.deletes,
+        Some(Ok(work)) => work.paths(&[Verb::Removes]).map(|(path, _)| path.clone()).collect(),
         _ => Vec::new(),
     }
 }

@@ -31,7 +31,8 @@ impl Scheduler {
         let mut room = PUSH_BYTES;
         let encode = |mut group: Assignments| {
             group.has_separate_holders = system.has_separate_holders();
-            for Assignment { rights, realm, .. } in &mut group.assignments {
+            for Assignment { job, rights, realm, undone, .. } in &mut group.assignments {
+                *undone = self.undone_for(system, *job);
                 *realm = rights.as_deref().and_then(|party| system.map().teams.realm_of(party)).map(Box::new);
             }
             let enclosed = enclose_inputs(&mut group, recall, &mut room);
@@ -116,6 +117,7 @@ impl Scheduler {
             given: part.given.as_slice().into(),
             rights: has_rights.then(|| Box::new(part.party())),
             realm: None,
+            undone: None,
             is_capped: part.steering.terms.max_slots.is_some(),
             lineage: part.seal(lease.task).map(Box::new),
         })

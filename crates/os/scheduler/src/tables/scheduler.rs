@@ -90,6 +90,9 @@ pub struct Scheduler {
     /// Until this tick, workers that have not found the present leader may only be waiting for their turn.
     #[since(14)]
     pub(crate) crowded_until: u64,
+    /// The date of the last restore, and the newest job that its backup had.
+    #[since(15)]
+    pub(crate) restored: Option<(Time, JobId)>,
     /// The jobs whose temporary outputs wait for room in an outbox or among the parked transactions.
     #[table(key(job))]
     #[since(12)]

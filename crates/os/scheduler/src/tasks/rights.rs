@@ -10,7 +10,8 @@ use tablestack_protocol::files::FileOp;
 use tablestack_protocol::outside::COPIES;
 use tablestack_protocol::programs::Program;
 use tablestack_protocol::roles::Credential;
-use tablestack_protocol::tasks::{Kind, Spec};
+use tablestack_protocol::targets::Target;
+use tablestack_protocol::tasks::{Kind, Spec, Work};
 use tablestack_protocol::teams::{Bar, Party, top_of};
 use tablestack_protocol::{JobId, Refusal};
 
@@ -46,8 +47,10 @@ impl Part {
         }
         let outcome = reads.try_for_each(|path| teams.require_path(&party, path)).and_then(|()| {
             let Some(program) = program() else { return Ok(()) };
-            let named = program.input_folders.iter().chain(&program.outputs).map(|(_, path)| path);
-            named.chain(&program.deletes).try_for_each(|path| teams.require_tree(&party, path.as_str()))
+            Work::Exec(program).targets().try_for_each(|(target, _)| match target {
+                Target::Path(path) => teams.require_tree(&party, path.as_str()),
+                Target::Url(_) => Ok(()),
+            })
         });
         self.object(txn, outcome)
     }

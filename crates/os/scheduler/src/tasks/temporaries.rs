@@ -27,8 +27,9 @@ use tablestack_engine::{Handle, Sender, Txn};
 use tablestack_files::{Removal, Temporary, TxnTimestamp};
 use tablestack_protocol::codec::Encoded;
 use tablestack_protocol::limits::MAX_PARTITION_MESSAGE_BYTES;
+use tablestack_protocol::targets::Verb;
 use tablestack_protocol::tasks::Work;
-use tablestack_protocol::{JobId, PartitionId, Path, TaskNumber};
+use tablestack_protocol::{JobId, PartitionId, TaskNumber};
 
 const ROWS_A_STEP: usize = 1024;
 /// The most that a ticket's encoding adds to its path.
@@ -248,16 +249,8 @@ impl Part {
         if self.temporaries.counts_functions && matches!(work, Ok(Work::Python { .. })) {
             reads.push(ANYTHING);
         }
-        let trees: Vec<&Path> = match &work {
-            Ok(Work::Sim { outputs, .. } | Work::Collect { outputs }) => {
-                outputs.renames.iter().map(|(from, _)| from).chain(&outputs.deletes).collect()
-            }
-            Ok(Work::Exec(program)) => {
-                program.input_folders.iter().map(|(_, path)| path).chain(&program.deletes).collect()
-            }
-            Ok(Work::Python { .. }) | Err(_) => Vec::new(),
-        };
-        reads.extend(trees.into_iter().map(|path| (true, path.as_str().into())));
+        let trees = work.iter().flat_map(|work: &Work| work.paths(&[Verb::ReadsAll, Verb::Removes]));
+        reads.extend(trees.map(|(path, _)| (true, path.as_str().into())));
         reads
     }
 }

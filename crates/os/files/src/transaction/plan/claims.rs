@@ -42,6 +42,7 @@ impl<'p> Plan<'_, 'p> {
         if old.sealed().is_some_and(|it| it.imprint.hash != imprint.hash) {
             claims.lose_all();
         }
+        claims.earlier_export = replaced.as_ref().and_then(Node::exported).or(claims.earlier_export);
         imprint.displaced = imprint.displaced.max(old.displaced());
         // A folder without a maker is no output. It only records whose file has made way for it.
         if imprint.maker.is_some() {

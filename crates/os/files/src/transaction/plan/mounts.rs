@@ -4,7 +4,7 @@ use super::{Found, Halt, Heritage, Plan};
 use crate::tables::Need;
 use tablestack_protocol::Path;
 use tablestack_protocol::content::Content;
-use tablestack_protocol::files::{FileError, Node};
+use tablestack_protocol::files::{FileError, Mark, Node};
 use tablestack_protocol::unix::{Attributes, Special, Unix};
 
 impl Heritage {
@@ -29,7 +29,21 @@ impl<'p> Plan<'_, 'p> {
     pub(super) fn set_attributes(&mut self, path: &'p Path, attributes: Attributes) -> Result<(), Halt> {
         let (key, Found { node, .. }) = self.existing(path.as_str(), Need::Write)?;
         let unix = Unix { attributes: attributes.over(node.attributes()), special: node.special().cloned() };
-        self.changes.rows.insert(key, Some(node.with_unix(unix, self.system.stamp())));
+        let now = self.system.stamp();
+        let node = match self.system.format().has::<15>() && node.is_output() && !node.is_directory() {
+            // It is no edit, so the file stays its task's. Only its ctime moves, as at a task's rename.
+            true => {
+                let mut node = node.renamed(now.date());
+                match &mut node.mark {
+                    Mark::Sealed(sealed) => sealed.unix = Some(Box::new(unix)),
+                    Mark::Revision(revision) => revision.unix = Some(Box::new(unix)),
+                    _ => {}
+                }
+                node
+            }
+            false => node.with_unix(unix, now),
+        };
+        self.changes.rows.insert(key, Some(node));
         Ok(())
     }
 
