@@ -7,7 +7,7 @@ afterwards in any case. Any rule that needs more than its command gets a Snakema
 import inspect
 import os
 import tempfile
-from types import FunctionType
+from types import FunctionType, SimpleNamespace
 from typing import Any
 
 from snakemake_interface_executor_plugins.settings import DeploymentMethod, SharedFSUsage
@@ -40,7 +40,18 @@ def is_plain(job: Any, workflow: Any) -> bool:
         and not workflow.remote_execution_settings.precommand
         and job.rule.expand_resources(job.wildcards_dict, job.input, job.attempt).get("tmpdir")
         == tempfile.gettempdir()
+        and not params_need_tmpdir(job)
     )
+
+
+def params_need_tmpdir(job: Any) -> bool:
+    """Here a `params` function is given `UNKNOWN` for `resources.tmpdir`, and may make anything of that."""
+    functions = [it for it in job.rule.params if callable(it)]
+    if not any("resources" in inspect.signature(it).parameters for it in functions):
+        return False
+    local = SimpleNamespace(resources=job.rule.expand_resources(job.wildcards_dict, job.input, job.attempt))
+    params, _ = job.rule.expand_params(job.wildcards_dict, job.input, job.output, local)
+    return list(params) != list(job.params)
 
 
 def command_of(job: Any) -> str:

@@ -1,5 +1,6 @@
 """Turns a job's resources into the fields of its task."""
 
+import inspect
 from typing import Any
 
 from snakemake_interface_common.exceptions import WorkflowError
@@ -30,7 +31,14 @@ def states_memory(job: Any) -> bool:
 
     stated = job.rule.resources.get("mem_mb")
     guess = getattr(getattr(resources, "Resources", None), "DEFAULTS", {}).get("full", {}).get("mem")
-    return stated is not None and (guess is None or getattr(stated, "raw", None) != guess)
+    return stated is not None and (guess is None or guess not in texts_of(stated))
+
+
+def texts_of(resource: Any) -> list[str]:
+    """Snakemake keeps an expression as `raw`, but once it has made `mem_mb` of `mem`, only in the function's closure."""
+    function = inspect.unwrap(getattr(resource, "_evaluator", None) or resource)
+    held = inspect.getclosurevars(function).nonlocals.values() if inspect.isfunction(function) else ()
+    return [it for it in (getattr(resource, "raw", None), *held) if isinstance(it, str)]
 
 
 def amount(job: Any, name: str, slots: int) -> int:

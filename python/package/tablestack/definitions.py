@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import dataclasses
 import functools
 import marshal
 import pickle
@@ -13,7 +14,8 @@ from typing import Any
 
 from cloudpickle import cloudpickle
 
-from .unpickling import _code, _part_of_function, _value_of
+from . import classes, imported
+from .unpickling import MADE_BY_EXEC, NO_FILE, _code, _part_of_function, _value_of
 
 _make, _fill = cloudpickle._make_function, cloudpickle._function_setstate
 _OF_CELLS = cloudpickle._make_empty_cell, cloudpickle._make_cell
@@ -22,7 +24,7 @@ BUILDERS = frozenset(
     map(id, [_make, _fill, *_OF_CELLS, cloudpickle.subimport, _code, _part_of_function, _value_of])
 )
 # What a function's globals tell of its module, which a relative import needs.
-_OF_MODULE = "__package__", "__name__", "__path__", "__file__"
+_OF_MODULE = "__package__", "__name__", "__path__", "__file__", MADE_BY_EXEC
 # For each code object, the globals that it names and its reduction. By `id`, since equal code may come from different files.
 _known: dict[int, tuple[list[str], Any, weakref.ref[CodeType]]] = {}
 
@@ -48,6 +50,8 @@ REDUCERS = {
     CodeType: _reduce_code,
     CellType: cloudpickle._cell_reduce,
     ModuleType: cloudpickle._module_reduce,
+    classes.Step: classes.Step.__reduce__,
+    type(dataclasses.MISSING): imported.reduce_missing,
 }
 
 
@@ -63,12 +67,35 @@ def _named_submodules(code: CodeType, items: Iterable[object]) -> list[ModuleTyp
     return [sys.modules[name] for name in names[packages:]] if names else []
 
 
+def _is_wrapper(function: FunctionType) -> bool:
+    """Whether a module's decorator has put it in another function's place. A process pool runs it in that module."""
+    if (name := function.__globals__.get("__name__")) == "__main__":
+        return False
+    held = map(cloudpickle._get_cell_contents, function.__closure__ or ())
+    wraps = function.__module__ != name or any(
+        type(it) is FunctionType and it.__module__ == "__main__" for it in held
+    )
+    return wraps and imported.is_importable(function.__globals__)
+
+
+def _new_globals(space: dict[str, Any], code: CodeType) -> dict[str, Any]:
+    base = {name: space[name] for name in _OF_MODULE if name in space}
+    if "__file__" in base and code.co_filename not in (base["__file__"], NO_FILE):
+        if space is not getattr(sys.modules.get(base.get("__name__", "")), "__dict__", None):
+            base[MADE_BY_EXEC] = True
+    return base
+
+
 def reduce_function(pickler: Any, function: FunctionType) -> Any:
     """As cloudpickle does, but it leaves out the attributes that a new function of this code has anyway."""
     code, space, closure = function.__code__, function.__globals__, function.__closure__
-    if (base := pickler.globals_ref.get(id(space))) is None:
-        base = pickler.globals_ref[id(space)] = {name: space[name] for name in _OF_MODULE if name in space}
-    names = (_known.get(id(code)) or _learn(code))[0]
+    base: object
+    if _is_wrapper(function):
+        base, names = classes.Step(vars, sys.modules[space["__name__"]]), []
+    else:
+        if (base := pickler.globals_ref.get(id(space))) is None:
+            base = pickler.globals_ref[id(space)] = _new_globals(space, code)
+        names = (_known.get(id(code)) or _learn(code))[0]
     used = {name: space[name] for name in names if name in space} if names else {}
     items, cells = [*used.values()], None
     if closure is not None:
@@ -81,6 +108,8 @@ def reduce_function(pickler: Any, function: FunctionType) -> Any:
         "__module__": function.__module__,
         "__doc__": function.__doc__,
     }
+    if used and space.get("__name__") == "__main__":
+        pickler.note_globals(used)
     if (
         not function.__name__
         == function.__qualname__

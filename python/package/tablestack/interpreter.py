@@ -24,6 +24,7 @@ from . import (
     _native,
     buffers,
     client,
+    copies,
     exit_hooks,
     exits,
     forks,
@@ -37,7 +38,6 @@ from .errors import Error
 from .hashes import settle_hash_of_none
 from .loading import Loader, read_row
 from .outputs import Outputs
-from .unpickling import forget_classes
 
 _SUMMARY_CHARACTERS = 1000
 _TRACEBACK_CHARACTERS = 6000
@@ -246,7 +246,7 @@ class _Interpreter:
     ) -> bytes | int:
         worker, call = self._worker, read_row(pickled)
         self._kills_leftovers = call.kills_leftovers
-        forget_classes()
+        copies.retire()
         self._threads.forget()
         own_modules.importer.use(call.modules, self._loader.constant)
         load = self._loader.fetch(id, call, values)

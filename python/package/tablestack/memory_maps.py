@@ -25,9 +25,11 @@ def by_name(item: Any) -> Any:
     numpy = sys.modules.get("numpy")
     if numpy is None or type(item) not in (numpy.ndarray, numpy.memmap) or not item.flags.writeable:
         return None
-    whole = item
-    while isinstance(whole.base, numpy.ndarray):
-        whole = whole.base
+    whole = link = item
+    # Between two arrays may be a `memoryview`, or the holder that `as_strided` makes.
+    while (link := link.obj if type(link) is memoryview else getattr(link, "base", None)) is not None:
+        if isinstance(link, numpy.ndarray):
+            whole = link
     if not isinstance(whole, numpy.memmap) or whole.mode not in ("r+", "w+") or not item.size:
         return None
     if whole.filename is None or (identity := _identity(file := str(whole.filename))) is None:

@@ -20,14 +20,14 @@ from typing import IO, Any
 
 import cloudpickle
 
-from . import buffers, decorators, definitions, randomness
+from . import buffers, classes, copies, decorators, definitions, imported, randomness
 
 # Stored pickles look these up in this module.
 from .old_calls import _branched, _part_of_state  # noqa: F401
 from .unpickling import HAS_GENERATORS, VERSION, _part_of_function, _value_of
 
-# Values of these types have no parts and cannot change, so they share nothing with a function.
-PLAIN = frozenset({int, float, str, bytes, bool, type(None)})
+# These share nothing with a function.
+PLAIN = copies.PLAIN
 _DEFINITIONS = FunctionType, type, ModuleType
 # A function and its arguments can both hold one of these, and still be pickled apart.
 _UNCHANGING = *_DEFINITIONS, BuiltinFunctionType, CodeType, str, bytes, tuple, frozenset
@@ -70,6 +70,11 @@ class _Pieces:
         else:
             self._last.append(data)
 
+    def replace_stop(self, opcode: bytes) -> None:
+        """A pickle's last frame ends with its `STOP`, so it keeps its length."""
+        last = self._last if self._last else self._pieces
+        last[-1] = last[-1][:-1] + opcode
+
     def take(self) -> list[bytes]:
         pieces = [*self._pieces, b"".join(self._last)]
         self._pieces, self._last = [], []
@@ -84,6 +89,7 @@ def _is_frame(data: bytes) -> bool:
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
     _generator_types: tuple[type, ...] = ()
+    _sentinels: frozenset[int] = frozenset()
 
     def __init__(self, file: object, stand_in: StandIn | None = None, buffer_callback: Any = None) -> None:
         super().__init__(file, _PROTOCOL, buffer_callback)
@@ -103,7 +109,11 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         kind = type(item)
         if kind is FunctionType or issubclass(kind, type):
             if kind is not FunctionType:
-                reduced = super().reducer_override(item)
+                if known := self._definitions.get(id(item)):
+                    return (
+                        _Reference(known[0]).__reduce__() if classes.travels(item) else classes.reduce(item)
+                    )
+                reduced = classes.reduce(item)
             elif item.__module__ != "__main__" and cloudpickle.cloudpickle._should_pickle_by_reference(item):
                 reduced = NotImplemented
             else:
@@ -126,6 +136,14 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             self.generators.setdefault(randomness.stream_of(item), item)
         elif issubclass(kind, BaseException) and (reduced := _reduce_exception(item)):
             return reduced
+        if kind is object or id(item) in self._sentinels:
+            return self._reduce_sentinel(item)
+        return NotImplemented
+
+    def note_globals(self, items: dict[str, object]) -> None:
+        """Those of a script's function, before they are pickled."""
+
+    def _reduce_sentinel(self, item: object) -> Any:
         return NotImplemented
 
     def dump_generators(self, passed: object) -> list[object]:
@@ -169,6 +187,20 @@ class CallPickler(_Pickler):
     def __init__(self) -> None:
         super().__init__(file := _Pieces(), None, file.keeps_in_pickle)
         self._file = file
+        # The globals that a module has too, by `id`, and the steps that tell the task so.
+        self._imported: set[int] = set()
+        self._steps: list[classes.Step] = []
+
+    def note_globals(self, items: dict[str, object]) -> None:
+        for home, item in imported.homes_of(items):
+            if imported.is_sentinel(item):
+                self._sentinels |= {id(item)}
+            elif id(item) not in self._imported:
+                self._imported.add(id(item))
+                self._steps.append(imported.sharing(home, item))
+
+    def _reduce_sentinel(self, item: object) -> Any:
+        return imported.reduce_sentinel(item)
 
     def function(self, function: Callable[..., object], stand_in: StandIn) -> Part:
         passed = (function.args, function.keywords) if isinstance(function, functools.partial) else None
@@ -201,9 +233,19 @@ class CallPickler(_Pickler):
     def _part(self, item: object, passed: object, stand_in: StandIn) -> Part:
         self._stand_in, self.generators = stand_in, {}
         self.dump(item)
+        if self._steps:
+            self._dump_steps()
         own = self.dump_generators(passed)
         arrays, self._file.arrays = self._file.arrays, []
         return self._file.take(), arrays, own
+
+    def _dump_steps(self) -> None:
+        """They go before the end of the pickle that has just been written, when all its objects are whole."""
+        self._file.replace_stop(pickle.MARK)
+        self.dump(self._steps)
+        self._file.replace_stop(pickle.POP_MARK)
+        self._file.write(pickle.STOP)
+        self._steps = []
 
 
 def dump_plain(arguments: object) -> Part:

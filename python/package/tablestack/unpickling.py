@@ -5,19 +5,18 @@ from __future__ import annotations
 import functools
 import inspect
 import io
-import os
 import pickle
 import sys
-import threading
 from collections.abc import Iterable, Iterator, Sequence
 from types import CodeType, FunctionType
 from typing import TYPE_CHECKING, Any
 
-import cloudpickle
-from cloudpickle.cloudpickle import _DYNAMIC_CLASS_TRACKER_BY_CLASS, _DYNAMIC_CLASS_TRACKER_BY_ID
-
-from . import _native, buffers, randomness
+from . import _native, buffers, copies, randomness
 from .errors import Error
+
+# Stored pickles look these up in this module.
+from .imported import sentinel as _sentinel  # noqa: F401
+from .imported import share as _share  # noqa: F401
 
 if TYPE_CHECKING:
     from .calls import Call
@@ -26,17 +25,14 @@ if TYPE_CHECKING:
 VERSION = bytes(sys.version_info[:2])
 # Ends a value whose pickle is followed by a list of the generators in its code. No pickle ends so, and `pickle.loads` ignores both.
 HAS_GENERATORS = b"g"
-# The function with which cloudpickle fills in a class that has travelled by value.
-_FILL_CLASS = "_class_setstate"
-_FILLS_CLASS = _FILL_CLASS.encode()
+# Among globals that only bear a module's name and file.
+MADE_BY_EXEC = "__made_by_exec__"
+# The file of all code that cloudpickle has pickled, since its release 3.1.3.
+NO_FILE = "<dynamic-code>"
 _MAKE_FUNCTION = "_make_function"
 # Unrelated values of these types can be one object.
 _INTERNED = frozenset({int, float, str, bytes, bool, tuple, type(None)})
 
-# Held while a value's classes are being made, so that no other value takes half of one for whole.
-_making_classes = threading.RLock()
-# The classes that were whole when each such value began to load.
-_whole_classes: list[set[Any]] = []
 # The results that the arguments being loaded refer to. An interpreter runs one task at a time.
 _values: dict[str | int, Any] = {}
 # What their function has brought.
@@ -55,16 +51,33 @@ def load_call(
     id: str,
 ) -> Loaded:
     """It empties `values`, which are those of `call.used`."""
+    if not values and copies.MARK not in function and copies.MARK not in arguments:
+        return _load_call(call, function, arguments, arrays, values, id, None)
+    with copies.Load(is_value=False) as load:
+        return _load_call(call, function, arguments, arrays, values, id, load)
+
+
+def _load_call(
+    call: Call,
+    function: bytes,
+    arguments: bytes,
+    arrays: Iterator[memoryview],
+    values: list[buffers.Source],
+    id: str,
+    load: copies.Load | None,
+) -> Loaded:
     spaces: dict[object, Any] = {}
     file = Parts()
-    unpickler = unpickler_of_function(file, function, spaces if values else None, arrays)
+    unpickler = unpickler_of_function(file, function, spaces if values else None, arrays, load)
     loaded = _load_part(unpickler, call.function_labels)
     _function_memo.append(_Memo(unpickler))
     try:
         hold_values(call.used, values, spaces, id)
         file.go_to(arguments, 0)
         if call.is_apart:
-            unpickler = pickle.Unpickler(file, buffers=arrays)
+            unpickler = (
+                copies.Unpickler(file, arrays, load) if load else pickle.Unpickler(file, buffers=arrays)
+            )
         return loaded, *_load_part(unpickler, call.argument_labels)
     finally:
         _function_memo.clear()
@@ -110,7 +123,11 @@ class Parts(io.BytesIO):
 
 
 def unpickler_of_function(
-    file: Parts, function: bytes, spaces: dict[object, Any] | None, arrays: Iterable[memoryview] = ()
+    file: Parts,
+    function: bytes,
+    spaces: dict[object, Any] | None,
+    arrays: Iterable[memoryview] = (),
+    load: copies.Load | None = None,
 ) -> pickle.Unpickler:
     """It notes the function's globals in `spaces`, if the results of other tasks are to share them."""
     if function[:2] != VERSION:
@@ -118,8 +135,8 @@ def unpickler_of_function(
         raise Error("it was sent by Python {}.{}, but the worker runs {}.{} ({})".format(*versions))
     file.go_to(function, len(VERSION))
     if spaces is None:
-        return pickle.Unpickler(file, buffers=arrays)
-    return _SharingUnpickler(file, arrays, spaces, is_value=False)
+        return copies.Unpickler(file, arrays, load) if load else pickle.Unpickler(file, buffers=arrays)
+    return _SharingUnpickler(file, arrays, load, spaces, is_value=False)
 
 
 def hold_values(
@@ -141,16 +158,21 @@ def _value_of(task: str | int) -> Any:
     return _values[task]
 
 
-class _SharingUnpickler(pickle.Unpickler):
+class _SharingUnpickler(copies.Unpickler):
     """Gives the functions of each module the globals in `spaces`. They come from several pickles, if tasks' values do.
 
     A lambda or an inner function in a value keeps its own, and a value changes no global that is there.
     """
 
     def __init__(
-        self, file: io.BytesIO, arrays: Iterable[memoryview], spaces: dict[object, Any], is_value: bool
+        self,
+        file: io.BytesIO,
+        arrays: Iterable[memoryview],
+        load: copies.Load | None,
+        spaces: dict[object, Any],
+        is_value: bool,
     ) -> None:
-        super().__init__(file, buffers=arrays)
+        super().__init__(file, arrays, load)
         self._spaces, self._is_value = spaces, is_value
         # The first globals of each module in this pickle. Any others were made by `exec`, and only bear its name.
         self._first: dict[object, Any] = {}
@@ -167,7 +189,11 @@ class _SharingUnpickler(pickle.Unpickler):
         key = name, file = space.get("__name__"), space.get("__file__")
         if (
             name is None
-            or file not in (None, code.co_filename)
+            or MADE_BY_EXEC in space
+            or "__spec__" in space
+            and space is getattr(sys.modules.get(name), "__dict__", None)
+            or file is not None
+            and code.co_filename not in (file, NO_FILE)
             or self._first.setdefault(key, space) is not space
         ):
             return make(code, space, *rest)
@@ -175,7 +201,7 @@ class _SharingUnpickler(pickle.Unpickler):
             self._spaces.setdefault(key, (space, code.co_filename))
         elif key in self._spaces and code.co_name != "<lambda>" and not code.co_flags & inspect.CO_NESTED:
             shared, source = self._spaces[key]
-            if code.co_filename == source or not code.co_filename.startswith("<"):
+            if file is not None or code.co_filename == source or not code.co_filename.startswith("<"):
                 space = shared
         return make(code, space, *rest)
 
@@ -193,20 +219,6 @@ def _fill_in_function(fill: Any, function: FunctionType, state: Any) -> None:
         function.__kwdefaults__ = {name: kept.get(id(it), it) for name, it in named.items()}
 
 
-class _ValueUnpickler(_SharingUnpickler):
-    """A class that returns with a value is the one that was sent. cloudpickle would set it back to what it was then."""
-
-    def __init__(self, pickled: bytes, arrays: list[memoryview], spaces: dict[object, Any]) -> None:
-        super().__init__(io.BytesIO(pickled), arrays, spaces, is_value=True)
-        self.known = {known() for known in _DYNAMIC_CLASS_TRACKER_BY_CLASS.keyrefs()}
-
-    def find_class(self, module: str, name: str) -> Any:
-        found = super().find_class(module, name)
-        if name == _FILL_CLASS:
-            return lambda kind, state: kind if kind in self.known else found(kind, state)
-        return found
-
-
 def load_value(
     source: buffers.Source | None,
     spaces: dict[object, Any] | None = None,
@@ -220,44 +232,16 @@ def load_value(
             "the result has been freed, since it was used and its future was dropped; "
             "keep the future, or give the executor a name"
         )
-    if type(source) is bytes and source[0] and source[-1:] != HAS_GENERATORS and _FILLS_CLASS not in source:
+    if type(source) is bytes and source[0] and source[-1:] != HAS_GENERATORS and copies.MARK not in source:
         return pickle.loads(source)
     pickled, arrays = buffers.unpack(source)
-    if _FILLS_CLASS in pickled:
-        with _making_classes:
-            unpickler: Any = _ValueUnpickler(pickled, arrays, {} if spaces is None else spaces)
-            try:
-                _whole_classes.append(unpickler.known)
-                value = unpickler.load()
-            finally:
-                del _whole_classes[-1:]
+    if copies.MARK in pickled:
+        with copies.lock, copies.Load(is_value=True) as load:
+            shared = {} if spaces is None else spaces
+            unpickler: Any = _SharingUnpickler(io.BytesIO(pickled), arrays, load, shared, is_value=True)
+            value = unpickler.load()
     else:
         value = (unpickler := pickle.Unpickler(io.BytesIO(pickled), buffers=arrays)).load()
     if pickled.endswith(HAS_GENERATORS):
         randomness.adopt(unpickler.load(), taker)
     return value
-
-
-def _forget_other_threads() -> None:
-    """A thread that was loading a value at the fork does not exist in the child, and its classes stay half made."""
-    global _making_classes
-    cloudpickle.cloudpickle._DYNAMIC_CLASS_TRACKER_LOCK = threading.Lock()
-    if _making_classes.acquire(blocking=False):
-        return _making_classes.release()
-    _making_classes = threading.RLock()
-    for id, kind in list(_DYNAMIC_CLASS_TRACKER_BY_ID.items()) if _whole_classes else ():
-        # The script's own class may have been sent for the first time meanwhile.
-        is_own = getattr(sys.modules.get(kind.__module__), kind.__name__, None) is kind
-        if kind not in _whole_classes[0] and not is_own:
-            del _DYNAMIC_CLASS_TRACKER_BY_ID[id]
-    _whole_classes.clear()
-
-
-os.register_at_fork(after_in_child=_forget_other_threads)
-
-
-def forget_classes() -> None:
-    """Has the next task make its classes anew. It would get an earlier task's, with all that was added to them."""
-    if _DYNAMIC_CLASS_TRACKER_BY_CLASS:
-        _DYNAMIC_CLASS_TRACKER_BY_CLASS.clear()
-        _DYNAMIC_CLASS_TRACKER_BY_ID.clear()

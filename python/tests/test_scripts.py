@@ -1,0 +1,334 @@
+"""A script's classes and globals, and what it takes from modules, give the answers of a process pool."""
+
+import os
+import pickle
+import subprocess
+import sys
+
+import numpy
+import pytest
+from helpers import notebook
+from numpy.lib.stride_tricks import as_strided, sliding_window_view
+
+from tablestack import memory_maps, pickling
+
+HELPERS = """
+import dataclasses, functools
+class Absent: pass
+@dataclasses.dataclass
+class Config:
+    cutoff: int = 0
+MISSING, ABSENT, SETTINGS, CONFIG, TABLE, HELD = object(), Absent(), {"cutoff": 0}, Config(), {}, {"n": 0}
+PLUGINS, NAMED, KEPT, build, is_loaded = [], {}, None, "hg38", False
+NESTED, NODES, OUTER = {"qc": {"n": 0}}, [Config(), Config()], {"inner": []}
+INNER = OUTER["inner"]
+def look_up(default=ABSENT): return MISSING, default
+def cutoffs(): return SETTINGS["cutoff"], CONFIG.cutoff
+def load():
+    global is_loaded
+    if not is_loaded:
+        TABLE["gene"], is_loaded = 17, True
+def set_held(n): HELD["n"] = n
+def held(given=HELD): return given["n"]
+def on(wanted, wrap):
+    def decorate(function):
+        def wrapper():
+            global build
+            build = wanted
+            return function()
+        return functools.wraps(function)(wrapper) if wrap else wrapper
+    return decorate
+class Plugin:
+    name = None
+    def __init_subclass__(cls):
+        PLUGINS.append(cls)
+        NAMED[cls.name] = cls
+"""
+IMPORTS = "import abc, collections, dataclasses, enum, functools, typing, lab, tablestack\n"
+# Each case defines `work`, which is called three times, or `run`.
+RUN = """
+def run(executor): return [executor.submit(work).result() for _ in range(3)]
+"""
+COMPARE = """
+import concurrent.futures, multiprocessing
+with concurrent.futures.ProcessPoolExecutor(1, multiprocessing.get_context("fork")) as pool:
+    usual = run(pool)
+with tablestack.Client() as client, client.executor() as executor:
+    ours = run(executor)
+assert usual == ours, (usual, ours)
+"""
+
+CASES = {
+    "globals_of_a_value": """
+CUTOFF = 0
+class Filter:
+    def keep(self, quality): return quality >= CUTOFF
+def count(model, cutoff):
+    global CUTOFF
+    CUTOFF = cutoff
+    return sum(map(model.keep, range(40)))
+def run(executor):
+    model = executor.submit(Filter)
+    model = model if isinstance(model, tablestack.Future) else model.result()
+    return [executor.submit(count, model, cutoff).result() for cutoff in (10, 20, 30)]
+""",
+    "registries": """
+STEPS, BY_NAME = [], {}
+class Meta(type):
+    def __init__(cls, name, *rest, **more): BY_NAME[name] = cls
+    def __setattr__(cls, name, value): raise AttributeError("frozen")
+class Step(metaclass=Meta):
+    def __init_subclass__(cls, *, order): STEPS.append((order, cls))
+    def apply(self): return "base"
+class First(Step, order=1):
+    def apply(self): return "first"
+class Second(First, order=2): pass
+def look(): return [(n, it().apply()) for n, it in STEPS], BY_NAME["First"] is First
+def work():
+    seen = look()
+    class Late(Step, order=3): pass
+    return seen, STEPS.pop()[0], First()
+def run(executor):
+    *found, made = executor.submit(work).result()
+    return found, type(made) is First, executor.submit(look).result(), look()
+""",
+    "registry_of_a_module": """
+class Mine(lab.Plugin):
+    name = "mine"
+def work(): return lab.PLUGINS == [Mine], lab.NAMED == {"mine": Mine}, Mine().name, Mine
+""",
+    "kept_state": """
+class Verdict(enum.Enum):
+    BENIGN, HARMFUL = 1, 2
+@dataclasses.dataclass(frozen=True)
+class Locus:
+    position: int
+def work():
+    lab.KEPT = lab.KEPT or {Locus(1): Verdict.HARMFUL}
+    return lab.KEPT.get(Locus(1)) is Verdict.HARMFUL, lab.KEPT
+def kept(): return lab.KEPT
+def run(executor): return [executor.submit(it).result() for it in (work, work, kept, work)]
+""",
+    "enums": """
+class Platform(enum.Enum):
+    SHORT, LONG, ALIAS = (150, 0.001), (20000, 0.05), (150, 0.001)
+    def __init__(self, length, rate): self.length, self.rate = length, rate
+class Numbered(enum.Enum):
+    def __new__(cls, *words):
+        member = object.__new__(cls)
+        member._value_ = len(cls.__members__) + 1
+        cls._value2member_map_[words[0]] = member
+        return member
+    def __init__(self, short, long): self.long = long
+class Base(Numbered):
+    A, C = ("a", "adenine"), ("c", "cytosine")
+class Code(bytes, enum.Enum):
+    def __new__(cls, value):
+        member = bytes.__new__(cls, [value])
+        member._value_ = value
+        return member
+    X = 3
+class Mode(enum.IntFlag):
+    READ, WRITE, BOTH = 1, 2, 3
+class Word(str, enum.Enum):
+    N, V = "n", "v"
+class Odd(enum.Enum):
+    LIST, THING = [1], object()
+def work():
+    members = Platform.LONG.rate, list(Platform.__members__), Platform["ALIAS"], Base("c").long, Base(1)
+    flags = Mode["BOTH"], Mode.READ | Mode.WRITE, ~Mode.READ, Mode(8), list(Mode)
+    return members, flags, Code.X[:], Code(3), Word("n").upper(), list(Word), Odd([1]), Odd(Odd.THING.value).name
+""",
+    "slots": """
+@dataclasses.dataclass(slots=True, frozen=True)
+class Hit:
+    position: int = 0
+class Private:
+    __slots__ = "__secret", "__weakref__"
+    def __init__(self): self.__secret = 5
+    def __eq__(self, other): return self.__secret == other.__secret
+class Both(Private):
+    __slots__ = "one"
+Pair = collections.namedtuple("Pair", "a b")
+class Row(typing.NamedTuple):
+    a: int = 1
+T = typing.TypeVar("T")
+class Box(typing.Generic[T]):
+    __slots__ = ("item", "__dict__")
+def work(): return Hit(7), Both(), hasattr(Both(), "__dict__"), Pair(1, 2), Row(), vars(Box[int]()).keys() > set()
+""",
+    "instances_that_methods_refer_to": """
+class Locus:
+    def is_masked(self): return self in MASKED, Locus.NAMES.get(self)
+    def __init__(self, position): self.position = position
+    def __hash__(self): return hash(self.key)
+    def __eq__(self, other): return self.key == other.key
+    @property
+    def key(self): return self.position * SCALE[0]
+SCALE = [2]
+MASKED, Locus.NAMES = frozenset({Locus(1)}), {Locus(1): "one"}
+class Point(typing.NamedTuple):
+    x: int
+    def is_origin(self): return self == ORIGIN
+ORIGIN = Point(0)
+class Packed:
+    def usual(self): return USUAL.size
+    def __getstate__(self): return {"size": -self.size}
+    def __setstate__(self, state): self.size = -state["size"]
+USUAL = Packed()
+USUAL.size = 3
+def work(): return Locus(1).is_masked(), Point(0).is_origin(), Packed().usual()
+""",
+    "attributes": """
+class Left: size = 1
+class Right: size = 2
+class Bed(Left, Right, abc.ABC):
+    start, size, end = int, 2, int
+    def __hash__(self): return self.end()
+    chromosome = str
+    class Inner: pass
+Bed.register(dict)
+def work():
+    names = [name for name in vars(Bed) if name[0] != "_"]
+    return names, Bed.size, Bed.Inner.__qualname__, isinstance({}, Bed)
+""",
+    "imported_objects": """
+from lab import ABSENT, CONFIG, HELD, MISSING, SETTINGS, TABLE
+ALL = [SETTINGS]
+@dataclasses.dataclass
+class Sample:
+    name: str
+def work(cutoff):
+    ALL[0]["cutoff"] = CONFIG.cutoff = cutoff
+    lab.load(), lab.set_held(cutoff)
+    is_missing = dataclasses.fields(Sample)[0].default is dataclasses.MISSING
+    found = lab.look_up() == (MISSING, ABSENT), lab.cutoffs(), SETTINGS["cutoff"], TABLE["gene"]
+    return found, is_missing, bool(HELD), lab.held()
+def run(executor): return [*executor.map(work, [1, 2]), executor.submit(work, 3).result()]
+""",
+    "imported_objects_that_the_program_has_changed": """
+from lab import CONFIG, SETTINGS
+SETTINGS["cutoff"] = CONFIG.cutoff = 7
+def work(): return SETTINGS["cutoff"], CONFIG.cutoff
+""",
+    "parts_of_imported_objects": """
+from lab import NESTED, NODES, OUTER
+QC, FIRST = NESTED["qc"], NODES[0]
+def work():
+    QC["n"] += 1
+    return NESTED["qc"]["n"], lab.NESTED, FIRST is NODES[0], len(OUTER), lab.INNER is lab.OUTER["inner"]
+""",
+    "decorators": """
+@lab.on("hg19", True)
+def wrapped(): return lab.build
+@lab.on("t2t", False)
+def bare(): return lab.build
+def work(): return wrapped(), bare()
+""",
+}
+
+
+@pytest.fixture
+def python(lone, tmp_path):
+    (tmp_path / "lab.py").write_text(HELPERS)
+
+    def run(source, *arguments, is_file=True):
+        (tmp_path / "script.py").write_text(source := IMPORTS + source)
+        command = [sys.executable, *(["script.py"] if is_file else ["-c", source]), *arguments]
+        env = os.environ | {"TABLESTACK_CLUSTER": str(lone.access_file)}
+        ended = subprocess.run(command, cwd=tmp_path, env=env, capture_output=True, text=True)
+        assert ended.returncode == 0, ended.stderr[-3000:]
+        return ended.stdout
+
+    return run
+
+
+@pytest.mark.parametrize("is_file", [True, False])
+@pytest.mark.parametrize("case", CASES)
+def test_a_script_gives_what_a_process_pool_gives(python, case, is_file):
+    python(RUN + CASES[case] + COMPARE, is_file=is_file)
+
+
+RESUMED = """
+import sys
+class Verdict(enum.Enum):
+    PASS, FAIL = 1, 2
+def judge(sample): return Verdict.FAIL
+def failures(verdicts): return sum(it is Verdict.FAIL for it in verdicts)
+with tablestack.Client() as client:
+    job = client.executor(sys.argv[1], resume=True)
+    futures = [job.options(id=f"judge/{n}").submit(judge, n) for n in range(int(sys.argv[2]))]
+    here = failures(it.result() for it in futures)
+    there = job.submit(failures, futures), job.submit(list.count, futures, Verdict.FAIL)
+    print(here, *(it.result() for it in there), flush=True)
+    __import__("os")._exit(0)
+"""
+
+
+def test_an_earlier_runs_results_are_of_the_scripts_classes(python, name):
+    assert [python(RESUMED, name, count) for count in "25"] == ["2 2 2\n", "5 5 5\n"]
+
+
+def test_a_class_that_is_defined_twice_is_two_classes(python):
+    python(
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    kinds, made = [], []\n"
+        "    for size in 1, 2:\n"
+        "        Box = type('Box', (), {'size': size})\n"
+        "        kinds.append(Box), made.append(executor.submit(Box))\n"
+        "    assert [type(it.result()) for it in made] == kinds\n"
+        "    assert executor.submit(lambda all: [it.size for it in all], made).result() == [1, 2]\n"
+    )
+
+
+def test_a_copy_of_a_scripts_globals_stays_apart_in_a_value(python):
+    python(
+        "n = 1\n"
+        "class Box: pass\n"
+        "def make():\n"
+        "    exec('def get(): return n', space := dict(globals(), n=2))\n"
+        "    return Box(), space['get']\n"
+        "with tablestack.Client() as client, client.executor() as executor:\n"
+        "    assert executor.submit(lambda it: (n, it[1]()), executor.submit(make)).result() == (1, 2)\n"
+    )
+
+
+def test_a_class_that_a_module_keeps_has_nothing_of_an_earlier_task(lone):
+    scope = notebook(
+        "import abc, enum, sys\n"
+        "class Settings(abc.ABC): scale = 1\n"
+        "class Kind(enum.Enum): A = 1\n"
+        "def note():\n"
+        "    sys.kept = getattr(sys, 'kept', (Settings, Kind))\n"
+        "    seen = hasattr(Settings, 'mark'), hasattr(Kind.A, 'mark'), isinstance(1, Settings)\n"
+        "    Settings.mark = Kind.A.mark = Settings.register(int)\n"
+        "    return sys.kept == (Settings, Kind), any(seen), Settings.scale\n"
+    )
+    with lone.executor() as executor:
+        for scope["Settings"].scale in range(3):
+            assert executor.submit(scope["note"]).result() == (True, False, scope["Settings"].scale)
+
+
+@pytest.mark.parametrize("case", ["enums", "slots", "instances_that_methods_refer_to"])
+def test_a_value_needs_only_cloudpickle_as_in_the_last_release(case):
+    source = CASES[case].split("class Numbered")[0]
+    classes = [it for it in notebook(IMPORTS.replace("lab, ", "") + source).values() if isinstance(it, type)]
+    load = "import pickle, sys; sys.modules['tablestack'] = None; print(len(pickle.load(sys.stdin.buffer)))"
+    loaded = subprocess.check_output([sys.executable, "-c", load], input=pickling.dump_in_one_pickle(classes))
+    assert int(loaded) == len(classes) > 0
+
+
+@pytest.mark.parametrize(
+    "view",
+    [
+        lambda it: sliding_window_view(it, 2, writeable=True)[2],
+        lambda it: as_strided(it[2:], (2,), it.strides),
+        lambda it: numpy.asarray(memoryview(it))[2:4],
+        lambda it: numpy.frombuffer(it, "i8", 2, 16),
+    ],
+)
+def test_any_view_of_a_memmap_writes_to_its_file(tmp_path, view):
+    whole = numpy.memmap(tmp_path / "out", "i8", "w+", shape=(5,))
+    open_view, arguments = pickle.loads(pickle.dumps(memory_maps.by_name(view(whole))))
+    open_view(*arguments)[:] = 7
+    assert whole.tolist() == [0, 0, 7, 7, 0]
