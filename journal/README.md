@@ -159,6 +159,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Without partition 0](without-partition-0.md) | A work partition relays a submitter's pins, and clients rest during an outage | measured |
 | [The number of replicas](number-of-replicas.md) | It changes by joint consensus, and a new cluster's stores form groups | a model and the simulator |
 | [Even leaders](even-leaders.md) | Leaderships pass along alternating paths | rivals |
+| [When it is safe](safe-means-safe.md) | The leader waits for read-backs, a slow holder costs no copy, a machine is known by its boot, and a stuck successor says so | reasoning, and the scripts that showed the bugs |
 | [Stripes](stripes.md) | One whole copy and a parity stripe | a model and the simulator |
 | [Crowds](crowds.md) | A file that all machines read is passed on by up to 256 holders | measured |
 | [Busy holders](busy-holders.md) | A writer's patience follows what all holders but the last take | measured |

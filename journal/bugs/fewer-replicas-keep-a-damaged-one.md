@@ -1,5 +1,7 @@
 # `replicas set 1` dropped the last good copies of small files
 
+*[The leader now waits for the read-back](../safe-means-safe.md#who-reads-back-before-voters-leave), and `Ask::ReadBack` is gone.*
+
 **How it showed.** Bytes were zeroed in the blob logs of two running stores of three. After `replicas set 1`, all 16 small files were lost.
 
 **Cause.** The voters that stay had to catch up with the log, but nobody read their blob logs. [Fewer copies of large files](../stripes.md) already had such a check.

@@ -1,5 +1,7 @@
 # `replicas set 1` kept a replica that could not start again
 
+*[The leader now waits for the read-back](../safe-means-safe.md#who-reads-back-before-voters-leave), and `Ask::ReadBack` is gone.*
+
 **How it showed.** The checkpoint packs of one running store of three were zeroed. `replicas set 1` exited with 0 and dropped the two sound replicas. At its next start the store refused to run, and the partition was gone.
 
 **Cause.** [The first fix](fewer-replicas-keep-a-damaged-one.md) read back only the blob logs. Checkpoints and logs were left to the scrub's next pass.

@@ -1,12 +1,12 @@
 //! `tablestack replicas`
 
 use super::node;
-use crate::survey::explaining;
+use crate::survey::{explaining, roll_call};
 use crate::{Exit, Global, block_on, output};
 use clap::value_parser;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::SetReplicas;
-use tablestack_protocol::cluster::GetMap;
+use tablestack_protocol::cluster::{GetMap, StoreState};
 use tablestack_protocol::limits::MAX_REPLICAS;
 
 /// Unless the operator asks for more, a large file has no more copies than this.
@@ -42,13 +42,16 @@ pub fn run(args: Args, global: &Global) -> anyhow::Result<()> {
             if !map.format().has::<14>() {
                 return Err(Exit::Failed.because("this needs format 14; run `tablestack upgrade` first"));
             }
-            let volume_copies = large_files.unwrap_or(map.volume_copies().max(replicas.min(USUAL_COPIES)));
-            if replicas < map.copies {
-                if !map.format().has::<15>() {
-                    return Err(Exit::Failed.because("this needs format 15; run `tablestack upgrade` first"));
-                }
-                node::read_back(global, &client, &map).await?;
+            // Before format 15 the replicas that stay read nothing back.
+            if replicas < map.copies && !map.format().has::<15>() {
+                return Err(Exit::Failed.because("this needs format 15; run `tablestack upgrade` first"));
             }
+            let holders = roll_call::list(&client, PartitionId::MAP).await?;
+            let separate =
+                holders.iter().filter(|(id, it)| id.store().is_none() && it.state != StoreState::Removed);
+            let nodes = (map.members().count() + separate.count()).min(MAX_REPLICAS.into()) as u16;
+            let volume_copies =
+                large_files.unwrap_or(map.volume_copies().min(nodes).max(replicas.min(USUAL_COPIES)));
             client.call(PartitionId::MAP, SetReplicas { replicas, volume_copies }).await?;
             explaining(&global.access()?, node::settle(global)).await?;
         }

@@ -77,7 +77,6 @@ impl Survey {
             .chain(alerts)
             .chain((lacking > 0).then_some(few))
             .chain(self.outgrown_copies())
-            .chain(self.volumes.warning())
             .chain((self.nodes.iter().any(|store| store.format > Some(self.map.format()))).then(|| {
                 format!(
                     "the cluster is still in format {}; `tablestack upgrade` ends the upgrade",

@@ -7,7 +7,7 @@ use crate::global::connect;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tablestack_client::Client;
-use tablestack_protocol::cluster::{self, StoreState};
+use tablestack_protocol::cluster::{self, GetMap, StoreState};
 use tablestack_protocol::holders::{GetProtection, Holder, ListHolders, Protection};
 use tablestack_protocol::volumes::Site;
 use tablestack_protocol::{Format, HolderId, PartitionId};
@@ -67,6 +67,7 @@ impl Survey {
         let confirm = async {
             // A partition that has gone down since the survey must not hold up the answer for a long `--timeout`.
             let client = connect(&global.access()?, global.timeout.min(5 * PATIENCE)).await?;
+            require_one_number(&client).await?;
             let roll = RollCall::take(&client).await?;
             volumes.count_anew(&protection(&client, None).await?);
             roll.enter(volumes, format);
@@ -75,6 +76,23 @@ impl Survey {
         self.volumes.unconfirmed = confirm.await.err().map(|error| error.to_string());
         let lacks_replicas = self.map.partitions.values().any(|it| self.map.lacks_copies(it));
         self.health = if lacks_replicas { Health::Degraded } else { self.volumes.health() };
+    }
+}
+
+/// An owner hears of a new number of copies later than partition 0, and counts by the old one until then.
+async fn require_one_number(client: &Client) -> anyhow::Result<()> {
+    let map = client.read(PartitionId::MAP, GetMap).await?;
+    let ask =
+        async |&owner: &PartitionId| anyhow::Ok((owner, client.read(owner, GetMap).await?.volume_copies()));
+    check_numbers(map.volume_copies(), &try_join_all(map.partitions.keys().map(ask)).await?)
+}
+
+fn check_numbers(wanted: u16, owners: &[(PartitionId, u16)]) -> anyhow::Result<()> {
+    match owners.iter().find(|&&(_, copies)| copies != wanted) {
+        Some((owner, copies)) => {
+            anyhow::bail!("partition {owner} still counts {copies} of them, and not {wanted}")
+        }
+        None => Ok(()),
     }
 }
 
@@ -108,6 +126,17 @@ pub async fn protection(client: &Client, holder: Option<HolderId>) -> anyhow::Re
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_owner_that_counts_by_an_old_number_confirms_nothing() {
+        let owners = |last| [(PartitionId(1), 3), (PartitionId(2), last)];
+        assert!(check_numbers(3, &owners(3)).is_ok());
+        assert!(
+            [1, 5]
+                .iter()
+                .all(|&old| check_numbers(3, &owners(old)).unwrap_err().to_string().contains("partition 2"))
+        );
+    }
 
     #[test]
     fn a_holder_that_reports_verifying_is_cleared_by_its_answer_only_from_format_13_on() {

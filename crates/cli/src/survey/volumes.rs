@@ -62,7 +62,7 @@ impl VolumesView {
             self.count += owner.volumes;
             self.bytes += owner.live_bytes;
             self.unsettled += owner.at_risk();
-            self.lacks_holders |= owner.lacks_holders && owner.unsettled > 0;
+            self.lacks_holders |= owner.lacks_holders;
         }
     }
 
@@ -73,7 +73,7 @@ impl VolumesView {
     /// Why some large file may be short of a copy for now.
     pub(super) fn troubles(&self) -> Vec<String> {
         let (unsettled, count) = (self.unsettled, self.count);
-        let filling = (unsettled > 0 && !self.lacks_holders).then(|| {
+        let filling = (unsettled > 0).then(|| {
             format!("{unsettled} of {count} volumes lack a copy, share a zone or are moving; if that lasts, see the table `holders`")
         });
         let silent = of_each(&self.silent_holders, "does not answer, and may hold volumes");
@@ -82,13 +82,13 @@ impl VolumesView {
             .unconfirmed
             .iter()
             .map(|why| format!("cannot tell whether the volumes have their copies: {why}"));
-        silent.into_iter().chain(checking).chain(filling).filter(|_| count > 0).chain(unconfirmed).collect()
-    }
-
-    pub(super) fn warning(&self) -> Option<String> {
-        let count = self.unsettled;
-        self.lacks_holders
-            .then(|| format!("{count} volumes have too few copies; they need holders to copy to"))
+        let few = self.lacks_holders.then(|| {
+            "too few stores and holders are left for the copies of a large file; add one, or lower the number with \
+             `tablestack replicas set N --large-files COPIES`"
+                .into()
+        });
+        let of_volumes = silent.into_iter().chain(checking).chain(filling).filter(|_| count > 0);
+        few.into_iter().chain(of_volumes).chain(unconfirmed).collect()
     }
 }
 

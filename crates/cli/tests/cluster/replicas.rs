@@ -123,6 +123,135 @@ fn fewer_replicas_keep_no_damaged_log() {
     assert_eq!(cluster.get("/a-name-to-look-for"), b"kept");
 }
 
+#[test]
+fn the_last_replicas_checkpoint_has_parity_before_the_others_go() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", SCRUB_NEVER]);
+    cluster.put("/file", &noise(1, 30_000));
+    let files = |store: &str| files_under(&cluster.node(store).data.join("checkpoints/1"));
+    for store in STORES {
+        eventually("it has a checkpoint", || files(store).iter().any(|path| path.ends_with("manifest")));
+    }
+    cluster.run(&["replicas", "set", "1"]).ok();
+    let [kept] = &replicas(&cluster)[..] else { panic!("it has several replicas") };
+    assert!(files(kept).iter().any(|path| path.extension() == Some("parity".as_ref())));
+}
+
+#[test]
+fn status_fails_while_the_cluster_has_fewer_nodes_than_it_keeps_copies() {
+    let cluster = Cluster::start(&["--partitions=1", "--workers=0", "--holders=1"]);
+    cluster.run(&["replicas", "set", "3", "--large-files=5"]).fails(1, "add more first");
+    cluster.run(&["replicas", "set", "3", "--large-files=4"]).ok();
+    cluster.put("/large", &noise(1, 300_000));
+    cluster.kill(&["holder-1"]);
+    eventually("it is silent", || cluster.csv("select 1 from holders where condition <> 'up'").len() == 1);
+    cluster.run(&["node", "remove", "holder-1", "--accept-data-loss"]).ok();
+    cluster.run(&["status"]).fails(1, "too few stores and holders");
+    let said = cluster.run(&["--json", "replicas", "set", "3"]).ok().json();
+    assert_eq!(said, json!({ "replicas": 3, "large_files": 3 }));
+    cluster.run(&["status"]).ok();
+}
+
+#[test]
+fn a_drain_times_out_if_the_partition_that_it_moves_has_just_lost_its_majority() {
+    let cluster = Cluster::start(&["--stores=6", "--partitions=2", "--workers=0", "--replica-threads=1"]);
+    cluster.await_health();
+    let status = cluster.status();
+    let voters = |partition: &serde_json::Value| {
+        let replicas = partition["replicas"].as_array().unwrap().iter();
+        Vec::from_iter(replicas.map(|it| it["node"].as_str().unwrap().to_string()))
+    };
+    let all = Vec::from_iter(status["partitions"].as_array().unwrap().iter().map(voters));
+    let apart = all.iter().find(|it| it.iter().all(|store| !all[0].contains(store))).unwrap();
+    cluster.kill(&[&apart[0], &apart[1]]);
+    let mut drain = Background::start(
+        cluster.command(&["--timeout=3", "node", "drain", &apart[2]]).stderr(Stdio::null()),
+    );
+    eventually("the drain has given up", || {
+        drain.0.try_wait().unwrap().is_some_and(|it| it.code() == Some(1))
+    });
+}
+
+/// Three stores keep three replicas, and the cluster began on the first alone.
+fn grown() -> Cluster {
+    let cluster = Cluster::start(&["--stores=1", "--partitions=2", "--workers=0", "--replica-threads=1"]);
+    cluster.put("/file", b"kept");
+    cluster.up_with(&["--add-stores=2"]).ok();
+    cluster.run(&["node", "settle"]).ok();
+    cluster.run(&["replicas", "set", "3"]).ok();
+    cluster
+}
+
+#[test]
+fn the_stores_of_a_grown_cluster_get_a_damaged_map_or_identity_from_the_others() {
+    let cluster = grown();
+    for (store, file) in [("store-1", "map"), ("store-1", "identity"), ("store-2", "identity")] {
+        cluster.kill(&[store]);
+        let path = cluster.node(store).data.join(file);
+        fs::write(&path, &fs::read(&path).unwrap()[1..]).unwrap();
+        cluster.heal();
+        cluster.await_health();
+    }
+    assert_eq!(cluster.get("/file"), b"kept");
+}
+
+#[test]
+fn the_first_store_catches_up_from_an_empty_or_old_folder_after_its_first_peers_have_been_replaced() {
+    let cluster = grown_with_the_first_folder_put_back();
+    cluster.heal();
+    cluster.await_health();
+    cluster.up_with(&["--add-stores=2"]).ok();
+    cluster.run(&["node", "remove", "store-2", "store-3"]).ok();
+    for is_empty in [false, true] {
+        cluster.run(&["node", "settle"]).ok();
+        cluster.kill(&["store-1"]);
+        if is_empty {
+            cluster.wipe("store-1")
+        } else {
+            cluster.go_back_to_copy("store-1")
+        }
+        cluster.heal();
+        cluster.await_health();
+    }
+    assert_eq!(cluster.get("/file"), b"new");
+}
+
+#[test]
+fn a_store_of_a_grown_cluster_is_bootstrapped_only_once_its_mark_is_deleted() {
+    let cluster = grown();
+    cluster.down().ok();
+    cluster.wipe("store-1");
+    fs::remove_file(cluster.path("store-1.bootstrapped")).unwrap();
+    let bootstrap = || Outcome::of(cluster.store_on(1, "store-1").arg("--bootstrap"), &[]);
+    bootstrap().fails(1, "store-1.grown");
+    fs::remove_file(cluster.path("store-1.grown")).unwrap();
+    bootstrap().ok();
+}
+
+#[test]
+fn two_first_stores_on_folders_from_before_three_more_joined_wait_for_those() {
+    let cluster = Cluster::start(&["--stores=2", "--partitions=2", "--workers=0", "--replica-threads=1"]);
+    cluster.put("/file", b"old");
+    cluster.down().ok();
+    [1, 2]
+        .map(|node| format!("store-{node}"))
+        .iter()
+        .for_each(|it| cluster.copy_folder(it, &format!("{it}.copy")));
+    cluster.up_with(&["--add-stores=3"]).ok();
+    cluster.run(&["replicas", "set", "5"]).ok();
+    cluster.run_with_input(&["fs", "put", "--force", "-", "/file"], b"new").ok();
+    cluster.down().ok();
+    let waiting = [1, 2].map(|node| {
+        cluster.go_back_to_copy(&format!("store-{node}"));
+        let log = fs::File::create(cluster.path(&format!("logs/old-{node}.log"))).unwrap();
+        let store = Background::start(cluster.store_on(node, &format!("store-{node}")).stderr(log));
+        eventually("it waits", || cluster.log(&format!("old-{node}")).contains(".grown"));
+        store
+    });
+    drop(waiting);
+    cluster.heal();
+    assert_eq!(cluster.get("/file"), b"new");
+}
+
 /// `/file` is `new`, and all stores are down. The first has a folder from when it was alone, in which `/file` is `old`.
 fn grown_with_the_first_folder_put_back() -> Cluster {
     let cluster = Cluster::start(&["--stores=1", "--partitions=2", "--workers=0", "--replica-threads=1"]);

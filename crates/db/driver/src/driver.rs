@@ -113,11 +113,6 @@ impl Driver {
         Ok(status)
     }
 
-    /// Has one store [check its replicas](Ask::ReadBack), without retrying.
-    pub async fn read_back(&self, address: &str) -> Result<()> {
-        ask_store(&self.link(&Route::to(address)), address, Ask::ReadBack).await.map(drop)
-    }
-
     /// A driver with connections of its own, which shares what this one learns about leaders.
     pub fn sibling(&self) -> Driver {
         let ears = &self.shared.ears;

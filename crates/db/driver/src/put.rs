@@ -3,6 +3,9 @@
 //! A block counts as saved only when every holder of its volume has synced its part. So one holder that fails or lags cannot be
 //! outvoted. Instead the writer shuns that holder, and sends the block again, to a volume on others. The first copy is
 //! never offered to the owner, and goes when its volume closes. If all the holders are slow, the writer waits.
+//!
+//! The owner takes a slow holder back if the volume would be less safe without it. A holder costs a copy only once it is
+//! *down*: it has refused the writer, or has stood still again after it was taken back.
 
 use crate::backoff::{Backoff, transfer_time};
 use crate::directory::Route;
@@ -47,6 +50,8 @@ pub(crate) struct Saved {
 struct Failure {
     /// The holders to shun.
     culprits: Vec<HolderId>,
+    /// They were only slow or still, and have refused nothing.
+    have_lagged: bool,
     error: Error,
     /// All the holders have been silent for the whole timeout, so no time is left for another volume.
     is_final: bool,
@@ -56,7 +61,7 @@ struct Failure {
 
 impl Failure {
     fn new(culprits: Vec<HolderId>, error: Error) -> Failure {
-        Failure { culprits, error, is_final: false, moved_at: None }
+        Failure { culprits, have_lagged: false, error, is_final: false, moved_at: None }
     }
 }
 
@@ -80,14 +85,20 @@ impl Driver {
             let allotment = shelf.allot(self, bytes.len()).await?;
             let Allotment { ref volume, offset, .. } = allotment;
             let span = Span { offset, len: bytes.len() as u32, checksum };
-            let Err(Failure { culprits, error, is_final, moved_at }) =
+            let Err(Failure { culprits, have_lagged, error, is_final, moved_at }) =
                 self.put_on_all(volume, Cut::new(span, volume.width), &bytes, lag).await
             else {
                 let place = Place { volume: volume.id, span };
                 return Ok(Saved { placed: Placed { place, secret: volume.secret }, volume: volume.clone() });
             };
             shelf.retire(volume.id);
-            culprits.iter().for_each(|&holder| self.directory().sites.shun(holder));
+            for &holder in &culprits {
+                let sites = &mut self.directory().sites;
+                sites.shun(
+                    holder,
+                    !have_lagged || volume.last_resorts.contains(&holder) || sites.was_down(holder),
+                );
+            }
             let has_no_choice = culprits.iter().any(|holder| volume.last_resorts.contains(holder));
             drop(allotment);
             // On a thin link every try moves for long, and the holders' shares of the link are uneven. So the timeout
@@ -170,7 +181,11 @@ impl Driver {
                         }
                         let error = out_of_reach(volume, format!("{} is slow or silent", first.address));
                         let culprits = laggards.iter().map(|site| site.holder).collect();
-                        return Err(Failure { moved_at: Some(last_move), ..Failure::new(culprits, error) });
+                        return Err(Failure {
+                            moved_at: Some(last_move),
+                            have_lagged: true,
+                            ..Failure::new(culprits, error)
+                        });
                     }
                 }
             }
@@ -198,7 +213,7 @@ impl Driver {
         if is_last_resort || !has_measure || since.elapsed() < lag + took * (SLOWER - 1) {
             return false;
         }
-        self.directory().sites.shun(site.holder);
+        self.directory().sites.shun(site.holder, false);
         line(site).is_none_or(|line| line.is_slow() || !line.is_crowded())
     }
 

@@ -76,6 +76,8 @@ pub(crate) struct Stock {
 
 pub(crate) struct Entry {
     pub volume: Arc<Volume>,
+    /// When the owner was asked for it, and told which holders were down.
+    pub asked_at: Instant,
     /// The first offset that has not been given out.
     pub end: u32,
     pub used_at: Instant,
@@ -124,7 +126,10 @@ impl Stock {
         let mut entries = lock(&self.entries);
         for entry in entries.iter_mut().filter(|entry| !entry.is_retired) {
             let Volume { holders, last_resorts, .. } = &*entry.volume;
-            let is_shunned = |holder| sites.is_shunned(holder) && !last_resorts.contains(&holder);
+            let is_shunned = |holder| {
+                sites.is_shunned(holder) && !last_resorts.contains(&holder)
+                    || sites.down_since(holder).is_some_and(|since| since > entry.asked_at)
+            };
             entry.is_retired = entry.room() < len || holders.iter().any(|site| is_shunned(site.holder));
         }
         // Among equals the oldest comes first, so that volumes fill one after another.

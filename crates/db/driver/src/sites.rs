@@ -46,6 +46,8 @@ pub(crate) struct Sites {
 struct Shun {
     since: Instant,
     length: Duration,
+    /// Since when the holder is taken for down, and not only for slow.
+    down_since: Option<Instant>,
 }
 
 impl Sites {
@@ -114,7 +116,8 @@ impl Sites {
             || self.refused_at.get(&site.address).is_some_and(|at| at.elapsed() < STALE)
     }
 
-    pub fn shun(&mut self, holder: HolderId) {
+    pub fn shun(&mut self, holder: HolderId, is_down: bool) {
+        let down_since = self.down_since(holder).or(is_down.then(Instant::now));
         self.shunned.retain(|_, shun| shun.since.elapsed() < 2 * shun.length);
         let length = match self.shunned.get(&holder) {
             None => FIRST_SHUN,
@@ -122,17 +125,31 @@ impl Sites {
             Some(shun) if shun.since.elapsed() < shun.length => shun.length,
             Some(shun) => LONGEST_SHUN.min(2 * shun.length),
         };
-        self.shunned.insert(holder, Shun { since: Instant::now(), length });
+        self.shunned.insert(holder, Shun { since: Instant::now(), length, down_since });
+    }
+
+    /// Since when a holder that is shunned is taken for down.
+    pub fn down_since(&self, holder: HolderId) -> Option<Instant> {
+        self.shunned.get(&holder).filter(|_| self.is_shunned(holder))?.down_since
+    }
+
+    /// Whether it was taken for down in a shun that may have just ended.
+    pub fn was_down(&self, holder: HolderId) -> bool {
+        self.shunned
+            .get(&holder)
+            .is_some_and(|it| it.down_since.is_some() && it.since.elapsed() < 2 * it.length)
     }
 
     pub fn is_shunned(&self, holder: HolderId) -> bool {
         self.shunned.get(&holder).is_some_and(|shun| shun.since.elapsed() < shun.length)
     }
 
-    /// The holder that failed last comes first.
+    /// Those that are down come first, and among equals the holder that failed last.
     pub fn all_shunned(&self) -> Vec<HolderId> {
         let mut all = Vec::from_iter(self.shunned.keys().copied().filter(|&it| self.is_shunned(it)));
-        all.sort_by_key(|holder| Reverse(self.shunned[holder].since));
+        all.sort_by_key(|holder| {
+            Reverse((self.shunned[holder].down_since.is_some(), self.shunned[holder].since))
+        });
         all
     }
 }

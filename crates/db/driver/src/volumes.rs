@@ -109,7 +109,9 @@ impl Stock {
             .filter(|site| machine.is_empty() || site.machine != machine)
             .map(|site| site.holder)
             .collect();
-        let open = OpenVolume { lock: secret.lock(), machine, shun, avoid, may_stripe: true };
+        let down =
+            shun.iter().copied().filter(|&it| driver.directory().sites.down_since(it).is_some()).collect();
+        let open = OpenVolume { lock: secret.lock(), machine, shun, avoid, may_stripe: true, down };
         let OpenedVolume { volume: id, holders, capacity_bytes, width } =
             driver.call(self.partition, open).await?;
         let last_resorts = {
@@ -122,7 +124,8 @@ impl Stock {
             Arc::new(Volume { id, secret, holders, width, last_resorts, unanswered_bytes: 0.into() });
         // A call that has waited out an outage has been answered only just now.
         let confirmed_at = asked_at.max(Instant::now().checked_sub(TOUCH_EVERY).unwrap_or(asked_at));
-        let entry = Entry { volume, end: 0, used_at: Instant::now(), confirmed_at, is_retired: false };
+        let entry =
+            Entry { volume, asked_at, end: 0, used_at: Instant::now(), confirmed_at, is_retired: false };
         lock(&self.entries).push(entry);
         self.restocked.notify_one();
         Ok(())

@@ -18,7 +18,7 @@ use tablestack_wire::cluster::Alert;
 use tablestack_wire::cost::{Arrival, Cost};
 use tablestack_wire::frames::Ask;
 use tablestack_wire::procedure::{Answer, Invocation, Opened, Procedure, ProcedureId, ServiceId, Signature};
-use tablestack_wire::roles::{Right, Role};
+use tablestack_wire::roles::Role;
 use tablestack_wire::tickets::{Gives, Reach, Reaches};
 use tablestack_wire::{Misuse, Refusal, codec, ensure, shared};
 
@@ -148,7 +148,6 @@ impl Application {
             Ask::Call { invocation, blob, proof, .. } => weigh(invocation, true, blob.len(), &proof[..]),
             Ask::Read { read, .. } => weigh(read, false, 0, &[]),
             Ask::Fetch { .. } | Ask::Status { .. } | Ask::Confirm { .. } => Ok(Cost::default()),
-            Ask::ReadBack => role.require(Right::Administer, "call ReadBack").map(|()| Cost::default()),
             Ask::Put { .. } | Ask::Get { .. } | Ask::Show(_) => Err(Misuse::NotForLeader.into()),
         }
     }

@@ -184,6 +184,12 @@ impl System {
         (stores + self.holders.separate).min(self.map.volume_copies().into()).max(1) as usize
     }
 
+    /// How many stores and separate holders are neither leaving nor dead.
+    pub fn lasting_holders(&self) -> usize {
+        let stores = self.map.members().filter(|&(node, _)| self.holders.stays(HolderId::of_store(node)));
+        stores.count() + self.holders.staying().filter(|holder| holder.store().is_none()).count()
+    }
+
     pub(crate) fn policy(&self) -> Policy<'_> {
         Policy { holders: &self.holders, copies: self.copies(), ticks: self.all_ticks, format: self.format() }
     }
@@ -314,6 +320,7 @@ impl System {
                 false => short += 1,
             }
         }
+        let wanted = self.map.volume_copies().into();
         Protection {
             volumes: volumes.volumes.len() as u64,
             live_bytes: volumes.live_bytes,
@@ -330,8 +337,9 @@ impl System {
             held: holder
                 .and_then(|holder| volumes.holding_counts.get(&holder))
                 .map_or(0, |&count| count - relieved),
-            lacks_holders: self.holders.staying().take(self.copies()).count() < self.copies()
-                && self.holders.holders.len() >= self.map.members().count(),
+            lacks_holders: self.copies() < wanted
+                || self.holders.staying().take(wanted).count() < wanted
+                    && self.holders.holders.len() >= self.map.members().count(),
             could_place: holder.is_some_and(|holder| self.holders.stays(holder)),
         }
     }

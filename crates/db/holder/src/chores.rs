@@ -51,6 +51,8 @@ pub struct Filling {
     pub missing: Vec<Span>,
     /// How many blocks the owner has been told are lost.
     pub reported_lost: usize,
+    /// When it last saved a block, or else began, or told the owner that it is stuck.
+    pub moved_at: Instant,
 }
 
 impl Chores {

@@ -10,20 +10,25 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 use tablestack_driver::Driver;
 use tablestack_wire::content::has_checksum;
 use tablestack_wire::holders::{Identity, Owners};
-use tablestack_wire::limits::BLOCK_ALIGNMENT;
+use tablestack_wire::limits::{BLOCK_ALIGNMENT, BLOCK_BYTES};
 use tablestack_wire::volumes::{Span, VolumeId};
 use tablestack_wire::{HolderId, Name, PartitionId, Refusal};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 
-/// A disk hangs once a change has taken this long.
+/// A disk hangs once a read or a change has taken this long.
 const HUNG_AFTER: Duration = Duration::from_secs(15);
+/// A holder with less room than this says that it has none, so that writers do not come for a few bytes.
+const LEAST_ROOM: u64 = 2 * BLOCK_BYTES as u64;
+/// So does one that could not save a copy, for this long or until it has more room. The owner then chooses another.
+const FULL_FOR: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -38,6 +43,8 @@ pub struct Settings {
     pub zone: Name,
     /// Its machine's own name.
     pub machine: Name,
+    /// See [`Holder::host_id`](tablestack_wire::holders::Holder::host_id).
+    pub host_id: u64,
     /// The holder leaves so many bytes of its disk free.
     pub reserve: u64,
     /// The pause between two passes of the scrub.
@@ -66,9 +73,11 @@ pub struct Holder {
     reserve: AtomicU64,
     /// The room that blocks on their way to the disk will take.
     promised: AtomicU64,
-    /// When each change that is under way began, with a number that tells equal times apart.
-    changes: Mutex<BTreeSet<(Instant, u64)>>,
-    changes_begun: AtomicU64,
+    /// When it last had no room to mend a copy, and the free bytes that the disk showed then.
+    refused: Mutex<Option<(Instant, u64)>>,
+    /// When each read or change that is under way began, with a number that tells equal times apart.
+    operations: Mutex<BTreeSet<(Instant, u64)>>,
+    operations_begun: AtomicU64,
     /// Something has happened that the next heartbeat should tell at once.
     pub(crate) urgent: Notify,
     pub(crate) failure: Mutex<Option<io::Error>>,
@@ -115,8 +124,9 @@ impl Holder {
             reserve: settings.reserve.into(),
             fetched_bytes: 0.into(),
             promised: 0.into(),
-            changes: Mutex::default(),
-            changes_begun: 0.into(),
+            refused: Mutex::default(),
+            operations: Mutex::default(),
+            operations_begun: 0.into(),
             urgent: Notify::new(),
             failure: Mutex::default(),
             has_failed: watch::Sender::new(false),
@@ -174,8 +184,44 @@ impl Holder {
         self.owners.lock().entry(owner).or_default().clone()
     }
 
-    pub(crate) fn disk_hangs(&self) -> bool {
-        self.changes.lock().first().is_some_and(|(began, _)| began.elapsed() >= HUNG_AFTER)
+    pub fn disk_hangs(&self) -> bool {
+        self.operations.lock().first().is_some_and(|(began, _)| began.elapsed() >= HUNG_AFTER)
+    }
+
+    async fn timed<T>(&self, operation: Pending<'_, T>) -> io::Result<T> {
+        let entry = (Instant::now(), self.operations_begun.fetch_add(1, Relaxed));
+        self.operations.lock().insert(entry);
+        let _ended = Finally(|| _ = self.operations.lock().remove(&entry));
+        operation.await
+    }
+
+    /// Reads a page that no cache has, and so returns only if the disk answers.
+    pub(crate) async fn probe(&self) -> Result<(), Refusal> {
+        let next = |after| self.volumes.lock().range((after, Unbounded)).next().map(|(&volume, _)| volume);
+        let mut after = Unbounded;
+        while let Some(volume) = next(after) {
+            if let Some(part) = self.occupied(volume).await?.first() {
+                let read = || self.disk.read(volume, part.start..part.start + 1);
+                return self.look(volume, read).await.map(drop).ok_or(Refusal::Busy);
+            }
+            after = Excluded(volume);
+        }
+        Ok(())
+    }
+
+    /// How much more the holder would take, if its disk has so many bytes free.
+    pub(crate) fn room_within(&self, free: u64) -> u64 {
+        let is_full =
+            |(at, then): (Instant, u64)| at.elapsed() < FULL_FOR && free < then.saturating_add(LEAST_ROOM);
+        let room = free.saturating_sub(self.reserve());
+        if room < LEAST_ROOM || self.refused.lock().is_some_and(is_full) { 0 } else { room }
+    }
+
+    pub(crate) async fn note_refusal(&self) {
+        if let Ok(room) = self.disk.room().await {
+            *self.refused.lock() = Some((Instant::now(), room.free));
+            self.urgent.notify_one();
+        }
     }
 
     /// A block's bytes, or `None` if the disk has others.
@@ -190,8 +236,8 @@ impl Holder {
     pub(crate) async fn look<'a, T>(&self, volume: VolumeId, read: impl Fn() -> Pending<'a, T>) -> Option<T> {
         let is_shortage =
             |it: &io::Error| matches!(it.kind(), ErrorKind::ResourceBusy | ErrorKind::OutOfMemory);
-        let outcome = match read().await {
-            Err(error) if !is_shortage(&error) => read().await,
+        let outcome = match self.timed(read()).await {
+            Err(error) if !is_shortage(&error) => self.timed(read()).await,
             outcome => outcome,
         };
         let error = match outcome {
@@ -213,7 +259,16 @@ impl Holder {
     /// Writes and syncs blocks, if that leaves the reserve free. The caller has the volume's turn.
     pub(crate) async fn save(&self, volume: VolumeId, blocks: Vec<(u32, Bytes)>) -> Result<(), Refusal> {
         let pages = |(_, bytes): &(u32, Bytes)| (bytes.len() as u64).next_multiple_of(BLOCK_ALIGNMENT.into());
-        let bytes: u64 = blocks.iter().map(pages).sum();
+        self.save_taking(blocks.iter().map(pages).sum(), volume, blocks).await
+    }
+
+    /// The same for blocks that take only so many `bytes` of new room.
+    pub(crate) async fn save_taking(
+        &self,
+        bytes: u64,
+        volume: VolumeId,
+        blocks: Vec<(u32, Bytes)>,
+    ) -> Result<(), Refusal> {
         let promised = self.promised.fetch_add(bytes, Relaxed) + bytes;
         let _withdrawn = Finally(|| _ = self.promised.fetch_sub(bytes, Relaxed));
         if bytes > 0
@@ -226,10 +281,7 @@ impl Holder {
 
     /// Carries out a change to the disk, and judges its failure.
     pub(crate) async fn change(&self, change: Pending<'_, ()>) -> Result<(), Refusal> {
-        let entry = (Instant::now(), self.changes_begun.fetch_add(1, Relaxed));
-        self.changes.lock().insert(entry);
-        let _ended = Finally(|| _ = self.changes.lock().remove(&entry));
-        match change.await {
+        match self.timed(change).await {
             // After a failed sync, a later one may seem to succeed.
             Ok(()) if *self.has_failed.borrow() => Err(Refusal::Busy),
             Ok(()) => Ok(()),

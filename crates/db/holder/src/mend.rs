@@ -7,24 +7,27 @@ use crate::chores::{Chore, Filling};
 use crate::held::Held;
 use crate::holder::Holder;
 use crate::peers::{Miss, Peers};
-use crate::ranges::is_absent;
+use crate::ranges::{is_absent, unoccupied_bytes};
 use crate::review::Standing;
 use bytes::Bytes;
-use futures::TryFutureExt;
 use futures::future::join_all;
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 use tablestack_driver::{Driver, Result};
 use tablestack_wire::cluster::Health;
 use tablestack_wire::holders::{Finding, Listing};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::volumes::{Site, Span, VolumeId};
 use tablestack_wire::{Refusal, ensure};
+use tokio::time::Instant;
 
 /// The volumes that are mended at once.
 const MENDERS: usize = 4;
 /// The blocks of one volume that are fetched at once, and share a sync.
 const FETCHED_TOGETHER: usize = 8;
+/// A holder that has saved nothing of a volume for this long has the owner look for another.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
 
 impl Holder {
     pub(crate) async fn keep_mending(&self, driver: &Driver) {
@@ -62,9 +65,25 @@ impl Holder {
             }
             Standing::Closed { listing, .. } if listing.is_leaving => Ok(true),
             Standing::Closed { held, listing, peers } => {
-                self.fill(driver, volume, &held, &listing, &peers, chore).await
+                let outcome = self.fill(driver, volume, &held, &listing, &peers, chore).await;
+                if let Some(filling) = chore.filling.as_mut().filter(|_| !matches!(outcome, Ok(true))) {
+                    self.report_if_stuck(driver, volume, filling).await?;
+                }
+                outcome
             }
         }
+    }
+
+    /// The cause does not matter. The holder goes on trying, and the copy that is whole first stays.
+    async fn report_if_stuck(&self, driver: &Driver, volume: VolumeId, filling: &mut Filling) -> Result<()> {
+        let lacks_only_lost = filling.reported_lost > 0 && filling.reported_lost == filling.missing.len();
+        if filling.moved_at.elapsed() >= STUCK_AFTER && !lacks_only_lost && driver.map().format().has::<15>()
+        {
+            self.report(driver, volume.owner, vec![(volume, Finding::Stuck { number: filling.number })])
+                .await?;
+            filling.moved_at = Instant::now();
+        }
+        Ok(())
     }
 
     /// Has a spare copy deleted, if the peers show every block. One that denies a block has its own copy looked into.
@@ -80,17 +99,19 @@ impl Holder {
         let occupied = self.occupied(volume).await?;
         let here = Vec::from_iter(listing.blocks.iter().copied().filter(|&span| !is_absent(span, &occupied)));
         for spans in here.chunks(FETCHED_TOGETHER) {
-            let fetches = spans.iter().map(|&span| peers.fetch(driver, span).inspect_ok(|it| self.count(it)));
-            if join_all(fetches).await.iter().any(Result::is_err) {
+            if join_all(spans.iter().map(|&span| peers.fetch(driver, span))).await.iter().any(Result::is_err)
+            {
                 return Ok(false);
             }
         }
+        self.count(&here);
         held.state.lock().shown_at = Some(listing.revision);
         Ok(matches!(self.look_up(driver, volume).await?, Standing::Elsewhere))
     }
 
-    fn count(&self, fetched: &Bytes) {
-        self.fetched_bytes.fetch_add(fetched.len() as u64, Ordering::Relaxed);
+    /// Commands take this for progress, so it comes only once the blocks have been of use.
+    fn count(&self, spans: &[Span]) {
+        self.fetched_bytes.fetch_add(spans.iter().map(|span| u64::from(span.len)).sum(), Ordering::Relaxed);
     }
 
     /// A copy that nobody can fetch must not take the place of one that can be.
@@ -150,7 +171,7 @@ impl Holder {
             stale => {
                 let blocks = if Bug::VouchUnchecked.is_planted() { &[][..] } else { &listing.blocks };
                 let missing = self.failing(volume, blocks).await?;
-                stale.insert(Filling { number, missing, reported_lost: 0 })
+                stale.insert(Filling { number, missing, reported_lost: 0, moved_at: Instant::now() })
             }
         };
         chore.suspects.retain(|span| lists(listing, *span) && !filling.missing.contains(span));
@@ -160,19 +181,21 @@ impl Holder {
 
         let (wanted, mut denied) = (filling.missing.clone(), BTreeSet::new());
         for spans in wanted.chunks(FETCHED_TOGETHER) {
-            let fetches = spans.iter().map(|&span| peers.fetch(driver, span).inspect_ok(|it| self.count(it)));
+            let fetches = spans.iter().map(|&span| peers.fetch(driver, span));
             let mut blocks = Vec::new();
             for (&span, fetched) in spans.iter().zip(join_all(fetches).await) {
                 match fetched {
-                    Ok(bytes) => blocks.push((span.offset, bytes)),
+                    Ok(bytes) => blocks.push((span, bytes)),
                     Err(Miss::Denied) => drop(denied.insert(span)),
                     Err(Miss::Unanswered) => {}
                 }
             }
             if !blocks.is_empty() {
-                let offsets = Vec::from_iter(blocks.iter().map(|&(offset, _)| offset));
+                let saved = Vec::from_iter(blocks.iter().map(|&(span, _)| span));
                 self.restore(volume, held, blocks).await?;
-                filling.missing.retain(|span| !offsets.contains(&span.offset));
+                self.count(&saved);
+                filling.missing.retain(|span| !saved.contains(span));
+                filling.moved_at = Instant::now();
             }
         }
         if !wanted.is_empty() {
@@ -211,10 +234,22 @@ impl Holder {
         Ok(lost == 0)
     }
 
-    async fn restore(&self, volume: VolumeId, held: &Held, blocks: Vec<(u32, Bytes)>) -> Result<(), Refusal> {
+    async fn restore(
+        &self,
+        volume: VolumeId,
+        held: &Held,
+        blocks: Vec<(Span, Bytes)>,
+    ) -> Result<(), Refusal> {
         let _turn = held.turn.lock().await;
         ensure(!held.state.lock().is_deleted, Refusal::NoBytes)?;
-        self.save(volume, blocks).await
+        let occupied = self.occupied(volume).await?;
+        let new_bytes = blocks.iter().map(|&(span, _)| unoccupied_bytes(span, &occupied)).sum();
+        let blocks = blocks.into_iter().map(|(span, bytes)| (span.offset, bytes)).collect();
+        let saved = self.save_taking(new_bytes, volume, blocks).await;
+        if matches!(saved, Err(Refusal::Full(_))) {
+            self.note_refusal().await;
+        }
+        saved
     }
 }
 

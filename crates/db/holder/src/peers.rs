@@ -29,6 +29,8 @@ pub struct Peers {
     blocks: Vec<Span>,
     /// `None` stands for a peer whose address the owner does not know yet.
     sites: BTreeMap<Part, Vec<Option<Site>>>,
+    /// What peers that are down had reported as lost, by each block's offset.
+    denials: BTreeSet<(Part, HolderId, u32)>,
     /// These have failed to answer, and delay no further block.
     silent: Mutex<BTreeSet<HolderId>>,
 }
@@ -60,8 +62,11 @@ impl Peers {
         };
         let (part, width) = (listing.part, width_of(listing));
         let (blocks, sites) = (listing.blocks.clone(), parts(width).map(sites_of).collect());
+        let denials = (listing.denials.iter())
+            .flat_map(|(part, holder, offsets)| offsets.iter().map(|&offset| (*part, *holder, offset)))
+            .collect();
         // Naming a part twice gives the volume's own name back.
-        Peers { volume: file.file(part), part, width, blocks, sites, silent: Mutex::default() }
+        Peers { volume: file.file(part), part, width, blocks, sites, denials, silent: Mutex::default() }
     }
 
     /// The bytes of one of the listing's [spans](spans_of).
@@ -97,7 +102,8 @@ impl Peers {
     async fn get(&self, driver: &Driver, cut: Cut, part: Part) -> Result<Bytes, Miss> {
         let place = Place { volume: self.volume.file(part), span: cut.span(part).ok_or(Miss::Denied)? };
         let mut miss = Miss::Denied;
-        for site in &self.sites[&part] {
+        let has_denied = |site: &Site| self.denials.contains(&(part, site.holder, place.span.offset));
+        for site in self.sites[&part].iter().filter(|site| !site.as_ref().is_some_and(has_denied)) {
             let Some(site) = site.as_ref().filter(|site| !self.silent.lock().contains(&site.holder)) else {
                 miss = Miss::Unanswered;
                 continue;

@@ -35,6 +35,15 @@ pub fn is_absent(span: Span, occupied: &[Range<u32>]) -> bool {
     !touches(occupied, &range_of(span)) && span.checksum != checksum_of_zeros(span.len as usize)
 }
 
+/// The room that writing a block takes, beyond what the file has already.
+pub fn unoccupied_bytes(span: Span, occupied: &[Range<u32>]) -> u64 {
+    let Range { start, end } = range_of(span);
+    let later = &occupied[occupied.partition_point(|part| part.end <= start)..];
+    let overlaps = later.iter().take_while(|part| part.start < end);
+    let covered: u32 = overlaps.map(|part| part.end.min(end) - part.start.max(start)).sum();
+    u64::from(end - start - covered).next_multiple_of(BLOCK_ALIGNMENT.into())
+}
+
 fn touches(occupied: &[Range<u32>], range: &Range<u32>) -> bool {
     let first = occupied.get(occupied.partition_point(|part| part.end <= range.start));
     !range.is_empty() && first.is_some_and(|part| part.start < range.end)

@@ -125,7 +125,10 @@ impl Holder {
     }
 
     async fn get(&self, volume: VolumeId, span: Span) -> Answer {
-        ensure(volume.lock != Place::ROLL_CALL || self.unchecked_bytes() == 0, Refusal::Mending)?;
+        if volume.lock == Place::ROLL_CALL {
+            self.probe().await?;
+            ensure(self.unchecked_bytes() == 0, Refusal::Mending)?;
+        }
         ensure(volume.lock != Place::LAST_CALL || self.is_spent().await.unwrap_or(false), Refusal::Mending)?;
         ensure(self.held(volume).is_some(), Refusal::NoBytes)?;
         self.read_block(volume, span).await?.ok_or_else(|| {

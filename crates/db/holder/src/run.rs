@@ -8,14 +8,12 @@ use tablestack_driver::{Driver, Envelope, Error};
 use tablestack_wire::cluster::StoreState;
 use tablestack_wire::frames::Wait;
 use tablestack_wire::holders::{Heartbeat, HolderRefusal, Life};
-use tablestack_wire::limits::{BEAT, BLOCK_BYTES, TICK};
+use tablestack_wire::limits::{BEAT, TICK};
 use tablestack_wire::{PartitionId, Refusal};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 /// Even urgent heartbeats are this far apart.
 const SHORTEST_BEAT: Duration = Duration::from_millis(100);
-/// A holder with less room than this says that it has none, so that writers do not come for a few bytes.
-const LEAST_ROOM: u64 = 2 * BLOCK_BYTES as u64;
 
 /// A holder that has been removed spends so long at most on freeing its disk.
 const LAST_REVIEW: Duration = Duration::from_secs(10);
@@ -126,7 +124,6 @@ impl Holder {
 
     async fn heartbeat(&self, bulletin: u64) -> Option<Heartbeat> {
         let (room, settings) = (self.disk.room().await.ok()?, self.settings.clone());
-        let room_bytes = room.free.saturating_sub(self.reserve());
         Some(Heartbeat {
             identity: settings.identity,
             life: self.life(),
@@ -135,8 +132,9 @@ impl Holder {
             address: settings.address,
             zone: settings.zone,
             machine: settings.machine,
+            host_id: settings.host_id,
             disk_bytes: room.size.saturating_sub(settings.reserve),
-            room_bytes: if room_bytes < LEAST_ROOM { 0 } else { room_bytes },
+            room_bytes: self.room_within(room.free),
             unchecked_bytes: self.unchecked_bytes(),
             bulletin,
             fetched_bytes: self.fetched_bytes.load(std::sync::atomic::Ordering::Relaxed),

@@ -1,7 +1,7 @@
 //! What a holder tells writers and readers. The simulator tests its dealings with the owners.
 
 use bytes::Bytes;
-use futures::future::{join_all, ready};
+use futures::future::{join_all, pending, ready};
 use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -14,9 +14,9 @@ use tablestack_wire::frames::{Ask, BlockAt};
 use tablestack_wire::holders::Identity;
 use tablestack_wire::procedure::Answer;
 use tablestack_wire::roles::Role;
-use tablestack_wire::volumes::{Secret, VolumeId, VolumeMisuse};
+use tablestack_wire::volumes::{Place, Secret, VolumeId, VolumeMisuse};
 use tablestack_wire::{HolderId, Misuse, NodeId, PartitionId, Refusal};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 const SYNC: Duration = Duration::from_millis(10);
 const RESERVE: u64 = 1 << 20;
@@ -29,6 +29,7 @@ struct Blocks {
     synced: Mutex<BTreeMap<(VolumeId, u32), Bytes>>,
     syncs: Mutex<usize>,
     next_error: Mutex<Option<ErrorKind>>,
+    reads_hang: Mutex<bool>,
 }
 
 impl Disk for Blocks {
@@ -47,13 +48,18 @@ impl Disk for Blocks {
     }
 
     fn read(&self, volume: VolumeId, range: Range<u32>) -> Pending<'_, Bytes> {
+        if *self.reads_hang.lock() {
+            return Box::pin(pending());
+        }
         let bytes =
             self.synced.lock().get(&(volume, range.start)).cloned().unwrap_or(vec![0; range.len()].into());
         Box::pin(ready(self.next_error.lock().take().map_or(Ok(bytes), |kind| Err(io::Error::from(kind)))))
     }
 
-    fn occupied(&self, _: VolumeId) -> Pending<'_, Vec<Range<u32>>> {
-        unreachable!("only a review compares files")
+    fn occupied(&self, volume: VolumeId) -> Pending<'_, Vec<Range<u32>>> {
+        let synced = self.synced.lock();
+        let blocks = synced.iter().filter(|((other, _), _)| *other == volume);
+        Box::pin(ready(Ok(blocks.map(|(&(_, offset), bytes)| offset..offset + bytes.len() as u32).collect())))
     }
 
     fn punch(&self, _: VolumeId, _: Vec<Range<u32>>) -> Pending<'_, ()> {
@@ -80,6 +86,7 @@ async fn start(disk: &Arc<Blocks>) -> Arc<Holder> {
         address,
         zone,
         machine,
+        host_id: 0,
         reserve: RESERVE,
         scrub_rest: SYNC,
         dead_after: SYNC,
@@ -229,4 +236,22 @@ async fn only_a_read_that_finds_other_bytes_denies_a_block() {
     assert_eq!(get(&holder, 1, 0, b"bytes").await, Err(Refusal::Mending));
     disk.synced.lock().insert((volume(1), 0), "bites".into());
     assert_eq!(get(&holder, 1, 0, b"bytes").await, Err(Refusal::NoBytes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_holder_whose_disk_does_not_answer_reads_answers_no_roll_call_and_falls_silent() {
+    let disk = Arc::<Blocks>::default();
+    let holder = start(&disk).await;
+    put(&holder, 1, block(0, b"bytes")).await.unwrap();
+    let roll_call = || {
+        let (volume, piece, cached) = (Place::nowhere(PartitionId::MAP, Place::ROLL_CALL).volume, None, None);
+        holder.answer(
+            Role::Admin,
+            Ask::Get { holder: HERE, volume, offset: 0, len: 1, checksum: 0, piece, cached },
+        )
+    };
+    assert_eq!(roll_call().await, Err(Refusal::Mending));
+    *disk.reads_hang.lock() = true;
+    let mut call = Box::pin(roll_call());
+    assert!(timeout(Duration::from_secs(20), &mut call).await.is_err() && holder.disk_hangs());
 }

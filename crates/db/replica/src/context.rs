@@ -4,6 +4,7 @@ use crate::cadence::Cadence;
 use crate::clock::Clock;
 use crate::pace::Pace;
 use crate::peer::{Route, Says, StreamNews};
+use crate::read_back::ReadBacks;
 use crate::{Config, ConnectionId, Effect, Heading, PeerMessage, Shortage};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -65,6 +66,7 @@ pub(crate) struct Context {
     pub commit_times: Histogram,
     /// How often a replica has found that its tables differ from its leader's.
     pub divergences: u64,
+    pub read_backs: ReadBacks,
     pub effects: Vec<Effect>,
 }
 
@@ -113,6 +115,7 @@ impl Context {
             leaders: BTreeMap::new(),
             released: BTreeSet::new(),
             divergences: 0,
+            read_backs: ReadBacks::default(),
             effects: Vec::new(),
         }
     }

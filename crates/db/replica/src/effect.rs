@@ -49,6 +49,9 @@ pub enum Effect {
     /// [`ReplicaThread::discarded`](crate::ReplicaThread::discarded). Delete its blob log once no voter lacks bytes, or
     /// leave it to the next replica here.
     Discard(PartitionId),
+    /// The replica is about to lose peers. Read its log, checkpoint and blob log, and mend what any peer can mend. Then
+    /// call [`ReplicaThread::has_read_back`](crate::ReplicaThread::has_read_back).
+    ReadBack { partition: PartitionId, configuration: u64 },
     /// An unsafe recovery has undone some of what this replica holds, and no other may have that. Keep its files for the
     /// operator. An [`Effect::Discard`] follows.
     SetAside(PartitionId),

@@ -42,6 +42,7 @@ mod lives;
 mod log;
 mod pace;
 mod peer;
+mod read_back;
 mod recovery;
 mod repeats;
 mod replica;

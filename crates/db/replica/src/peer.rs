@@ -18,7 +18,7 @@ use tablestack_wire::cluster::{ClusterMap, FolderId, History};
 use tablestack_wire::content::Extent;
 use tablestack_wire::frames::Wait;
 use tablestack_wire::membership::MoveReport;
-use tablestack_wire::{Name, NodeId, PartitionId};
+use tablestack_wire::{Name, NodeId, PartitionId, Since};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PeerMessage {
@@ -301,6 +301,9 @@ pub(crate) struct Standing {
     pub has_paused: bool,
     pub cpu: Cpu,
     pub readiness: Readiness,
+    /// It has [read back](crate::read_back) its files in that configuration.
+    #[serde(with = "Since::<15>")]
+    pub has_read_back: bool,
 }
 
 /// Whether a replica would like to lead, from most to least.

@@ -60,6 +60,16 @@ pub enum StoreError {
     OthersFiles { path: PathBuf, file: PathBuf },
     #[error("the data folder {0} has been used; only an empty one can bootstrap a cluster")]
     AlreadyBootstrapped(PathBuf),
+    #[error(
+        "{0} says that this store's cluster has begun and grown, so start the store without --bootstrap, and it \
+         catches up. Only to begin a new and empty cluster, delete that file"
+    )]
+    HasGrown(PathBuf),
+    #[error(
+        "the data folder {data} is from before the cluster had more replicas, and no other store is left to catch up \
+         from. Only if you are restoring the whole cluster from a backup, delete {mark}"
+    )]
+    Outgrown { data: PathBuf, mark: PathBuf },
     #[error("{path} {found}")]
     OtherFormat { path: PathBuf, found: OtherFormat },
     #[error(

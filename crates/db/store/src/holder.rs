@@ -5,6 +5,7 @@ use crate::disk::{Folder, Log, VolumeFiles, hand_over_bulk_segments, path_of};
 use crate::error::{At, Result, StoreError};
 use crate::node::{Holding, Node};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, RandomState};
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tablestack_net::Connector;
 use tablestack_wire::Name;
 use tablestack_wire::cluster::{ClusterMap, Store};
 use tablestack_wire::holders::Identity;
+use tablestack_wire::ids::stable_hash;
 use tablestack_wire::volumes::VolumeId;
 use tokio::time::sleep;
 
@@ -38,6 +40,7 @@ pub async fn open(settings: &Settings, folder: &Folder, log: &Log, map: &Cluster
         address: store.address.clone(),
         zone: store.zone.clone(),
         machine: Connector::new(&settings.access)?.machine(),
+        host_id: host_id(&store.address),
         reserve: settings.disk_reserve,
         scrub_rest: settings.scrub_rest,
         dead_after: settings.replica.dead_after,
@@ -54,6 +57,18 @@ pub fn seat(data: &Path, address: &str) -> Result<u64> {
         }
         Err(_) => RandomState::new().hash_one(address),
     })
+}
+
+/// A number that all nodes on this machine share until it boots again. Its name would not do, since clones of one image
+/// have the same. A network namespace counts as a machine, and so does each loopback address of a trial cluster.
+pub fn host_id(address: &str) -> u64 {
+    let is_loopback = address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_loopback());
+    let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id");
+    match (boot, std::fs::read_link("/proc/self/ns/net")) {
+        // SQL shows 63 bits as they are.
+        (Ok(boot), Ok(network)) if !is_loopback => stable_hash(&format!("{boot}{}", network.display())) >> 1,
+        _ => 0,
+    }
 }
 
 pub async fn run(node: Arc<Node>) -> Result<()> {

@@ -111,6 +111,7 @@ async fn hold(settings: &HolderSettings, listener: TcpListener) -> Result<()> {
         }
     };
     let own = Settings {
+        host_id: crate::holder::host_id(&settings.address),
         identity: Identity::Key(key),
         seat: seat(data, &settings.address)?,
         incarnation: driver.random(),

@@ -77,8 +77,16 @@ pub fn join(settings: &Settings, map: &ClusterMap) -> Result<()> {
 /// Checks that the folder is this store's, or makes it so.
 pub fn claim(folder: &Folder, settings: &Settings) -> Result<Layout> {
     let Settings { application, access, map, node, replica_threads, .. } = settings;
-    let has_peers = map.partitions.values().all(|partition| partition.replicas.len() > 1);
+    let kept = Folder::peek(&settings.data).ok().and_then(|(_, map)| map);
+    let mut held =
+        kept.as_ref().unwrap_or(map).partitions.values().filter(|partition| partition.is_on(*node));
+    let has_peers = held.all(|partition| partition.replicas.len() > 1) || has_peers_by_mark(folder, settings);
     folder.claim(application.name(), &access.cluster, *node, Layout::new(map, *replica_threads), has_peers)
+}
+
+/// The bootstrap map of a cluster that has grown does not say whether other replicas could make up for damage.
+fn has_peers_by_mark(folder: &Folder, settings: &Settings) -> bool {
+    !folder.has_only_copy() && matches!(growth::read(settings), Ok(Some(_)))
 }
 
 /// Waits a little for a predecessor to let go of what `take` needs.
@@ -97,15 +105,17 @@ pub fn patiently<T>(mut take: impl FnMut() -> Result<T>) -> Result<T> {
 }
 
 /// The map that a store starts from. If its own map is damaged, it starts from the bootstrap map, as from any old disk,
-/// and learns from the others. It then drops the replicas that have moved here, so that is allowed only if every
-/// partition has others.
+/// and learns from the others. It may then drop the replicas that have moved here, so that is allowed only if every
+/// partition has others. If the cluster has grown, [`growth::catch_up`] replaces the bootstrap map before it counts.
 pub fn load(folder: &Folder, settings: &Settings) -> Result<ClusterMap> {
     let bootstrap = &settings.map;
     let kept = folder.read_map(bootstrap, settings.node).or_else(|error| {
         if folder.has_only_copy() && bootstrap.copies > 1 {
             return Err(error);
         }
-        tolerate(error, &Vec::from_iter(bootstrap.partitions.keys().copied()), bootstrap).map(|()| None)
+        let all = Vec::from_iter(bootstrap.partitions.keys().copied());
+        tolerate(error, if has_peers_by_mark(folder, settings) { &[] } else { &all }, bootstrap)
+            .map(|()| None)
     })?;
     let map = admit(kept.unwrap_or_else(|| bootstrap.clone()), settings)?;
     removal::check(settings)?;
@@ -185,11 +195,7 @@ fn admit(mut map: ClusterMap, settings: &Settings) -> Result<ClusterMap> {
     if map.revoked.contains(&settings.access.credential()?) {
         return Err(StoreError::Revoked);
     }
-    // An operator may have edited the stores' addresses, and those must hold without a majority.
-    let initial = settings.map.stores.iter().map(|(node, store)| (node, &store.address));
-    for (node, address) in initial.chain(&settings.moved) {
-        map.stores.entry(*node).and_modify(|store| store.move_to(address));
-    }
+    settings.apply_addresses(&mut map);
     Ok(map)
 }
 

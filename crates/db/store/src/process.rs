@@ -31,6 +31,9 @@ pub fn bootstrap(settings: &Settings) -> Result<()> {
     if !folder.is_unused() {
         return Err(StoreError::AlreadyBootstrapped(settings.data.clone()));
     }
+    if growth::read(settings)?.is_some() {
+        return Err(StoreError::HasGrown(growth::file(settings)));
+    }
     let id = FolderId(RandomState::new().hash_one(SystemTime::now()));
     let mut partitions = claim(&folder, settings)?.replica_threads.concat();
     partitions.retain(|&partition| settings.map.holds(settings.node, partition));

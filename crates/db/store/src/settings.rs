@@ -39,6 +39,14 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// An operator may have edited the stores' addresses, and those must hold without a majority.
+    pub(crate) fn apply_addresses(&self, map: &mut ClusterMap) {
+        let initial = self.map.stores.iter().map(|(node, store)| (node, &store.address));
+        for (node, address) in initial.chain(&self.moved) {
+            map.stores.entry(*node).and_modify(|store| store.move_to(address));
+        }
+    }
+
     /// A file beside the data folder, where a restore of that does not take it back.
     pub(crate) fn beside_data(&self, ending: &str) -> PathBuf {
         let data = path::absolute(&self.data).unwrap_or_else(|_| self.data.clone());

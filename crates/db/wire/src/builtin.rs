@@ -150,6 +150,7 @@ impl Call for OpenVolume {
     fn tally(&self) -> Result<Tally, Refusal> {
         HOLDER_NAME.check(self.machine.len())?;
         VOLUME_LIST.check(self.shun.len() + self.avoid.len())?;
+        VOLUME_LIST.check(self.down.len())?;
         Ok(Tally::default())
     }
 }

@@ -588,7 +588,7 @@ pub struct ReplicaStatus {
     /// What its partition's services want an operator to know, if it leads, and any warning about the clocks.
     pub alerts: Vec<Alert>,
     /// From a leader: the replicas that lack entries which were committed some seconds ago. From any
-    /// replica: itself, while its blob log may lack bytes that its rows refer to.
+    /// replica: itself, while its blob log may lack bytes that its rows refer to, or it reads back for a resize.
     pub behind: Vec<NodeId>,
     pub gaps: Gaps,
     /// From a leader: the state of its partition's volumes.
@@ -610,7 +610,7 @@ pub struct Protection {
     pub with_lost_blocks: u64,
     /// The small values that an unsafe recovery has lost, and to which rows still refer.
     pub lost_blobs: u64,
-    /// Fewer holders are left than the cluster keeps copies.
+    /// Fewer holders are left than the owner's map wants copies.
     pub lacks_holders: bool,
     /// The volumes that still need the holder that was asked about.
     pub held: u64,

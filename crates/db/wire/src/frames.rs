@@ -61,9 +61,6 @@ pub enum Ask {
     },
     /// It goes with the next request on the connection, and is not answered. It is since format 14.
     Show(Shown),
-    /// A store checks its blob logs, checkpoints and logs, and calls its replicas behind until they are sound. It answers
-    /// at once, with no bytes. It is since format 15.
-    ReadBack,
 }
 
 impl Ask {
@@ -83,8 +80,7 @@ impl Ask {
             | Ask::Status { .. }
             | Ask::Confirm { .. }
             | Ask::Put { .. }
-            | Ask::Show(_)
-            | Ask::ReadBack => {}
+            | Ask::Show(_) => {}
         }
     }
 }

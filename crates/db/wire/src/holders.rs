@@ -53,6 +53,9 @@ pub struct Heartbeat {
     /// What it has copied from other holders since it started.
     #[serde(with = "Since::<13>")]
     pub fetched_bytes: u64,
+    /// See [`Holder::host_id`].
+    #[serde(with = "Since::<15>")]
+    pub host_id: u64,
 }
 
 /// A set of partitions. It may contain more than were put in.
@@ -114,6 +117,9 @@ pub struct Holder {
     /// What it has copied from other holders since it started. Only partition 0 has the latest figure.
     #[serde(with = "Since::<13>")]
     pub fetched_bytes: u64,
+    /// Holders with the same number run on one machine, whatever their addresses. It is 0 if that is unknown.
+    #[serde(with = "Since::<15>")]
+    pub host_id: u64,
 }
 
 /// Reads a page of the table of holders, on any partition. An empty page is the last.
@@ -209,6 +215,9 @@ pub struct Listing {
     /// Which part this file is. The blocks are listed whole even for a piece.
     #[serde(with = "Since::<14>")]
     pub part: Part,
+    /// The offsets of the blocks that holders which are down had reported as lost.
+    #[serde(with = "Since::<15>")]
+    pub denials: Vec<(Part, HolderId, Vec<u32>)>,
 }
 
 impl Listing {
@@ -247,6 +256,8 @@ pub enum Finding {
     Offer,
     /// A block that is [wanted](Verdict::Wanted) is intact here.
     Found,
+    /// From format 15 on. The holder has tried for a while to complete this holding, and has saved nothing.
+    Stuck { number: u64 },
 }
 
 /// Asks an owner how well its volumes are protected.

@@ -113,6 +113,11 @@ impl ClusterMap {
             if number > MAX_UNSAFE_RECOVERIES.into() {
                 return Err(MapRefusal::TooManyUnsafeRecoveries(id));
             }
+            if !partition.can_commit_with(|node| !stores.contains(&node)) {
+                // A learner may have more than any voter that is left.
+                let learners = Vec::from_iter(partition.learners());
+                partition.replicas.extend(learners);
+            }
             if stores.iter().any(|&node| partition.is_on(node)) {
                 (partition.moving, partition.resizing) = (None, None);
             }
@@ -152,5 +157,7 @@ refusals! {
         NotDrained { store: Name, replicas: usize },
         #[error("{replicas} replicas of each partition need as many stores, and {stores} are active; join more first")]
         TooManyReplicas { replicas: usize, stores: usize },
+        #[error("{copies} copies of each large file need as many stores and holders, and there are {nodes}; add more first")]
+        TooManyCopies { copies: usize, nodes: usize },
     }
 }

@@ -254,7 +254,7 @@ impl Partition {
     }
 
     /// Its replicas, once the move or resize that is under way has ended.
-    pub(crate) fn destination(&self) -> Vec<NodeId> {
+    pub fn destination(&self) -> Vec<NodeId> {
         let Some(Move { from, to, .. }) = self.moving else {
             return self.stores().filter(|node| !self.change().1.contains(node)).collect();
         };
@@ -326,6 +326,9 @@ impl<'a> Planner<'a> {
             after.replicas.retain(|&node| node != worst);
             planned.leaving.push(worst);
         }
+        if self.map.format().has::<15>() && self.awaits_emptier_zone(&after) {
+            return None;
+        }
         after = Partition { resizing: Some(planned), ..partition.clone() };
         let is_due = match after.change() {
             ([], []) => false,
@@ -333,6 +336,18 @@ impl<'a> Planner<'a> {
             _ => true,
         };
         (is_due && self.begin(sort, partition, &after)).then_some(after.resizing?)
+    }
+
+    /// A resize waits for a store that has only just fallen silent, if without it one zone would have half of the voters.
+    fn awaits_emptier_zone(&self, resized: &Partition) -> bool {
+        let in_zone = |node| self.crowding(resized, None, node).0;
+        let most = resized.replicas.iter().map(|&node| in_zone(node)).max().unwrap_or(0);
+        let would_help = |(&node, store): (&NodeId, &Store)| {
+            (store.health, store.state) == (Health::Silent, StoreState::Active)
+                && !resized.replicas.contains(&node)
+                && in_zone(node) + 1 < most
+        };
+        2 * most >= resized.replicas.len() && self.map.stores.iter().any(would_help)
     }
 
     /// A replica that must go. A dead one goes before one that is only draining.

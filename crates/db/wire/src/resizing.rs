@@ -1,6 +1,7 @@
 //! The steps by which a partition gains or loses voters. [The planner](crate::placement) chooses the stores.
 //!
-//! 1. The leader waits for the learners to catch up, or, if voters are to leave, for those that stay.
+//! 1. The leader waits for the learners to catch up. If voters are to leave, it waits for those that stay to catch up,
+//!    and to read back all that they have.
 //! 2. A [joint](crate::quorums) configuration has the voters before and the voters after.
 //! 3. Once that has settled, another has only the voters after.
 
@@ -12,9 +13,13 @@ use std::collections::BTreeSet;
 impl Partition {
     /// The replicas that must catch up before the voters change.
     pub fn awaited(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.learners().chain(self.stayers())
+    }
+
+    /// The voters that will be left, if the partition is about to shrink.
+    pub fn stayers(&self) -> impl Iterator<Item = NodeId> + '_ {
         let shrinking = self.resizing.iter().filter(|it| !it.is_joint && !it.leaving.is_empty());
-        let staying = shrinking.flat_map(|it| self.replicas.iter().filter(|node| !it.leaving.contains(node)));
-        self.learners().chain(staying.copied())
+        shrinking.flat_map(|it| self.replicas.iter().filter(|node| !it.leaving.contains(node))).copied()
     }
 
     /// Takes the next step of its resize, if it has one and the report on its configuration allows that.

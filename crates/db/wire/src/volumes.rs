@@ -89,13 +89,18 @@ pub struct OpenVolume {
     pub lock: u64,
     /// The writer's machine. A holder there gets one copy, unless it is fuller than most.
     pub machine: Name,
-    /// Holders that have failed this writer. They are left out if the others can hold a majority of the copies.
+    /// Holders that have failed this writer, or were slow. They are left out if the others protect the volume as well.
+    /// Before format 15 it was enough that the others could hold a majority of the copies.
     pub shun: Vec<HolderId>,
     /// Holders that are left out only if that costs nothing, such as those of the writer's other volume.
     pub avoid: Vec<HolderId>,
     /// The writer knows of stripes.
     #[serde(with = "Since::<14>")]
     pub may_stripe: bool,
+    /// Those of `shun` that are down as far as the writer can tell. They may cost a minority of the copies, but not the
+    /// second zone or host.
+    #[serde(with = "Since::<15>")]
+    pub down: Vec<HolderId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -394,3 +394,24 @@ fn the_stores_of_a_new_cluster_lead_equally_many_work_partitions() {
         assert!(gap <= 1, "{count} stores in {zones} zones, {copies} copies: {counts:?}");
     }
 }
+
+#[test]
+fn a_resize_waits_for_a_silent_store_rather_than_give_one_zone_half_of_the_voters() {
+    for (places, before, after) in [("aa ab ac bd be cf", 3, 5), ("aa ab bc bd ce", 5, 3)] {
+        let mut map = ClusterMap::bootstrap(places.split(' ').zip(1..).map(store).collect(), before, 8, 0);
+        map.raise(Format::CURRENT);
+        map.copies = after;
+        let resizing = |mut map: ClusterMap, health| {
+            edit(&mut map, 5).health = health;
+            map.plan();
+            let resized =
+                map.partitions.values().filter(|it| it.resizing.is_some()).map(|it| it.destination());
+            let in_zone =
+                |voters: &[NodeId], zone| voters.iter().filter(|it| map.stores[it].zone == zone).count();
+            Vec::from_iter(resized.map(|it| 2 * in_zone(&it, "a").max(in_zone(&it, "b")) > it.len()))
+        };
+        assert!(!resizing(map.clone(), Health::Silent).contains(&true));
+        assert!(resizing(map.clone(), Health::Up).contains(&false));
+        assert!(resizing(map, Health::Dead).contains(&true));
+    }
+}

@@ -110,6 +110,11 @@ impl Run<Cluster> for SetReplicas {
             self.replicas <= map.copies || replicas <= stores,
             MapRefusal::TooManyReplicas { replicas, stores },
         )?;
+        let (copies, nodes) = (self.volume_copies.into(), txn.lasting_holders());
+        ensure(
+            self.volume_copies <= map.volume_copies() || copies <= nodes || !txn.format().has::<15>(),
+            MapRefusal::TooManyCopies { copies, nodes },
+        )?;
         (map.copies, map.chosen_volume_copies) = (self.replicas, Some(self.volume_copies));
         txn.log_command(
             "replicas_set",

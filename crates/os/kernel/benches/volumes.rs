@@ -81,6 +81,7 @@ fn owner() -> Timed {
             unchecked_bytes: 0,
             bulletin: 0,
             fetched_bytes: 0,
+            host_id: 0,
             dead_after_ticks: 3000,
         });
     }

@@ -163,7 +163,10 @@ fn plan<'a>(survey: &'a Survey, stores: &[NodeId]) -> anyhow::Result<Vec<&'a Par
             Exit::Usage.because(format!("{} does not answer either; start it, or name it too", silent.node))
         );
     }
-    if let Some(empty) = stuck.iter().find(|partition| partition.term == 0 && loses_replica(partition)) {
+    let has_something =
+        |it: &ReplicaView| !is_named(&it.node) && (it.role != "learner" || it.committed > Some(0));
+    let is_empty = |it: &PartitionView| it.term == 0 || !it.replicas.iter().any(has_something);
+    if let Some(empty) = stuck.iter().find(|partition| is_empty(partition) && loses_replica(partition)) {
         let id = empty.partition_id;
         return Err(Exit::Failed.because(format!(
             "no living store has anything of partition {id}; start one of its stores, from a backup if need be"
@@ -189,8 +192,10 @@ fn describe(stuck: &[&PartitionView]) {
     }
     eprintln!("These partitions are stuck, and would go on with what is left:");
     for partition in stuck {
-        let left = partition.replicas.iter().filter(|replica| replica.role != "learner");
-        let left = left.filter_map(|it| Some(format!("{} (at entry {})", it.node, it.committed?)));
+        let left = partition
+            .replicas
+            .iter()
+            .filter_map(|it| Some(format!("{} (at entry {})", it.node, it.committed?)));
         let left = left.collect::<Vec<_>>().join(", ");
         eprintln!("  partition {} ({}): {left}", partition.partition_id, partition.kind);
     }

@@ -12,7 +12,7 @@ use holders::{Named, Until};
 use tablestack_client::Client;
 use tablestack_protocol::PartitionId;
 use tablestack_protocol::admin::SetStoreState;
-use tablestack_protocol::cluster::{ClusterMap, GetMap, Health, Move, Partition, StoreState};
+use tablestack_protocol::cluster::{GetMap, Health, Move, Partition, StoreState};
 use tablestack_protocol::holders::SetHolderState;
 use waiting::{await_bytes, await_news, await_none, await_safety, once_drained};
 
@@ -141,7 +141,7 @@ async fn set(
 async fn drain(global: &Global, client: &Client, named: &Named, until: Until) -> anyhow::Result<()> {
     set(global, client, named, StoreState::Draining, false).await?;
     if !named.stores.is_empty() {
-        await_none(client, "replicas left to move", |map| {
+        await_none(global, client, "replicas left to move", |map| {
             // A partition is not safe without the store until it has settled among its new voters.
             let held: usize = named.stores.iter().map(|&store| map.held_by(store).count()).sum();
             if held > 0 { held } else { map.partitions.values().filter(|it| !it.settled).count() }
@@ -171,18 +171,9 @@ async fn remove(global: &Global, names: &[String], accepts_loss: bool) -> anyhow
     Ok(())
 }
 
-/// Returns once each store that is up has read its replicas' blobs, checkpoints and logs, and has mended what is damaged.
-pub(super) async fn read_back(global: &Global, client: &Client, map: &ClusterMap) -> anyhow::Result<()> {
-    for (_, store) in map.members().filter(|(_, store)| store.health == Health::Up) {
-        client.read_back(&store.address).await?;
-    }
-    let advice = "no replica was dropped; each store's log names the damage that it has yet to mend";
-    await_bytes(global).await.map_err(|error| error.context(advice))
-}
-
 pub(super) async fn settle(global: &Global) -> anyhow::Result<()> {
     let client = &global.client().await?;
-    await_none(client, "partitions and stores not yet at rest", |map| {
+    await_none(global, client, "partitions and stores not yet at rest", |map| {
         let is_sound = |partition: &Partition| {
             let up = partition.replicas.iter().filter(|&node| map.stores[node].condition() == "up");
             partition.is_at_rest() && partition.excused.is_empty() && up.count() == usize::from(map.copies)

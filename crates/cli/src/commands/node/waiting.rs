@@ -6,19 +6,22 @@ use std::time::Duration;
 use std::time::Instant;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::PartitionId;
-use tablestack_protocol::cluster::{ClusterMap, GetMap, Health};
+use tablestack_protocol::cluster::{ClusterMap, GetMap, Health, Store};
 use tablestack_protocol::holders::HolderRefusal;
 use tablestack_protocol::procedure::Call;
 
 pub(super) const POLL: Duration = Duration::from_millis(200);
+/// How often the stores are asked whether replicas are moving.
+const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// Waits until the map has none of something. It gives up only while nothing at all is moving.
 pub async fn await_none(
+    global: &Global,
     client: &Client,
     what: &str,
     count: impl Fn(&ClusterMap) -> usize,
 ) -> anyhow::Result<()> {
-    let (mut told, mut moving_at) = (0, Instant::now());
+    let (mut told, mut moving_at, mut looked_at, mut wanted) = (0, Instant::now(), Instant::now(), None);
     loop {
         let map = client.read(PartitionId::MAP, GetMap).await?;
         let left = count(&map);
@@ -27,16 +30,46 @@ pub async fn await_none(
         }
         if std::mem::replace(&mut told, left) != left {
             eprintln!("{what}: {left}");
-        }
-        if map.partitions.values().any(|partition| partition.learner().is_some()) {
             moving_at = Instant::now();
-        } else if moving_at.elapsed() > client.timeout() {
-            let advice =
-                "see `tablestack status`; a replica needs a majority to copy from, and a store to go to";
-            return Err(Exit::Failed.because(format!("{what}: {left}, and nothing is moving; {advice}")));
+        }
+        if looked_at.elapsed() >= LOOK_EVERY.min(client.timeout()) {
+            let survey = Survey::take(&global.access()?, global.timeout).await?;
+            let (is_copying, wanted_now) = progress_of_replicas(&survey);
+            looked_at = Instant::now();
+            if (std::mem::replace(&mut wanted, wanted_now) != wanted_now) | is_copying {
+                moving_at = looked_at;
+            } else if moving_at.elapsed() > client.timeout() {
+                let advice = match wanted {
+                    Some(_) => {
+                        "replicas that are to stay have damage, which their stores' logs name. The others are \
+                                kept until it is mended, or `tablestack replicas set` raises the number again"
+                    }
+                    None => {
+                        "see `tablestack status`; a replica needs a majority to copy from, and a store to go to"
+                    }
+                };
+                return Err(Exit::Failed.because(format!("{what}: {left}, and nothing is moving; {advice}")));
+            }
         }
         tokio::time::sleep(POLL).await;
     }
+}
+
+/// Whether a leader is filling a learner, or a replica that is to stay is reading back and has met no damage. And how much
+/// damage such replicas have yet to mend, if any is reading.
+fn progress_of_replicas(survey: &Survey) -> (bool, Option<u64>) {
+    let (mut is_copying, mut wanted) = (false, None);
+    for partition in survey.partitions.iter().filter(|partition| partition.leader.is_some()) {
+        let stayers =
+            Vec::from_iter(survey.map.partitions[&partition.partition_id].stayers().map(Store::name_of));
+        for replica in &partition.replicas {
+            let lacking = replica.wanted_values.filter(|_| stayers.iter().any(|name| *name == replica.node));
+            is_copying |= replica.role == "learner" && replica.lag.is_some() && !replica.leaderless
+                || lacking == Some(0);
+            wanted = lacking.map(|count| count + wanted.unwrap_or(0)).or(wanted);
+        }
+    }
+    (is_copying, wanted)
 }
 
 /// The count comes with a number that changes with any finer progress.

@@ -60,7 +60,6 @@ fn requests() -> Vec<(&'static str, Ask)> {
         ("Put", Ask::Put { holder, volume, secret: Secret(0), blocks: Vec::new() }),
         ("Get", Ask::Get { holder, volume, offset: 0, len: 0, checksum: 0, piece: None, cached: None }),
         ("Status", Ask::Status { known_map: 0 }),
-        ("ReadBack", Ask::ReadBack),
     ];
     procedures.chain(others).collect()
 }

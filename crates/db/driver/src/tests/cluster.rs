@@ -54,6 +54,8 @@ pub struct State {
     pub local: Option<u64>,
     /// How long each holder takes to answer for a block. It answers for many at once.
     pub delays: BTreeMap<u64, Duration>,
+    /// The owner leaves out only a holder that the writer calls down.
+    pub keeps_slow_holders: bool,
     /// No call is answered.
     pub is_leaderless: bool,
     moods: BTreeMap<u64, Mood>,
@@ -218,7 +220,8 @@ impl State {
     }
 
     fn run(&mut self, invocation: &Invocation) -> Bytes {
-        if let Some(OpenVolume { lock, shun, .. }) = opened(invocation) {
+        if let Some(OpenVolume { lock, shun, down, .. }) = opened(invocation) {
+            let shun = if self.keeps_slow_holders { down } else { shun };
             let mut holders = Vec::from(HOLDERS.map(HolderId));
             holders.retain(|holder| Some(holder) != shun.first());
             let volume = VolumeId { owner: WORK, serial: self.volumes.len() as u64, lock };

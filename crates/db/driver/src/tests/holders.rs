@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_wire::content::NewContent;
 use tablestack_wire::volumes::Place;
-use tablestack_wire::{HolderId, Refusal};
+use tablestack_wire::{Format, HolderId, Refusal};
 use tokio::time::{Instant, sleep};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -191,5 +191,34 @@ async fn holders_that_are_all_busy_cost_time_and_few_repeats_but_one_that_is_slo
         write(&driver, 1).await.unwrap();
         assert!(began.elapsed() < Duration::from_millis(500), "{:?}", began.elapsed());
         sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[test]
+fn a_holder_that_cannot_be_spared_is_left_out_only_once_it_has_refused_or_stood_still_for_seconds() {
+    Format::CURRENT.as_process(write_beside_an_ailing_holder);
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn write_beside_an_ailing_holder() {
+    let second = Duration::from_secs(1);
+    for (mood, lasts, copies, limit) in [
+        (Mood::Silent, 2 * second, 3, MINUTE),
+        (Mood::Silent, MINUTE, 2, 5 * second),
+        (Mood::Full, MINUTE, 2, second / 10),
+    ] {
+        let cluster = Cluster::of_three_stores();
+        cluster.state().keeps_slow_holders = true;
+        let (driver, began) = (cluster.driver().await, Instant::now());
+        cluster.set(&[2], mood);
+        let recover = async {
+            sleep(lasts).await;
+            cluster.set(&[2], Mood::Sound);
+        };
+        let save = async { (write(&driver, 1).await.unwrap(), began.elapsed()) };
+        let ((content, took), ()) = tokio::join!(save, recover);
+        let NewContent::Placed(blocks) = content else { panic!("it is no small file") };
+        assert_eq!(cluster.state().volumes[&blocks[0].place.volume].len(), copies);
+        assert!(took < limit, "{took:?}");
     }
 }

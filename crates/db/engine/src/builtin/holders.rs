@@ -68,6 +68,7 @@ impl Run<Builtin> for Heartbeat {
                 unchecked_bytes,
                 life,
                 fetched_bytes: self.fetched_bytes,
+                host_id: if txn.format().has::<15>() { self.host_id } else { 0 },
             };
             txn.commit_holder(holder, row);
         }

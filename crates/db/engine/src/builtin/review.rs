@@ -131,7 +131,20 @@ fn verdict(system: &System, holder: HolderId, id: VolumeId, was_named: bool) -> 
             .iter_mut()
             .for_each(|it| it.pieces.retain(|&(index, peer)| (Some(index), peer) != (part, holder)));
         let (revision, blocks) = (volume.revision, blocks(false));
-        Verdict::Closed(Listing { revision, number, is_whole, is_leaving, blocks, peers, stripe, part })
+        let gone = volume.files().filter(|(_, it)| !it.lost.is_empty() && !system.holders.is_up(it.holder));
+        let denials =
+            gone.map(|(part, it)| (part, it.holder, [&it.lost[..], &it.more_lost].concat())).collect();
+        Verdict::Closed(Listing {
+            revision,
+            number,
+            is_whole,
+            is_leaving,
+            blocks,
+            peers,
+            stripe,
+            part,
+            denials,
+        })
     };
     let Some(holding) = volume.file(part, holder) else {
         return match !volume.is_open() && system.policy().is_safe(volume) {

@@ -19,7 +19,8 @@ impl Run<Builtin> for OpenVolume {
     fn run(self, _: &mut Builtin, txn: &mut Txn) -> Result<OpenedVolume, Refusal> {
         txn.require_kind(PartitionKind::Work)?;
         ensure(self.lock != 0, VolumeMisuse::WrongSecret)?;
-        let wishes = Wishes { machine: &self.machine, shun: &self.shun, avoid: &self.avoid };
+        let wishes =
+            Wishes { machine: &self.machine, shun: &self.shun, avoid: &self.avoid, down: &self.down };
         let (copies, seed) = (txn.copies(), self.lock ^ txn.volumes.issued);
         let may_stripe = self.may_stripe && txn.format().has::<14>();
         let placement = match may_stripe.then(|| txn.holders.place_stripe(&wishes, seed, copies)).flatten() {
@@ -42,7 +43,10 @@ impl Run<Builtin> for OpenVolume {
 fn place_copies(txn: &Txn, wishes: &Wishes, seed: u64) -> Result<Vec<HolderId>, Refusal> {
     let copies = txn.copies();
     let (holders, sole_host) = if txn.format().has::<13>() {
-        let holders = txn.holders.place_apart(wishes, seed, copies);
+        let holders = match txn.format().has::<15>() {
+            true => txn.holders.place_safely(wishes, seed, copies),
+            false => txn.holders.place_apart(wishes, seed, copies),
+        };
         let sole_host = txn.holders.sole_host(&holders, copies);
         (holders, sole_host)
     } else {

@@ -134,7 +134,7 @@ impl Database {
         let of_services =
             self.application.services.iter().flat_map(|service| service.alerts(self.tables.as_ref()));
         let of_holders =
-            (self.here() == PartitionId::MAP).then(|| self.holders.alerts()).into_iter().flatten();
+            (self.here() == PartitionId::MAP).then(|| self.holders.alerts(self.map())).into_iter().flatten();
         broken.into_iter().chain(out_of_step).chain(restoring).chain(of_holders).chain(of_services).collect()
     }
 

@@ -1,21 +1,19 @@
 //! The table of holders. The map partition keeps it, and sends each change to all owners of volumes.
 
+mod domains;
 pub mod placement;
 mod rings;
 
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use tablestack_schema::Row;
 use tablestack_tables::{Tables, Tree};
-use tablestack_wire::cluster::{Alert, ClusterMap, Health, Store, StoreState};
+use tablestack_wire::cluster::{Alert, ClusterMap, Health, StoreState};
 use tablestack_wire::holders::{Holder, HolderRefusal, Life};
 use tablestack_wire::{Format, HolderId, Name, PartitionId, Refusal, ensure};
 
 /// So many holders are named in alerts.
 const ALERTS: usize = 16;
-/// No volume needs more zones or hosts than this.
-const DOMAINS_COUNTED: usize = 8;
 
 /// Totals over the holders.
 #[derive(Clone, Default, Tables)]
@@ -51,7 +49,7 @@ pub struct Holders {
     pub(crate) removed_stores: u64,
     /// How many holders are active and up.
     pub(crate) serving: u64,
-    /// How many zones the active stores and holders are in, whether they are up or not. It stops at 8.
+    /// How many zones the active stores and holders are in, whether they are up or not, or 1 if zones are disregarded. It stops at 8.
     zones: u64,
     /// The same for hosts.
     hosts: u64,
@@ -64,6 +62,9 @@ pub struct Holders {
     /// Whether each copy of a volume should have a host of its own, and not only most of them.
     #[since(13)]
     wants_all_hosts: bool,
+    /// Whether a holder that names no zone shares one with nobody. Before format 15 all such holders shared one.
+    #[since(15)]
+    unzoned_are_apart: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
@@ -141,7 +142,7 @@ impl Holders {
     }
 
     /// What an operator should know of the separate holders. Each store speaks for its own.
-    pub(crate) fn alerts(&self) -> impl Iterator<Item = Alert> {
+    pub(crate) fn alerts(&self, map: &ClusterMap) -> impl Iterator<Item = Alert> {
         let separate =
             self.holders.iter().filter(|(id, row)| id.store().is_none() && row.state != StoreState::Removed);
         let alerts = separate.filter_map(|(_, row)| {
@@ -169,7 +170,7 @@ impl Holders {
         // Those that make the cluster degraded must not be crowded out.
         let (urgent, others): (Vec<_>, Vec<_>) =
             alerts.partition(|it| [Alert::HOLDER_SILENT, Alert::HOLDER_CHECKING].contains(&&*it.kind));
-        urgent.into_iter().chain(others).take(ALERTS)
+        urgent.into_iter().chain(others).chain(self.zone_alerts(map)).take(ALERTS)
     }
 
     pub fn is_up(&self, holder: HolderId) -> bool {
@@ -205,36 +206,6 @@ impl Holders {
             disks.iter().sum::<u64>() / disks.len().clamp(1, copies) as u64
         };
         mib.saturating_mul(1 << 20)
-    }
-
-    /// Counts the zones and hosts anew, and returns whether volumes must now lie further apart, or need not.
-    pub(crate) fn count_domains(&mut self, map: &ClusterMap, copies: usize, format: Format) -> bool {
-        let before = self.wanted_spread(copies);
-        self.wants_all_hosts = format.has::<13>();
-        let unheard =
-            map.stores.iter().filter(|&(&node, _)| !self.holders.contains(&HolderId::of_store(node)));
-        let heard = self.holders.iter().map(|(_, it)| (it.state, &it.zone, Store::host_of(&it.address)));
-        let all = heard.chain(unheard.map(|(_, it)| (it.state, &it.zone, &*it.host)));
-        let active = all.filter(|&(state, ..)| state == StoreState::Active);
-        let (mut zones, mut hosts) = (BTreeSet::new(), BTreeSet::new());
-        for (_, zone, host) in active {
-            zones.extend(Some(zone).filter(|_| zones.len() < DOMAINS_COUNTED));
-            hosts.extend(Some(host).filter(|_| hosts.len() < DOMAINS_COUNTED));
-        }
-        (self.zones, self.hosts) = (zones.len() as u64, hosts.len() as u64);
-        self.wanted_spread(copies) != before
-    }
-
-    /// The zones and hosts that a volume should lie in, as far as the cluster has them.
-    fn wanted_spread(&self, copies: usize) -> (usize, usize) {
-        let hosts = if self.wants_all_hosts { copies } else { copies / 2 + 1 };
-        ((self.zones as usize).min(copies).min(2), (self.hosts as usize).min(hosts))
-    }
-
-    /// How many zones and hosts a volume on these holders is short of.
-    pub fn crowding(&self, holders: impl Iterator<Item = HolderId>, copies: usize) -> usize {
-        let ((_, zones, hosts), wanted) = (self.safest(holders, copies).0, self.wanted_spread(copies));
-        wanted.0.saturating_sub(zones) + wanted.1.saturating_sub(hosts)
     }
 
     /// Writes a row, and keeps the rings and the totals in step.

@@ -7,10 +7,10 @@
 //! The stores have a ring of their own. They get a volume only if it would be less safe without them, and never a piece.
 
 use super::Holders;
+use super::domains::share_host;
 use super::rings::{HOSTS, MACHINES, STORES, ZONES, mix, position};
 use std::cmp::{Reverse, max_by_key};
 use tablestack_wire::HolderId;
-use tablestack_wire::cluster::Store;
 use tablestack_wire::holders::Holder;
 use tablestack_wire::ids::stable_hash;
 use tablestack_wire::stripes::{STRIPE_COPIES, with_parts};
@@ -34,6 +34,7 @@ pub(crate) struct Wishes<'a> {
     pub machine: &'a str,
     pub shun: &'a [HolderId],
     pub avoid: &'a [HolderId],
+    pub down: &'a [HolderId],
 }
 
 /// The holders of a new volume.
@@ -68,18 +69,36 @@ impl Holders {
             }
         } else if chosen.iter().any(|(holder, _)| wishes.avoid.contains(holder)) {
             let other = draw(&[wishes.shun, wishes.avoid].concat());
-            if rank(&other) >= rank(&chosen) {
+            if self.rank(&other) >= self.rank(&chosen) {
                 chosen = other;
             }
         }
         chosen.into_iter().map(|(holder, _)| holder).collect()
     }
 
-    /// The same, but a writer's wishes never put all the copies on one host. A zone is not waited for, since its only
-    /// holder may have just stalled.
+    /// The same, but a holder that is only slow is taken back if the volume would be less safe without it. One that the
+    /// writer takes for down is taken back only for the second zone or host.
+    pub(crate) fn place_safely(&self, wishes: &Wishes, seed: u64, copies: usize) -> Vec<HolderId> {
+        let (mut safety, mut chosen) = self.safest(self.place(wishes, seed, copies).into_iter(), copies);
+        let least = |(_, zones, hosts): Safety| (zones, hosts.min(2));
+        // The holders that have failed last come first, and are the last to be taken back.
+        let shunned = wishes.shun.iter().rev().filter(|&&it| self.serves(it) && !self.is_full(it));
+        let (down, slow): (Vec<HolderId>, Vec<_>) = shunned.partition(|it| wishes.down.contains(it));
+        for (holder, is_down) in
+            slow.into_iter().map(|it| (it, false)).chain(down.into_iter().map(|it| (it, true)))
+        {
+            let wider = self.safest(chosen.iter().copied().chain([holder]), copies);
+            if wider.0 > safety && (!is_down || least(wider.0) > least(safety)) {
+                (safety, chosen) = wider;
+            }
+        }
+        chosen
+    }
+
+    /// Before format 15: like [`place`](Self::place), but a writer's wishes never put all the copies on one host.
     pub(crate) fn place_apart(&self, wishes: &Wishes, seed: u64, copies: usize) -> Vec<HolderId> {
         let chosen = self.place(wishes, seed, copies);
-        let hosts = |holders: &[HolderId]| safety(&self.members(holders.iter().copied())).2;
+        let hosts = |holders: &[HolderId]| self.safety(&self.members(holders.iter().copied())).2;
         // The holders that have failed last come first, and are the last to be taken back.
         let shunned = wishes.shun.iter().rev().filter(|&&it| self.serves(it) && !self.is_full(it));
         let mut wider = shunned.map(|&it| self.safest(chosen.iter().copied().chain([it]), copies).1);
@@ -114,7 +133,7 @@ impl Holders {
     /// by one until they are known to be silent. A stripe without it is narrower, and as safe.
     fn failing_zone(&self, shun: &[HolderId]) -> Option<&str> {
         let [last, before] = shun.first_chunk()?.map(|it| self.holders.get(&it).map(|row| &*row.zone));
-        last.filter(|_| self.zones > 1 && last == before)
+        last.filter(|zone| self.zones > 1 && last == before && !(zone.is_empty() && self.unzoned_are_apart))
     }
 
     /// No stripe is wider than this. It leaves one holder out, to take the place of any that dies.
@@ -139,7 +158,7 @@ impl Holders {
     }
 
     fn lie_apart(&self, one: &Holder, other: &Holder) -> bool {
-        host(one) != host(other) && (self.zones <= 1 || one.zone != other.zone)
+        !share_host(one, other) && (self.zones <= 1 || !self.share_zone(one, other))
     }
 
     /// Adds to `fixed` from a point of a ring on, until there are `count` or no holder is apart from all of them.
@@ -161,14 +180,14 @@ impl Holders {
         chosen
     }
 
-    /// The host of these holders, if they all share one though the cluster could lose a host and still have two.
-    pub(crate) fn sole_host(&self, holders: &[HolderId], copies: usize) -> Option<&str> {
+    /// One of these holders, if they all share a host though the cluster could lose a host and still have two.
+    pub(crate) fn sole_host(&self, holders: &[HolderId], copies: usize) -> Option<&Holder> {
         let members = self.members(holders.iter().copied());
-        (copies > 1 && self.hosts > 2 && safety(&members).2 == 1).then(|| host(members[0].1))
+        (copies > 1 && self.hosts > 2 && self.safety(&members).2 == 1).then(|| members[0].1)
     }
 
-    pub(crate) fn serves_beyond(&self, sole_host: &str) -> bool {
-        self.holders.iter().any(|(_, row)| super::serves(row) && host(row) != sole_host)
+    pub(crate) fn serves_beyond(&self, sole_host: &Holder) -> bool {
+        self.holders.iter().any(|(_, row)| super::serves(row) && !share_host(row, sole_host))
     }
 
     /// One more holder for a volume. Volumes with the same `survivors` get the same one, so the sets stay few.
@@ -186,12 +205,12 @@ impl Holders {
         copies: usize,
     ) -> (Safety, Vec<HolderId>) {
         let members = self.members(holders);
-        let mut chosen = spread(&[], &members, copies);
+        let mut chosen = self.spread(&[], &members, copies);
         // If a host is in two zones, the first choice decides whether the second zone costs a host.
         for &first in members.iter().filter(|_| self.wants_all_hosts && members.len() > copies) {
-            chosen = max_by_key(spread(&[first], &members, copies), chosen, |set| safety(set));
+            chosen = max_by_key(self.spread(&[first], &members, copies), chosen, |set| self.safety(set));
         }
-        (safety(&chosen), chosen.into_iter().map(|(holder, _)| holder).collect())
+        (self.safety(&chosen), chosen.into_iter().map(|(holder, _)| holder).collect())
     }
 
     fn members(&self, holders: impl Iterator<Item = HolderId>) -> Vec<Member<'_>> {
@@ -201,14 +220,14 @@ impl Holders {
     fn draw(&self, machine: &str, excluded: &[HolderId], seed: u64, copies: usize) -> Vec<Member<'_>> {
         let [one, other] =
             [0, 1].map(|ring| self.complete(&[], excluded, ring, mix(seed ^ u64::from(ring)), copies));
-        let merit = |set: &[Member]| (rank(set), set.iter().map(|(_, row)| row.room_bytes).min());
+        let merit = |set: &[Member]| (self.rank(set), set.iter().map(|(_, row)| row.room_bytes).min());
         let drawn = if merit(&other) > merit(&one) { other } else { one };
         // A copy on the writer's own machine saves a third of what it sends.
         let local = self.local(machine, excluded, seed).map(|local| {
             let ring = (seed % 2) as u8;
             self.complete(&[local], excluded, ring, position(ring, local.0) / SKIPS * SKIPS, copies)
         });
-        local.filter(|local| rank(local) >= rank(&drawn)).unwrap_or(drawn)
+        local.filter(|local| self.rank(local) >= self.rank(&drawn)).unwrap_or(drawn)
     }
 
     /// A holder on this machine, unless it has under half the mean room.
@@ -228,19 +247,19 @@ impl Holders {
         copies: usize,
     ) -> Vec<Member<'a>> {
         let mut candidates = self.neighbours(ring, point, excluded);
-        let mut without_stores = spread(fixed, &candidates, copies);
-        let ((_, zones, hosts), wanted) = (safety(&without_stores), self.wanted_spread(copies));
+        let mut without_stores = self.spread(fixed, &candidates, copies);
+        let ((_, zones, hosts), wanted) = (self.safety(&without_stores), self.wanted_spread(copies));
         if zones < wanted.0 || hosts < wanted.1 {
             candidates
                 .extend([ZONES, HOSTS].into_iter().flat_map(|ring| self.strangers(ring, point, excluded)));
-            without_stores = spread(fixed, &candidates, copies);
+            without_stores = self.spread(fixed, &candidates, copies);
         }
-        if safety(&without_stores) == (copies, copies.min(2), copies) {
+        if self.safety(&without_stores) == (copies, copies.min(2), copies) {
             return without_stores;
         }
         candidates.extend(self.neighbours(STORES, point, excluded));
-        let with_stores = spread(fixed, &candidates, copies);
-        if safety(&with_stores) > safety(&without_stores) { with_stores } else { without_stores }
+        let with_stores = self.spread(fixed, &candidates, copies);
+        if self.safety(&with_stores) > self.safety(&without_stores) { with_stores } else { without_stores }
     }
 
     /// A holder from each of some zones, or hosts.
@@ -287,39 +306,35 @@ impl Holders {
         holders.rotate_left(first);
         self.members(holders.into_iter().take(NEIGHBOURS))
     }
-}
 
-/// Adds to `fixed`, one at a time, the first candidate that shares the least with those that are chosen.
-fn spread<'a>(fixed: &[Member<'a>], candidates: &[Member<'a>], copies: usize) -> Vec<Member<'a>> {
-    let mut chosen = fixed.to_vec();
-    while chosen.len() < copies {
-        let crowding = |(holder, row): &&Member| {
-            let in_zone = chosen.iter().filter(|(_, other)| other.zone == row.zone).count();
-            let on_host = chosen.iter().filter(|(_, other)| host(other) == host(row)).count();
-            // A second zone and a further host are worth a store's disk. A third zone is not.
-            (in_zone == chosen.len(), on_host, holder.store().is_some(), in_zone)
-        };
-        let free = candidates.iter().filter(|(holder, _)| chosen.iter().all(|(other, _)| other != holder));
-        let Some(&best) = free.min_by_key(crowding) else { break };
-        chosen.push(best);
+    /// Adds to `fixed`, one at a time, the first candidate that shares the least with those that are chosen.
+    fn spread<'a>(&self, fixed: &[Member<'a>], candidates: &[Member<'a>], copies: usize) -> Vec<Member<'a>> {
+        let mut chosen = fixed.to_vec();
+        while chosen.len() < copies {
+            let crowding = |(holder, row): &&Member| {
+                let in_zone = chosen.iter().filter(|(_, other)| self.share_zone(other, row)).count();
+                let on_host = chosen.iter().filter(|(_, other)| share_host(other, row)).count();
+                // A second zone and a further host are worth a store's disk. A third zone is not.
+                (in_zone == chosen.len(), on_host, holder.store().is_some(), in_zone)
+            };
+            let free =
+                candidates.iter().filter(|(holder, _)| chosen.iter().all(|(other, _)| other != holder));
+            let Some(&best) = free.min_by_key(crowding) else { break };
+            chosen.push(best);
+        }
+        chosen
     }
-    chosen
-}
 
-fn host(row: &Holder) -> &str {
-    Store::host_of(&row.address)
-}
+    fn safety(&self, set: &[Member]) -> Safety {
+        let distinct = |share: &dyn Fn(&Holder, &Holder) -> bool| {
+            let is_first = |&at: &usize| set[..at].iter().all(|(_, earlier)| !share(earlier, set[at].1));
+            (0..set.len()).filter(is_first).count()
+        };
+        (set.len(), distinct(&|one, other| self.share_zone(one, other)).min(2), distinct(&share_host))
+    }
 
-fn safety(set: &[Member]) -> Safety {
-    let distinct = |domain: fn(&Holder) -> &str| {
-        let is_first =
-            |&at: &usize| set[..at].iter().all(|(_, earlier)| domain(earlier) != domain(set[at].1));
-        (0..set.len()).filter(is_first).count()
-    };
-    (set.len(), distinct(|row| &row.zone).min(2), distinct(host))
-}
-
-/// Of two sets that are equally safe, the one with fewer stores is better.
-fn rank(set: &[Member]) -> (Safety, Reverse<usize>) {
-    (safety(set), Reverse(set.iter().filter(|(holder, _)| holder.store().is_some()).count()))
+    /// Of two sets that are equally safe, the one with fewer stores is better.
+    fn rank(&self, set: &[Member]) -> (Safety, Reverse<usize>) {
+        (self.safety(set), Reverse(set.iter().filter(|(holder, _)| holder.store().is_some()).count()))
+    }
 }

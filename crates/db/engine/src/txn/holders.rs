@@ -64,7 +64,9 @@ impl Txn {
             self.system.holders.last_return = self.ticks();
         }
         let old = self.holders.holders.get(&holder);
-        let has_moved = old.is_none_or(|old| (&old.zone, &old.address) != (&row.zone, &row.address));
+        let has_moved = old.is_none_or(|old| {
+            (&old.zone, &old.address, old.host_id) != (&row.zone, &row.address, row.host_id)
+        });
         self.system.holders.set(holder, row);
         let after = self.holders.standing(holder);
         if has_moved || !self.holders.stays(holder) && after != before {
@@ -160,5 +162,6 @@ fn unheard_holder(store: &Store) -> Holder {
         unchecked_bytes: 0,
         life: 0,
         fetched_bytes: 0,
+        host_id: 0,
     }
 }

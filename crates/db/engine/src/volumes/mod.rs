@@ -121,6 +121,24 @@ pub struct Holding {
     /// The holder may lack other blocks than those by now.
     #[serde(with = "Since::<13>")]
     pub may_lack_more: bool,
+    /// The offsets of the lost blocks for which `lost` has no room, in order. Some may have been freed since.
+    #[serde(with = "Since::<15>")]
+    pub more_lost: Vec<u32>,
+    /// Its holder cannot complete it, so another is to.
+    #[serde(with = "Since::<15>")]
+    pub is_stuck: bool,
+}
+
+impl Holding {
+    /// One that has yet to be filled.
+    fn new(holder: HolderId, number: u64) -> Holding {
+        let (is_whole, gives_way, lost, may_lack_more, more_lost, is_stuck) = Default::default();
+        Holding { holder, number, is_whole, gives_way, lost, may_lack_more, more_lost, is_stuck }
+    }
+
+    pub fn has_lost(&self, offset: u32) -> bool {
+        self.lost.contains(&offset) || self.more_lost.binary_search(&offset).is_ok()
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize, Row)]
@@ -186,7 +204,7 @@ impl Volume {
 
     /// Whether a holder has asked all the others for the block at this offset in vain, or no holder is left.
     pub fn has_lost(&self, offset: u32) -> bool {
-        self.files().next().is_none() || self.holdings.iter().any(|holding| holding.lost.contains(&offset))
+        self.files().next().is_none() || self.holdings.iter().any(|holding| holding.has_lost(offset))
     }
 }
 

@@ -14,7 +14,7 @@ use tablestack_wire::volumes::{Span, VolumeId};
 /// Where a restore puts each volume. The command sends the blocks there, and each replica writes the same into its rows.
 pub struct Destinations {
     pub(crate) holders: Holders,
-    /// The same, with their hosts counted. That would change the placement, on which all releases must agree.
+    /// The same, with their hosts and zones counted. Before format 15 copies are placed without that.
     counted: Holders,
     copies: usize,
     may_stripe: bool,
@@ -27,6 +27,9 @@ impl Destinations {
         plan.holders.iter().for_each(|(holder, row)| holders.set(*holder, row.clone()));
         let (mut counted, copies) = (holders.clone(), plan.map.volume_copies().into());
         counted.count_domains(&plan.map, copies, plan.map.format());
+        if plan.map.format().has::<15>() {
+            holders = counted.clone();
+        }
         let may_stripe = plan.may_stripe;
         Destinations { holders, counted, copies, may_stripe, full_from: plan.full_from.clone() }
     }

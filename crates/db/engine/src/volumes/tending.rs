@@ -26,7 +26,7 @@ const CHANGES_KEPT_TICKS: u64 = 600;
 const CHANGES_FORGOTTEN_A_TICK: usize = 8192;
 /// A volume takes no offer once it has this many holdings beyond its copies, and no replacement at twice as many.
 pub(super) const SPARE_HOLDINGS: usize = 8;
-/// A holding remembers so many of its lost blocks.
+/// So many of a holding's lost blocks are looked at with each change. Before format 15 the others were forgotten.
 const LOST_BLOCKS_KEPT: usize = 256;
 
 /// What the volumes need to know of the rest of the partition.
@@ -57,7 +57,7 @@ impl Policy<'_> {
     pub fn is_rest_safe(&self, volume: &Volume) -> bool {
         let serving = volume.holdings.iter().filter(|it| !it.gives_way && self.holders.serves(it.holder));
         // A copy that has yet to be checked may have what the others lack.
-        serving.clone().all(|it| it.is_whole || !it.lost.is_empty() || self.holders.is_full(it.holder))
+        serving.clone().all(|it| it.is_whole || !it.lost.is_empty() || !self.can_fill(it))
             && serving.filter(|it| volume.has_all_that_is_left(it)).count() >= self.copies
     }
 
@@ -77,8 +77,19 @@ impl Policy<'_> {
 
     /// Whether the holding is complete or can become so, and its holder will keep it.
     pub(super) fn stays(&self, holding: &Holding) -> bool {
-        let has_room = holding.is_whole || !self.holders.is_full(holding.holder);
-        !holding.gives_way && self.holders.stays(holding.holder) && has_room
+        !holding.gives_way
+            && self.holders.stays(holding.holder)
+            && (holding.is_whole || self.can_fill(holding))
+    }
+
+    fn can_fill(&self, holding: &Holding) -> bool {
+        !holding.is_stuck && !self.holders.is_full(holding.holder)
+    }
+
+    /// Whether the holders that are up have all its blocks, so that a successor which saves none is itself at fault.
+    fn has_source(&self, volume: &Volume) -> bool {
+        volume.holdings.iter().any(|it| self.holders.is_up(it.holder) && volume.has_all_that_is_left(it))
+            || volume.worth_of_pieces(|holder| self.holders.is_up(holder)) > 0
     }
 
     fn staying(&self, volume: &Volume) -> impl Iterator<Item = HolderId> {
@@ -88,6 +99,7 @@ impl Policy<'_> {
     fn must_move(&self, volume: &Volume) -> bool {
         match volume.is_striped() {
             true => !self.is_stripe_settled(volume),
+            false if self.format.has::<15>() && volume.holdings.len() > self.copies => true,
             false => !self.is_faultless(volume) || self.replacement(volume).is_some(),
         }
     }
@@ -221,22 +233,34 @@ impl Volumes {
                     Some(index) => volume.takes_piece(index),
                 };
             let wants_lost_blocks = takes_offers && part.is_none() && policy.lacks_only_lost_blocks(volume);
+            let may_give_up = is_closed && policy.format.has::<15>() && policy.has_source(volume);
             let file = volume.files_mut().find(|(other, it)| (*other, it.holder) == (part, holder));
             match (file.map(|(_, holding)| holding), finding) {
                 (Some(holding), Finding::Whole { number }) if holding.number == number && is_closed => {
-                    (holding.is_whole, holding.lost, holding.may_lack_more) = (true, Vec::new(), false);
+                    *holding = Holding {
+                        is_whole: true,
+                        gives_way: holding.gives_way,
+                        ..Holding::new(holder, number)
+                    };
+                }
+                (Some(holding), Finding::Stuck { number }) if holding.number == number && may_give_up => {
+                    holding.is_stuck = !holding.is_whole;
                 }
                 (Some(holding), Finding::Lacking { number }) if holding.number == number => {
-                    let lost = holding.lost.clone();
+                    let (lost, more_lost) = (holding.lost.clone(), holding.more_lost.clone());
                     let may_lack_more = policy.format.has::<13>() && !lost.is_empty();
-                    *holding = Holding { lost, may_lack_more, ..volumes.new_holding(holder) };
+                    *holding = Holding { lost, more_lost, may_lack_more, ..volumes.new_holding(holder) };
                 }
                 (Some(holding), Finding::Lost { number, mut offsets }) if holding.number == number => {
                     if holding.is_whole {
                         *holding = volumes.new_holding(holder);
                     }
+                    if policy.format.has::<15>() {
+                        offsets.sort_unstable();
+                        holding.more_lost = offsets.split_off(LOST_BLOCKS_KEPT.min(offsets.len()));
+                    }
                     offsets.truncate(LOST_BLOCKS_KEPT);
-                    (holding.lost, holding.may_lack_more) = (offsets, false);
+                    (holding.lost, holding.may_lack_more, holding.is_stuck) = (offsets, false, false);
                 }
                 // An open volume has moved only if the rows have gone back in time since.
                 (None, Finding::Offer) if takes_offers && (is_closed || policy.format.has::<13>()) => {
@@ -308,14 +332,7 @@ impl Volumes {
 
     pub(super) fn new_holding(&mut self, holder: HolderId) -> Holding {
         self.revision += 1;
-        Holding {
-            holder,
-            number: self.revision,
-            is_whole: false,
-            gives_way: false,
-            lost: Vec::new(),
-            may_lack_more: false,
-        }
+        Holding::new(holder, self.revision)
     }
 
     /// The only way in which a volume's state or holdings change. It applies `change`, then the rule of this module, and
@@ -388,7 +405,12 @@ impl Volumes {
         }
         let segment = Segment::of_volume(serial);
         for (_, holding) in volume.files_mut() {
-            holding.lost.retain(|&offset| self.volume_blocks.contains(&Address { segment, offset }));
+            let is_live = |&offset: &u32| self.volume_blocks.contains(&Address { segment, offset });
+            holding.lost.retain(is_live);
+            if holding.lost.is_empty() {
+                holding.more_lost.retain(is_live);
+                holding.lost.extend(holding.more_lost.drain(..LOST_BLOCKS_KEPT.min(holding.more_lost.len())));
+            }
             // A holder that returns from the dead must show what its disk still has.
             if holding.is_whole && policy.holders.standing(holding.holder).1 == Health::Dead {
                 *holding = self.new_holding(holding.holder);

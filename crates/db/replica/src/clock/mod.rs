@@ -9,7 +9,9 @@
 //!
 //! Stores tell each other what their wall clocks say, and the clock moves up to the time that a majority of them have
 //! reached. So wrong clocks on a minority of the stores change nothing. A store that hears no majority goes on from the
-//! end of its log, and so is behind until it does. Stores that the map calls dead are not counted.
+//! end of its log, and so is behind until it does. If so many stores are dead that no majority is left, all the living
+//! may set a clock that has only just started. An empty folder knows only the initial stores, which may be few of all by
+//! now. So its store follows no wall clock until it has a later map.
 //!
 //! The clock never goes back, so it would keep whatever it gained from the fastest monotonic clock, and NTP speeds
 //! those up to correct a wall clock. So each store [brakes](brake) its clock while that is ahead of the wall clocks.
@@ -32,7 +34,7 @@ use calendar::{Calendar, Comparison};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tablestack_wire::cluster::{Alert, ClusterMap, Health};
+use tablestack_wire::cluster::{Alert, ClusterMap, Health, StoreState};
 use tablestack_wire::planted::Bug;
 use tablestack_wire::{NodeId, PartitionId, Refusal, Stamp, Time};
 
@@ -66,6 +68,8 @@ pub(crate) struct Clock {
     stopped_at: Time,
     /// Whether this clock, or one that it has heard, has run for longer than an [`OUTAGE`].
     has_kept_time: bool,
+    /// Whether it has ever come up to the wall clocks.
+    is_set: bool,
     polled_at: Option<Duration>,
     asked_at: Option<Duration>,
     /// The last partition whose replicas were asked beside the map's.
@@ -141,7 +145,8 @@ impl Clock {
         if wall <= self.stamp(now).time {
             return;
         }
-        let reached = self.origins(map, here, STALE_AFTER, now).into_iter().nth_back(majority(map) - 1);
+        let needed = if self.is_set { majority(map) } else { majority(map).min(living(map)) };
+        let reached = self.origins(map, here, STALE_AFTER, now).into_iter().nth_back(needed - 1);
         if let Some(origin) = reached {
             self.hear(Stamp { time: origin.after(now), ..Stamp::default() }, now);
         }
@@ -151,6 +156,7 @@ impl Clock {
     pub fn regulate(&mut self, map: &ClusterMap, here: NodeId, now: Duration) {
         let Reading { stamp: Stamp { time, .. }, wall: own_wall, .. } = self.read(here, now);
         let agreed = self.agreed_wall(map, here, now);
+        self.is_set |= agreed.is_some_and(|wall| wall.since(time) <= LATENESS);
         let lead =
             agreed.map(|wall| time.since(wall)).filter(|&lead| lead <= LARGEST_BRAKED).unwrap_or_default();
         self.brake.set(lead.saturating_sub(TOLERATED), now);
@@ -163,6 +169,9 @@ impl Clock {
 
     /// The origins of the wall clocks that count and have been heard `within` this long, in ascending order.
     fn origins(&self, map: &ClusterMap, here: NodeId, within: Duration, now: Duration) -> Vec<Time> {
+        if map.history().is_none() && self.stopped_at == Time::default() {
+            return Vec::new();
+        }
         let is_known = |node, heard_at| (node == here || now < heard_at + within) && counts(map, node);
         let known = self.wall_origins.iter().filter(|&(&node, &(_, at))| is_known(node, at));
         let mut origins: Vec<_> = known.map(|(_, &(origin, _))| origin).collect();
@@ -173,7 +182,8 @@ impl Clock {
     /// The earliest time that a majority of the wall clocks have not passed. A minority cannot make it too early.
     fn agreed_wall(&self, map: &ClusterMap, here: NodeId, now: Duration) -> Option<Time> {
         let &(own, _) = self.wall_origins.get(&here)?;
-        let &agreed = self.origins(map, here, FORGOTTEN_AFTER, now).get(majority(map) - 1)?;
+        let &agreed =
+            self.origins(map, here, FORGOTTEN_AFTER, now).get(majority(map).min(living(map)) - 1)?;
         Some(own.clamp(agreed, agreed.after(LATENESS)).after(now))
     }
 
@@ -262,8 +272,13 @@ fn counts(map: &ClusterMap, node: NodeId) -> bool {
     !map.is_removed(node) && map.stores.get(&node).is_none_or(|store| store.health != Health::Dead)
 }
 
-/// How many wall clocks must agree. Only a cluster's sole store believes its own.
+/// How many wall clocks are a majority of the stores, dead or not. One that was drained and switched off is left out.
 fn majority(map: &ClusterMap) -> usize {
-    let counted = map.members().filter(|&(node, _)| counts(map, node)).count();
-    (counted / 2 + 1).max(map.members().take(2).count())
+    let is_gone = |state, health| state == StoreState::Draining && health != Health::Up;
+    map.members().filter(|(_, store)| !is_gone(store.state, store.health)).count() / 2 + 1
+}
+
+/// How many wall clocks have a say. Only a cluster's sole store believes its own.
+fn living(map: &ClusterMap) -> usize {
+    map.members().filter(|&(node, _)| counts(map, node)).count().max(2)
 }

@@ -7,7 +7,12 @@ const START: Duration = Duration::ZERO;
 const NODES: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
 fn map() -> ClusterMap {
-    ClusterMap::bootstrap(NODES.map(|node| Store::new(node, &node.to_string(), "")).into(), 3, 1, 1)
+    begun(3)
+}
+
+fn begun(stores: u32) -> ClusterMap {
+    let stores = (1..=stores).map(NodeId).map(|node| Store::new(node, &node.to_string(), ""));
+    ClusterMap { version: 2, ..ClusterMap::bootstrap(stores.collect(), 3, 1, 1) }
 }
 
 fn start(node: NodeId, wall: Time) -> Clock {
@@ -29,8 +34,7 @@ fn one_wrong_wall_clock_changes_nothing() {
 }
 
 fn nine_stores() -> ClusterMap {
-    let stores = (1..=9).map(NodeId).map(|node| Store::new(node, &node.to_string(), ""));
-    ClusterMap::bootstrap(stores.collect(), 3, 1, 1)
+    begun(9)
 }
 
 fn hear_wall(clock: &mut Clock, map: &ClusterMap, from: NodeId, wall: Time, now: Duration) {
@@ -77,7 +81,40 @@ fn dead_stores_are_not_waited_for_and_have_no_say_when_they_return() {
     (5..=9).for_each(|node| map.stores.get_mut(&NodeId(node)).unwrap().health = Health::Dead);
     clock.start(&map, NODES[0], TODAY, START);
     (5..=8).for_each(|from| hear_wall(&mut clock, &map, NodeId(from), TODAY.after(YEAR), START));
-    (2..=3).for_each(|from| hear_wall(&mut clock, &map, NodeId(from), TODAY, START));
+    (2..=4).for_each(|from| hear_wall(&mut clock, &map, NodeId(from), TODAY, START));
+    assert_eq!(clock.stamp(START).time, TODAY);
+}
+
+#[test]
+fn two_wrong_wall_clocks_of_five_move_nothing_however_many_stores_are_dead() {
+    for first_dead in [4, 3] {
+        let (mut map, mut clock) = (begun(5), Clock::default());
+        clock.start(&map, NODES[0], TODAY, START);
+        (2..=5).for_each(|from| hear_wall(&mut clock, &map, NodeId(from), TODAY, START));
+        clock.regulate(&map, NODES[0], START);
+        (first_dead..=5).for_each(|node| map.stores.get_mut(&NodeId(node)).unwrap().health = Health::Dead);
+        clock.on_wall_clock(&map, NODES[0], NODES[0], TODAY.after(YEAR), START);
+        hear_wall(&mut clock, &map, NODES[1], TODAY.after(YEAR), START);
+        assert_eq!(clock.stamp(START).time, TODAY);
+    }
+}
+
+#[test]
+fn a_sole_store_of_the_bootstrap_map_believes_its_wall_clock_only_once_its_cluster_has_begun() {
+    let (bootstrap, mut clock) = (ClusterMap { version: 1, ..begun(1) }, Clock::default());
+    clock.start(&bootstrap, NODES[0], TODAY, START);
+    clock.review(&begun(3), NODES[0], START);
+    assert_eq!(clock.stamp(START).time, Time::default());
+    clock.review(&begun(1), NODES[0], START);
+    assert_eq!(clock.stamp(START).time, TODAY);
+}
+
+#[test]
+fn a_store_that_is_drained_and_switched_off_is_not_waited_for() {
+    let (mut map, mut clock) = (begun(2), Clock::default());
+    let other = map.stores.get_mut(&NODES[1]).unwrap();
+    (other.state, other.health) = (StoreState::Draining, Health::Dead);
+    clock.start(&map, NODES[0], TODAY, START);
     assert_eq!(clock.stamp(START).time, TODAY);
 }
 

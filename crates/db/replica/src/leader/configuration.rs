@@ -57,7 +57,13 @@ impl Configuration {
                         && followers.configuration_of(node) == Some(members.configuration)
                         && (has_it(node) || !members.replicas.contains(&node))
             };
-            let caught_up = members.awaited().next().filter(|_| members.awaited().all(is_ready));
+            let has_read_back = |node: NodeId| match node == cx.node {
+                true => cx.read_backs.is_done(self.partition, members),
+                false => followers.has_read_back(node),
+            };
+            let may_shrink = !cx.map.format().has::<15>() || members.stayers().all(has_read_back);
+            let caught_up =
+                members.awaited().next().filter(|_| may_shrink && members.awaited().all(is_ready));
             let (partition, configuration, leader) = (self.partition, members.configuration, cx.node);
             let report = MoveReport { partition, configuration, leader, caught_up, absent, returned };
             cx.send_to_map(Says::Moved(report));

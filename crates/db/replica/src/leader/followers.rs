@@ -299,6 +299,10 @@ impl Followers {
         self.all.get(&node).map(|follower| follower.standing.configuration)
     }
 
+    pub(super) fn has_read_back(&self, node: NodeId) -> bool {
+        self.all.get(&node).is_some_and(|follower| follower.standing.has_read_back)
+    }
+
     /// Some follower has the log up to here.
     pub fn anywhere(&self) -> u64 {
         self.all.values().map(|follower| follower.acknowledged).max().unwrap_or(u64::MAX)

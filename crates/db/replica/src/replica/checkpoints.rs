@@ -151,6 +151,7 @@ impl Replica {
     pub(super) fn tend_checkpoints(&mut self, cx: &mut Context) {
         if cx.beat {
             self.compact_log(cx);
+            self.read_back_if_staying(cx);
         }
         if self.checkpoints.writing.is_some() {
             return;

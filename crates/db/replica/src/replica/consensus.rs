@@ -208,6 +208,7 @@ impl Replica {
             delay_ms: cx.pace.delay.as_millis() as u32,
             has_paused: cx.pace.has_paused(),
             cpu: cx.pace.cpu,
+            has_read_back: cx.read_backs.is_done(self.partition, self.members()),
             readiness: match (cx.leaving, cx.pace.is_slow(cx.now) || cx.pace.stutter().is_some()) {
                 (true, _) => Readiness::Leaving,
                 (false, true) => Readiness::Slow,

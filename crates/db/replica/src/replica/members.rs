@@ -6,6 +6,7 @@
 //! Replicas vote only within one configuration. `journal/membership.md` has the argument.
 
 use super::Replica;
+use crate::Effect;
 use crate::context::Context;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfState};
 use raft::{Changer, StateRole};
@@ -63,6 +64,21 @@ impl Replica {
             self.peer_lost(cx, leader);
         }
         self.settle(cx);
+    }
+
+    pub(super) fn read_back_if_staying(&self, cx: &mut Context) {
+        let (partition, configuration) = (self.partition, self.members().configuration);
+        if cx.map.format().has::<15>()
+            && self.members().stayers().any(|node| node == cx.node)
+            && !self.recovery.is_recovering()
+            && cx.read_backs.begins(partition, configuration, self.applied(), self.raft.raft_log.last_index())
+        {
+            cx.effects.push(Effect::ReadBack { partition, configuration });
+        }
+    }
+
+    pub fn is_reading_back(&self, cx: &Context) -> bool {
+        cx.read_backs.is_reading(self.partition, self.members())
     }
 
     /// Stops leading or standing, and refuses the requests that wait for this replica as the leader.

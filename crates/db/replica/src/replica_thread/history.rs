@@ -21,6 +21,8 @@ impl ReplicaThread {
             Says::Map(map) if cx.map.is_disowned_by(map) => self.give_way(),
             // That cluster serves and counts on this store, and this store's own does not.
             Says::RollCall(_) if is_foreign && !has_leader => self.give_way(),
+            // A first store that was installed anew begins a cluster by itself, and answers its own roll calls.
+            Says::RollCall(_) if is_foreign && cx.map.stores.len() == 1 => self.give_way(),
             Says::Map(map) if cx.map.disowns(map) => self.gossip.show(cx, heading.from),
             _ if is_foreign => self.gossip.show(cx, heading.from),
             _ => return false,

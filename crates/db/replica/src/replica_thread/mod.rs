@@ -129,12 +129,9 @@ impl ReplicaThread {
                 leader.confirmed.insert(from);
                 cx.answer(asker, Ok(Default::default()));
             }),
-            Ask::Fetch { .. }
-            | Ask::Status { .. }
-            | Ask::Put { .. }
-            | Ask::Get { .. }
-            | Ask::Show(_)
-            | Ask::ReadBack => Err(Misuse::NotForLeader.into()),
+            Ask::Fetch { .. } | Ask::Status { .. } | Ask::Put { .. } | Ask::Get { .. } | Ask::Show(_) => {
+                Err(Misuse::NotForLeader.into())
+            }
         };
         if let Err(refusal) = taken {
             self.cx.answer(asker, Err(refusal));
@@ -246,6 +243,11 @@ impl ReplicaThread {
         if let Some(replica) = self.replicas.get_mut(&partition) {
             replica.checkpoint_written(&mut self.cx);
         }
+    }
+
+    /// Answers [`Effect::ReadBack`].
+    pub fn has_read_back(&mut self, partition: PartitionId, configuration: u64) {
+        self.cx.read_backs.end(partition, configuration);
     }
 
     /// The host would like to delete this partition's oldest entries, which hold up its whole log.
@@ -457,6 +459,7 @@ impl ReplicaThread {
             let is_alarmed = self.is_alarmed() && replica.leader.is_some();
             status.alerts.extend(is_alarmed.then(|| Alert::out_of_step(status.partition)));
             status.alerts.extend(skew.clone());
+            status.behind.extend(replica.is_reading_back(&self.cx).then_some(self.cx.node));
             status
         };
         self.replicas.values().map(status).collect()

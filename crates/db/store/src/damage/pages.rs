@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use std::collections::BTreeMap;
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tablestack_net::Connection;
 use tablestack_wire::{NodeId, PartitionId};
 use tokio::time::timeout;
@@ -34,21 +34,32 @@ struct FromPeers {
     node: Arc<Node>,
     partition: PartitionId,
     idle: Arc<Mutex<BTreeMap<NodeId, Connection>>>,
+    /// When a fetch last failed without an answer from some replica.
+    unanswered_at: Arc<Mutex<Option<Instant>>>,
 }
 
 /// Comes before any replica of the thread reads its tables.
 pub fn mend_pages_from_peers(node: &Arc<Node>, disk: &ReplicaThreadDisk) {
     for (&partition, files) in &disk.partitions {
-        files
-            .packs
-            .mender
-            .get_or_init(|| Box::new(FromPeers { node: node.clone(), partition, idle: Arc::default() }));
+        files.packs.mender.get_or_init(|| {
+            Box::new(FromPeers {
+                node: node.clone(),
+                partition,
+                idle: Arc::default(),
+                unanswered_at: Arc::default(),
+            })
+        });
     }
 }
 
 impl Mender for FromPeers {
-    fn has_peers(&self) -> bool {
-        self.node.maps.kept().partitions.get(&self.partition).is_some_and(|it| it.replicas.len() > 1)
+    fn keeps_peers(&self) -> bool {
+        let map = self.node.maps.kept();
+        self.has_peers() && map.partitions[&self.partition].destination() != [self.node.settings.node]
+    }
+
+    fn were_all_heard(&self, within: Duration) -> bool {
+        self.unanswered_at.lock().is_none_or(|at| at.elapsed() > within)
     }
 
     fn fetch(&self, page: PageHash) -> Option<Bytes> {
@@ -60,7 +71,18 @@ impl Mender for FromPeers {
             node.runtime.spawn(async move { found.send(timeout(PATIENCE, asker.ask(peer, page)).await) });
         }
         drop(found);
-        answers.into_iter().flatten().flatten().find(|bytes| page.is_of(bytes))
+        let mut lacks_answer = false;
+        for answer in answers {
+            match answer {
+                Ok(Some(Some(bytes))) if page.is_of(&bytes) => return Some(bytes),
+                Ok(Some(None)) => {}
+                _ => lacks_answer = true,
+            }
+        }
+        if lacks_answer {
+            *self.unanswered_at.lock() = Some(Instant::now());
+        }
+        None
     }
 
     fn wait_or_give_up(&self, attempt: u32, error: StoreError) {
@@ -82,16 +104,21 @@ impl Mender for FromPeers {
 }
 
 impl FromPeers {
-    async fn ask(&self, peer: NodeId, page: PageHash) -> Option<Bytes> {
+    fn has_peers(&self) -> bool {
+        self.node.maps.kept().partitions.get(&self.partition).is_some_and(|it| it.replicas.len() > 1)
+    }
+
+    /// The outer `None` stands for no answer.
+    async fn ask(&self, peer: NodeId, page: PageHash) -> Option<Option<Bytes>> {
         let kept = self.idle.lock().remove(&peer);
         // An idle connection may have been closed, which says nothing about a new one.
         if let Some(kept) = kept
             && let Some(answer) = self.ask_on(kept, peer, page).await
         {
-            return answer;
+            return Some(answer);
         }
         let connection = self.node.peers.dial(peer, Purpose::Pages(self.partition)).await.ok()?;
-        self.ask_on(connection, peer, page).await?
+        self.ask_on(connection, peer, page).await
     }
 
     async fn ask_on(

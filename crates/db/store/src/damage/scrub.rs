@@ -8,6 +8,7 @@ use super::extents::{live_extents, mend, still_live};
 use crate::disk::{ALL_ADDRESSES, Partition, ReplicaThreadDisk, runs};
 use crate::error::Result;
 use crate::node::{Doubt, Input, Node, Port, Suspicions};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 use std::{mem, thread};
 use tablestack_wire::PartitionId;
@@ -20,6 +21,8 @@ const STEP_LOG_BYTES: usize = 1 << 20;
 const SHORT_REST: Duration = Duration::from_secs(60);
 /// How long a suspicion waits to be looked into.
 const NAP: Duration = Duration::from_millis(250);
+/// Pages that all other replicas have denied for this long are lost. At first their checkpoints may just be too old.
+const DENIED_FOR: Duration = Duration::from_secs(10);
 
 struct Scrub<'a> {
     node: &'a Node,
@@ -28,7 +31,9 @@ struct Scrub<'a> {
     doubt: &'a Doubt,
     /// When the bytes that have been read so far would have been read at [`BYTES_A_SECOND`].
     paid_at: Instant,
-    /// Whether this pass has met damage.
+    /// Since when each partition's checkpoints have lacked pages that they have sought.
+    lacking_since: BTreeMap<PartitionId, Instant>,
+    /// Whether this pass has met damage, other than pages that are lost.
     met_damage: bool,
     /// Whether the log's files still hold entries that were found damaged.
     log_is_soiled: bool,
@@ -36,18 +41,17 @@ struct Scrub<'a> {
 
 pub fn scrub(node: &Node, port: &Port) -> Result<()> {
     let (disk, Port { suspicions, doubt, .. }, paid_at) = (port.disk.wait(), port, Instant::now());
-    let mut scrub = Scrub { node, disk, suspicions, doubt, paid_at, met_damage: false, log_is_soiled: false };
+    let (lacking_since, met_damage, log_is_soiled) = Default::default();
+    let mut scrub =
+        Scrub { node, disk, suspicions, doubt, paid_at, lacking_since, met_damage, log_is_soiled };
     let mut rest = SHORT_REST;
     loop {
         let was_suspicious = scrub.rest(rest.min(node.settings.scrub_rest));
         doubt.begin_pass();
         scrub.pass()?;
         doubt.end_pass(scrub.met_damage);
-        rest = if mem::take(&mut scrub.met_damage) | suspicions.take() | was_suspicious {
-            SHORT_REST
-        } else {
-            Duration::MAX
-        };
+        let is_damaged = mem::take(&mut scrub.met_damage) || !scrub.lacking_since.is_empty();
+        rest = if is_damaged | suspicions.take() | was_suspicious { SHORT_REST } else { Duration::MAX };
     }
 }
 
@@ -139,11 +143,25 @@ impl Scrub<'_> {
         files.packs.close_files();
         let pages = contents.check(|bytes| self.pace(bytes));
         let needed_parity = contents.live_bytes().any(|(pack, _)| pack.is_damaged());
+        let is_lost = self.has_lost_pages(partition, files) && manifest.is_ok();
+        let met_before = self.met_damage;
         if self.found_damage(manifest.and(pages))? || needed_parity {
-            self.met_damage = true;
+            self.met_damage = met_before || !is_lost;
             self.node.inbox_of(partition).push(Input::CheckpointWanted(partition));
         }
+        // The replica may be about to lose its peers.
+        files.checkpoints.lock().add_parity();
         Ok(())
+    }
+
+    /// Whether the checkpoint has pages that no replica can mend, and that no resize need therefore wait for.
+    fn has_lost_pages(&mut self, partition: PartitionId, files: &Partition) -> bool {
+        if !files.saved.lock().has_sought_in_vain() {
+            self.lacking_since.remove(&partition);
+            return false;
+        }
+        self.lacking_since.entry(partition).or_insert_with(Instant::now).elapsed() >= DENIED_FOR
+            && files.packs.mender.get().is_some_and(|mender| mender.were_all_heard(DENIED_FOR))
     }
 
     /// Returns whether the partition's log is undamaged.

@@ -7,7 +7,9 @@
 
 use super::atomic_file;
 use super::listing::exists;
-use super::packs::{BundleAddress, Contents, Pack, PackReader, PackWriter, Packs, PageAddress};
+use super::packs::{
+    BundleAddress, Contents, MOST_VAIN_SEARCHES, Pack, PackReader, PackWriter, Packs, PageAddress,
+};
 use crate::error::{At, Result, StoreError};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
@@ -58,6 +60,11 @@ pub struct Saved {
 }
 
 impl Saved {
+    /// Whether it has lost pages, and has looked for each of them on the other replicas.
+    pub fn has_sought_in_vain(&self) -> bool {
+        (1..MOST_VAIN_SEARCHES).contains(&self.lost_pages)
+    }
+
     fn new(contents: Contents, lost_pages: u64) -> Saved {
         let (bytes, unbundled_bytes) = (contents.bytes(), contents.unbundled_bytes());
         Saved { contents: contents.into(), bytes, unbundled_bytes, lost_pages }
@@ -144,8 +151,8 @@ impl Checkpoints {
     }
 
     /// Where no other replica could mend a page, parity must. If it cannot be written now, the next checkpoint tries again.
-    fn add_parity(&self) {
-        if self.packs.mender.get().is_some_and(|mender| !mender.has_peers())
+    pub fn add_parity(&self) {
+        if self.packs.mender.get().is_some_and(|mender| !mender.keeps_peers())
             && let Err(error) = self.saved.contents.live_bytes().try_for_each(|(pack, _)| pack.add_parity())
         {
             tracing::warn!("a checkpoint has no parity: {error}");

@@ -97,6 +97,10 @@ impl Folder {
         [IDENTITY, MAP, LOGS, CHECKPOINTS, BLOB_LOGS].iter().all(|name| !may_exist(&self.path.join(name)))
     }
 
+    pub fn has_log(&self) -> bool {
+        may_exist(&self.path.join(LOGS))
+    }
+
     /// Whether a store has run on the folder, and has not only been bootstrapped in it.
     pub fn has_run(path: &Path) -> bool {
         [CHECKPOINTS, BLOB_LOGS, DAMAGED].iter().any(|name| may_exist(&path.join(name)))

@@ -1,11 +1,11 @@
-//! How far a scrub is with a [`ReadBack`](tablestack_wire::frames::Ask::ReadBack).
+//! How far a scrub is with a [`ReadBack`](tablestack_replica::Effect::ReadBack).
 
 use parking_lot::Mutex;
 
 /// Damage that outlasts so many passes is left to the usual slow ones.
 const HURRIED_PASSES: u32 = 100;
 
-/// It ends with the first pass that begins after it was raised, and meets no damage.
+/// It ends with the first pass that begins after it was raised, and meets no damage that could be mended.
 #[derive(Default)]
 pub struct Doubt(Mutex<State>);
 

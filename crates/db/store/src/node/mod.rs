@@ -197,6 +197,17 @@ impl Node {
         report.replicas.iter().any(|replica| replica.partition == partition && replica.diverged)
     }
 
+    /// Has the refill read a partition's blob log, and the scrubs all else. All partitions share the log's files.
+    pub fn read_back(&self, partition: PartitionId) {
+        self.files(partition).into_iter().for_each(|files| files.unverified.doubt_all());
+        self.replica_threads.iter().for_each(|port| port.doubt.raise());
+    }
+
+    pub fn has_read_back(&self, partition: PartitionId) -> bool {
+        self.replica_threads.iter().all(|port| !port.doubt.is_open())
+            && self.files(partition).is_some_and(|files| files.unverified.is_empty())
+    }
+
     pub fn disk_hangs(&self) -> bool {
         self.replica_threads.iter().any(|replica_thread| replica_thread.report.lock().disk_hangs)
     }

@@ -42,6 +42,8 @@ struct Host<'a> {
     /// Who waits for a snapshot, by the token of its request.
     snapshot_replies: HashMap<u64, SnapshotReply>,
     snapshots_wanted: u64,
+    /// The partitions whose files are being read back, each with the configuration that has asked for it.
+    read_backs: HashMap<PartitionId, u64>,
 }
 
 pub fn run(node: &Arc<Node>, number: usize) -> Result<()> {
@@ -86,6 +88,7 @@ async fn serve(node: Arc<Node>, number: usize, origin: Instant, replica_thread: 
         filled: Vec::new(),
         snapshot_replies: HashMap::new(),
         snapshots_wanted: 0,
+        read_backs: HashMap::new(),
     };
 
     let (mut inputs, mut effects) = (Vec::new(), Vec::new());
@@ -105,6 +108,9 @@ async fn serve(node: Arc<Node>, number: usize, origin: Instant, replica_thread: 
             // In this order, a pause between the two readings cannot make the wall clock seem ahead.
             let wall = wall_clock();
             host.replica_thread.set_wall_clock(origin.elapsed(), wall);
+            for (partition, configuration) in host.read_backs.extract_if(|&it, _| node.has_read_back(it)) {
+                host.replica_thread.has_read_back(partition, configuration);
+            }
             let replica_thread = &host.replica_thread;
             *port.report.lock() = Report {
                 stamp: replica_thread.stamp(now),
@@ -194,6 +200,10 @@ impl Host<'_> {
             Effect::SendDelta(job) => self.io_threads.send_delta(*job),
             Effect::KeepMap(map) => self.node.maps.offer(map),
             Effect::Discard(partition) => self.save(Save::Discard(partition)),
+            Effect::ReadBack { partition, configuration } => {
+                self.node.read_back(partition);
+                self.read_backs.insert(partition, configuration);
+            }
             Effect::SetAside(partition) => self.save(Save::SetAside(partition)),
             Effect::Superseded => self.node.stop(StoreError::Superseded(self.node.settings.data.clone())),
             Effect::SendCheckpoint { to, checkpoint } => send_checkpoint(self.node, to, checkpoint.mark),

@@ -93,7 +93,6 @@ impl Client {
                 Ask::Show(_) => {}
                 Ask::Confirm { partition } => self.pass_on(partition, request, cost, bytes).await,
                 Ask::Fetch { partition, extents } => self.fetcher.fetch(request.id, partition, extents).await,
-                Ask::ReadBack => self.outbox.send(&read_back(&self.node, request.id)),
                 Ask::Status { known_map } => {
                     self.outbox.send(&status(&self.node, self.peer.role, request.id, known_map))
                 }
@@ -136,13 +135,6 @@ impl Client {
     }
 }
 
-fn read_back(node: &Node, id: u64) -> Response {
-    let map = node.maps.kept();
-    map.partitions.keys().filter_map(|&it| node.files(it)).for_each(|files| files.unverified.doubt_all());
-    node.replica_threads.iter().for_each(|port| port.doubt.raise());
-    Response { stamp: Stamp::default(), tell: Tell::Answer { id, answer: Ok(Default::default()) } }
-}
-
 fn status(node: &Node, role: Role, id: u64, known_map: u64) -> Response {
     let (mut stamp, mut replicas) = (Stamp::default(), Vec::new());
     for report in node.replica_threads.iter().map(|replica_thread| replica_thread.report.lock()) {
@@ -150,14 +142,15 @@ fn status(node: &Node, role: Role, id: u64, known_map: u64) -> Response {
         replicas.extend_from_slice(&report.replicas);
     }
     replicas.sort_by_key(|replica| replica.partition);
-    // All replicas share the log's files.
-    let is_doubted = node.replica_threads.iter().any(|port| port.doubt.is_open());
     let awaits_mending = node.replica_threads.iter().any(|port| port.doubt.awaits_mending());
     for replica in &mut replicas {
         let Some(files) = node.files(replica.partition) else { continue };
-        replica.behind.extend((is_doubted || !files.unverified.is_empty()).then_some(node.settings.node));
+        let is_reading_back = replica.behind.contains(&node.settings.node);
+        replica
+            .behind
+            .extend((!is_reading_back && !files.unverified.is_empty()).then_some(node.settings.node));
         replica.gaps = files.unverified.describe();
-        replica.gaps.wanted += u64::from(awaits_mending);
+        replica.gaps.wanted += u64::from(is_reading_back && awaits_mending);
     }
     let (kept, short_of) = (node.maps.kept(), *node.short_of.lock());
     let (map, map_version) = (kept.news_since(known_map).shown_to(role), kept.version);

@@ -35,6 +35,7 @@ pub fn beat(number: u128, zone: impl ToString) -> Heartbeat {
         dead_after_ticks: DEAD_TICKS,
         bulletin: 0,
         fetched_bytes: 0,
+        host_id: 0,
     }
 }
 

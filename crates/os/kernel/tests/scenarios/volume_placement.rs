@@ -3,10 +3,12 @@
 use crate::holders::{Farm, OWNER, beat};
 use crate::scenario::MAP;
 use std::collections::{BTreeMap, BTreeSet};
+use tablestack_protocol::admin::SetReplicas;
+use tablestack_protocol::cluster::StoreState;
 use tablestack_protocol::content::ReserveRoom;
 use tablestack_protocol::holders::{Heartbeat, HolderRefusal, Identity};
 use tablestack_protocol::limits::{MAX_HOLDERS_A_CREDENTIAL, SILENT_TICKS, UPLOAD_TICKS};
-use tablestack_protocol::membership::TendMap;
+use tablestack_protocol::membership::{MapRefusal, TendMap};
 use tablestack_protocol::procedure::Invocation;
 use tablestack_protocol::roles::{Credential, Role};
 use tablestack_protocol::volumes::OpenVolume;
@@ -80,10 +82,14 @@ fn stores_take_a_copy_only_where_the_holders_alone_would_be_less_safe() {
 }
 
 #[test]
-fn a_writer_can_shun_a_minority_and_avoid_only_what_costs_nothing() {
+fn a_writer_can_shun_a_minority_that_is_down_and_avoid_only_what_costs_nothing() {
     let mut farm = Farm::of(3);
     let all = Vec::from_iter(farm.draw(OpenVolume::default()));
-    let shun = |count: usize| OpenVolume { shun: all[..count].to_vec(), ..OpenVolume::default() };
+    let shun = |count: usize| OpenVolume {
+        shun: all[..count].to_vec(),
+        down: all[..count].to_vec(),
+        ..OpenVolume::default()
+    };
     let avoid = OpenVolume { avoid: all.clone(), ..OpenVolume::default() };
     assert_eq!(Vec::from_iter(farm.draw(shun(1))), all[1..]);
     assert_eq!(Vec::from_iter(farm.draw(shun(2))), all[1..], "the one that failed last stays out");
@@ -207,4 +213,65 @@ fn a_large_disk_makes_room_for_only_one_copy() {
         assert!(matches!(reserve(fits + 1), Err(Refusal::TooLarge(_))), "{disks:?}");
         reserve(fits).unwrap();
     }
+}
+
+#[test]
+fn a_slow_holder_costs_no_copy_zone_or_host_and_one_that_is_down_costs_no_zone() {
+    for zones in ["aaabc", "aaaab", "abc", "aab", "aaaa"] {
+        let mut farm = Farm::new((0..).zip(zones.chars()).map(|(number, zone)| beat(number, zone)));
+        let all = Vec::from_iter(farm.beating.iter().map(|beat| beat.identity.holder()));
+        let zone_of = |holder| zones.as_bytes()[all.iter().position(|&it| it == holder).unwrap()];
+        let count_zones =
+            |set: &BTreeSet<HolderId>| BTreeSet::from_iter(set.iter().map(|&it| zone_of(it))).len();
+        let wanted_zones = count_zones(&all.iter().copied().collect()).min(2);
+        for mask in 0..1 << all.len() {
+            let shun = Vec::from_iter((0..all.len()).filter(|it| mask >> it & 1 == 1).map(|it| all[it]));
+            let slow = farm.draw(OpenVolume { shun: shun.clone(), ..OpenVolume::default() });
+            assert!(slow.len() == 3 && count_zones(&slow) >= wanted_zones, "{zones} {mask:b}");
+            let down = farm.draw(OpenVolume { shun: shun.clone(), down: shun, ..OpenVolume::default() });
+            assert!(down.len() >= 2 && count_zones(&down) >= wanted_zones, "{zones} {mask:b}");
+        }
+    }
+}
+
+#[test]
+fn one_machine_is_one_host_under_any_address() {
+    let on_machine = |number: u128| Heartbeat { host_id: 1 + number as u64 / 2, ..beat(number, "") };
+    let mut farm = Farm::new((0..6).map(on_machine));
+    for number in 0..50 {
+        let wishes = OpenVolume {
+            machine: format!("machine-{number}").into(),
+            may_stripe: true,
+            ..OpenVolume::default()
+        };
+        let set = farm.draw(wishes);
+        let hosts = set.iter().map(|holder| farm.owner().holders.holders.get(holder).unwrap().host_id);
+        assert_eq!((set.len(), BTreeSet::from_iter(hosts).len()), (3, 3));
+    }
+}
+
+#[test]
+fn more_copies_than_nodes_are_refused_and_too_few_nodes_are_reported() {
+    let mut farm = Farm::of(1);
+    let set =
+        |farm: &mut Farm, volume_copies| farm.scenario.call(MAP, SetReplicas { replicas: 3, volume_copies });
+    assert!(set(&mut farm, 5).unwrap_err().is(MapRefusal::TooManyCopies { copies: 5, nodes: 4 }));
+    set(&mut farm, 4).unwrap();
+    farm.hear_stores();
+    assert!(!farm.owner().protection(None).lacks_holders);
+    farm.set_state(Identity::Key(0).holder(), StoreState::Removed);
+    assert!(farm.owner().protection(None).lacks_holders);
+    set(&mut farm, 3).unwrap();
+    farm.wait(0);
+    assert!(!farm.owner().protection(None).lacks_holders);
+}
+
+#[test]
+fn an_open_volume_with_too_many_copies_is_retired() {
+    let mut farm = Farm::of(3);
+    let volume = farm.open();
+    assert!(farm.touch(volume));
+    farm.scenario.call(MAP, SetReplicas { replicas: 3, volume_copies: 2 }).unwrap();
+    farm.wait(0);
+    assert!(!farm.touch(volume));
 }

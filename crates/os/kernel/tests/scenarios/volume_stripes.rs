@@ -4,11 +4,11 @@ use crate::holders::{DEAD_TICKS, Farm, OWNER, beat, content, placed};
 use crate::scenario::MAP;
 use std::collections::{BTreeMap, BTreeSet};
 use tablestack_protocol::admin::SetReplicas;
-use tablestack_protocol::cluster::{Store, StoreState};
+use tablestack_protocol::cluster::{RaiseFormat, Store, StoreState};
 use tablestack_protocol::holders::{Finding, Heartbeat, Identity, Verdict};
 use tablestack_protocol::limits::SILENT_TICKS;
 use tablestack_protocol::volumes::{OpenVolume, OpenedVolume, Part, VolumeId};
-use tablestack_protocol::{HolderId, NodeId};
+use tablestack_protocol::{Format, HolderId, NodeId};
 
 impl Farm {
     /// The stores are in the zone of the first holder.
@@ -47,6 +47,15 @@ impl Farm {
     fn kill(&mut self, holder: HolderId) {
         self.silence(holder);
         self.wait(SILENT_TICKS + DEAD_TICKS + 50);
+    }
+
+    fn raise(&mut self) {
+        self.scenario.call(MAP, RaiseFormat(Format::CURRENT)).unwrap();
+        self.wait(0);
+    }
+
+    fn zone_alerts(&self) -> usize {
+        self.scenario.databases[MAP].alerts().iter().filter(|alert| alert.kind == "holder_zone").count()
     }
 
     fn zones_of(&self, holders: impl IntoIterator<Item = HolderId>) -> usize {
@@ -148,7 +157,7 @@ fn a_stripe_that_loses_a_zone_turns_into_copies_and_keeps_its_pieces_until_then(
 fn a_stripe_turns_into_copies_when_a_second_zone_appears_or_more_copies_are_wanted() {
     let mut farm = Farm::in_zones([0; 7]);
     let volume = farm.closed_stripe();
-    farm.add([beat(7, 1)]);
+    farm.add([beat(7, 1), beat(8, 1)]);
     farm.wait(100);
     farm.fill_all(volume);
     assert_eq!((farm.files(volume).len(), farm.zones_of(farm.holders(volume)), farm.unsettled()), (3, 2, 0));
@@ -247,4 +256,85 @@ fn for_fewer_copies_nothing_is_dropped_until_those_that_stay_have_been_read_back
         farm.fill_all(volume);
         assert!(farm.files(volume).len() == 1 && farm.holders(volume) != [dead]);
     }
+}
+
+#[test]
+fn a_stray_or_missing_zone_unstripes_nothing_and_is_named() {
+    for (stores, holders, stray, alerts) in [
+        (["", "", ""], "", "rack9", 1),
+        (["a", "a", "a"], "a", "", 1),
+        (["a", "a", "a"], "a", "A", 1),
+        (["", "", ""], "a", "a", 0),
+        (["a", "b", "c"], "", "", 8),
+        (["a", "b", "c"], "", "a", 7),
+    ] {
+        let store = |node| Store::new(NodeId(node), &format!("store-{node}:1"), stores[node as usize - 1]);
+        let mut farm = Farm::beside(store, (0..7).map(|number| beat(number, holders)));
+        farm.raise();
+        let volume = farm.closed_stripe();
+        let before = farm.files(volume);
+        farm.add([beat(7, stray)]);
+        farm.wait(100);
+        assert_eq!(
+            (before.len(), farm.files(volume), farm.unsettled()),
+            (6, before, 0),
+            "{stores:?} {stray}"
+        );
+        assert_eq!(farm.open_from(0, Vec::new()).width, 4);
+        assert_eq!(farm.zone_alerts(), alerts, "{stores:?} {stray}");
+    }
+}
+
+#[test]
+fn holders_in_one_zone_are_named_if_they_put_a_copy_of_everything_on_the_stores() {
+    let mut farm = Farm::new((0..7).map(|number| beat(number, "a")));
+    farm.raise();
+    assert_eq!((farm.open_from(0, Vec::new()).width, farm.zone_alerts()), (0, 1));
+}
+
+#[test]
+fn a_successor_that_is_stuck_is_replaced_unless_nobody_could_do_better() {
+    for holders in [4, 8] {
+        let mut farm = Farm::in_zones(vec![0; holders]);
+        let volume = farm.closed_stripe();
+        farm.add([beat(9, 0)]);
+        let stall = |farm: &mut Farm, (part, holder): (Part, HolderId)| {
+            let file = volume.file(part);
+            farm.report(holder, file, Finding::Stuck { number: farm.listing(holder, file).number });
+        };
+        let (before, dead) = (farm.files(volume), farm.files(volume)[1].1);
+        farm.kill(dead);
+        let [first] = farm.filling(volume)[..] else { panic!("{:?}", farm.files(volume)) };
+
+        let sources = Vec::from_iter(before.iter().filter(|it| it.1 != dead).map(|it| farm.silence(it.1)));
+        farm.wait(SILENT_TICKS + 20);
+        stall(&mut farm, first);
+        farm.add(sources);
+        farm.wait(20);
+        assert_eq!(farm.filling(volume), [first]);
+
+        stall(&mut farm, first);
+        let [_, (part, second)] = farm.filling(volume)[..] else { panic!("{:?}", farm.files(volume)) };
+        farm.fill(second, volume.file(part));
+        assert_eq!((farm.files(volume).len(), farm.unsettled()), (before.len(), 0));
+    }
+}
+
+#[test]
+fn every_lost_block_is_known_and_a_dead_holders_report_stands_as_its_denial() {
+    let mut farm = Farm::in_zones([0; 4]);
+    let (volume, offsets) = (farm.open(), Vec::from_iter((0..400).map(|number| number << 17)));
+    for &offset in &offsets {
+        farm.link(&offset.to_string(), content([placed(volume, offset, 70_000)])).unwrap();
+    }
+    farm.scenario.close_volume(volume);
+    let (holders, lost) = (farm.holders(volume), offsets[10..].to_vec());
+    for &holder in &holders {
+        let number = farm.listing(holder, volume).number;
+        farm.report(holder, volume, Finding::Lost { number, offsets: lost.iter().rev().copied().collect() });
+    }
+    assert!(farm.owner().volumes.lost_blocks().map(|it| it.address.offset).eq(lost.iter().copied()));
+    assert_eq!(farm.listing(holders[1], volume).denials, []);
+    farm.kill(holders[0]);
+    assert_eq!(farm.listing(holders[1], volume).denials, [(None, holders[0], lost)]);
 }

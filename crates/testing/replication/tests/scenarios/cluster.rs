@@ -34,6 +34,9 @@ pub struct Store {
     pub late_maps: Option<Vec<Arc<ClusterMap>>>,
     /// It does nothing, and its messages wait.
     pub paused: bool,
+    /// It does not finish reading its files back.
+    pub reads_slowly: bool,
+    pub read_backs: Vec<(PartitionId, u64)>,
     writes: VecDeque<Write>,
     checkpoints: Vec<Checkpoint>,
 }
@@ -250,6 +253,9 @@ impl Cluster {
                 store.disks.insert(partition, Disk::default());
                 self.replica_thread(node).discarded(partition);
             }
+            Effect::ReadBack { partition, configuration } => {
+                self.store(node).read_backs.push((partition, configuration))
+            }
             Effect::SetAside(partition) => self.set_aside.push((node, partition)),
             Effect::Superseded => drop(self.superseded.insert(node)),
             Effect::Snapshot { token, snapshot } => drop(self.snapshots.insert(token, snapshot)),
@@ -359,6 +365,9 @@ impl Store {
                 self.disks.get_mut(&partition).unwrap().checkpoint = Some(checkpoint);
                 replica_thread.checkpoint_written(partition);
             }
+        }
+        while let Some((partition, configuration)) = self.read_backs.pop_if(|_| !self.reads_slowly) {
+            replica_thread.has_read_back(partition, configuration);
         }
         replica_thread.poll(now, &mut effects);
         effects

@@ -133,3 +133,66 @@ fn five_voters_go_on_without_any_two_and_then_shrink_to_the_living() {
     all_partitions_commit(&mut cluster);
     assert_eq!(cluster.words(), ["kept"]);
 }
+
+#[test]
+fn no_voter_leaves_until_each_that_stays_has_read_back_since_its_last_start() {
+    for (replicas, restarts) in [(1, false), (1, true), (3, false), (3, true)] {
+        let mut cluster = grown(3, 5);
+        await_replicas(&mut cluster, 5);
+        cluster.nodes().into_iter().for_each(|node| cluster.store(node).reads_slowly = true);
+        set(&mut cluster, replicas);
+        cluster.run(seconds(3.0));
+        let slowest = cluster.newest_map().partitions[&HOME].stayers().last().unwrap();
+        cluster.nodes().into_iter().for_each(|node| cluster.store(node).reads_slowly = node == slowest);
+        if restarts {
+            cluster.restart(slowest);
+            cluster.store(slowest).reads_slowly = true;
+        }
+        cluster.run(seconds(5.0));
+        assert_eq!(cluster.newest_map().partitions[&HOME].replicas.len(), 5);
+        assert!(cluster.statuses(HOME)[&slowest].behind.contains(&slowest));
+        cluster.store(slowest).reads_slowly = false;
+        await_replicas(&mut cluster, replicas.into());
+    }
+}
+
+#[test]
+fn a_shrinking_that_is_called_off_leaves_nobody_behind_and_the_next_reads_anew() {
+    let mut cluster = grown(3, 3);
+    cluster.nodes().into_iter().for_each(|node| cluster.store(node).reads_slowly = true);
+    set(&mut cluster, 1);
+    cluster.run(seconds(3.0));
+    set(&mut cluster, 3);
+    await_replicas(&mut cluster, 3);
+    cluster.run_until(|cluster| cluster.statuses(HOME).values().all(|it| it.behind.is_empty()));
+
+    let late =
+        Vec::from_iter(cluster.nodes().into_iter().map(|it| (it, cluster.store(it).read_backs.clone())));
+    set(&mut cluster, 1);
+    cluster.run(seconds(1.0));
+    for (node, answers) in late {
+        answers.into_iter().for_each(|(id, number)| cluster.replica_thread(node).has_read_back(id, number));
+    }
+    cluster.run(seconds(3.0));
+    assert_eq!(cluster.newest_map().partitions[&HOME].replicas.len(), 3);
+}
+
+#[test]
+fn a_first_store_that_has_begun_anew_by_itself_stops_when_it_meets_the_cluster_that_it_had_grown_into() {
+    let mut cluster = grown(1, 3);
+    await_replicas(&mut cluster, 3);
+    let mut anew = Cluster::unborn(1, Default::default());
+    anew.serial = 1000;
+    anew.start_all_bootstrap();
+    anew.await_leader();
+    anew.kill(A);
+    cluster.kill(A);
+    cluster.isolate(A);
+    *cluster.store(A) = std::mem::take(anew.store(A));
+    cluster.restart(A);
+    cluster.run(seconds(10.0));
+    assert!(cluster.role(A) == cluster::ReplicaRole::Leader && cluster.superseded.is_empty());
+    cluster.heal();
+    cluster.run(seconds(2.0));
+    assert_eq!(Vec::from_iter(cluster.superseded.clone()), [A]);
+}

@@ -47,7 +47,6 @@ pub fn try_mutants(database: &Database, request: &Request, timeout_ticks: u64) {
             | Ask::Confirm { .. }
             | Ask::Put { .. }
             | Ask::Show(_)
-            | Ask::ReadBack
             | Ask::Get { .. } => {}
         }
     }

@@ -225,6 +225,7 @@ async fn live(
         address: place.address(),
         zone: "".into(),
         machine: place.address(),
+        host_id: 0,
         reserve: 0,
         scrub_rest: SCRUB_REST,
         dead_after: DEAD_AFTER,
@@ -310,7 +311,12 @@ impl Disk for Drive {
 
     fn save(&self, volume: VolumeId, blocks: Vec<(u32, Bytes)>) -> Pending<'_, ()> {
         Box::pin(async move {
-            let bytes: usize = blocks.iter().map(|(_, bytes)| bytes.len()).sum();
+            let occupied = self.occupied(volume).await?;
+            let is_overwritten = |offset: u32, len: usize| {
+                occupied.iter().any(|part| part.start <= offset && offset + len as u32 <= part.end)
+            };
+            let new = blocks.iter().filter(|(offset, bytes)| !is_overwritten(*offset, bytes.len()));
+            let bytes: usize = new.map(|(_, bytes)| bytes.len()).sum();
             if bytes as u64 > self.room().await?.free {
                 count("disk: a holder found it full");
                 return Err(io::ErrorKind::StorageFull.into());

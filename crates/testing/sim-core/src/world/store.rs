@@ -88,6 +88,7 @@ pub enum Chore {
     Delta(Box<DeltaJob>),
     KeepMap(Arc<ClusterMap>),
     Discard(PartitionId),
+    ReadBack(PartitionId, u64),
 }
 
 pub struct Transfer {
@@ -320,7 +321,7 @@ impl Store {
                 return incarnation.replica_thread.request(now, from, weighed);
             }
             Ask::Put { .. } | Ask::Get { .. } => unreachable!("the holder gets these"),
-            Ask::Show(_) | Ask::ReadBack => return,
+            Ask::Show(_) => return,
             Ask::Confirm { .. } => {
                 return incarnation.replica_thread.request(now, from, weighed);
             }
@@ -406,6 +407,9 @@ impl Store {
                 incarnation.replica_thread.adopt(incarnation.clock(network.now), map);
             }
             Chore::KeepMap(_) => {}
+            Chore::ReadBack(partition, configuration) => {
+                incarnation.replica_thread.has_read_back(partition, configuration)
+            }
             Chore::Discard(partition) => {
                 if network.now <= incarnation.saved_at
                     || incarnation.unsynced.iter().any(|write| write.partition == partition)
@@ -472,6 +476,9 @@ impl Store {
             Effect::SendDelta(job) => _ = self.begin(network, 8, Chore::Delta(job)),
             Effect::KeepMap(map) => _ = self.begin(network, 2, Chore::KeepMap(map)),
             Effect::Discard(partition) => _ = self.begin(network, 2, Chore::Discard(partition)),
+            Effect::ReadBack { partition, configuration } => {
+                _ = self.begin(network, 32, Chore::ReadBack(partition, configuration))
+            }
             Effect::SetAside(_) => count("store: set aside what an unsafe recovery had undone"),
             Effect::Superseded => panic!("store {} takes its cluster for another", self.node),
             Effect::ReleaseBlobLog { partition, below, keep } => {

@@ -15,7 +15,7 @@ use tablestack_protocol::admin::SetStoreState;
 use tablestack_protocol::cluster::StoreState;
 use tablestack_protocol::content::checksum;
 use tablestack_protocol::frames::{Ask, BlockAt, Request};
-use tablestack_protocol::holders::{GetProtection, HolderRefusal, SetHolderState};
+use tablestack_protocol::holders::{GetProtection, HolderRefusal, ListHolders, SetHolderState};
 use tablestack_protocol::volumes::{GetSites, Secret, VolumeId};
 use tablestack_protocol::{NodeId, PartitionId};
 use tablestack_sim_core::checks::await_protection;
@@ -357,4 +357,81 @@ fn a_volume_that_was_saved_on_two_stores_loses_one_only_if_the_operator_accepts_
             },
         );
     }
+}
+
+/// Kills one of a file's three holders for good, and returns the two that are left and the one that will take its place.
+async fn lose_one_of_four(sim: &Sim, client: &Client, blocks: usize) -> (Vec<Endpoint>, Endpoint) {
+    client.files().write(&path("/file"), &vec![7; blocks << 20][..], WriteOptions::default()).await.unwrap();
+    await_protection(sim).await;
+    let mut used = in_use(sim);
+    let is_spare = |place: &Endpoint| !used.contains(place) && !matches!(place, Endpoint::Store(_));
+    let spare = sim.world().serving_holders().find(is_spare).unwrap();
+    sim.world().kill_holder(used.pop().unwrap(), true);
+    (used, spare)
+}
+
+async fn await_third_copy(client: &Client) {
+    sleep(4 * REVIEWS).await;
+    assert_eq!(client.read(WORK, GetProtection::default()).await.unwrap().at_risk(), 0);
+}
+
+#[test]
+fn a_rebuild_ends_though_its_first_successor_is_cut_from_its_peers() {
+    tell_with(with_holders(3, 4), async |sim, client| {
+        let (left, spare) = lose_one_of_four(sim, &client, 1).await;
+        let cut = links(&[spare], &left);
+        sim.world().network.cut(&cut);
+        await_third_copy(&client).await;
+        sim.world().network.mend(&cut);
+    });
+}
+
+#[test]
+fn a_successor_with_some_room_but_too_little_says_that_it_is_full_and_makes_no_progress() {
+    tell_with(with_holders(3, 4), async |sim, client| {
+        let (_, spare) = lose_one_of_four(sim, &client, 4).await;
+        sim.world().holder(spare).disk_bytes = 3 << 20;
+        await_third_copy(&client).await;
+        let (id, rows) =
+            (sim.world().holder(spare).id(), client.read(PartitionId::MAP, ListHolders::default()));
+        let (_, row) = rows.await.unwrap().into_iter().find(|(holder, _)| *holder == id).unwrap();
+        assert_eq!((row.room_bytes, row.fetched_bytes), (0, 0));
+    });
+}
+
+#[test]
+fn rot_is_mended_on_full_disks() {
+    tell_with(with_holders(3, 0), async |sim, client| {
+        write(&client, "/file").await;
+        await_protection(sim).await;
+        let places = in_use(sim);
+        places.iter().for_each(|&place| sim.world().holder(place).is_full = true);
+        sim.world().rot(places[0]);
+        await_third_copy(&client).await;
+        places.iter().for_each(|&place| sim.world().holder(place).is_full = false);
+    });
+}
+
+#[test]
+fn a_lost_block_holds_up_no_rebuild_when_a_holder_that_had_reported_it_dies() {
+    tell_with(with_holders(3, 4), async |sim, client| {
+        write(&client, "/early").await;
+        let places = in_use(sim);
+        let copies = Vec::from_iter(places.iter().map(|&place| sim.world().volumes(place).clone()));
+        write(&client, "/late").await;
+        await_protection(sim).await;
+        for (&place, copy) in places.iter().zip(copies) {
+            sim.world().roll_back_holder(place, copy);
+            sim.world().restart_holder(place);
+        }
+        sleep(2 * REVIEWS).await;
+        sim.world().kill_holder(places[0], true);
+        await_third_copy(&client).await;
+        read(&client, "/early").await.unwrap();
+        client
+            .files()
+            .write(&path("/late"), &b""[..], WriteOptions { replace: true, ..Default::default() })
+            .await
+            .unwrap();
+    });
 }

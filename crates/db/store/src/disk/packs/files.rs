@@ -15,6 +15,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 use std::{fmt, io, mem};
 use tablestack_tables::PageId;
 use tablestack_wire::{Since, codec};
@@ -63,8 +64,13 @@ impl PageHash {
 
 /// What a running store does about a page that cannot be read.
 pub trait Mender: Send + Sync {
-    /// Whether the partition has other replicas.
-    fn has_peers(&self) -> bool;
+    /// Whether the partition has other replicas, and is not about to lose them.
+    fn keeps_peers(&self) -> bool;
+
+    /// Whether every other replica has answered each [`fetch`](Self::fetch) that has failed within this time.
+    fn were_all_heard(&self, _within: Duration) -> bool {
+        false
+    }
 
     /// Asks the other replicas for the page, once.
     fn fetch(&self, page: PageHash) -> Option<Bytes>;

@@ -20,4 +20,4 @@ pub use files::{Mender, Pack, Packs, PageAddress, PageHash};
 pub use index::PageIndex;
 pub use places::BundleAddress;
 pub use reader::PackReader;
-pub use writer::PackWriter;
+pub use writer::{MOST_VAIN_SEARCHES, PackWriter};

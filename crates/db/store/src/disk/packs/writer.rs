@@ -18,7 +18,7 @@ const PACK_BYTES: u64 = 64 << 20;
 /// Pages are synced this many bytes at a time, so that a log's sync never queues behind more.
 const FLUSH_BYTES: usize = 2 << 20;
 /// A search in vain is slow. After so many, a checkpoint leaves the other damaged pages to the next.
-const MOST_VAIN_SEARCHES: u64 = 8;
+pub const MOST_VAIN_SEARCHES: u64 = 8;
 
 pub struct PackWriter {
     packs: Arc<Packs>,

@@ -140,7 +140,7 @@ fn packs_without_a_manifest_are_kept_until_the_next_checkpoint() {
 struct Peer(Option<Arc<Contents>>);
 
 impl Mender for Peer {
-    fn has_peers(&self) -> bool {
+    fn keeps_peers(&self) -> bool {
         self.0.is_some()
     }
 
