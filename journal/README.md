@@ -40,6 +40,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [TLS records](tls-records.md) | A record layer of our own saved too little; only a cheaper exchange and cipher stay | measured |
 | [Admission](admission.md) | The store weighs each call before it is logged, and admits a share of its memory at a time | reasoning |
 | [Many jobs](many-jobs.md) | A job costs one small row where it has no tasks, and a task one row whatever its number | reasoning |
+| [Rows and dispatch at size](rows-and-dispatch-at-size.md) | No row grows with a job, congested senders come back gradually, and a dispatch sees a window of queues | measured |
 | [A leader that no worker can reach](workers-cut-from-a-leader.md) | A follower passes the bytes on, since a handover would be undone | tests, and a count in failovers |
 | [A store's threads](threads-and-connections.md) | Sockets on one runtime, and tables on threads that never wait | reasoning |
 | [Tuning the kernel](kernel-cost.md) | From 26 to 18 µs a replica, and then little more: the cost is cache misses | rivals |
@@ -225,6 +226,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Open output](open-output.md) | An interpreter that has a file open for writing exits as a program does | measured |
 | [Remnants](remnants.md) | Under `--reuse`, another job's output is refused unless it is given, or a fact shows that it is an input | reasoning |
 | [The mount's truncations and appends](mount-truncations-and-appends.md) | The store orders them, and no clock decides whose save wins | measured |
+| [A call has a deadline](calls-have-deadlines.md) | Its id says when its caller gives up, and no partition runs it later | reasoning |
+| [A mount reads its tasks' leases](mount-reads-leases.md) | The keeper's timer tells it which attempts are lost | reasoning |
 | [Slurm's steps](slurm-steps.md) | They take turns for their job's CPUs, memory and GPUs | reasoning |
 | [Readers of a busy log](mount-readers-of-busy-logs.md) | A file that Linux may take for too long gives no more pages | rivals |
 | [A function's values](python-values.md) | Sealed files in memory, mapped by each task; small values come with their task | measured |
