@@ -67,7 +67,8 @@ async fn keep_numbers(global: &Global, restored: Restored) -> anyhow::Result<()>
     let client = global.client().await?;
     let map = client.read(PartitionId::MAP, GetMap).await?;
     let stores = map.members().count();
-    let holders = roll_call::list(&client, PartitionId::MAP).await?.len();
+    let holders = roll_call::list(&client, PartitionId::MAP).await?;
+    let holders = holders.iter().filter(|(_, holder)| matches!(holder.condition(), "up" | "silent")).count();
     let within = |wanted: u16, nodes: usize| wanted.min(nodes.try_into().unwrap_or(u16::MAX));
     let replicas = within(restored.replicas, stores).max(map.copies);
     let volume_copies = within(restored.volume_copies, holders).max(map.volume_copies());

@@ -83,7 +83,7 @@ impl VolumesView {
             .iter()
             .map(|why| format!("cannot tell whether the volumes have their copies: {why}"));
         let few = self.lacks_holders.then(|| {
-            "too few stores and holders are left for the copies of a large file; add one, or lower the number with \
+            "too few stores and holders are left for the copies of a large file; add stores or holders, or lower the number with \
              `tablestack replicas set N --large-files COPIES`"
                 .into()
         });

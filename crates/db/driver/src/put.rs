@@ -5,7 +5,7 @@
 //! never offered to the owner, and goes when its volume closes. If all the holders are slow, the writer waits.
 //!
 //! The owner takes a slow holder back if the volume would be less safe without it. A holder costs a copy only once it is
-//! *down*: it has refused the writer, or has stood still again after it was taken back.
+//! *down*: it has refused the writer, or has stood still for long though it was needed.
 
 use crate::backoff::{Backoff, transfer_time};
 use crate::directory::Route;
@@ -30,7 +30,9 @@ use tokio::time::{Instant, sleep, timeout};
 const LAG: Duration = Duration::from_millis(300);
 /// The same where links are full, and TCP waits out its losses. To send blocks again would only fill them further.
 const LAG_ON_FULL_LINK: Duration = Duration::from_millis(1_500);
-/// The same for a holder that the owner could not do without, since another volume would have it too.
+/// The same for a holder without which the block would be less safe. It outlasts a process that stutters.
+const LAG_OF_NEEDED: Duration = Duration::from_millis(1_200);
+/// The same for such a holder while links are full, and for one that the owner could not do without at all.
 const LAG_OF_LAST_RESORT: Duration = Duration::from_secs(3);
 /// A holder that moves gets no further blocks once it has taken this many times as long as the others. Those that are on
 /// their way are sent again, unless they only stand in a queue on a link that carries its frames briskly.
@@ -94,10 +96,7 @@ impl Driver {
             shelf.retire(volume.id);
             for &holder in &culprits {
                 let sites = &mut self.directory().sites;
-                sites.shun(
-                    holder,
-                    !have_lagged || volume.last_resorts.contains(&holder) || sites.was_down(holder),
-                );
+                sites.shun(holder, !have_lagged || volume.needed.contains(&holder) || sites.was_down(holder));
             }
             let has_no_choice = culprits.iter().any(|holder| volume.last_resorts.contains(holder));
             drop(allotment);
@@ -194,13 +193,16 @@ impl Driver {
 
     /// Whether a block is to be sent again, to other holders than this one. One that is only slower is shunned all the same.
     fn gives_up_on(&self, site: &Site, &Race { volume, answered, started, since, lag }: &Race) -> bool {
-        let (is_last_resort, is_local) = (volume.last_resorts.contains(&site.holder), self.is_local(site));
+        let (is_needed, is_local) = (volume.needed.contains(&site.holder), self.is_local(site));
         let (line, took) = (|site: &Site| self.line(&Route::to_holder(site)), since - started);
+        let is_crowded = volume.holders.iter().filter_map(line).any(|it| it.is_crowded());
+        let were_links_full = self.directory().sites.note_links(is_crowded);
         let lag = match lag.max(self.patience(took)) {
-            lag if is_last_resort => lag.max(LAG_OF_LAST_RESORT),
-            lag if volume.holders.iter().filter_map(line).any(|it| it.is_crowded()) => {
-                lag.max(LAG_ON_FULL_LINK)
+            lag if volume.last_resorts.contains(&site.holder) || is_needed && were_links_full => {
+                lag.max(LAG_OF_LAST_RESORT)
             }
+            lag if is_needed => lag.max(LAG_OF_NEEDED),
+            lag if is_crowded => lag.max(LAG_ON_FULL_LINK),
             // Without its own holder, a writer sends a whole copy more, and readers fetch that.
             lag if is_local && !volume.holders.iter().all(|it| self.is_local(it)) => 2 * lag,
             lag => lag,
@@ -210,7 +212,7 @@ impl Driver {
         }
         // The way to the writer's own machine has no queue, and so is no measure for the others.
         let has_measure = answered.iter().any(|other| self.is_local(other) == is_local);
-        if is_last_resort || !has_measure || since.elapsed() < lag + took * (SLOWER - 1) {
+        if is_needed || !has_measure || since.elapsed() < lag + took * (SLOWER - 1) {
             return false;
         }
         self.directory().sites.shun(site.holder, false);

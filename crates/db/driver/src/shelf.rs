@@ -35,7 +35,9 @@ pub(crate) struct Volume {
     /// See [`OpenedVolume`](tablestack_wire::volumes::OpenedVolume) for both.
     pub holders: Vec<Site>,
     pub width: u8,
-    /// The holders that the writer shunned, and that the owner could not do without.
+    /// The holders without which the volume would be less safe, as far as the writer knows.
+    pub needed: Vec<HolderId>,
+    /// Those of them that the owner could not do without, though the writer took them for down.
     pub last_resorts: Vec<HolderId>,
     pub unanswered_bytes: AtomicUsize,
 }
@@ -125,9 +127,9 @@ impl Stock {
     pub fn allot(&self, sites: &Sites, len: usize) -> (Option<Allotment>, bool) {
         let mut entries = lock(&self.entries);
         for entry in entries.iter_mut().filter(|entry| !entry.is_retired) {
-            let Volume { holders, last_resorts, .. } = &*entry.volume;
+            let Volume { holders, needed, .. } = &*entry.volume;
             let is_shunned = |holder| {
-                sites.is_shunned(holder) && !last_resorts.contains(&holder)
+                sites.is_shunned(holder) && !needed.contains(&holder)
                     || sites.down_since(holder).is_some_and(|since| since > entry.asked_at)
             };
             entry.is_retired = entry.room() < len || holders.iter().any(|site| is_shunned(site.holder));

@@ -31,6 +31,8 @@ pub(crate) struct Sites {
     pub capacity_bytes: u64,
     /// The longest that a block has lately taken on all its holders but the last, and when that was.
     usual: Option<(Duration, Instant)>,
+    /// When a writer last found a link to a holder full.
+    links_full_at: Option<Instant>,
     pub stash: Option<Arc<dyn Stash>>,
     /// The latest blocks of which a holder has said that many read them, each by its volume's owner and serial, and its offset.
     crowded: VecDeque<(PartitionId, u64, u32)>,
@@ -74,6 +76,12 @@ impl Sites {
     pub fn usual(&self) -> Duration {
         self.usual
             .map_or(Duration::ZERO, |(took, at)| took.mul_f64((-at.elapsed().div_duration_f64(MEMORY)).exp()))
+    }
+
+    /// Returns whether links have been full lately. A connection can then stand still for long, though its holder is well.
+    pub fn note_links(&mut self, are_full: bool) -> bool {
+        self.links_full_at = are_full.then(Instant::now).or(self.links_full_at);
+        self.links_full_at.is_some_and(|at| at.elapsed() < LONGEST_SHUN)
     }
 
     pub fn doubt(&mut self, holder: HolderId) {

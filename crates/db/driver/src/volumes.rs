@@ -17,7 +17,7 @@ use std::time::Duration;
 use tablestack_wire::frames::Wait;
 use tablestack_wire::limits::{PAGE_ROWS, TICK};
 use tablestack_wire::volumes::{OpenVolume, OpenedVolume, Secret, TouchVolumes};
-use tablestack_wire::{PartitionId, Refusal};
+use tablestack_wire::{HolderId, PartitionId, Refusal};
 use tokio::time::{Instant, sleep, timeout};
 
 /// A volume that has had no block for this long is closed.
@@ -109,19 +109,30 @@ impl Stock {
             .filter(|site| machine.is_empty() || site.machine != machine)
             .map(|site| site.holder)
             .collect();
-        let down =
+        let down: Vec<_> =
             shun.iter().copied().filter(|&it| driver.directory().sites.down_since(it).is_some()).collect();
-        let open = OpenVolume { lock: secret.lock(), machine, shun, avoid, may_stripe: true, down };
+        let open =
+            OpenVolume { lock: secret.lock(), machine, shun, avoid, may_stripe: true, down: down.clone() };
         let OpenedVolume { volume: id, holders, capacity_bytes, width } =
             driver.call(self.partition, open).await?;
-        let last_resorts = {
+        let takes_back = driver.format().has::<15>();
+        // The owner prefers separate holders, so a volume on all the stores has none to spare.
+        let has_no_spare = takes_back
+            && holders.iter().all(|site| site.holder.store().is_some())
+            && driver.map().members().filter(|(_, store)| store.condition() == "up").count() <= holders.len();
+        let (needed, last_resorts) = {
             let sites = &mut driver.directory().sites;
             sites.learn(&holders);
             sites.capacity_bytes = capacity_bytes;
-            holders.iter().map(|site| site.holder).filter(|&holder| sites.is_shunned(holder)).collect()
+            let all = holders.iter().map(|site| site.holder);
+            let needed =
+                Vec::from_iter(all.filter(|&it| sites.is_shunned(it) || has_no_spare && !sites.was_down(it)));
+            let is_last_resort = |&it: &HolderId| !takes_back || down.contains(&it);
+            let last_resorts = needed.iter().copied().filter(is_last_resort).collect();
+            (needed, last_resorts)
         };
         let volume =
-            Arc::new(Volume { id, secret, holders, width, last_resorts, unanswered_bytes: 0.into() });
+            Arc::new(Volume { id, secret, holders, width, needed, last_resorts, unanswered_bytes: 0.into() });
         // A call that has waited out an outage has been answered only just now.
         let confirmed_at = asked_at.max(Instant::now().checked_sub(TOUCH_EVERY).unwrap_or(asked_at));
         let entry =

@@ -6,7 +6,7 @@
 //! volumes/    one file for each volume
 //! ```
 
-use crate::disk::{Folder, VolumeFiles, atomic_file};
+use crate::disk::{Folder, HOLDER_IDENTITY, VolumeFiles, atomic_file};
 use crate::error::{At, Result, StoreError};
 use crate::holder::{RETRY, connect, explain, seat};
 use crate::membership::patiently;
@@ -28,7 +28,6 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
-const IDENTITY: &str = "holder";
 const REMOVED: &str = "removed";
 /// One thread encrypts about a gigabyte a second.
 const MOST_THREADS: usize = 4;
@@ -107,7 +106,7 @@ async fn hold(settings: &HolderSettings, listener: TcpListener) -> Result<()> {
         Some(_) => return Err(StoreError::Superseded(data.clone())),
         None => {
             let new = Ownership { cluster: access.cluster.clone(), bootstrap, key: driver.secret() };
-            atomic_file::write(&data.join(IDENTITY), &new).map(|()| new.key)?
+            atomic_file::write(&data.join(HOLDER_IDENTITY), &new).map(|()| new.key)?
         }
     };
     let own = Settings {
@@ -139,7 +138,7 @@ async fn hold(settings: &HolderSettings, listener: TcpListener) -> Result<()> {
         match refusal.named() {
             Some(HolderRefusal::Removed(_)) => private::write(&data.join(REMOVED), &[]).at(data)?,
             Some(HolderRefusal::Taken(_)) => {
-                let key = data.join(IDENTITY);
+                let key = data.join(HOLDER_IDENTITY);
                 let advice = format!("stop that one, or delete {} to join as a new holder", key.display());
                 return Err(StoreError::TurnedAway(format!("{refusal}; {advice}")));
             }
@@ -151,7 +150,7 @@ async fn hold(settings: &HolderSettings, listener: TcpListener) -> Result<()> {
 
 /// A folder whose key is damaged goes on as a new holder's. The owners then adopt its files, or have them deleted.
 fn read_ownership(HolderSettings { access, data, .. }: &HolderSettings) -> Result<Option<Ownership>> {
-    match atomic_file::read::<Ownership>(&data.join(IDENTITY)) {
+    match atomic_file::read::<Ownership>(&data.join(HOLDER_IDENTITY)) {
         Ok(Some(kept)) if kept.cluster != access.cluster => {
             Err(StoreError::ForeignFolder { path: data.clone(), owner: "another cluster".into() })
         }

@@ -196,7 +196,7 @@ async fn holders_that_are_all_busy_cost_time_and_few_repeats_but_one_that_is_slo
 }
 
 #[test]
-fn a_holder_that_cannot_be_spared_is_left_out_only_once_it_has_refused_or_stood_still_for_seconds() {
+fn a_holder_that_cannot_be_spared_is_left_out_only_once_it_has_refused_or_stood_still_for_long() {
     Format::CURRENT.as_process(write_beside_an_ailing_holder);
 }
 
@@ -204,13 +204,14 @@ fn a_holder_that_cannot_be_spared_is_left_out_only_once_it_has_refused_or_stood_
 async fn write_beside_an_ailing_holder() {
     let second = Duration::from_secs(1);
     for (mood, lasts, copies, limit) in [
-        (Mood::Silent, 2 * second, 3, MINUTE),
-        (Mood::Silent, MINUTE, 2, 5 * second),
+        (Mood::Silent, second, 3, MINUTE),
+        (Mood::Silent, MINUTE, 2, 2 * second),
         (Mood::Full, MINUTE, 2, second / 10),
     ] {
         let cluster = Cluster::of_three_stores();
         cluster.state().keeps_slow_holders = true;
         let (driver, began) = (cluster.driver().await, Instant::now());
+        driver.adopt_format(Format::CURRENT);
         cluster.set(&[2], mood);
         let recover = async {
             sleep(lasts).await;

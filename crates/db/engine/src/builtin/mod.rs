@@ -26,6 +26,7 @@ use tablestack_wire::backup::{
 use tablestack_wire::builtin::{AwaitAnswer, BUILTIN};
 use tablestack_wire::cluster::{
     AnnounceUnsureSave, ClusterMap, GetEpoch, GetMap, HoldUnsureSaves, OpenEpoch, PartitionKind, RaiseFormat,
+    Store,
 };
 use tablestack_wire::content::{BeginUpload, IsLive, ReserveRoom, TouchUploads};
 use tablestack_wire::holders::{
@@ -223,7 +224,11 @@ impl Run<Builtin> for TendMap {
             map.stores.entry(node).and_modify(|store| store.health = health);
         }
         for (node, address) in self.addresses {
-            map.stores.entry(node).and_modify(|store| store.move_to(&address));
+            let Some(store) = map.stores.get_mut(&node) else { continue };
+            if txn.format().has::<15>() && Store::host_of(&address) != Store::host_of(&store.address) {
+                store.host = Store::host_of(&address).into();
+            }
+            store.move_to(&address);
         }
         self.declined.iter().for_each(|(node, declined)| map.set_declined(*node, declined));
         for report in self.reports {

@@ -17,7 +17,9 @@ use tablestack_wire::cluster::{ClusterMap, PartitionKind};
 use tablestack_wire::{Format, NodeId, PartitionId};
 
 const IDENTITY: &str = "identity";
+pub const HOLDER_IDENTITY: &str = "holder";
 const MAP: &str = "map";
+const VOLUMES: &str = "volumes";
 /// It is there while the store may be the only voter of some partition. The map could not say so once it is damaged.
 const ONLY_COPY: &str = "only-copy";
 const LOGS: &str = "logs";
@@ -152,6 +154,10 @@ impl Folder {
 
     /// Refuses a folder that has files where a store keeps its own, unless something shows that a store put them there.
     pub fn check_is_a_stores(path: &Path) -> Result<()> {
+        // A store would delete a separate holder's volumes, as not its own.
+        if path.join(HOLDER_IDENTITY).is_file() {
+            return Err(StoreError::ForeignFolder { path: path.into(), owner: "a holder".into() });
+        }
         let mut marks = vec![path.join(IDENTITY), path.join(MAP)];
         for (part, mark) in [(LOGS, SALT), (CHECKPOINTS, MANIFEST)] {
             if path.join(part).is_dir() {
@@ -169,7 +175,7 @@ impl Folder {
         if exists(&path.join(BLOB_LOGS))? || path.join(LOGS).join(LOG).join(SALT).is_file() {
             return Ok(());
         }
-        for name in [LOGS, CHECKPOINTS, RESTORE] {
+        for name in [LOGS, CHECKPOINTS, RESTORE, VOLUMES] {
             if let Some(file) = first_file_in(path.join(name))? {
                 return Err(StoreError::OthersFiles { path: path.into(), file });
             }

@@ -57,7 +57,7 @@ mod volumes;
 pub use blob_log::{ALL_ADDRESSES, BlobLog};
 pub use checkpoints::{Checkpoints, Saved};
 pub use engine_flaws::explain_panic;
-pub use folder::{Folder, Layout, RESTORE};
+pub use folder::{Folder, HOLDER_IDENTITY, Layout, RESTORE};
 pub use inheritance::hand_over_bulk_segments;
 pub use live_spans::LiveSpans;
 pub use log::Log;

@@ -275,3 +275,12 @@ fn an_open_volume_with_too_many_copies_is_retired() {
     farm.wait(0);
     assert!(!farm.touch(volume));
 }
+
+#[test]
+fn a_store_that_moves_to_another_machine_counts_as_on_that_host() {
+    let mut farm = Farm::of(0);
+    farm.scenario
+        .call(MAP, TendMap { addresses: vec![(NodeId(3), "store-1:2".into())], ..TendMap::default() })
+        .unwrap();
+    assert_eq!(farm.scenario.databases[MAP].map().stores[&NodeId(3)].host, "store-1");
+}

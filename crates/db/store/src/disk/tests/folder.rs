@@ -88,8 +88,15 @@ fn nothing_that_was_set_aside_is_ever_replaced() {
 
 #[test]
 fn a_folder_with_a_users_files_in_the_stores_places_is_refused_untouched() {
-    let files =
-        ["logs/0/rank.log", "logs/salt", "logs", "checkpoints/1/manifest", "restore/1/notes", "notes/today"];
+    let files = [
+        "logs/0/rank.log",
+        "logs/salt",
+        "logs",
+        "checkpoints/1/manifest",
+        "restore/1/notes",
+        "volumes/1",
+        "notes/today",
+    ];
     for name in files {
         let path = tempfile::tempdir().unwrap();
         let file = path.path().join(name);
@@ -104,4 +111,15 @@ fn a_folder_with_a_users_files_in_the_stores_places_is_refused_untouched() {
         }
         assert!(file.exists());
     }
+}
+
+#[test]
+fn a_holders_folder_is_refused() {
+    let path = tempfile::tempdir().unwrap();
+    fs::write(path.path().join("holder"), "").unwrap();
+    let claimed =
+        Folder::lock(path.path()).unwrap().claim("bank", "ours", NodeId(1), Layout::new(&map(3, 4), 1), true);
+    assert!(
+        matches!(claimed, Err(StoreError::ForeignFolder { .. })) && !path.path().join("identity").exists()
+    );
 }
