@@ -20,10 +20,13 @@ A page counts as read once all other voters have denied it for 10 s. A checkpoin
 | --- | --- |
 | A minority of the copies, as before | It lost files while every node was up |
 | Nothing, until partition 0 calls the holder silent | A killed holder would stall large writes for 7 s, and a hung disk for over 15 s, against a promise of 8 s. A writer that is cut from one holder of three could never write |
-| **Nothing, until the writer finds it down** | Chosen. A refusal shows that at once. Otherwise the owner takes the holder back, and it is down if it then stands still for 3 s. Even so it never costs the second zone or host |
+| **Nothing, until the writer finds it down** | Chosen. A refusal shows that at once. Otherwise the owner takes the holder back, and it is down if it then stands still for 1.2 s, or 3 s while links are full. Even so it never costs the second zone or host |
 
-The price: where every holder is needed, a slow one sets the pace of large writes, and a paused one stalls them for about 3.5 s in place of 0.3 s.
-What is left: a connection that a full link keeps wholly still for over 3 s passes for down. That costs one copy, and only if no other holder can take it.
+The price: where every holder is needed, a slow one sets the pace of large writes, and a paused one stalls them for about 1.5 s in place of 0.3 s.
+What is left: a holder that is wholly still for that long passes for down, even if only a sync is slow. That costs one copy, and only if no other holder can take it.
+
+**A wrong guess.** The first version always gave up after 0.3 s, and then waited 3 s for the holder that came back. The simulator allows a request 3 s while a store stutters, and 3 of 40 seeds of `--stutter` took up to 3.5 s.
+The second opening of a volume cost another of the leader's pauses. A writer whose volume is on all the stores now waits from the first try, and 60 of 60 seeds pass.
 
 ## What a host is
 

@@ -6,8 +6,8 @@
 
 **Cause.** That of [the busy uplink](busy-uplink-saves-a-file-in-one-zone.md).
 
-**Fix.** The same. A writer calls a holder down once it has refused, or has stood still for 3 s after it was taken back.
+**Fix.** The same. A writer calls a holder down once it has refused, or has stood still though it was needed: for 1.2 s, or 3 s while links are full.
 
-**Test.** The driver's `a_holder_that_cannot_be_spared_is_left_out_only_once_it_has_refused_or_stood_still_for_seconds`. It uses what the fix adds, so it cannot be built without it. The script failed before the fix and passes after it.
+**Test.** The driver's `a_holder_that_cannot_be_spared_is_left_out_only_once_it_has_refused_or_stood_still_for_long`. It uses what the fix adds, so it cannot be built without it. The script failed before the fix and passes after it.
 
-**Cost.** Where no holder can be spared, a slow one sets the pace of large writes, and a paused one stalls them for about 3.5 s.
+**Cost.** Where no holder can be spared, a slow one sets the pace of large writes, and a paused one stalls them for about 1.5 s.

@@ -265,7 +265,7 @@ impl State {
 
 fn opened<P: Procedure>(invocation: &Invocation) -> Option<P> {
     let opened = Opened::new(&invocation.0).unwrap();
-    (opened.procedure == P::SIGNATURE.id).then(|| codec::decode(opened.arguments).unwrap())
+    (opened.procedure == P::SIGNATURE.id).then(|| invocation.procedure().unwrap())
 }
 
 fn sites(holders: Vec<HolderId>) -> Vec<Site> {

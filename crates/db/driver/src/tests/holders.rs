@@ -203,22 +203,16 @@ fn a_holder_that_cannot_be_spared_is_left_out_only_once_it_has_refused_or_stood_
 #[tokio::main(flavor = "current_thread", start_paused = true)]
 async fn write_beside_an_ailing_holder() {
     let second = Duration::from_secs(1);
-    for (mood, lasts, copies, limit) in [
-        (Mood::Silent, second, 3, MINUTE),
-        (Mood::Silent, MINUTE, 2, 2 * second),
-        (Mood::Full, MINUTE, 2, second / 10),
-    ] {
+    let ailments =
+        [(Mood::Sound, 3, 2 * second), (Mood::Silent, 2, 2 * second), (Mood::Full, 2, second / 10)];
+    for (mood, copies, limit) in ailments {
         let cluster = Cluster::of_three_stores();
         cluster.state().keeps_slow_holders = true;
         let (driver, began) = (cluster.driver().await, Instant::now());
         driver.adopt_format(Format::CURRENT);
         cluster.set(&[2], mood);
-        let recover = async {
-            sleep(lasts).await;
-            cluster.set(&[2], Mood::Sound);
-        };
-        let save = async { (write(&driver, 1).await.unwrap(), began.elapsed()) };
-        let ((content, took), ()) = tokio::join!(save, recover);
+        cluster.state().delays.extend((copies == 3).then_some((2, second)));
+        let (content, took) = (write(&driver, 1).await.unwrap(), began.elapsed());
         let NewContent::Placed(blocks) = content else { panic!("it is no small file") };
         assert_eq!(cluster.state().volumes[&blocks[0].place.volume].len(), copies);
         assert!(took < limit, "{took:?}");
