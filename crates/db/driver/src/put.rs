@@ -3,6 +3,9 @@
 //! A block counts as saved only when every holder of its volume has synced its part. So one holder that fails or lags cannot be
 //! outvoted. Instead the writer shuns that holder, and sends the block again, to a volume on others. The first copy is
 //! never offered to the owner, and goes when its volume closes. If all the holders are slow, the writer waits.
+//!
+//! The owner takes a slow holder back if the volume would be less safe without it. A holder costs a copy only once it is
+//! *down*: it has refused the writer, or has stood still for long though it was needed.
 
 use crate::backoff::{Backoff, transfer_time};
 use crate::directory::Route;
@@ -27,7 +30,9 @@ use tokio::time::{Instant, sleep, timeout};
 const LAG: Duration = Duration::from_millis(300);
 /// The same where links are full, and TCP waits out its losses. To send blocks again would only fill them further.
 const LAG_ON_FULL_LINK: Duration = Duration::from_millis(1_500);
-/// The same for a holder that the owner could not do without, since another volume would have it too.
+/// The same for a holder without which the block would be less safe. It outlasts a process that stutters.
+const LAG_OF_NEEDED: Duration = Duration::from_millis(1_200);
+/// The same for such a holder while links are full, and for one that the owner could not do without at all.
 const LAG_OF_LAST_RESORT: Duration = Duration::from_secs(3);
 /// A holder that moves gets no further blocks once it has taken this many times as long as the others. Those that are on
 /// their way are sent again, unless they only stand in a queue on a link that carries its frames briskly.
@@ -47,6 +52,8 @@ pub(crate) struct Saved {
 struct Failure {
     /// The holders to shun.
     culprits: Vec<HolderId>,
+    /// They were only slow or still, and have refused nothing.
+    have_lagged: bool,
     error: Error,
     /// All the holders have been silent for the whole timeout, so no time is left for another volume.
     is_final: bool,
@@ -56,7 +63,7 @@ struct Failure {
 
 impl Failure {
     fn new(culprits: Vec<HolderId>, error: Error) -> Failure {
-        Failure { culprits, error, is_final: false, moved_at: None }
+        Failure { culprits, have_lagged: false, error, is_final: false, moved_at: None }
     }
 }
 
@@ -80,14 +87,17 @@ impl Driver {
             let allotment = shelf.allot(self, bytes.len()).await?;
             let Allotment { ref volume, offset, .. } = allotment;
             let span = Span { offset, len: bytes.len() as u32, checksum };
-            let Err(Failure { culprits, error, is_final, moved_at }) =
+            let Err(Failure { culprits, have_lagged, error, is_final, moved_at }) =
                 self.put_on_all(volume, Cut::new(span, volume.width), &bytes, lag).await
             else {
                 let place = Place { volume: volume.id, span };
                 return Ok(Saved { placed: Placed { place, secret: volume.secret }, volume: volume.clone() });
             };
             shelf.retire(volume.id);
-            culprits.iter().for_each(|&holder| self.directory().sites.shun(holder));
+            for &holder in &culprits {
+                let sites = &mut self.directory().sites;
+                sites.shun(holder, !have_lagged || volume.needed.contains(&holder) || sites.was_down(holder));
+            }
             let has_no_choice = culprits.iter().any(|holder| volume.last_resorts.contains(holder));
             drop(allotment);
             // On a thin link every try moves for long, and the holders' shares of the link are uneven. So the timeout
@@ -170,7 +180,11 @@ impl Driver {
                         }
                         let error = out_of_reach(volume, format!("{} is slow or silent", first.address));
                         let culprits = laggards.iter().map(|site| site.holder).collect();
-                        return Err(Failure { moved_at: Some(last_move), ..Failure::new(culprits, error) });
+                        return Err(Failure {
+                            moved_at: Some(last_move),
+                            have_lagged: true,
+                            ..Failure::new(culprits, error)
+                        });
                     }
                 }
             }
@@ -179,13 +193,16 @@ impl Driver {
 
     /// Whether a block is to be sent again, to other holders than this one. One that is only slower is shunned all the same.
     fn gives_up_on(&self, site: &Site, &Race { volume, answered, started, since, lag }: &Race) -> bool {
-        let (is_last_resort, is_local) = (volume.last_resorts.contains(&site.holder), self.is_local(site));
+        let (is_needed, is_local) = (volume.needed.contains(&site.holder), self.is_local(site));
         let (line, took) = (|site: &Site| self.line(&Route::to_holder(site)), since - started);
+        let is_crowded = volume.holders.iter().filter_map(line).any(|it| it.is_crowded());
+        let were_links_full = self.directory().sites.note_links(is_crowded);
         let lag = match lag.max(self.patience(took)) {
-            lag if is_last_resort => lag.max(LAG_OF_LAST_RESORT),
-            lag if volume.holders.iter().filter_map(line).any(|it| it.is_crowded()) => {
-                lag.max(LAG_ON_FULL_LINK)
+            lag if volume.last_resorts.contains(&site.holder) || is_needed && were_links_full => {
+                lag.max(LAG_OF_LAST_RESORT)
             }
+            lag if is_needed => lag.max(LAG_OF_NEEDED),
+            lag if is_crowded => lag.max(LAG_ON_FULL_LINK),
             // Without its own holder, a writer sends a whole copy more, and readers fetch that.
             lag if is_local && !volume.holders.iter().all(|it| self.is_local(it)) => 2 * lag,
             lag => lag,
@@ -195,10 +212,10 @@ impl Driver {
         }
         // The way to the writer's own machine has no queue, and so is no measure for the others.
         let has_measure = answered.iter().any(|other| self.is_local(other) == is_local);
-        if is_last_resort || !has_measure || since.elapsed() < lag + took * (SLOWER - 1) {
+        if is_needed || !has_measure || since.elapsed() < lag + took * (SLOWER - 1) {
             return false;
         }
-        self.directory().sites.shun(site.holder);
+        self.directory().sites.shun(site.holder, false);
         line(site).is_none_or(|line| line.is_slow() || !line.is_crowded())
     }
 
