@@ -35,7 +35,9 @@ pub(crate) struct Volume {
     /// See [`OpenedVolume`](tablestack_wire::volumes::OpenedVolume) for both.
     pub holders: Vec<Site>,
     pub width: u8,
-    /// The holders that the writer shunned, and that the owner could not do without.
+    /// The holders without which the volume would be less safe, as far as the writer knows.
+    pub needed: Vec<HolderId>,
+    /// Those of them that the owner could not do without, though the writer took them for down.
     pub last_resorts: Vec<HolderId>,
     pub unanswered_bytes: AtomicUsize,
 }
@@ -76,6 +78,8 @@ pub(crate) struct Stock {
 
 pub(crate) struct Entry {
     pub volume: Arc<Volume>,
+    /// When the owner was asked for it, and told which holders were down.
+    pub asked_at: Instant,
     /// The first offset that has not been given out.
     pub end: u32,
     pub used_at: Instant,
@@ -123,8 +127,11 @@ impl Stock {
     pub fn allot(&self, sites: &Sites, len: usize) -> (Option<Allotment>, bool) {
         let mut entries = lock(&self.entries);
         for entry in entries.iter_mut().filter(|entry| !entry.is_retired) {
-            let Volume { holders, last_resorts, .. } = &*entry.volume;
-            let is_shunned = |holder| sites.is_shunned(holder) && !last_resorts.contains(&holder);
+            let Volume { holders, needed, .. } = &*entry.volume;
+            let is_shunned = |holder| {
+                sites.is_shunned(holder) && !needed.contains(&holder)
+                    || sites.down_since(holder).is_some_and(|since| since > entry.asked_at)
+            };
             entry.is_retired = entry.room() < len || holders.iter().any(|site| is_shunned(site.holder));
         }
         // Among equals the oldest comes first, so that volumes fill one after another.

@@ -55,6 +55,8 @@ pub struct State {
     pub local: Option<u64>,
     /// How long each holder takes to answer for a block. It answers for many at once.
     pub delays: BTreeMap<u64, Duration>,
+    /// The owner leaves out only a holder that the writer calls down.
+    pub keeps_slow_holders: bool,
     /// No call is answered.
     pub is_leaderless: bool,
     moods: BTreeMap<u64, Mood>,
@@ -223,7 +225,8 @@ impl State {
     }
 
     fn run(&mut self, invocation: &Invocation) -> Bytes {
-        if let Some(OpenVolume { lock, shun, .. }) = opened(invocation) {
+        if let Some(OpenVolume { lock, shun, down, .. }) = opened(invocation) {
+            let shun = if self.keeps_slow_holders { down } else { shun };
             let mut holders = Vec::from(HOLDERS.map(HolderId));
             holders.retain(|holder| Some(holder) != shun.first());
             let volume = VolumeId { owner: WORK, serial: self.volumes.len() as u64, lock };
@@ -262,7 +265,7 @@ impl State {
 
 fn opened<P: Procedure>(invocation: &Invocation) -> Option<P> {
     let opened = Opened::new(&invocation.0).unwrap();
-    (opened.procedure == P::SIGNATURE.id).then(|| codec::decode(opened.arguments).unwrap())
+    (opened.procedure == P::SIGNATURE.id).then(|| invocation.procedure().unwrap())
 }
 
 fn sites(holders: Vec<HolderId>) -> Vec<Site> {

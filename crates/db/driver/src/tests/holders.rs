@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_wire::content::NewContent;
 use tablestack_wire::volumes::Place;
-use tablestack_wire::{HolderId, Refusal};
+use tablestack_wire::{Format, HolderId, Refusal};
 use tokio::time::{Instant, sleep};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -192,6 +192,30 @@ async fn holders_that_are_all_busy_cost_time_and_few_repeats_but_one_that_is_slo
         write(&driver, 1).await.unwrap();
         assert!(began.elapsed() < Duration::from_millis(500), "{:?}", began.elapsed());
         sleep(Duration::from_secs(1)).await;
+    }
+}
+
+#[test]
+fn a_holder_that_cannot_be_spared_is_left_out_only_once_it_has_refused_or_stood_still_for_long() {
+    Format::CURRENT.as_process(write_beside_an_ailing_holder);
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn write_beside_an_ailing_holder() {
+    let second = Duration::from_secs(1);
+    let ailments =
+        [(Mood::Sound, 3, 2 * second), (Mood::Silent, 2, 2 * second), (Mood::Full, 2, second / 10)];
+    for (mood, copies, limit) in ailments {
+        let cluster = Cluster::of_three_stores();
+        cluster.state().keeps_slow_holders = true;
+        let (driver, began) = (cluster.driver().await, Instant::now());
+        driver.adopt_format(Format::CURRENT);
+        cluster.set(&[2], mood);
+        cluster.state().delays.extend((copies == 3).then_some((2, second)));
+        let (content, took) = (write(&driver, 1).await.unwrap(), began.elapsed());
+        let NewContent::Placed(blocks) = content else { panic!("it is no small file") };
+        assert_eq!(cluster.state().volumes[&blocks[0].place.volume].len(), copies);
+        assert!(took < limit, "{took:?}");
     }
 }
 
