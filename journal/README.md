@@ -224,6 +224,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Private content](private-content.md) | Messages, values and logs on a blob log are encrypted under a key in their row | reasoning |
 | [One pickle](one-pickle.md) | A function and its arguments travel together, and nobody inspects users' objects | measured |
 | [Lost scratch writes](lost-scratch-writes.md) | The cache is synced, and an empty overlay tells a keeper of any other loss | reasoning |
+| [Copying classes](copying-classes.md) | A process has one copy of each class of a script, and none of the script's code runs to make it | measured |
 | [Like a pool](like-a-pool.md) | Eight admitted flaws are no bugs, since a process pool or a shell shares them | measured |
 | [Ids and resuming](ids-and-resuming.md) | An id's second use is an error, unless the job is being resumed | reasoning |
 | [Open output](open-output.md) | An interpreter that has a file open for writing exits as a program does | measured |

@@ -218,6 +218,16 @@ def work():
     QC["n"] += 1
     return NESTED["qc"]["n"], lab.NESTED, FIRST is NODES[0], len(OUTER), lab.INNER is lab.OUTER["inner"]
 """,
+    "imported_objects_beside_large_ones": """
+from lab import CONFIG, SETTINGS
+LARGE, MANY = bytes(200_000), list(range(30_000))
+def tune(n): CONFIG.cutoff = n
+def work(n, tune, large):
+    SETTINGS["cutoff"] = n, tune(n)
+    return lab.cutoffs(), len(MANY), len(LARGE), len(large)
+def run(executor):
+    return [*executor.map(work, [1, 2], [tune] * 2, [bytes(70_000), []]), executor.submit(work, 3, tune, LARGE).result()]
+""",
     "decorators": """
 @lab.on("hg19", True)
 def wrapped(): return lab.build

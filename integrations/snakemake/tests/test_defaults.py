@@ -11,7 +11,7 @@ RULES = """
         shell: "touch {output}"
     rule stated:
         output: "stated"
-        resources: mem_mb=lambda wildcards: 1000
+        resources: mem_mb=lambda wildcards: 400
         shell: "touch {output}"
 """
 
@@ -20,7 +20,7 @@ RULES = """
 def test_default_resources_limit_memory_only_if_they_name_it(lab, default, limit):
     assert lab.start(RULES, "--default-resources", default).wait(DEADLINE) == 0
     rows = lab.query("select split_part(task, '/', 1), memory_mb from attempts order by 1")
-    assert rows == [("plain", limit), ("stated", 1000)]
+    assert rows == [("plain", limit), ("stated", 400)]
 
 
 def test_a_params_function_sees_a_real_tmpdir(lab):

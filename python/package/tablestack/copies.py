@@ -55,9 +55,10 @@ def _of_script(name: str) -> type | None:
 
 def track(kind: type) -> None:
     """cloudpickle gives any other class a random id."""
-    if ":" not in _ids.get(kind, "") and _of_script(kind.__qualname__) is kind:
-        id = f"{uuid.uuid4().hex}:{_run}:{kind.__qualname__}"
-        _by_id[id], _ids[kind] = kind, id
+    with cloudpickle._DYNAMIC_CLASS_TRACKER_LOCK:
+        if ":" not in _ids.get(kind, "") and _of_script(kind.__qualname__) is kind:
+            id = f"{uuid.uuid4().hex}:{_run}:{kind.__qualname__}"
+            _by_id[id], _ids[kind] = kind, id
 
 
 def _find(id: str) -> type | None:
