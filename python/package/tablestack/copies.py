@@ -63,7 +63,8 @@ def track(kind: type) -> None:
 
 def _find(id: str) -> type | None:
     """A class that one run has defined twice, as a notebook may, is two classes."""
-    if (found := _by_id.get(id)) is not None or (found := _kept.get(id)) is not None or ":" not in id:
+    found: type | None = _by_id.get(id, _kept.get(id))
+    if found is not None or ":" not in id:
         return found
     _, run, name = id.split(":", 2)
     if run != _run and (found := _of_script(name)) is not None:
