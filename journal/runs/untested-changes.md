@@ -13,7 +13,7 @@ Faults came every few seconds: a store was killed or paused for up to 6 s, or a 
 | [`replicas set 1` keeps a damaged replica](../bugs/fewer-replicas-keep-a-damaged-one.md) | fixed |
 | [`replicas set 1` keeps a damaged checkpoint](../bugs/fewer-replicas-keep-damaged-rows.md) | fixed |
 | The end of an executor's `with` raises "does not have those bytes intact", if another thread drops used futures meanwhile | fixed: nothing is freed once the removal has begun |
-| [A child finds its parent's result freed](../bugs/open/child-finds-its-parents-result-freed.md) | open |
+| [A child finds its parent's result freed](../bugs/child-finds-its-parents-result-freed.md) | fixed later |
 
 ## Runs
 

@@ -353,3 +353,19 @@ def test_a_result_is_passed_on_though_the_kernel_calls_its_file_busy(executor):
     made = executor.submit(lambda: (numpy.arange(LONG), Mapping()))
     assert executor.submit(spoil, made).result()
     assert executor.submit(lambda pair: int(pair[0][0]), made).result() == made.result()[0][0] == 0
+
+
+def test_the_result_of_a_function_that_has_spawned_is_not_freed(cluster, executor):
+    def parent():
+        task = tablestack.current_task()
+        child = task.spawn(lambda value, _: len(value[1]), tablestack.TaskId(task.id), tablestack.TaskId("gate"))
+        return child, bytes(300_000)
+
+    child, _ = executor.submit(parent).result()
+    (plain := executor.submit(bytes, 300_000)).result()
+    id = plain._id
+    del plain
+    until(lambda: is_freed(cluster, executor, id))
+    executor._native.stop_releasing()
+    executor.options(id="gate").submit(int)
+    assert executor.future(child).result() == 300_000

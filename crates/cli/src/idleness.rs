@@ -24,6 +24,10 @@ impl Idleness {
 }
 
 impl Observer for Idleness {
+    fn hears_of_holds(&self) -> bool {
+        false
+    }
+
     fn started(&self, _: &Lease) {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).0 += 1;
     }

@@ -69,6 +69,10 @@ impl Settings {
 pub trait Observer: Send + Sync {
     fn started(&self, lease: &Lease);
     fn stopped(&self, lease: &Lease);
+    /// If not, a task counts as running also while it is held.
+    fn hears_of_holds(&self) -> bool {
+        true
+    }
 }
 
 /// One attempt at one task, on one worker.

@@ -128,11 +128,11 @@ impl Task for Running {
 
     fn hold(&mut self) {
         self.set_held(true);
-        self.observed.iter().for_each(|observed| observed.0.stopped(&observed.1));
+        self.observed.iter().filter(|it| it.0.hears_of_holds()).for_each(|it| it.0.stopped(&it.1));
     }
 
     fn resume(&mut self) {
-        self.observed.iter().for_each(|observed| observed.0.started(&observed.1));
+        self.observed.iter().filter(|it| it.0.hears_of_holds()).for_each(|it| it.0.started(&it.1));
         self.set_held(false);
     }
 
@@ -153,7 +153,9 @@ impl Task for Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        if let Some((observer, lease)) = self.observed.as_deref().filter(|_| !self.is_held) {
+        if let Some((observer, lease)) =
+            self.observed.as_deref().filter(|it| !(self.is_held && it.0.hears_of_holds()))
+        {
             observer.stopped(lease);
         }
     }

@@ -6,6 +6,22 @@ use serde_json::json;
 use std::thread::sleep;
 use std::time::Duration;
 
+const BARE: [&str; 3] = ["--stores=1", "--workers=0", "--partitions=2"];
+
+#[test]
+fn a_worker_whose_tasks_are_held_is_not_idle() {
+    let cluster = Cluster::start(&BARE);
+    cluster.with_job("submit", "long", [json!({"id": "it", "sim": {"sleep_ms": 600_000}})]).ok();
+    let mut worker = cluster.start_worker(&["--idle-exit=3"]);
+    cluster.await_state("long", "it", "running");
+    cluster.pause("store-1");
+    // Its lease runs out, and then its idleness would.
+    sleep(Duration::from_secs(9));
+    cluster.resume("store-1");
+    sleep(Duration::from_secs(2));
+    assert!(worker.0.try_wait().unwrap().is_none());
+}
+
 #[test]
 fn a_worker_gathers_nothing_for_a_task_that_avoids_it() {
     let cluster = Cluster::start(&["--stores=1", "--workers=0"]);

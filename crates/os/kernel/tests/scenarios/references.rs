@@ -35,7 +35,7 @@ const WITHOUT_REFERENCES: &str = "\
     repair roll_calls saved_chunks scheduler search_turns searches shared_uploads skipped_streams \
     spread_directories staged_totals staging_attempts storage streams submitters system \
     task_attempts task_commands task_endings task_identities task_ids task_layout task_numbers task_seals \
-    task_sections value_offers value_versions \
+    spawners task_sections value_offers value_versions \
     tasks_taken_over turn_queues turn_totals unlinked_uploads uploads walked_directories worker_chains \
     worker_health worker_names workers \
     moved_volumes probes waiting waits \

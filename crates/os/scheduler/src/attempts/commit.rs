@@ -180,6 +180,13 @@ impl PartMut<'_> {
         });
         match (applied, outcome) {
             (Ok(changed_remote_name), Some(Outcome::Done { result })) => {
+                let has_spawned = effects.yields.as_ref().is_some_and(|it| !it.additions.tasks.is_empty());
+                if has_spawned
+                    && value.as_ref().is_some_and(|it| it.stored().is_some())
+                    && cx.txn.format().has::<15>()
+                {
+                    self.growth.spawners.insert(number, ());
+                }
                 let sent_remote_mail = self.publish(cx, number, mem::take(&mut effects));
                 self.progress.remote_commits += u64::from(parked.is_some());
                 self.record_result(cx.txn, number, result, changed_remote_name || sent_remote_mail);

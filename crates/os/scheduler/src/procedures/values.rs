@@ -108,6 +108,7 @@ impl Run<Scheduler> for ReleaseValues {
         for id in &self.ids {
             let is_done = |&number: &_| part.tasks.get(number).is_some_and(|it| it.state == TaskState::Done);
             if let Some(number) = part.growth.numbers.get(id).copied().filter(is_done)
+                && !part.growth.spawners.contains(&number)
                 && let Some(value) = part.growth.values.get_mut(&Kept::Task(number))
                 && value.stored().is_some()
             {

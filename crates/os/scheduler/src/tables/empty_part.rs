@@ -62,6 +62,7 @@ impl EmptyPart {
             identities: _,
             versions: _,
             offers: _,
+            spawners: _,
         } = growth;
         let growth = growth.is_in_use().then(|| Box::new((homes.clone(), *key, tally.clone())));
         EmptyPart { stopped, round, growth, owner, reuses, steering: steering.clone(), may_reopen }

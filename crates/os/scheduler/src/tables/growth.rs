@@ -45,6 +45,10 @@ pub struct Growth {
     #[table(name = "value_offers", key(number, version), value(earlier))]
     #[since(14)]
     pub(crate) offers: Tree<(TaskNumber, Inode), Name>,
+    /// The tasks that have spawned others, and whose values lie outside their rows. No client knows who may yet take those.
+    #[table(name = "spawners", key(number))]
+    #[since(15)]
+    pub(crate) spawners: Tree<TaskNumber, ()>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

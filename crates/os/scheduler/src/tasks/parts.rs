@@ -101,6 +101,7 @@ impl Part {
         self.seals.drain_from(&end, |_| true, |_, _| {});
         self.followers.drain_from(&end, |_| true, |_, _| {});
         self.growth.offers.drain_from(&(end, Inode(0)), |_| true, |_, _| {});
+        self.growth.spawners.drain_from(&end, |_| true, |_, ()| {});
         self.growth.versions.drain_from(
             &end,
             |_| true,
