@@ -13,7 +13,7 @@ use tokio::time::sleep;
 const PAUSES: (Duration, Duration) = (Duration::from_millis(1), Duration::from_millis(30));
 
 pub struct Supply {
-    cache: Arc<Cache>,
+    pub cache: Arc<Cache>,
     holder: Option<Box<Holder>>,
     /// The entries that it has filled are synced while its program runs.
     sealings: Vec<JoinHandle<io::Result<()>>>,

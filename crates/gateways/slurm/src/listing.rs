@@ -121,7 +121,7 @@ pub async fn in_session<T>(
         };
         match outcome {
             Ok(Err(error))
-                if (error.is_unavailable() || is_crowded(&error)) && began.elapsed() < PATIENCE => {}
+                if (error.invites_repeat() || is_crowded(&error)) && began.elapsed() < PATIENCE => {}
             Ok(outcome) => return Ok(outcome?),
             Err(_) if limit < TRY_LIMITS.1 => limit *= 2,
             Err(_) => bail!("no store has answered the query in {} s", limit.as_secs()),

@@ -152,6 +152,12 @@ pub struct Part {
     /// While a retry puts the cancelled tasks back in line, the number of the next. None starts meanwhile.
     #[since(14)]
     pub(crate) reopening: Option<TaskNumber>,
+    /// How many of its tasks failed before its latest retry.
+    #[since(15)]
+    pub(crate) failed_before: u64,
+    /// The sizes of the inputs of its attempts that have ended.
+    #[since(15)]
+    pub(crate) given_bytes: u64,
     #[tables]
     #[since(15)]
     pub(crate) further_followers: FurtherFollowers,
@@ -183,6 +189,13 @@ impl Part {
         self.leases += 1;
         self.reservations += u32::from(is_reserved);
         *self.slots_mut(is_reserved) += u64::from(slots);
+    }
+
+    /// Counts the bytes that an attempt was given.
+    pub(crate) fn count_given(&mut self, system: &System, bytes: u64) {
+        if system.format().has::<15>() {
+            self.given_bytes = self.given_bytes.saturating_add(bytes);
+        }
     }
 
     pub(crate) fn uncount_lease(&mut self, slots: u32, is_reserved: bool) {

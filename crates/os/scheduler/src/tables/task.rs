@@ -57,11 +57,13 @@ pub enum Fate {
     Unmentioned,
     /// Shared, so that copying a page does not copy every specification.
     Pending(Arc<Pending>),
-    /// The two numbers are all that is kept of the specification. They lie in what would be padding.
+    /// The two numbers are all that is kept of the specification. They and the flag lie in what would be padding.
     Done {
         result: [u8; 32],
         priority: i8,
         retries: u32,
+        #[serde(with = "Since::<15>")]
+        is_unprompted: bool,
     },
 }
 
@@ -85,6 +87,9 @@ pub struct Pending {
     pub trails: Box<[Trail]>,
     /// Whether it has waited for the names of its inputs before.
     pub has_fetched: bool,
+    /// Whether its `ready_at` is when it was saved or retried, and not when a prerequisite was done.
+    #[serde(with = "Since::<15>")]
+    pub is_unprompted: bool,
     /// The fields that few tasks need: those for steps, failures and withdrawal.
     #[column(flatten)]
     pub history: Option<Box<History>>,
@@ -180,6 +185,32 @@ impl Task {
     /// When that work ended, and left its slots.
     pub fn ended_at(&self) -> Option<Time> {
         Some(self.started_at()?.after(self.ran.get()?))
+    }
+
+    /// When the prerequisite for which it waited last was done. A task from before format 15 may have waited for none.
+    pub fn prompted_at(&self) -> Option<Time> {
+        let is_unprompted = match &self.fate {
+            Fate::Unmentioned => true,
+            Fate::Pending(pending) => pending.is_unprompted,
+            Fate::Done { is_unprompted, .. } => *is_unprompted,
+        };
+        (!is_unprompted).then_some(self.ready_at)
+    }
+
+    /// It could not have been ready before `now`, though no prerequisite was done then.
+    pub(crate) fn begin_to_wait(&mut self, now: Time) {
+        self.ready_at = now;
+        if let Some(pending) = self.pending_mut() {
+            pending.is_unprompted = Format::in_force().has::<15>();
+        }
+    }
+
+    /// One of its prerequisites was done `at` that time.
+    pub(crate) fn prompt(&mut self, at: Time) {
+        if at >= self.ready_at {
+            self.ready_at = at;
+            self.pending_mut().into_iter().for_each(|pending| pending.is_unprompted = false);
+        }
     }
 
     /// Its lease holds slots from `now` on.
@@ -391,7 +422,7 @@ mod tests {
         for waited in [0, 287, 86_400_000_287, 8_640_000_999_999] {
             let (leased_at, started_at) = (Time(1_000), Time(1_000 + waited));
             let mut task = Task { leased_at, ..Task::default() };
-            task.note_work(Worked { started_at, micros: 5, usage: None });
+            task.note_work(Worked { started_at, micros: 5, usage: None, input_bytes: 0 });
             assert_eq!(task.started_at(), Some(started_at));
             assert!(task.leased_at.since(leased_at) < Duration::from_secs(1));
         }

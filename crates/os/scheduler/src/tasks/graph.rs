@@ -27,7 +27,7 @@ impl PartMut<'_> {
         let task = part.tasks.edit(new.number);
         task.id = new.id;
         task.slots = new.slots;
-        task.ready_at = txn.now();
+        task.begin_to_wait(txn.now());
         if let Some(pending) = task.pending_mut().or_broken("a task is defined before it is done") {
             pending.spec = spec;
             task.follow(&part.steering);
@@ -46,7 +46,10 @@ impl PartMut<'_> {
                 part.further_followers.push(earlier, later)
             }
             Some(pending) => pending.followers.push(later),
-            None => return self.tell_of_done(txn, earlier, &[later], None),
+            None => {
+                let since = txn.format().has::<15>().then_some(task.finished_at);
+                return self.tell_of_done(txn, earlier, &[later], since);
+            }
         }
         // The task may have failed in an earlier round, since a retry revives tasks only gradually.
         if let Some(round) = task.given_up_in() {
@@ -61,7 +64,7 @@ impl PartMut<'_> {
         // In an invalid job, a task may be done before all that claim to precede it.
         let Some(pending) = task.pending_mut() else { return };
         pending.satisfied = pending.satisfied.saturating_add(1);
-        task.ready_at = task.ready_at.max(at);
+        task.prompt(at);
         self.reconsider(txn, number);
     }
 
@@ -69,7 +72,13 @@ impl PartMut<'_> {
     pub(crate) fn doom(&mut self, txn: &mut Txn, number: TaskNumber, cause: Name) {
         if self.tasks.get(number).is_some_and(|task| task.terms().follows_any_end) {
             let now = txn.now();
-            return self.satisfy(txn, number, now);
+            self.satisfy(txn, number, now);
+            // The critical path has only tasks that are done.
+            let task = self.tasks.edit(number);
+            if task.ready_at == now {
+                task.begin_to_wait(now);
+            }
+            return;
         }
         let round = self.round;
         // A task may be done without the message that `cause` was to send it.

@@ -25,6 +25,9 @@ impl PartMut<'_> {
         if self.round < round {
             self.round = round;
             self.reopen(txn);
+            if txn.format().has::<15>() {
+                self.failed_before += self.progress.failed;
+            }
             self.progress.failed = 0;
             self.progress.skipped = 0;
             self.progress.cancelled = 0;
@@ -53,7 +56,7 @@ impl PartMut<'_> {
     fn revive(&mut self, number: TaskNumber, now: Time) {
         let task = self.tasks.edit(number);
         task.state = TaskState::Waiting;
-        task.ready_at = now;
+        task.begin_to_wait(now);
         task.finished_at = Time::default();
         if let Some(history) = task.history_mut().or_broken("a task that is revived is not done") {
             history.failures = 0;

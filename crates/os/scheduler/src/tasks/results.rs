@@ -85,7 +85,8 @@ impl PartMut<'_> {
         self.uncount_reads(txn, number);
         let part: &mut Part = self;
         let task = part.tasks.edit(number);
-        let done = Fate::Done { result, priority: task.priority(), retries: task.retries() };
+        let is_unprompted = task.prompted_at().is_none();
+        let done = Fate::Done { result, priority: task.priority(), retries: task.retries(), is_unprompted };
         let Fate::Pending(pending) = mem::replace(&mut task.fate, done) else {
             return invariant::report("a task is done only once");
         };

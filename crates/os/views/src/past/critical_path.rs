@@ -16,7 +16,7 @@ use tablestack_protocol::tasks::{TaskRefs, TaskState};
 use tablestack_protocol::{JobId, Name, PartitionId, TaskNumber, TaskRef, Time};
 use tablestack_scheduler::{Part, Task};
 use tablestack_sql::view::Wanted;
-use tablestack_sql::{Allowance, LongQuestion, Question, Result, view};
+use tablestack_sql::{Allowance, LongQuestion, Result, view};
 
 /// A partition tells of so many instants at a time.
 const INSTANTS: usize = 16 << 10;
@@ -102,7 +102,8 @@ async fn walk(wanted: &Wanted, job: &Job) -> Result<Vec<(TaskRef, bool)>> {
     let mut windows = BTreeMap::from_iter(
         ends.iter().map(|&(_, partition)| (partition, (Time(u64::MAX), Instants::new()))),
     );
-    loop {
+    // A task that waited for no prerequisite is given the time 0.
+    while ready_at != Time::default() {
         let spent = windows.iter().filter(|(_, (from, _))| ready_at < *from);
         let questions = Vec::from_iter(spent.map(|(&partition, _)| (partition, EndsUpTo(job.id, ready_at))));
         for (partition, instants) in wanted.snapshot.ask_each(questions).await? {
@@ -125,6 +126,7 @@ async fn walk(wanted: &Wanted, job: &Job) -> Result<Vec<(TaskRef, bool)>> {
         visited.insert(later);
         path.push((later, is_recorded || rivals == 1));
     }
+    Ok(path)
 }
 
 /// The task at which a partition's part ends, with its rank and its `ready_at`. One that still runs outranks all that have ended.
@@ -148,7 +150,11 @@ impl LongQuestion for LastTask {
                 .into_iter()
                 .flat_map(|it| it.tasks.iter_portion(portion));
             let leased = tasks.filter(|(_, task)| task.leased_at != Time::default());
-            Vec::from_iter(leased.map(|(number, task)| (rank(task), number, task.ready_at)).max())
+            Vec::from_iter(
+                leased
+                    .map(|(number, task)| (rank(task), number, task.prompted_at().unwrap_or_default()))
+                    .max(),
+            )
         })?;
         Ok(lasts.into_iter().max())
     }
@@ -177,22 +183,44 @@ struct End {
 }
 
 #[derive(Default)]
-struct Latest(Instants);
+struct Latest {
+    instants: Instants,
+    bytes: usize,
+    /// The most bytes that it has had.
+    charged: usize,
+}
 
-impl Extend<(Time, End, Option<TaskRefs>)> for Latest {
-    fn extend<I: IntoIterator<Item = (Time, End, Option<TaskRefs>)>>(&mut self, ends: I) {
+fn bytes_of((_, followers): &(End, TaskRefs)) -> usize {
+    size_of::<(End, TaskRefs)>() + followers.len() * size_of::<TaskRef>()
+}
+
+impl Latest {
+    fn add(
+        &mut self,
+        ends: impl Iterator<Item = (Time, End, Option<TaskRefs>)>,
+        allowance: &Allowance,
+    ) -> Result<()> {
         for (at, end, followers) in ends {
-            let instant = self.0.entry(at).or_default();
-            match followers {
-                Some(followers) => instant.followed.push((end, followers)),
+            let instant = self.instants.entry(at).or_default();
+            match followers.map(|followers| (end, followers)) {
+                Some(followed) => {
+                    self.bytes += bytes_of(&followed);
+                    instant.followed.push(followed)
+                }
                 None => {
                     (instant.others, instant.longest) = (instant.others + 1, instant.longest.max(Some(end)))
                 }
             }
-            if self.0.len() > INSTANTS {
-                self.0.pop_first();
+            if self.instants.len() > INSTANTS
+                && let Some((_, oldest)) = self.instants.pop_first()
+            {
+                self.bytes -= oldest.followed.iter().map(bytes_of).sum::<usize>();
+            }
+            if self.bytes > self.charged {
+                allowance.charge(self.bytes - std::mem::replace(&mut self.charged, self.bytes))?;
             }
         }
+        Ok(())
     }
 }
 
@@ -204,36 +232,37 @@ impl LongQuestion for EndsUpTo {
         let end = |part: &Part, number, task: &Task| {
             let followers = part.past_dependants(number);
             let keeps_edges = !part.attempts.is_empty() && part.attempts.contains(&(number, task.attempts));
-            let end = End { took: task.finished_at.since(task.leased_at), number, ready_at: task.ready_at };
+            let ready_at = task.prompted_at().unwrap_or_default();
+            let end = End { took: task.finished_at.since(task.leased_at), number, ready_at };
             (followers.is_some() || !keeps_edges).then_some((task.finished_at, end, followers))
         };
-        let latest = std::cell::RefCell::new(Latest::default());
-        let _: Vec<()> = allowance.collect(snapshot, |snapshot, portion| {
+        let mut latest = Latest::default();
+        allowance.try_collect::<(), ()>(snapshot, |snapshot, portion| {
             if let Some(part) = snapshot.scheduler().parts.get(&self.0) {
                 let done = part
                     .tasks
                     .iter_portion(portion)
                     .filter(|(_, it)| it.state == TaskState::Done && it.finished_at <= self.1);
-                latest.borrow_mut().extend(done.filter_map(|(number, task)| end(part, number, task)));
+                latest.add(done.filter_map(|(number, task)| end(part, number, task)), allowance)?;
             }
-            Vec::<()>::new()
+            Ok(Vec::new())
         })?;
-        Ok(latest.into_inner().0)
+        Ok(latest.instants)
     }
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct Timings(JobId, Vec<TaskNumber>);
 
-impl Question for Timings {
+impl LongQuestion for Timings {
     const NAME: &str = "Timings";
     type Answer = BTreeMap<TaskNumber, Timing>;
 
-    fn answer(self, snapshot: &Database) -> Self::Answer {
+    fn answer_within(self, snapshot: &Database, allowance: &Allowance) -> Result<Self::Answer> {
         let timing = |number| {
             let part = snapshot.scheduler().parts.get(&self.0)?;
             Some((number, Timing::of(part, number, part.tasks.get(number)?, snapshot.now())))
         };
-        self.1.iter().copied().filter_map(timing).collect()
+        Ok(allowance.gather(self.1.iter().copied().filter_map(timing), |_| 0)?.into_iter().collect())
     }
 }
