@@ -5,7 +5,7 @@ use crate::files::Stat;
 use crate::job::{Needs, What};
 use crate::meter::Meter;
 use bytes::Bytes;
-use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::poll::{PollFd, PollFlags, poll};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedStr;
@@ -21,6 +21,9 @@ use tablestack_protocol::interpreter::{
 use tablestack_protocol::limits::{self, MAX_ID_BYTES};
 use tablestack_protocol::{Refusal, codec};
 
+/// After so many milliseconds without a task, an interpreter lets go of what it has kept for the next.
+const IDLE_MS: u16 = 2000;
+
 #[pyclass(module = "tablestack._native")]
 pub struct Worker {
     meter: Meter,
@@ -28,6 +31,8 @@ pub struct Worker {
     writer: BufWriter<UnixStream>,
     /// How many bytes of a file are yet to be poured.
     owed: u64,
+    /// Whether the present task has a time limit.
+    is_timed: bool,
 }
 
 /// A task's id, attempt and slots; its call; the size of each of its reads; its values, if they have come with it;
@@ -141,6 +146,7 @@ impl Worker {
             reader: BufReader::new(socket()?),
             writer: BufWriter::new(socket()?),
             owed: 0,
+            is_timed: false,
             meter: Meter::default(),
         };
         worker.tell(&ToWorker::Hello { version: INTERPRETER_VERSION })?;
@@ -149,26 +155,34 @@ impl Worker {
         Ok(worker)
     }
 
-    /// `None` if the worker has hung up.
-    fn next<'py>(&mut self, python: Python<'py>) -> PyResult<Option<Task<'py>>> {
-        let next = python.detach(|| {
+    /// `None` if the worker has hung up. It calls `when_idle` if it has to wait for long.
+    fn next<'py>(&mut self, when_idle: Bound<'py, PyAny>) -> PyResult<Option<Task<'py>>> {
+        let python = when_idle.py();
+        let is_idle = python.detach(|| {
             self.writer.flush()?;
             // Asleep in `read`, it would also be woken when the worker takes what it has just written.
-            if self.reader.buffer().is_empty() {
-                let _ = poll(
-                    &mut [PollFd::new(self.reader.get_ref().as_fd(), PollFlags::POLLIN)],
-                    PollTimeout::NONE,
-                );
-            }
-            if self.reader.fill_buf()?.is_empty() { Ok(None) } else { self.hear().map(Some) }
+            let line = PollFd::new(self.reader.get_ref().as_fd(), PollFlags::POLLIN);
+            io::Result::Ok(self.reader.buffer().is_empty() && poll(&mut [line], IDLE_MS) == Ok(0))
         });
+        if is_idle? {
+            when_idle.call0()?;
+        }
+        let next = python
+            .detach(|| if self.reader.fill_buf()?.is_empty() { Ok(None) } else { self.hear().map(Some) });
         match next? {
-            Some(ToInterpreter::Run { id, attempt, slots, call, sizes, values, format }) => {
+            Some(ToInterpreter::Run { id, attempt, slots, call, sizes, values, format, is_timed }) => {
+                self.is_timed = is_timed;
                 let values = values.map(|all| all.iter().map(|value| PyBytes::new(python, value)).collect());
                 Ok(Some((id.into(), attempt, slots, PyBytes::new(python, &call), sizes, values, format.0)))
             }
             _ => Ok(None),
         }
+    }
+
+    /// Starts or stops the clock of the task's time limit, if it has one.
+    fn set_clock(&mut self, runs: bool) -> io::Result<()> {
+        let news = if runs { ToWorker::Begins } else { ToWorker::TidiesUp };
+        if self.is_timed { self.tell(&news).and_then(|()| self.writer.flush()) } else { Ok(()) }
     }
 
     /// Each is `bytes`, or what `receive` makes of a file of that size on the hatch.

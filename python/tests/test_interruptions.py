@@ -199,3 +199,19 @@ def test_a_child_that_is_forked_while_a_result_is_loaded_gets_its_own_results(cl
     """
     with program(source) as process:
         assert process.communicate() == ("Slow\n0 Slow\n", "")
+
+
+def test_forked_children_read_their_own_results_after_the_job_has_gone(cluster):
+    source = """
+        import os, warnings, tablestack
+        warnings.simplefilter("ignore")
+        tablestack.futures._SPOOLED_BYTES = 1
+        with tablestack.Client().executor() as executor:
+            futures = [executor.submit(lambda n: bytes([n]) * 100_000, n) for n in range(200)]
+        for first in range(8):
+            if os.fork() == 0:
+                os._exit(any(futures[n].result() != bytes([n]) * 100_000 for n in range(first, 200, 3)))
+        print(sum(os.wait()[1] for _ in range(8)))
+    """
+    with program(source) as process:
+        assert process.communicate() == ("0\n", "")

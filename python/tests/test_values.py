@@ -5,6 +5,7 @@ import mmap
 import os
 import pickle
 import resource
+import contextlib
 import subprocess
 import sys
 import time
@@ -358,7 +359,9 @@ def test_a_result_is_passed_on_though_the_kernel_calls_its_file_busy(executor):
 def test_the_result_of_a_function_that_has_spawned_is_not_freed(cluster, executor):
     def parent():
         task = tablestack.current_task()
-        child = task.spawn(lambda value, _: len(value[1]), tablestack.TaskId(task.id), tablestack.TaskId("gate"))
+        child = task.spawn(
+            lambda value, _: len(value[1]), tablestack.TaskId(task.id), tablestack.TaskId("gate")
+        )
         return child, bytes(300_000)
 
     child, _ = executor.submit(parent).result()
@@ -369,3 +372,41 @@ def test_the_result_of_a_function_that_has_spawned_is_not_freed(cluster, executo
     executor._native.stop_releasing()
     executor.options(id="gate").submit(int)
     assert executor.future(child).result() == 300_000
+
+
+def test_a_time_limit_does_not_count_the_loading_of_a_call(executor):
+    class SlowToLoad:
+        def __reduce__(self):
+            return time.sleep, (3,)
+
+    assert executor.options(timeout_s=2).submit(str, SlowToLoad()).result() == "None"
+
+
+def test_a_time_limit_does_not_count_the_freeing_of_a_calls_arguments(executor):
+    class SlowToFree:
+        def __del__(self, submitter=os.getpid()):  # noqa: B008
+            time.sleep(0 if os.getpid() == submitter else 3)
+
+    assert executor.options(timeout_s=2).submit(bool, SlowToFree()).result()
+
+
+def test_a_time_limit_covers_the_processes_that_a_function_leaves(executor):
+    future = executor.options(timeout_s=1).submit(lambda: subprocess.Popen(["sleep", "30"]).pid)
+    assert "timed out after 1 s" in str(future.exception())
+
+
+def test_an_idle_interpreter_lets_go_of_its_last_arguments(lone):
+    def memory_files(interpreter):
+        links = []
+        for descriptor in os.scandir(f"/proc/{interpreter}/fd"):
+            with contextlib.suppress(FileNotFoundError):
+                links.append(os.readlink(descriptor))
+        return [link for link in links if "memfd:" in link]
+
+    array = numpy.ones(1_000_000)
+    with lone.executor() as executor:
+        *_, (interpreter, held) = executor.map(
+            lambda n: (it := os.getpid(), array[n] and memory_files(it)), range(3)
+        )
+    assert held
+    until(lambda: not memory_files(interpreter))

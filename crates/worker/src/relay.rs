@@ -3,7 +3,7 @@
 //! An interpreter serves one job. If many jobs' tasks went strictly in the order of their arrival, each would find its
 //! job's interpreter gone, and start another.
 
-use crate::turns::Turns;
+use crate::turns::{Claim, Turns};
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -47,14 +47,14 @@ impl Relay {
     }
 
     /// A task that `takes_large` values goes ahead of its job's others, while those values are still on the shelf.
-    pub async fn take(&self, job: JobId, slots: u32, takes_large: bool) -> Turn {
-        let (pass, passed) = oneshot::channel();
+    pub async fn take(&self, job: JobId, claim: Claim, takes_large: bool) -> Turn {
+        let ((pass, passed), slots) = (oneshot::channel(), claim.slots);
         let waiter = Waiter(self, (job, slots, !takes_large, self.arrivals.fetch_add(1, Ordering::Relaxed)));
         self.waiting().insert(waiter.1, pass);
         tokio::select! {
             biased;
             Ok(turn) = passed => turn,
-            permit = self.turns.take(slots) => Turn { _permit: permit, job, slots, since: Instant::now() },
+            permit = self.turns.take(claim) => Turn { _permit: permit, job, slots, since: Instant::now() },
         }
     }
 
@@ -81,11 +81,15 @@ mod tests {
     use super::*;
     use futures::future::join_all;
 
+    fn narrow() -> Claim {
+        Claim { slots: 1, ..Claim::default() }
+    }
+
     #[tokio::test(start_paused = true)]
     async fn a_jobs_tasks_follow_one_another_until_their_slice_ends() {
         let (relay, order) = (Relay::new(NonZeroU32::MIN), Mutex::new(Vec::new()));
         let run = async |job| {
-            let turn = relay.take(JobId(job), 1, false).await;
+            let turn = relay.take(JobId(job), narrow(), false).await;
             order.lock().unwrap().push(job);
             tokio::time::sleep(SLICE * 2 / 5).await;
             relay.pass_on(turn);
@@ -99,7 +103,7 @@ mod tests {
     async fn a_task_that_takes_large_values_goes_first_but_not_for_ever() {
         let (relay, order) = (Relay::new(NonZeroU32::MIN), Mutex::new(Vec::new()));
         let run = async |number| {
-            let turn = relay.take(JobId(1), 1, number >= 2).await;
+            let turn = relay.take(JobId(1), narrow(), number >= 2).await;
             order.lock().unwrap().push(number);
             tokio::time::sleep(SLICE * 2 / 5).await;
             relay.pass_on(turn);

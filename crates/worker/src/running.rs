@@ -123,7 +123,11 @@ impl Task for Running {
     }
 
     fn awaits_turn(&self) -> bool {
-        self.programs.as_deref().is_some_and(Programs::await_turn)
+        self.programs.as_deref().is_some_and(|it| it.standing.waits.load(Ordering::Relaxed))
+    }
+
+    fn stays_for_turn(&self) -> bool {
+        self.programs.as_deref().is_some_and(|it| it.standing.stays.load(Ordering::Relaxed))
     }
 
     fn hold(&mut self) {

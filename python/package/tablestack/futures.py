@@ -8,7 +8,7 @@ import concurrent.futures
 import contextlib
 import functools
 import logging
-import os
+import mmap
 import pickle
 import queue
 import tempfile
@@ -16,7 +16,7 @@ import threading
 import time
 import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import TYPE_CHECKING, Any, NoReturn, TypeVar
+from typing import IO, TYPE_CHECKING, Any, NoReturn, TypeVar
 
 from . import _native
 from .calls import Described, taken_id
@@ -39,21 +39,27 @@ class _Spool:
     """Keeps the large values that nobody had read when their job was removed. Together they may not fit in memory."""
 
     def __init__(self) -> None:
-        self._file, self._lock = tempfile.SpooledTemporaryFile(_SPOOLED_BYTES), threading.Lock()
-        weakref.finalize(self, self._file.close).atexit = False
+        self._room = _SPOOLED_BYTES
+
+    @functools.cached_property
+    def _file(self) -> IO[bytes]:
+        weakref.finalize(self, (file := tempfile.TemporaryFile()).close).atexit = False
+        return file
 
     def keep(self, value: bytes) -> Callable[[], bytes]:
         """Returns what reads it back."""
-        with self._lock:
-            start = self._file.seek(0, os.SEEK_END)
-            self._file.write(value)
-            self._file.flush()
-        return functools.partial(self._read, start, len(value))
+        if len(value) <= self._room:
+            self._room -= len(value)
+            return lambda: value
+        start = self._file.tell()
+        self._file.write(value)
+        self._file.flush()
+        return functools.partial(self._read, start, start + len(value))
 
-    def _read(self, start: int, size: int) -> bytes:
-        with self._lock:
-            self._file.seek(start)
-            return self._file.read(size)
+    def _read(self, start: int, end: int) -> bytes:
+        """Threads and forked children share the file's position, so it uses none."""
+        with mmap.mmap(self._file.fileno(), end, access=mmap.ACCESS_READ) as mapped:
+            return mapped[start:]
 
 
 class _Unfetched:

@@ -184,7 +184,7 @@ class _Interpreter:
         self._in_use: object = None
 
     def serve(self) -> None:
-        while (next_task := self._worker.next()) is not None:
+        while (next_task := self._worker.next(self._loader.forget)) is not None:
             began = time.monotonic()
             error, value = self._run(next_task)
             if error is not None and self._baseline.has_lost_folder():
@@ -224,7 +224,7 @@ class _Interpreter:
             # The function has forked, and only its parent may speak for it.
             self._log.flush()
             os._exit(1 if error else 0)
-        for step in self._run_exit_hooks, self._save_what_is_open:
+        for step in self._run_exit_hooks, lambda: self._set_clock(runs=False), self._save_what_is_open:
             try:
                 step()
             except BaseException as raised:
@@ -257,6 +257,7 @@ class _Interpreter:
         del load
         self._hooks.adopt_package_of(function)
         self._threads.watch()
+        self._set_clock(runs=True)
         if format < 14:
             value: bytes | int = pickling.dump_in_one_pickle(function(*args, **kwargs))
         else:
@@ -268,6 +269,10 @@ class _Interpreter:
         self._threads.require_none_died()
         task.require_no_forked_use()
         return value
+
+    def _set_clock(self, runs: bool) -> None:
+        with task.lock:
+            self._worker.set_clock(runs)
 
     def _file_for_result(self) -> IO[bytes] | None:
         """A file in the worker's memory, if it has one to give, and this process can fill it."""

@@ -28,6 +28,11 @@ class Loader:
         # The constants in the last task's arguments and arrays, with their bytes if the task before it had them too.
         self._last: dict[bytes, buffers.Source | None] = {}
 
+    def forget(self) -> None:
+        """An idle interpreter may never get another task, and the worker's cache does not count what it keeps."""
+        self._last = {}
+        self._function.cache_clear()
+
     def constant(self, id: bytes) -> bytes:
         return buffers.view(*self._worker.constants([id], self._receive))[:]
 

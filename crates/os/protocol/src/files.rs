@@ -263,11 +263,6 @@ impl Node {
         [self.displaced(), self.first_displaced()].contains(&Some(job))
     }
 
-    /// Whether it is a file, and no untouched output of `job`.
-    pub fn is_file_of_other_than(&self, job: JobId) -> bool {
-        !self.is_directory() && (self.is_users() || self.last_job() != Some(job))
-    }
-
     /// Whether it is a file or an output folder that a task has made, and no user has touched.
     pub fn is_output(&self) -> bool {
         !self.is_users() && (!self.is_directory() || self.sealed().is_some())

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
 /// Raise this whenever these messages change.
-pub const INTERPRETER_VERSION: u32 = 10;
+pub const INTERPRETER_VERSION: u32 = 11;
 /// The longest frame that a worker accepts. A function may have taken over its interpreter, so lengths are not trusted.
 pub const MAX_MESSAGE_FRAME: usize = 2 * MAX_NAMED_TASK_BYTES;
 
@@ -82,6 +82,8 @@ pub enum ToInterpreter {
         values: Option<Vec<Bytes>>,
         /// The cluster's. Any release that knows it must be able to load the result.
         format: Format,
+        /// Whether the function has a time limit, so that the worker must hear when it [begins](ToWorker::Begins).
+        is_timed: bool,
     },
     /// So many bytes follow.
     Bytes(u64),
@@ -142,6 +144,10 @@ pub enum ToWorker {
     MakeDirectory(Path),
     /// Is answered with an empty file for the task's value, or with no bytes.
     AskForFile,
+    /// The call is loaded, and its function is about to run.
+    Begins,
+    /// The function has ended, with its threads and hooks. To free its arguments may take as long as to load them.
+    TidiesUp,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

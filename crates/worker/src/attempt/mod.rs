@@ -27,6 +27,7 @@ use crate::outfit::Gpus;
 use crate::piece::Piece;
 use crate::sandbox::{GPU_VARIABLES, MEMORY_VARIABLE, Sandbox, SandboxError, Sandboxes, Watchdog};
 use crate::transfers::Transfers;
+use crate::turns::{Claim, Standing};
 use crate::watchdogs::Watchdogs;
 use effects::Draft;
 use futures::FutureExt;
@@ -37,7 +38,7 @@ use std::fmt::Display;
 use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 use stopwatch::{Reading, Stopwatch};
 use tablestack_client::{Client, Error};
@@ -82,16 +83,12 @@ pub struct Programs {
     session: SessionId,
     lease_id: LeaseId,
     log: Arc<LiveLog>,
-    awaits_turn: Arc<AtomicBool>,
+    pub standing: Arc<Standing>,
 }
 
 impl Programs {
     pub fn are_running(&self) -> bool {
         self.workshop.watchdogs.is_watching(self.session, self.lease_id)
-    }
-
-    pub fn await_turn(&self) -> bool {
-        self.awaits_turn.load(Relaxed)
     }
 
     /// Reports `ending` once nothing is left of the programs. The attempt must have dropped them.
@@ -116,7 +113,7 @@ pub struct Attempt {
     writes_while_working: bool,
     /// The built-in kinds have none.
     live_log: Option<Arc<LiveLog>>,
-    awaits_turn: Option<Arc<AtomicBool>>,
+    standing: Option<Arc<Standing>>,
     /// Set once the work has begun.
     stopwatch: Option<Stopwatch>,
     /// Set once it has vacated its slots.
@@ -201,7 +198,7 @@ impl Attempt {
             draft: Draft::default(),
             writes_while_working: false,
             live_log: None,
-            awaits_turn: None,
+            standing: None,
             stopwatch: None,
             worked: None,
             length: Duration::ZERO,
@@ -226,11 +223,15 @@ impl Attempt {
     }
 
     /// Waits for a [turn](crate::turns). Meanwhile the worker may return the task.
-    pub async fn await_turn<T>(&self, turn: impl Future<Output = T>) -> T {
-        self.awaits_turn.iter().for_each(|flag| flag.store(true, Relaxed));
-        let turn = turn.await;
-        self.awaits_turn.iter().for_each(|flag| flag.store(false, Relaxed));
-        turn
+    pub fn claim(&self) -> Claim {
+        let Assignment { slots, priority, .. } = self.assignment;
+        Claim { slots, priority, standing: self.standing.clone().unwrap_or_default() }
+    }
+
+    /// Keeps the room of its `disk_mb` free, until the answer is dropped.
+    pub fn promise_room(&self) -> Option<Box<dyn Send + Sync>> {
+        let megabytes = Some(self.assignment.needs.amounts.disk_mb).filter(|&it| it > 0)?;
+        Some(self.workshop.host.settings.sandboxes.as_ref()?.promise_room(megabytes))
     }
 
     /// Notes that the task's own work begins now.
@@ -305,8 +306,8 @@ impl Attempt {
         let (workshop, session) = (self.workshop.clone(), self.session_proof.session);
         let log = Arc::new(LiveLog::new(workshop.clone(), self.partition, self.proof()));
         self.live_log = Some(log.clone());
-        let awaits_turn = self.awaits_turn.insert(Arc::default()).clone();
-        Programs { workshop, session, lease_id: self.assignment.lease_id, log, awaits_turn }
+        let standing = self.standing.insert(Arc::default()).clone();
+        Programs { workshop, session, lease_id: self.assignment.lease_id, log, standing }
     }
 
     async fn run_on_probation(&mut self, probation: Probation) -> Result<Outcome, AttemptError> {

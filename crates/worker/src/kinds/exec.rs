@@ -125,7 +125,7 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
         displaced: old_outputs.last_job(),
         executable: None,
         first_displaced: None,
-        folder_files: Some(folders.iter().map(|folder| folder.count_files(job)).sum()),
+        folder_files: None,
         exported: None,
     };
     for product in &products {
@@ -148,7 +148,8 @@ async fn run_in_sandbox(
     let kept = KeptInputs::of(attempt, &inputs);
     kept.require_spared(outputs.iter().map(|(_, path)| path))?;
     let host = attempt.host();
-    let _turn = attempt.await_turn(host.programs.take(attempt.assignment.slots)).await;
+    let _turn = host.programs.take(attempt.claim()).await;
+    let _room = attempt.promise_room();
     let mut sandbox = attempt.open_sandbox().await?;
     program_inputs::give(attempt, &mut *sandbox, inputs).await?;
     execute(attempt, &mut *sandbox, command).await?;

@@ -18,7 +18,7 @@ use tablestack_client::files::Entry;
 use tablestack_client::{Client, Error};
 use tablestack_protocol::files::{FileError, FileOp, Node, Sight, VersionId};
 use tablestack_protocol::outside::Url;
-use tablestack_protocol::{Format, Inode, JobId, Path, Time, exchange};
+use tablestack_protocol::{Format, Inode, Path, Time, exchange};
 
 /// How many directories are listed at a time.
 const WINDOW: usize = 16;
@@ -114,11 +114,6 @@ impl InputFolder {
             true => expect_tree(attempt, &self.path, &self.tree).await,
             false => Ok(()),
         }
-    }
-
-    /// See [`Imprint::folder_files`](tablestack_protocol::seals::Imprint::folder_files).
-    pub fn count_files(&self, job: JobId) -> u32 {
-        self.tree.values().filter(|node| node.is_file_of_other_than(job)).count() as u32
     }
 
     /// Like [`expect`](Self::expect), for a program that has run. The commit expects clients' new files too.

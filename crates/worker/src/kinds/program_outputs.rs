@@ -52,7 +52,8 @@ async fn save_all(
     let displaced = Box::pin(copies::make_way(attempt, &items, has_claims)).await?;
     attempt.make_room(sizes.iter().copied()).await;
     let has_own_disk = attempt.assignment.needs.amounts.disk_mb > 0;
-    if has_own_disk || sizes.iter().fold(0, |sum: u64, &size| sum.saturating_add(size)) <= BRIEF_BYTES {
+    let is_brief = sizes.iter().fold(0, |sum: u64, &size| sum.saturating_add(size)) <= BRIEF_BYTES;
+    if has_own_disk || is_brief && !sandbox.is_cramped() {
         attempt.vacate();
     }
     let mut products = Vec::with_capacity(items.len());

@@ -23,6 +23,10 @@ use tokio::time::{Instant, timeout};
 
 /// An interpreter stays warm after a task that has asked for memory only if the task used no more than this.
 const WARM_BYTES: u64 = 256 << 20;
+/// A call with a time limit has that long, and this much more, to be loaded with its imports. Likewise to be freed.
+const LOADING: Duration = Duration::from_secs(300);
+/// An interpreter has this long to exit, even if its function has used up its time.
+const LEAST_EXIT: Duration = Duration::from_secs(2);
 
 pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Result<Outcome, AttemptError> {
     let host = attempt.host();
@@ -38,7 +42,11 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
     };
     let Assignment { job, id, attempt: number, slots, inputs, .. } = &attempt.assignment;
     let takes_large = early.is_none() && !preface.takes.is_empty();
-    let turn = Box::pin(attempt.await_turn(interpreters.turns.take(*job, *slots, takes_large))).await;
+    let turn = Box::pin(interpreters.turns.take(*job, attempt.claim(), takes_large)).await;
+    let room = attempt.promise_room();
+    if room.is_some() {
+        sandboxes.keep_promises().await;
+    }
     let sizes = inputs.iter().map(|input| input.content.size()).collect();
     let task = ToInterpreter::Run {
         id: id.clone(),
@@ -48,6 +56,7 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
         sizes,
         values: early,
         format: Format::agreed(),
+        is_timed: preface.timeout.is_some(),
     };
     let mut interpreter = interpreters.assign(&**sandboxes, attempt, &task, arrived_at).await?;
     attempt.follow(interpreter.printout.clone());
@@ -75,7 +84,7 @@ pub async fn run(attempt: &mut Attempt, call: Bytes, temporary: Vec<Path>) -> Re
     Ok(outcome(attempt, error, value))
 }
 
-/// Returns the function's error, if it has raised. Its time `limit` does not count the waits for its values.
+/// Returns the function's error, if it has raised. Its time `limit` counts from when the call is loaded.
 async fn serve<'a>(
     attempt: &mut Attempt,
     interpreter: &mut Interpreter,
@@ -83,11 +92,11 @@ async fn serve<'a>(
     values: Values<'a>,
     limit: Option<Duration>,
 ) -> Result<(Option<String>, Returned<'a>, Sequel), AttemptError> {
-    let (began, mut waited, mut mapped) = (Instant::now(), Duration::ZERO, Vec::new());
-    let mut file = None;
+    let (began, mut mapped, mut file) = (Instant::now(), Vec::new(), None);
+    let mut clock = limit.map(|limit| Clock { limit, since: began, phase: Phase::Loading });
     loop {
-        let heard = match limit {
-            Some(limit) => Box::pin(hear_within(interpreter, limit, began + waited)).await,
+        let heard = match clock {
+            Some(clock) => Box::pin(clock.hear(interpreter)).await,
             None => interpreter.hear().await,
         };
         match heard {
@@ -98,7 +107,7 @@ async fn serve<'a>(
                 let (has_raised, wait) = (error.is_some(), signal_wait(began.elapsed(), handles_sigterm));
                 let returned = values.take(attempt, interpreter, size, file.filter(|_| is_in_file)).await?;
                 let mut settled = match sequel {
-                    Sequel::Exits => match Box::pin(interpreter.await_exit()).await {
+                    Sequel::Exits => match Box::pin(await_exit(interpreter, clock)).await {
                         Err(AttemptError::Failed(_)) if has_raised => Ok(()),
                         exited => exited,
                     },
@@ -115,12 +124,14 @@ async fn serve<'a>(
                 keep_log(attempt, interpreter, has_raised || settled.is_err());
                 return settled.map(|()| (error, returned, if must_go { Sequel::IsSpent } else { sequel }));
             }
+            Ok(ToWorker::Begins) => clock.iter_mut().for_each(Clock::begin),
+            Ok(ToWorker::TidiesUp) => clock.iter_mut().for_each(Clock::stop),
             Ok(ToWorker::AskForFile) => file = Box::pin(values.lend_file(attempt, interpreter)).await?,
             Ok(ToWorker::Get(names)) => {
                 let asked_at = Instant::now();
                 Box::pin(values.send(attempt, interpreter, &mut mapped, &names)).await?;
                 attempt.note_values(&names).await?;
-                waited += asked_at.elapsed();
+                clock.iter_mut().for_each(|clock| clock.since += asked_at.elapsed());
             }
             Ok(request) => Box::pin(fulfil(attempt, interpreter, opened, request)).await?,
             Err(
@@ -134,16 +145,74 @@ async fn serve<'a>(
     }
 }
 
-async fn hear_within(
-    interpreter: &mut Interpreter,
+#[derive(Clone, Copy)]
+struct Clock {
     limit: Duration,
     since: Instant,
-) -> Result<ToWorker, AttemptError> {
-    match timeout(limit.saturating_sub(since.elapsed()), interpreter.hear()).await {
-        Ok(Ok(request)) if since.elapsed() <= limit || matches!(request, ToWorker::End { .. }) => Ok(request),
-        Ok(Err(error)) => Err(error),
-        _ => Err(AttemptError::Failed(format!("the function timed out after {} s", limit.as_secs_f64()))),
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Loading,
+    Running,
+    /// With the time that the function has left over.
+    Tidying(Duration),
+}
+
+impl Clock {
+    fn begin(&mut self) {
+        if self.phase == Phase::Loading {
+            (self.phase, self.since) = (Phase::Running, Instant::now());
+        }
     }
+
+    fn stop(&mut self) {
+        if self.phase == Phase::Running {
+            (self.phase, self.since) = (Phase::Tidying(self.left()), Instant::now());
+        }
+    }
+
+    fn allowed(self) -> Duration {
+        if self.phase == Phase::Running { self.limit } else { self.limit.saturating_add(LOADING) }
+    }
+
+    fn left(self) -> Duration {
+        self.allowed().saturating_sub(self.since.elapsed())
+    }
+
+    async fn hear(self, interpreter: &mut Interpreter) -> Result<ToWorker, AttemptError> {
+        match timeout(self.left(), interpreter.hear()).await {
+            Ok(Ok(request))
+                if !self.left().is_zero() || matches!(request, ToWorker::End { .. } | ToWorker::TidiesUp) =>
+            {
+                Ok(request)
+            }
+            Ok(Err(error)) => Err(error),
+            _ => {
+                let what = match self.phase {
+                    Phase::Loading => "loading the function",
+                    Phase::Running => "the function",
+                    Phase::Tidying(_) => "freeing the function's objects",
+                };
+                Err(AttemptError::Failed(format!(
+                    "{what} timed out after {} s",
+                    self.allowed().as_secs_f64()
+                )))
+            }
+        }
+    }
+}
+
+async fn await_exit(interpreter: &mut Interpreter, clock: Option<Clock>) -> Result<(), AttemptError> {
+    let Some(clock) = clock else { return interpreter.await_exit().await };
+    let left = if let Phase::Tidying(left) = clock.phase { left } else { Duration::ZERO };
+    timeout(left.max(LEAST_EXIT), interpreter.await_exit()).await.unwrap_or_else(|_| {
+        Err(AttemptError::Failed(format!(
+            "the function returned, but timed out after {} s with its processes or its open files unfinished",
+            clock.limit.as_secs_f64()
+        )))
+    })
 }
 
 /// Whether an idle interpreter could keep what its task has held, and what the next task will be given.

@@ -7,7 +7,7 @@
 //! Tasks of another kind could use the other slots, but only a lease tells the worker that there are any. So it widens
 //! again by steps, until it is crowded once more.
 
-use super::session::Session;
+use super::session::{Queued, Session};
 use super::{Ledger, Task};
 use std::time::Duration;
 use tokio::time::Instant;
@@ -52,7 +52,9 @@ impl<T: Task> Ledger<T> {
         let at_work = busy - queue.iter().map(|it| u64::from(it.slots)).sum::<u64>();
 
         let mut is_crowded = false;
-        for task in queue.iter().filter(|it| it.waited >= TURN_PATIENCE || Some(it.priority) < most_urgent) {
+        let must_go =
+            |it: &&Queued| !it.stays && (it.waited >= TURN_PATIENCE || Some(it.priority) < most_urgent);
+        for task in queue.iter().filter(must_go) {
             self.session(task.session).into_iter().for_each(|session| session.give_back(task.lease_id));
             is_crowded = true;
         }

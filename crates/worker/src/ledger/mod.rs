@@ -69,6 +69,10 @@ pub trait Task {
     fn can_be_held(&self) -> bool;
     /// Whether it waits for a [turn](crate::turns), and so has not begun its work.
     fn awaits_turn(&self) -> bool;
+    /// Whether it is the wide task that [stays](crate::turns), however long it waits.
+    fn stays_for_turn(&self) -> bool {
+        false
+    }
     /// Pauses the task until it is resumed.
     fn hold(&mut self);
     fn resume(&mut self);

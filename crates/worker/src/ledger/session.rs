@@ -94,6 +94,7 @@ pub struct Queued {
     pub lease_id: LeaseId,
     pub slots: u32,
     pub priority: i8,
+    pub stays: bool,
     pub waited: Duration,
 }
 
@@ -356,8 +357,9 @@ impl<T: Task> Session<T> {
 
     pub fn awaiting_turns(&self, now: Instant) -> impl Iterator<Item = Queued> {
         let waiting = self.running.iter().filter(|(_, started)| started.task.awaits_turn());
-        waiting.filter_map(move |(&lease_id, &Started { slots, priority, since, .. })| {
-            Some(Queued { session: self.id, lease_id, slots, priority, waited: now - since? })
+        waiting.filter_map(move |(&lease_id, &Started { slots, priority, since, ref task, .. })| {
+            let stays = task.stays_for_turn();
+            Some(Queued { session: self.id, lease_id, slots, priority, stays, waited: now - since? })
         })
     }
 

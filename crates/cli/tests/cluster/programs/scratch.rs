@@ -2,8 +2,8 @@
 
 use super::{error, log, script};
 use crate::driving::Background;
-use crate::harness::{Cluster, eventually, report_untested};
-use serde_json::json;
+use crate::harness::{Cluster, eventually, noise, report_untested};
+use serde_json::{Value, json};
 use std::fs;
 use std::process::{Command, Stdio};
 
@@ -30,6 +30,41 @@ fn with_disk(mount: &str, flags: &str) -> Option<(Cluster, Background)> {
     let worker = Background::start(&mut after_mounting(&format!("exec $0 worker --scratch $1 {flags}")));
     cluster.run(&["exec", "true"]).ok();
     Some((cluster, worker))
+}
+
+fn with_100_mib(flags: &str) -> Option<(Cluster, Background)> {
+    with_disk("mount -t tmpfs -o size=100m none $1", flags)
+}
+
+fn needing(disk_mb: u32, mut task: Value) -> Value {
+    task["disk_mb"] = disk_mb.into();
+    task
+}
+
+#[test]
+fn a_program_waits_until_the_last_ones_files_have_left_a_small_disk() {
+    let Some((cluster, _worker)) = with_100_mib("--slots=1") else { return };
+    let work = "[ $(df --output=used . | tail -1) -lt 5000 ] && head -c 60000000 /dev/zero > work && head -c 8000000 work > o";
+    let task =
+        |number: u32| script(&number.to_string(), work, json!({"outputs": {"o": format!("/out/{number}")}}));
+    cluster.with_job("run", "array", (0..20).map(task)).ok();
+}
+
+#[test]
+fn the_room_of_disk_mb_is_free_of_the_cache_and_of_ended_tasks() {
+    let Some((cluster, _worker)) = with_100_mib("--slots=2") else { return };
+    cluster.put("/reference", &noise(1, 20_000_000));
+    cluster.with_job("run", "read", [script("read", "true", json!({"inputs": {"ref": "/reference"}}))]).ok();
+    cluster.run(&["exec", "--timeout=120", "--array=1-2", "sleep", "0.1"]).ok();
+    let litter = "seq 20000 | xargs touch; head -c 89000000 /dev/zero > work; seq 20001 40000 | xargs touch";
+    let check = "[ $(df --output=iused . | tail -1) -lt 1000 ] && ";
+    let task = |number: u32| {
+        needing(90, script(&number.to_string(), &format!("{check}({litter}) && [ -s work ]"), json!({})))
+    };
+    let mut tasks = Vec::from_iter((0..3).map(task));
+    tasks.push(needing(90, script("large", "head -c 89000000 /dev/zero > work", json!({}))));
+    tasks[0]["after"] = json!(["large"]);
+    cluster.with_job("run", "large", tasks).ok();
 }
 
 /// The disk fails to write the file, and is then well again. Linux drops the file's pages.

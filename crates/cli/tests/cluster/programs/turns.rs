@@ -3,10 +3,32 @@
 use super::{query, script};
 use crate::harness::{Cluster, eventually};
 use serde_json::json;
+use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
 
 const BARE: [&str; 3] = ["--stores=1", "--workers=0", "--partitions=2"];
+
+#[test]
+fn a_wide_program_keeps_its_place_for_a_turn() {
+    let cluster = Cluster::start(&BARE);
+    let _worker = cluster.start_worker(&["--slots=16", "--programs=2"]);
+    let [began, gate, order] = ["began", "gate", "order"].map(|name| cluster.path(name));
+    let wait = format!("touch {began}; until [ -e {gate} ]; do sleep 0.01; done");
+    cluster.with_job("submit", "first", [script("it", &wait, json!({}))]).ok();
+    eventually("the first program runs", || fs::exists(&began).unwrap());
+    let mut wide = script("it", &format!("echo wide >> {order}"), json!({}));
+    wide["slots"] = 2.into();
+    cluster.with_job("submit", "wide", [wide]).ok();
+    cluster.await_state("wide", "it", "running");
+    let narrow = |number: u32| script(&number.to_string(), &format!("echo narrow >> {order}"), json!({}));
+    cluster.with_job("submit", "narrow", (0..4).map(narrow)).ok();
+    // Longer than any other task may wait for its turn.
+    sleep(Duration::from_secs(4));
+    fs::write(gate, "").unwrap();
+    cluster.run(&["job", "wait", "narrow"]).ok();
+    assert!(fs::read_to_string(order).unwrap().starts_with("wide"));
+}
 
 #[test]
 fn a_worker_whose_tasks_are_held_is_not_idle() {
