@@ -13,4 +13,4 @@
 
 **Test.** `programs::scratch::an_input_that_the_disk_has_lost_is_given_to_no_later_program` and `an_output_that_the_disk_has_lost_is_not_saved`, on a real XFS. Both fail with the binary from before the fix.
 
-**Cost.** Every input that enters the cache is now written to the disk at once.
+**Cost.** Every input that enters the cache is now written to the disk at once. On a crowded machine, with debug builds in turn and btrfs, 100 programs with a new input of 2 MiB each took 0.68, 0.68 and 0.92 s before, and 0.58, 1.04 and 1.23 s after. 1,000 without inputs took 1.21, 1.27 and 1.98 s, and 0.96, 1.51 and 2.25 s.

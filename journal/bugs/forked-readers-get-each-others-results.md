@@ -8,4 +8,4 @@
 
 **Fix.** It is read through a map.
 
-**Test.** `test_interruptions.py::test_forked_children_read_their_own_results_after_the_job_has_gone`.
+**Test.** `test_interruptions.py::test_forked_children_read_their_own_results_after_the_job_has_gone`. It fails with the package from before the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** A submission fails if the job that it reads back still waits for its file. Python's `submit_file` also raises for a job that was cancelled before it was sealed.
 
-**Test.** `submitting::a_submitter_that_meets_a_cancellation_does_not_call_the_retried_job_saved`.
+**Test.** `submitting::a_submitter_that_meets_a_cancellation_does_not_call_the_retried_job_saved`, which fails with the binary from before the fix.

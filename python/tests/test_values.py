@@ -1,11 +1,11 @@
 """Large values: each reaches a worker once, and each task has its own copy."""
 
 import concurrent.futures
+import contextlib
 import mmap
 import os
 import pickle
 import resource
-import contextlib
 import subprocess
 import sys
 import time

@@ -34,7 +34,7 @@ fn a_wide_program_keeps_its_place_for_a_turn() {
 fn a_worker_whose_tasks_are_held_is_not_idle() {
     let cluster = Cluster::start(&BARE);
     cluster.with_job("submit", "long", [json!({"id": "it", "sim": {"sleep_ms": 600_000}})]).ok();
-    let mut worker = cluster.start_worker(&["--idle-exit=3"]);
+    let mut worker = cluster.start_worker(&["--idle-exit=3", "--drain=0.1"]);
     cluster.await_state("long", "it", "running");
     cluster.pause("store-1");
     // Its lease runs out, and then its idleness would.
