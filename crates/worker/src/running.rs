@@ -123,16 +123,20 @@ impl Task for Running {
     }
 
     fn awaits_turn(&self) -> bool {
-        self.programs.as_deref().is_some_and(Programs::await_turn)
+        self.programs.as_deref().is_some_and(|it| it.standing.waits.load(Ordering::Relaxed))
+    }
+
+    fn stays_for_turn(&self) -> bool {
+        self.programs.as_deref().is_some_and(|it| it.standing.stays.load(Ordering::Relaxed))
     }
 
     fn hold(&mut self) {
         self.set_held(true);
-        self.observed.iter().for_each(|observed| observed.0.stopped(&observed.1));
+        self.observed.iter().filter(|it| it.0.hears_of_holds()).for_each(|it| it.0.stopped(&it.1));
     }
 
     fn resume(&mut self) {
-        self.observed.iter().for_each(|observed| observed.0.started(&observed.1));
+        self.observed.iter().filter(|it| it.0.hears_of_holds()).for_each(|it| it.0.started(&it.1));
         self.set_held(false);
     }
 
@@ -153,7 +157,9 @@ impl Task for Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
-        if let Some((observer, lease)) = self.observed.as_deref().filter(|_| !self.is_held) {
+        if let Some((observer, lease)) =
+            self.observed.as_deref().filter(|it| !(self.is_held && it.0.hears_of_holds()))
+        {
             observer.stopped(lease);
         }
     }
