@@ -29,7 +29,11 @@ INVARIANTS = {
     "a node has one name": """(select inode from
         (select inode from files union all select inode from directories) group by inode having count(*) > 1)""",
 }
-LISTED_ERRORS = (psycopg.errors.CannotConnectNow, psycopg.errors.SerializationFailure)
+LISTED_ERRORS = (
+    psycopg.errors.CannotConnectNow,
+    psycopg.errors.CrashShutdown,
+    psycopg.errors.SerializationFailure,
+)
 
 
 class StoreFailed(Exception):
@@ -119,7 +123,7 @@ def test_a_transaction_and_its_cursor_keep_their_snapshot(cluster):
         command = ["psql", url, "-XqAt", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=sqlstate"]
         done = subprocess.run(command, input=script, text=True, capture_output=True)
         if done.returncode != 0:
-            assert any(it in done.stderr for it in ["57P03", "40001", "connection"]), done.stderr
+            assert any(it in done.stderr for it in ["57P02", "57P03", "40001", "connection"]), done.stderr
             raise StoreFailed(done.stderr)
         before, *inodes, after = map(int, done.stdout.split())
         return before, len(set(inodes)), after

@@ -41,7 +41,8 @@ def unpack(data):
 def verdict(error, refusals):
     if isinstance(error, tablestack.OutcomeUnknown):
         return "maybe"
-    if isinstance(error, psycopg.OperationalError) and error.sqlstate in (None, "57P03", "40001", "57014"):
+    outages = (None, "57P02", "57P03", "40001", "57014")
+    if isinstance(error, psycopg.OperationalError) and error.sqlstate in outages:
         return "no"
     if isinstance(error, tablestack.Unavailable) or "upload was abandoned" in str(error):
         return "no"

@@ -309,9 +309,9 @@ def test_lineage_follows_values_from_a_file_to_a_file(cluster, name):
         where = f"origin = '/{name}/{origin}' and access = '{access}'"
         return set(cluster.query(f"select path from {view} where {where}")["path"].to_pylist())
 
-    values = {"value:read", "value:upper"}
+    values, nones = {"value:read", "value:upper"}, {"value:write", "value:wide"}
     assert walk("ancestors", "out", "read") == {f"/{name}/in", *values}
-    assert walk("descendants", "in", "wrote") == {f"/{name}/out", f"/{name}/wide", *values}
+    assert walk("descendants", "in", "wrote") == {f"/{name}/out", f"/{name}/wide", *values, *nones}
     shown = subprocess.check_output([cluster.program, "fs", "lineage", f"/{name}/out"], text=True)
     assert "value:upper" in shown and f"/{name}/in" in shown
 

@@ -33,11 +33,17 @@ struct State {
     clients: usize,
     /// The files that queries have, which count among those.
     query_files: usize,
+    /// The same by credential, but for admins.
+    query_files_of: BTreeMap<Credential, usize>,
 }
+
+/// The queries of one credential may have at most so many times the files that they leave to others.
+const OWN_TO_LEFT: usize = 3;
 
 /// Files that queries have open on this store, until this is dropped.
 pub struct QueryFiles {
     count: usize,
+    owner: Option<Credential>,
     gate: Gate,
 }
 
@@ -157,15 +163,25 @@ impl Gate {
         self.state().check(credential, false)
     }
 
-    /// Counts files that are opened for a query of this role.
-    pub fn open_for_query(&self, role: Role, count: usize) -> Result<QueryFiles, Refusal> {
+    /// Counts files that are opened for a query of this role. A store of an earlier release does not name the `owner`.
+    pub fn open_for_query(
+        &self,
+        role: Role,
+        owner: Option<Credential>,
+        count: usize,
+    ) -> Result<QueryFiles, Refusal> {
         let (of_queries, of_all) = match role {
             Role::Admin | Role::Store => (Share::QUERIES, Share::CLIENTS),
             _ => (Share::QUERIES_BUT_ADMINS, Share::CLIENTS_BUT_ADMINS),
         };
         let mut state = self.state();
         let files = state.query_files;
-        if files + count > of_queries.at_most(usize::MAX)
+        let owner = owner.filter(|_| !matches!(role, Role::Admin | Role::Store));
+        let own = owner.map_or(0, |it| state.query_files_of.get(&it).unwrap_or(&0) + count);
+        if of_queries
+            .at_most(usize::MAX)
+            .checked_sub(files + count)
+            .is_none_or(|left| own > OWN_TO_LEFT * left)
             || state.clients + count > of_all.at_most(usize::MAX)
         {
             return Err(Refusal::Full(format!(
@@ -173,7 +189,8 @@ impl Gate {
             )));
         }
         (state.query_files, state.clients) = (files + count, state.clients + count);
-        Ok(QueryFiles { count, gate: self.clone() })
+        state.query_files_of.extend(owner.map(|it| (it, own)));
+        Ok(QueryFiles { count, owner, gate: self.clone() })
     }
 
     /// Lets in whoever shows a [password](Gate::password), unless it is wrong or its credential is refused.
@@ -243,6 +260,9 @@ impl QueryFiles {
 impl Drop for QueryFiles {
     fn drop(&mut self) {
         let mut state = self.gate.state();
+        if let Some((owner, own)) = self.owner.and_then(|it| state.query_files_of.remove_entry(&it)) {
+            state.query_files_of.extend((own > self.count).then(|| (owner, own - self.count)));
+        }
         state.query_files -= self.count;
         state.clients -= self.count;
     }

@@ -103,12 +103,16 @@ impl Holder {
         snapshots: &dyn Snapshots,
     ) -> Result<(), FrameError> {
         let mut request = self.receive(&mut connection).await?;
-        let (mut role, mut count) = (Role::Store, 2);
         // Only a detour, which takes two files, does not say whose it is.
-        if let Request::For(whose) = request {
-            (role, count, request) = (whose, 1, self.receive(&mut connection).await?);
+        let (role, owner, count) = match request {
+            Request::For(role) => (role, None, 1),
+            Request::ForCaller(caller) => (caller.role, Some(caller), 1),
+            _ => (Role::Store, None, 2),
+        };
+        if count == 1 {
+            request = self.receive(&mut connection).await?;
         }
-        let files = match self.gate.open_for_query(role, count) {
+        let files = match self.gate.open_for_query(role, owner, count) {
             Ok(files) => files,
             Err(_) if matches!(request, Request::Detour { .. }) => return Ok(()),
             Err(full) => {
@@ -207,7 +211,9 @@ impl Holder {
                 };
                 open.into_stream().boxed()
             }
-            Request::For(_) | Request::LetGo | Request::Detour { .. } => return Ok(Begun::Silent),
+            Request::For(_) | Request::ForCaller(_) | Request::LetGo | Request::Detour { .. } => {
+                return Ok(Begun::Silent);
+            }
             Request::Now => return Ok(Begun::Answer(codec::encode(&snapshots.now()))),
             Request::IsFull => {
                 let (used, limit) = snapshots.memory();

@@ -35,6 +35,12 @@ fn open_cursors_take_only_a_share_of_a_stores_files() {
     let open = fs::read_dir(format!("/proc/{}/fd", cluster.node("store-1").pid.unwrap())).unwrap().count();
     assert!(open < FILES / 2, "{open} files are open");
     cluster.session().await_rows("select count(id) from tasks", "200");
+    while let Ok(session) = cluster.try_session_with("observer.toml") {
+        sessions.push(session);
+    }
+    cluster.run(&["credentials", "issue", "observer", "other"]).ok();
+    let mut other = cluster.try_session_with("other.toml").unwrap();
+    assert_eq!(other.query("select count(id) from tasks where partition_id = 1 and id = 'none'"), "0");
     drop(sessions);
     eventually("an observer is served again", || {
         let session = cluster.try_session_with("observer.toml");

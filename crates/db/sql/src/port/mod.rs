@@ -168,7 +168,9 @@ impl Port {
     }
 
     fn files_for(&self, credential: Credential) -> PgWireResult<QueryFiles> {
-        self.gate.open_for_query(credential.role, RUNNER_FILES).map_err(|refusal| refuse("53300", refusal))
+        self.gate
+            .open_for_query(credential.role, Some(credential), RUNNER_FILES)
+            .map_err(|refusal| refuse("53300", refusal))
     }
 
     fn login(&self, challenge: Arc<Challenge>) -> PgWireResult<impl StartupHandler + use<>> {

@@ -10,6 +10,7 @@ use crate::sync::lock;
 use bytes::Bytes;
 use futures::future::join_all;
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 use tablestack_driver::{Driver, Options};
@@ -46,8 +47,6 @@ pub struct Cluster {
     pub limits: Limits,
     pub(super) peers: Arc<Peers>,
     driver: OnceCell<Driver>,
-    /// Whose session a runner serves. It serves one at a time.
-    caller: Mutex<Option<Credential>>,
     leaders: Mutex<BTreeMap<PartitionId, NodeId>>,
     /// How many unsure saves each partition is known to have had.
     unsure_saves: Mutex<BTreeMap<PartitionId, UnsureSaves>>,
@@ -82,7 +81,6 @@ impl Cluster {
             first_addresses: map.members().map(|(_, store)| store.address.clone()).collect(),
             limits,
             driver: OnceCell::new(),
-            caller: Mutex::default(),
             leaders: Mutex::default(),
             unsure_saves: Mutex::default(),
             lately_unsure: Mutex::default(),
@@ -105,9 +103,9 @@ impl Cluster {
         despite_stalls(&self.peers.home_silences, attempt).await
     }
 
+    /// A runner serves one session at a time.
     pub(crate) fn work_for(&self, caller: Credential) {
-        self.peers.work_for(caller.role);
-        *lock(&self.caller) = Some(caller);
+        self.peers.work_for(caller);
     }
 
     /// Has `events` say what the session's caller has done, or was refused. That must not make the statement fail.
@@ -121,7 +119,7 @@ impl Cluster {
     }
 
     pub(crate) fn caller(&self) -> Option<Credential> {
-        *lock(&self.caller)
+        self.peers.caller()
     }
 
     pub(crate) fn dialer(&self) -> &Dialer {
@@ -172,6 +170,7 @@ impl Cluster {
         let mut line = self.peers.send(self.home, &Request::Open).await.map_err(lost)?;
         let (epoch, map) = codec::decode(&line.answer().await.map_err(lost)?).map_err(Error::execution)?;
         self.peers.dialer.learn(&map);
+        self.peers.may_name_caller.store(map.format().has::<15>(), Relaxed);
         Ok(Arc::new(Cut {
             epoch,
             map: Arc::new(map),

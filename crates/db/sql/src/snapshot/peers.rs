@@ -9,11 +9,11 @@ use crate::error::Error;
 use crate::sync::lock;
 use bytes::Bytes;
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tablestack_net::{Connection, Service};
-use tablestack_wire::roles::Role;
+use tablestack_wire::roles::{Credential, Role};
 use tablestack_wire::{NodeId, PartitionId, Refusal};
 use tokio::time::{Instant, timeout};
 
@@ -57,7 +57,9 @@ pub struct Peers {
     idle_limit: Duration,
     parked: Mutex<BTreeMap<NodeId, Vec<Parked>>>,
     /// Whose queries the lines are for.
-    role: Mutex<Role>,
+    caller: Mutex<Option<Credential>>,
+    /// Whether the other stores know `ForCaller`.
+    pub may_name_caller: AtomicBool,
 }
 
 struct Parked {
@@ -73,7 +75,7 @@ pub struct Line {
     /// Whether its store has said that it works on the rows of the latest request.
     is_toiling: bool,
     reads_rows: bool,
-    role: Role,
+    caller: Option<Credential>,
     peers: Arc<Peers>,
 }
 
@@ -85,24 +87,25 @@ impl Peers {
             home_silences: AtomicU64::new(0),
             idle_limit,
             parked: Mutex::default(),
-            role: Mutex::new(Role::Store),
+            caller: Mutex::default(),
+            may_name_caller: AtomicBool::new(false),
         }
     }
 
     /// No other lock is taken while this one is held.
-    fn role(&self) -> Role {
-        *lock(&self.role)
+    pub fn caller(&self) -> Option<Credential> {
+        *lock(&self.caller)
     }
 
-    /// The stores count the lines that are parked against the role that they were dialed for.
-    pub fn work_for(&self, role: Role) {
-        if std::mem::replace(&mut *lock(&self.role), role) != role {
+    /// The stores count the lines that are parked against the caller that they were dialed for.
+    pub fn work_for(&self, caller: Credential) {
+        if lock(&self.caller).replace(caller) != Some(caller) {
             lock(&self.parked).clear();
         }
     }
 
     pub async fn send(self: &Arc<Self>, store: NodeId, request: &Request) -> Result<Line, Broken> {
-        let (role, parked) = (self.role(), self.unpark(store));
+        let (caller, parked) = (self.caller(), self.unpark(store));
         let is_new = parked.is_none();
         let Dialed { connection, is_detour } = match parked {
             Some(connection) => Dialed { connection, is_detour: false },
@@ -114,11 +117,17 @@ impl Peers {
             may_be_parked: !is_detour,
             is_toiling: false,
             reads_rows: false,
-            role,
+            caller,
             peers: self.clone(),
         };
         if is_new {
-            line.send(&Request::For(role)).await?;
+            let first = match caller {
+                Some(caller) if store == self.home || self.may_name_caller.load(Relaxed) => {
+                    Request::ForCaller(caller)
+                }
+                _ => Request::For(caller.map_or(Role::Store, |it| it.role)),
+            };
+            line.send(&first).await?;
         }
         line.send(request).await?;
         Ok(line)
@@ -207,7 +216,7 @@ impl Line {
     pub fn park(self) {
         let mut parked = lock(&self.peers.parked);
         let lines = parked.entry(self.store).or_default();
-        if lines.len() < PARKED_LINES && self.may_be_parked && self.role == self.peers.role() {
+        if lines.len() < PARKED_LINES && self.may_be_parked && self.caller == self.peers.caller() {
             lines.push(Parked { since: Instant::now(), connection: self.connection });
         }
     }

@@ -5,7 +5,7 @@ use crate::error::Error;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tablestack_net::Service;
-use tablestack_wire::roles::Role;
+use tablestack_wire::roles::{Credential, Role};
 use tablestack_wire::{Epoch, NodeId, PartitionId, Refusal};
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +44,8 @@ pub enum Request {
     Now,
     /// Is answered with whether the store is about to refuse new work for want of memory, or does so already.
     IsFull,
+    /// Like `For`, from format 15 on.
+    ForCaller(Credential),
 }
 
 /// The last three end a request.
