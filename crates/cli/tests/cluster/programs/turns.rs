@@ -3,8 +3,46 @@
 use super::{query, script};
 use crate::harness::{Cluster, eventually};
 use serde_json::json;
+use std::fs;
 use std::thread::sleep;
 use std::time::Duration;
+
+const BARE: [&str; 3] = ["--stores=1", "--workers=0", "--partitions=2"];
+
+#[test]
+fn a_wide_program_keeps_its_place_for_a_turn() {
+    let cluster = Cluster::start(&BARE);
+    let _worker = cluster.start_worker(&["--slots=16", "--programs=2"]);
+    let [began, gate, order] = ["began", "gate", "order"].map(|name| cluster.path(name));
+    let wait = format!("touch {began}; until [ -e {gate} ]; do sleep 0.01; done");
+    cluster.with_job("submit", "first", [script("it", &wait, json!({}))]).ok();
+    eventually("the first program runs", || fs::exists(&began).unwrap());
+    let mut wide = script("it", &format!("echo wide >> {order}"), json!({}));
+    wide["slots"] = 2.into();
+    cluster.with_job("submit", "wide", [wide]).ok();
+    cluster.await_state("wide", "it", "running");
+    let narrow = |number: u32| script(&number.to_string(), &format!("echo narrow >> {order}"), json!({}));
+    cluster.with_job("submit", "narrow", (0..4).map(narrow)).ok();
+    // Longer than any other task may wait for its turn.
+    sleep(Duration::from_secs(4));
+    fs::write(gate, "").unwrap();
+    cluster.run(&["job", "wait", "narrow"]).ok();
+    assert!(fs::read_to_string(order).unwrap().starts_with("wide"));
+}
+
+#[test]
+fn a_worker_whose_tasks_are_held_is_not_idle() {
+    let cluster = Cluster::start(&BARE);
+    cluster.with_job("submit", "long", [json!({"id": "it", "sim": {"sleep_ms": 600_000}})]).ok();
+    let mut worker = cluster.start_worker(&["--idle-exit=3", "--drain=0.1"]);
+    cluster.await_state("long", "it", "running");
+    cluster.pause("store-1");
+    // Its lease runs out, and then its idleness would.
+    sleep(Duration::from_secs(9));
+    cluster.resume("store-1");
+    sleep(Duration::from_secs(2));
+    assert!(worker.0.try_wait().unwrap().is_none());
+}
 
 #[test]
 fn a_worker_gathers_nothing_for_a_task_that_avoids_it() {
