@@ -15,3 +15,11 @@ A killed writer that is no task needs no clock either: its appends are refused i
 
 **Prices.** Each change to a name reads its caller's ancestors in `/proc`, and a task's also reads its keeper's descriptors. A logger that is killed after another machine has rotated its log by truncation now loses all its unsaved lines to `--scratch`, also those from after the truncation.
 A mount that may not read the keeper's descriptors knows only of kills, as before. A draft that a lost attempt shares with a live writer counts as a killed writer's.
+
+Milliseconds, in three alternating runs under a load of over 100. The old build is a release build of `e2210dd9`, and the new one an optimized debug build, so only large differences count.
+
+| | old | new |
+| --- | --- | --- |
+| 200 new files by `echo >` | 2,231–2,807 | 2,177–3,902 |
+| 100 existing ones, by `/bin/echo >` | 2,316–2,610 | 1,874–3,219 |
+| deleting the 200 | 751–1,872 | 839–1,406 |

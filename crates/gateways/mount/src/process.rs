@@ -168,11 +168,10 @@ impl Thread {
         (flags & (RWF_APPEND | RWF_NOAPPEND) != 0).then_some(flags & RWF_APPEND != 0)
     }
 
-    /// Whether the thread is known to wait in a call that writes several buffers.
-    pub fn is_in_writev(self) -> bool {
+    /// Whether the thread waits in a call that writes several buffers, if Linux says.
+    pub fn is_in_writev(self) -> Option<bool> {
         use nix::libc::{SYS_pwritev, SYS_pwritev2, SYS_writev};
-        self.system_call()
-            .is_some_and(|(number, _)| [SYS_writev, SYS_pwritev, SYS_pwritev2].contains(&number))
+        self.system_call().map(|(number, _)| [SYS_writev, SYS_pwritev, SYS_pwritev2].contains(&number))
     }
 
     /// How many bytes the call in which the thread waits is to write in all, if Linux says.

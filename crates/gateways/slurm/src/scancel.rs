@@ -28,13 +28,13 @@ struct Args {
     user: Option<String>,
     #[arg(long)]
     me: bool,
-    #[arg(short, long, alias = "jobname")]
+    #[arg(short, long, env = "SCANCEL_NAME", alias = "jobname")]
     name: Option<String>,
-    #[arg(short, long)]
+    #[arg(short, long, env = "SCANCEL_PARTITION")]
     partition: Option<String>,
-    #[arg(short = 'A', long)]
+    #[arg(short = 'A', long, env = "SCANCEL_ACCOUNT")]
     account: Option<String>,
-    #[arg(short = 't', long)]
+    #[arg(short = 't', long, env = "SCANCEL_STATE")]
     state: Option<States>,
     /// Only KILL can be sent
     #[arg(short, long, value_parser = units::signal)]

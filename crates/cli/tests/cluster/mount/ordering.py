@@ -161,6 +161,23 @@ def unplaced_appends():
     until(lambda: reader.ask("os.read(pipe[0], os.sendfile(pipe[1], file, 0, 100))") == whole)
 
 
+def copies_of_a_growing_log():
+    (HERE / "log").touch()
+    appends = "for _ in range(100):\n  with open('log', 'ab', 0) as log: log.write(b'x' * 70_000)"
+    copy = """
+while not os.path.exists('done'):
+    with open('log', 'rb') as log, open(os.memfd_create('copy'), 'wb') as target:
+        while os.sendfile(target.fileno(), log.fileno(), None, 1 << 30): pass
+"""
+    writers, readers = ([Remote(root) for root in [HERE, HERE, THERE, THERE]] for _ in range(2))
+    for programs, code in [(readers, copy), (writers, appends)]:
+        for program in programs:
+            program.begin(code)
+    assert [it.answer() for it in writers] == [None] * 4
+    (HERE / "done").touch()
+    assert [it.answer() for it in readers] == [None] * 4
+
+
 def refused_append():
     (HERE / "log").write_text("start\n")
     logger = Remote(HERE, "file = os.open('log', O_WRONLY | O_APPEND); reader = os.open('log', O_RDWR)")

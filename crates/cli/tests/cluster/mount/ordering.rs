@@ -76,3 +76,8 @@ fn the_first_look_at_a_directory_misses_no_deletion() {
 fn a_slow_copy_outlasts_appends() {
     play_from("ordering.py", "get_of_a_growing_log", &[]);
 }
+
+#[test]
+fn copies_of_a_growing_log_succeed() {
+    play_from("ordering.py", "copies_of_a_growing_log", &[]);
+}

@@ -89,3 +89,12 @@ fn no_pending_element_starts_once_a_hold_has_returned() {
     eventually("no worker has an element", || slurm.0.session().query(leased) == "0");
     assert_eq!(slurm.says("test -s pending; sort pending started | uniq -d"), "");
 }
+
+#[test]
+fn variables_narrow_what_is_cancelled_and_listed() {
+    let slurm = Slurm::start(&["--workers=0"]);
+    let script = "sbatch -Q -J kept --wrap true 2>/dev/null
+        for filter in STATE=RUNNING NAME=other PARTITION=other ACCOUNT=other; do env SCANCEL_$filter scancel --me; done
+        squeue -h -o %j; SQUEUE_STATES=RUNNING squeue -h";
+    assert_eq!(slurm.says(script), "kept");
+}

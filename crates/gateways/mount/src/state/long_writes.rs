@@ -2,11 +2,19 @@
 
 use crate::process::Thread;
 use fuser::FileHandle;
+use std::fs;
+use std::sync::LazyLock;
 
 /// A request that bypasses Linux's pages is cut only once it has 256 parts of pages, so a shorter one ends its `write`.
 const LEAST_CUT: usize = 256;
 /// A request that is shorter than this has so many parts only if it comes from a `writev`.
-const LEAST_CUT_OF_ONE_BUFFER: usize = 64 << 10;
+static LEAST_CUT_OF_ONE_BUFFER: LazyLock<usize> = LazyLock::new(|| {
+    let limit =
+        fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").ok().and_then(|it| it.trim().parse().ok());
+    limit.unwrap_or(LEAST_CUT).min(LEAST_CUT).saturating_sub(1) * 4096
+});
+/// If Linux does not say which call a shorter request comes from, it is taken for no `writev`.
+const SHORT: usize = 64 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Caller {
@@ -30,6 +38,7 @@ pub struct LongWrite {
     /// How many writes the thread had finished before this one.
     writes_before: Option<u64>,
     only_if_vectored: bool,
+    is_short: bool,
 }
 
 impl LongWrite {
@@ -47,11 +56,11 @@ impl LongWrite {
         }
         let writes_before = caller.thread.writes_done();
         let same = last.filter(|it| it.caller == caller && it.writes_before == writes_before);
-        let only_if_vectored = is_direct && len < LEAST_CUT_OF_ONE_BUFFER;
-        let write =
-            LongWrite { start: same.map_or(start, |it| it.start), caller, writes_before, only_if_vectored };
-        // Readers of Linux's pages are refused while a write may go on, so it pays to ask whether a large one does.
-        (len < LEAST_CUT_OF_ONE_BUFFER || write.goes_on_after(start + len as u64) != Some(false))
+        let (only_if_vectored, is_short) = (is_direct && len < *LEAST_CUT_OF_ONE_BUFFER, len < SHORT);
+        let first = same.map_or(start, |it| it.start);
+        let write = LongWrite { start: first, caller, writes_before, only_if_vectored, is_short };
+        // Readers of Linux's pages are refused while a write may go on, so it pays to ask whether a full request's does.
+        (len < *LEAST_CUT_OF_ONE_BUFFER || write.goes_on_after(start + len as u64) != Some(false))
             .then_some(write)
     }
 
@@ -69,10 +78,13 @@ impl LongWrite {
     /// Whether the thread may still be in this `write`.
     pub fn is_running(&self) -> bool {
         let thread = self.caller.thread;
-        let may_be_same_call = match (self.writes_before, thread.writes_done_by_now()) {
+        let may_be_same_call = || match (self.writes_before, thread.writes_done_by_now()) {
             (Some(before), Some(now)) => before == now,
             _ => !thread.has_ended(),
         };
-        may_be_same_call && (!self.only_if_vectored || thread.is_in_writev())
+        // A thread that has just returned may not say what it does.
+        let may_be_vectored =
+            || thread.is_in_writev().unwrap_or_else(|| !self.is_short && may_be_same_call());
+        may_be_same_call() && (!self.only_if_vectored || may_be_vectored())
     }
 }

@@ -29,7 +29,7 @@ struct Args {
     #[arg(short = 'A', long, value_delimiter = ',')]
     account: Vec<String>,
     /// With `all`, also the jobs that have ended in the last five minutes
-    #[arg(short = 't', long)]
+    #[arg(short = 't', long, env = "SQUEUE_STATES")]
     states: Option<States>,
     /// A pattern, such as '%i %t'
     #[arg(short = 'o', long, env = "SQUEUE_FORMAT")]
