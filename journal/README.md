@@ -40,6 +40,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [TLS records](tls-records.md) | A record layer of our own saved too little; only a cheaper exchange and cipher stay | measured |
 | [Admission](admission.md) | The store weighs each call before it is logged, and admits a share of its memory at a time | reasoning |
 | [Many jobs](many-jobs.md) | A job costs one small row where it has no tasks, and a task one row whatever its number | reasoning |
+| [Rows and dispatch at size](rows-and-dispatch-at-size.md) | No row grows with a job, congested senders come back gradually, and a dispatch sees a window of queues | measured |
 | [A leader that no worker can reach](workers-cut-from-a-leader.md) | A follower passes the bytes on, since a handover would be undone | tests, and a count in failovers |
 | [A store's threads](threads-and-connections.md) | Sockets on one runtime, and tables on threads that never wait | reasoning |
 | [Tuning the kernel](kernel-cost.md) | From 26 to 18 µs a replica, and then little more: the cost is cache misses | rivals |
@@ -87,6 +88,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Locality](locality.md) | A task goes to a machine that has its inputs. Under a backlog that gains little so far | measured |
 | [Steering a job](steering-jobs.md) | Pausing, resuming, a new priority, and retrying after a cancellation | the simulator |
 | [Shares of slot time](shares-of-slot-time.md) | Teams, owners and jobs share the whole cluster by the time that they hold slots | measured |
+| [Realms on workers](realms-on-workers.md) | Each team with a directory has its own folders, cache and keepers | reasoning |
 | [Teams' directories](team-directories.md) | Tickets keep other teams out, and a periodic count holds the ceiling on bytes | reasoning |
 | [Leases](leases.md) | Timed by ticks in the log, so a failover reruns nothing | reasoning |
 | [Waits for inputs](waits-for-inputs.md) | One table, keyed by what is missing, and one probe for each partition that keeps something of it | reasoning |
@@ -220,6 +222,8 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [Leads about roles](leads-about-roles.md) | Which are rights on purpose, and why the others got no fix | reasoning |
 | [Private content](private-content.md) | Messages, values and logs on a blob log are encrypted under a key in their row | reasoning |
 | [One pickle](one-pickle.md) | A function and its arguments travel together, and nobody inspects users' objects | measured |
+| [Lost scratch writes](lost-scratch-writes.md) | The cache is synced, and an empty overlay tells a keeper of any other loss | reasoning |
+| [Like a pool](like-a-pool.md) | Eight admitted flaws are no bugs, since a process pool or a shell shares them | measured |
 | [Ids and resuming](ids-and-resuming.md) | An id's second use is an error, unless the job is being resumed | reasoning |
 | [Open output](open-output.md) | An interpreter that has a file open for writing exits as a program does | measured |
 | [Remnants](remnants.md) | Under `--reuse`, another job's output is refused unless it is given, or a fact shows that it is an input | reasoning |
@@ -231,6 +235,7 @@ Why Tablestack is as it is. Each file is one decision: the problem and how we kn
 | [A function's values](python-values.md) | Sealed files in memory, mapped by each task; small values come with their task | measured |
 | [Short programs](short-programs.md) | A program's files move while others run | measured |
 | [A quiet store](quiet-store.md) | What it spends, and two changes that gained too little | measured |
+| [Whose output a URL is](claims-on-urls.md) | Each object's copy keeps its jobs' claims, and the commit orders them | reasoning |
 | [S3 and shared disks](outside.md) | An output is committed in the cluster, and then exported | reasoning |
 
 ## Checking

@@ -20,6 +20,8 @@ use tablestack_client::submit::{Pace, Submission};
 use tablestack_client::{Client, Error, Options};
 use tablestack_net::{Access, Connector};
 use tablestack_protocol::files::VersionId;
+use tablestack_protocol::jobs::JobState;
+use tablestack_protocol::outside::{Url, parse_path_or_url};
 use tablestack_sql_client::{self as sql, Piece};
 
 #[pyclass(frozen, module = "tablestack._native")]
@@ -86,6 +88,11 @@ impl Connection {
             other => other,
         };
         let job = self.home.wait(python, async { submission.send(file).await.map_err(halfway) })?;
+        if job.state == JobState::Cancelled && job.sealed.is_none() {
+            return Err(errors::Error::new_err(format!(
+                "job {name} was cancelled before its file was saved"
+            )));
+        }
         if had_ended {
             let advice = "remove it or choose another name to run it anew";
             let warning = format!("nothing ran: job {name} had already ended; {advice}");
@@ -215,6 +222,10 @@ impl Connection {
 }
 
 fn check_given<'a>(client: &'a Client, given: &[String]) -> PyResult<Given<'a>> {
-    let paths = given.iter().map(|it| path(it)).collect::<PyResult<Vec<_>>>()?;
+    let parse = |it: &String| match Url::is_meant(it) {
+        true => parse_path_or_url(it).map_err(PyValueError::new_err),
+        false => path(it),
+    };
+    let paths = given.iter().map(parse).collect::<PyResult<Vec<_>>>()?;
     Given::check(client, &paths).map_err(|error| PyValueError::new_err(error.to_string()))
 }

@@ -10,6 +10,7 @@
 //! - `pool` is the worker's side. Keepers are used again, so a task costs no process but its own.
 //! - `talk` is what the two say to each other.
 //! - `cache` keeps large inputs for all of a machine's workers, `supply` is an attempt's way to it, and `files` writes them.
+//! - `room` keeps ended programs and the cache from filling the disk.
 //! - `memory_files` are how interpreters share a large value.
 //! - `timer` tells the keeper when the lease may have ended.
 //! - `printout` holds what a running program has printed.
@@ -17,7 +18,7 @@
 //! - `reaper` does the duties of a keeper that is killed or stopped, and `warden` ends its program if the worker cannot.
 //! - `remains` kills the processes that a program has left behind, and `litter` removes its files.
 //! - `machine` finds the memory and the GPUs that there are, and `cgroups` the cgroup that the worker may divide.
-//! - `secrets` finds the files that programs must not read.
+//! - `secrets` finds the files that programs must not read, and `places` keeps the files of different teams apart.
 
 mod cache;
 mod cgroups;
@@ -27,10 +28,12 @@ mod keeper;
 mod litter;
 mod machine;
 mod memory_files;
+mod places;
 mod pool;
 mod printout;
 mod reaper;
 mod remains;
+mod room;
 mod saves;
 mod secrets;
 mod supply;
@@ -60,6 +63,8 @@ pub struct Settings {
     pub confinement: Confinement,
     /// A cgroup of version 2, in which each program that has a limit on its memory gets its own.
     pub cgroup: Option<PathBuf>,
+    /// Is set for one keeper: the part of a hidden folder that it may use.
+    pub share: Option<places::Share>,
 }
 
 /// How programs are kept from the secrets.

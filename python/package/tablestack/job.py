@@ -11,6 +11,7 @@ import contextlib
 import itertools
 import logging
 import multiprocessing
+import os
 import secrets
 import threading
 import time
@@ -22,7 +23,8 @@ from typing import Any, Literal, NamedTuple, TypeVar
 from . import _native, exits
 from .calls import DEFAULTS, Caller, Described, Leftovers, Options, TaskId, made_up_id, taken_id
 from .errors import Error, NotFound, OutcomeUnknown, TaskFailed, Unavailable
-from .exports import export_id, export_of, has_export, with_export
+from .exports import export_id, export_of, has_export
+from .failures import Failures
 from .futures import Batch, Future, Resolver
 
 T = TypeVar("T")
@@ -55,6 +57,14 @@ class InUse(set["Job"]):
     """The jobs that a client must see to when it closes. After that, nobody does."""
 
     is_attended = True
+
+    def __init__(self) -> None:
+        self._process = os.getpid()
+
+    @property
+    def are_inherited(self) -> bool:
+        """A forked child leaves its parent's jobs and client alone, also as it leaves their blocks."""
+        return self._process != os.getpid()
 
 
 class Submitter:
@@ -125,12 +135,12 @@ class Submitter:
             argv, inputs, outputs, env, timeout, leftovers, deletes, self._options
         )
         future = self._add(None, lambda _: described)
-        if not has_export(outputs):
-            return future
-        export = self._add_as(export_id(future.id), lambda: export_of(future.id, described))
-        export._was_submitted = True
-        self._job._save_if_unattended()
-        return with_export(future, export)
+        if has_export(outputs):
+            future._has_export = True
+            export = self._add_as(export_id(future.id), lambda: export_of(future.id, described))
+            export._was_submitted = True
+            self._job._save_if_unattended()
+        return future
 
     def _add(self, fn: object, describe: Callable[..., Described], *what: Any) -> Future[Any]:
         job, id = self._job, self._options.id
@@ -151,12 +161,14 @@ class Submitter:
             described, needs = describe(), job._caller.needs(self._options)
             with job._choosing:
                 if id not in chosen:
-                    # This comes before the waiter, so that no other task's ending can reach it unchecked.
-                    chosen[id] = needs.identity(id, described[0])
                     try:
+                        # This comes before the waiter, so that no other task's ending can reach it unchecked.
+                        chosen[id] = needs.identity(id, described[0])
                         return self._send(id, described, needs)
                     except BaseException:
-                        del chosen[id]
+                        # Ctrl-C may have come just after the task was queued.
+                        if job._native.last_signed != id:
+                            chosen.pop(id, None)
                         raise
         if not job._caller.resumes:
             raise ValueError(taken_id(id))
@@ -194,7 +206,9 @@ class Job(Submitter, concurrent.futures.Executor):
         # Whether this program has begun the job, so that no earlier one can have used an id.
         self._is_new, self._choosing = is_new, threading.RLock()
         self._resolver = Resolver(job, releases=not is_named)
-        self._caller = Caller(job, self._task_of, secrets.token_bytes(), resumes)
+        self._caller = Caller(
+            job, self._task_of, secrets.token_bytes(), resumes, job.name if is_named else None
+        )
         self._token, self._numbers = secrets.token_urlsafe(6), itertools.count()
         self._takes_tasks, self._is_closed, self._is_removed = job.grows, False, False
         self._may_lack_tasks = self._is_being_removed = self._knows_of_failure = False
@@ -241,18 +255,28 @@ class Job(Submitter, concurrent.futures.Executor):
         future = self._resolver.find(id if isinstance(id, str) else id.id)
         if isinstance(id, TaskId):
             future._was_spawned |= id._was_spawned
+            future._has_export |= id._has_export
         return future
 
     def completed(self) -> Iterator[Future[Any]]:
         """Each of the job's tasks once, as it ends, until the job has. It closes a job that is ours."""
         self._native.stop_releasing()
         self._hand_over()
-        follower, seen = self._native.follow(), set()
+        follower, seen = self._native.endings(), set()
+        # The endings of programs, by the ids of their exports.
+        held = {}
         while (endings := follower.next()) is not None:
             for ending in endings:
-                if ending[0] not in seen:
-                    seen.add(ending[0])
-                    yield self._resolver.resolved(ending)
+                if (id := ending[0]) in seen:
+                    continue
+                seen.add(id)
+                if ending[3] == _native.AWAITS_EXPORT and export_id(id) not in seen:
+                    held[export_id(id)] = ending
+                    continue
+                yield self._resolver.resolved(ending)
+                if id in held:
+                    yield self._resolver.resolved(held.pop(id))
+        yield from map(self._resolver.resolved, held.values())
 
     def log(self, task: str | Future[Any] | TaskId, attempt: int | None = None) -> Log | None:
         """What a task has printed so far, if anything: in this attempt, counted from 1, or in its latest."""
@@ -265,7 +289,7 @@ class Job(Submitter, concurrent.futures.Executor):
         Returns false if the task had ended in another way.
         """
         if is_cancelled := self._once_arrived(task, self._native.cancel_task):
-            self._resolver.shown.add(task if isinstance(task, str) else task.id)
+            self._resolver.failures.show(task if isinstance(task, str) else task.id)
         return is_cancelled
 
     def _once_arrived(self, task: str | Future[Any] | TaskId, ask: Callable[[str], T]) -> T:
@@ -343,7 +367,7 @@ class Job(Submitter, concurrent.futures.Executor):
             # The thread may still hold old endings, which it would give to new futures.
             self._resolver.finish()
         self._native.retry()
-        self._resolver.shown.clear()
+        self._resolver.failures = Failures()
         self._knows_of_failure = self._has_told = self._has_cancelled = False
 
     def remove(self) -> None:
@@ -393,10 +417,12 @@ class Job(Submitter, concurrent.futures.Executor):
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
-        if isinstance(error, KeyboardInterrupt):
-            return self._leave(is_interrupted=True)
+        if self._in_use.are_inherited:
+            return
         # The block's own exception must not be replaced.
         self._knows_of_failure |= exits.is_failure(error)
+        if isinstance(error, KeyboardInterrupt):
+            return self._leave(is_interrupted=True)
         try:
             self.shutdown()
         except KeyboardInterrupt:
@@ -446,13 +472,14 @@ class Job(Submitter, concurrent.futures.Executor):
         """What the program has not been shown, and the first task that has failed."""
         if report.state == "done":
             return None
-        unseen = self._resolver.unseen_failures()
+        known = self._resolver.failures.known(self._knows_of_failure or self._has_cancelled)
+        unseen = self._resolver.failures_beside(known)
         if failed := [id for id, state, *_ in unseen if state == "failed"]:
-            return f"{len(failed)} of its tasks failed with no future in this program", failed[0]
+            return f"{len(failed)} of its tasks failed, and no future has shown that", failed[0]
         if report.state == "cancelled":
-            if self._has_cancelled or report.tasks - report.done <= len(self._resolver.shown):
+            if self._has_cancelled or report.tasks - report.done <= len(known):
                 return None
-            return "it was cancelled before tasks had ended that have no future in this program", None
+            return "it was cancelled before its tasks had ended, and no future has shown that", None
         if unseen:
             id, state, error, *_ = unseen[0]
             return (
@@ -526,8 +553,20 @@ class Job(Submitter, concurrent.futures.Executor):
         return id
 
     def _task_of(self, item: object) -> str | None:
-        if not isinstance(item, Future):
-            return item.id if isinstance(item, TaskId) else None
-        if item._job is not self._native:
-            raise ValueError(f"task {item.id} is of another job; pass its result instead")
-        return item._id
+        """The task to wait for, which is a program's export if it has one."""
+        if isinstance(item, Future):
+            if item._job is not self._native:
+                raise ValueError(f"task {item.id} is of another job; pass its result instead")
+            id, is_known = item._id, item._was_submitted or item._was_spawned or item.done()
+        elif isinstance(item, TaskId):
+            id, is_known = item.id, item._was_spawned or self._is_new
+        else:
+            return None
+        chosen = self._resolver.chosen
+        if item._has_export or (chosen and export_id(id) in chosen):
+            return export_id(id)
+        if is_known or id in chosen:
+            return id
+        with contextlib.suppress(Unavailable):
+            return export_id(id) if self._native.has_task(export_id(id)) else id
+        return id

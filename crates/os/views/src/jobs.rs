@@ -38,7 +38,7 @@ view! {
         messages: Integer = row.job.progress.messages,
         /// Bytes that its tasks have written.
         file_bytes: Integer = row.job.progress.file_bytes,
-        /// Bytes of large files that its attempts were given to read.
+        /// Bytes of the large files that its leases had among their reads. Input folders and outside inputs do not count.
         large_read_bytes: Integer = row.job.progress.large_read_bytes,
         /// Those of them that lay on the attempt's machine, or that another task there was reading.
         local_read_bytes: Integer = row.job.progress.local_read_bytes,

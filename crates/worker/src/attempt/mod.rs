@@ -25,7 +25,7 @@ use crate::host::Host;
 use crate::kinds;
 use crate::outfit::Gpus;
 use crate::piece::Piece;
-use crate::sandbox::{GPU_VARIABLES, MEMORY_VARIABLE, Sandbox, SandboxError, Watchdog};
+use crate::sandbox::{GPU_VARIABLES, MEMORY_VARIABLE, Sandbox, SandboxError, Sandboxes, Watchdog};
 use crate::transfers::Transfers;
 use crate::watchdogs::Watchdogs;
 use effects::Draft;
@@ -104,6 +104,8 @@ impl Programs {
 
 pub struct Attempt {
     pub assignment: Assignment,
+    /// See [`Worked`](tablestack_protocol::exchange::Worked).
+    pub input_bytes: u64,
     workshop: Arc<Workshop>,
     partition: PartitionId,
     session_proof: SessionProof,
@@ -190,6 +192,7 @@ impl Attempt {
     ) -> Attempt {
         Attempt {
             assignment,
+            input_bytes: 0,
             workshop,
             partition,
             session_proof,
@@ -264,8 +267,14 @@ impl Attempt {
         self.length = length;
     }
 
+    /// Those of the task's realm.
+    pub fn sandboxes(&self) -> Option<Arc<dyn Sandboxes>> {
+        let all = self.workshop.host.settings.sandboxes.clone()?;
+        Some(self.assignment.realm.as_deref().and_then(|realm| all.clone().of_realm(realm)).unwrap_or(all))
+    }
+
     pub async fn open_sandbox(&self) -> Result<Box<dyn Sandbox>, AttemptError> {
-        let Some(sandboxes) = &self.workshop.host.settings.sandboxes else {
+        let Some(sandboxes) = self.sandboxes() else {
             return Err(AttemptError::Blamed(Blame::Unclear, "its worker cannot run programs".into()));
         };
         match sandboxes.open().await {
@@ -365,6 +374,7 @@ impl Attempt {
             worked: self.worked,
             length: self.length,
             usage: self.usage,
+            input_bytes: self.input_bytes,
         }
     }
 }

@@ -6,8 +6,10 @@ use super::part::Part;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use tablestack_engine::System;
+use tablestack_protocol::aging::AgeClock;
 use tablestack_protocol::limits::{LONGEST_SILENCE_TICKS, TICK};
-use tablestack_protocol::{JobId, Name, Time};
+use tablestack_protocol::{Format, JobId, Name, Time};
 use tablestack_tables::{Row, Tables, Tree};
 
 pub const MINUTE: u64 = 60_000_000;
@@ -26,6 +28,10 @@ pub struct Past {
     /// The runs of minutes in which a node was seen in one condition. No run spans two days.
     #[table(name = "node_spans", key(day, node, condition, first), value(role, last))]
     pub nodes: Tree<(Time, Name, Name, Time), (Name, Time)>,
+    /// The same for separate holders, which may have the names of stores.
+    #[table(name = "holder_spans", key(day, node, condition, first), value(role, last))]
+    #[since(15)]
+    pub holders: Tree<(Time, Name, Name, Time), (Name, Time)>,
     /// What `team_minutes` has counted of each job.
     #[table(name = "counted_jobs", key(job))]
     counted: Tree<JobId, Counted>,
@@ -35,6 +41,9 @@ pub struct Past {
     counted_until: Time,
     /// When the nodes were last looked at.
     pub(crate) surveyed_at: Time,
+    /// The time by which rows grow old.
+    #[since(15)]
+    pub clock: AgeClock,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, Row)]
@@ -47,7 +56,7 @@ pub struct Use {
     pub failed: u64,
     /// The attempts beyond each task's first.
     pub reruns: u64,
-    /// The sizes of the declared inputs of the attempts that began.
+    /// The sizes of the inputs of the attempts that ended.
     pub read_bytes: u64,
     /// The sizes of the files that tasks wrote.
     pub written_bytes: u64,
@@ -65,13 +74,14 @@ struct Counted {
 
 impl Use {
     fn of(part: &Part) -> Use {
-        let (done, failed, reruns) = (part.progress.done, part.progress.failed, part.progress.reruns);
+        let (done, failed, reruns) =
+            (part.progress.done, part.failed_before + part.progress.failed, part.progress.reruns);
         Use {
             slot_micros: 0,
             done,
             failed,
             reruns,
-            read_bytes: part.read_bytes,
+            read_bytes: if Format::in_force().has::<15>() { part.given_bytes } else { part.read_bytes },
             written_bytes: part.progress.file_bytes,
         }
     }
@@ -114,13 +124,17 @@ impl Past {
 
     /// Counts what a part has done since it was last noted. The time must have been [advanced](Self::advance).
     pub(crate) fn note(&mut self, now: Time, job: JobId, part: &Part) {
-        let new =
+        let mut new =
             Counted { team: part.steering.team.clone(), busy_slots: part.busy_slots, totals: Use::of(part) };
         if part.progress.tasks == 0 {
             return;
         }
+        // A rerun that its worker returns is taken back, and counted again with its next lease.
+        if let Some(old) = self.counted.get(&job).filter(|_| Format::in_force().has::<15>()) {
+            new.totals.reruns = new.totals.reruns.max(old.totals.reruns);
+        }
         let old = self.counted.insert(job, new.clone()).unwrap_or_default();
-        // A retry resets the count of failures.
+        // Before format 15, a retry resets the count of failures.
         let added = new.totals.with(old.totals, u64::saturating_sub);
         if added != Use::default() {
             let row =
@@ -154,19 +168,27 @@ impl Past {
         }
     }
 
-    pub(crate) fn note_node(&mut self, now: Time, node: &Name, role: &'static str, condition: &'static str) {
+    pub(crate) fn note_node(
+        &mut self,
+        system: &System,
+        node: &Name,
+        role: &'static str,
+        condition: &'static str,
+    ) {
+        let is_apart = role == "holder" && system.format().has::<15>();
+        let (now, spans) = (system.now(), if is_apart { &mut self.holders } else { &mut self.nodes });
         let minute = start_of(now, MINUTE);
         let key = (start_of(now, DAY), node.clone(), Name::new_static(condition), minute);
-        let latest = self.nodes.floor(&key).filter(|(it, _)| (it.0, &it.1, &it.2) == (key.0, &key.1, &key.2));
+        let latest = spans.floor(&key).filter(|(it, _)| (it.0, &it.1, &it.2) == (key.0, &key.1, &key.2));
         let key = match latest {
             Some((_, (_, last))) if *last == minute => return,
             Some((earlier, (_, last))) if last.0 + MINUTE == minute.0 => earlier.clone(),
             _ => key,
         };
-        self.nodes.insert(key, (Name::new_static(role), minute));
+        spans.insert(key, (Name::new_static(role), minute));
     }
 
-    pub(crate) fn drop_old_rows(&mut self, now: Time) {
+    pub(crate) fn drop_old_rows(&mut self, system: &System) {
         // `at` takes the time of a key. The count bounds the work of one entry.
         fn trim<K: Ord + Clone + Default, V: Clone>(
             rows: &mut Tree<K, V>,
@@ -180,6 +202,11 @@ impl Past {
             };
             rows.drain_from(&K::default(), is_due, |_, _| {});
         }
+        let now = match system.format().has::<15>() {
+            true => self.clock.advance(system.now(), system.ticks()),
+            false => system.now(),
+        };
+        trim(&mut self.holders, now, |key| Time(key.0.0 + DAY));
         trim(&mut self.minutes, now, |key| key.0);
         trim(&mut self.nodes, now, |key| Time(key.0.0 + DAY));
     }

@@ -85,7 +85,8 @@ impl PartMut<'_> {
         self.uncount_reads(txn, number);
         let part: &mut Part = self;
         let task = part.tasks.edit(number);
-        let done = Fate::Done { result, priority: task.priority(), retries: task.retries() };
+        let is_unprompted = task.prompted_at().is_none();
+        let done = Fate::Done { result, priority: task.priority(), retries: task.retries(), is_unprompted };
         let Fate::Pending(pending) = mem::replace(&mut task.fate, done) else {
             return invariant::report("a task is done only once");
         };
@@ -110,7 +111,8 @@ impl PartMut<'_> {
         self.announce_end(txn, number);
         // A task that is done keeps no messages, even if its worker ended it at an early step.
         txn.free(self.consume_all_mail(number, &pending));
-        self.tell_of_done(txn, number, &pending.followers);
+        self.tell_of_done(txn, number, &pending.followers, None);
+        self.begin_telling(txn, number, None);
         self.weigh_success(txn, worker, &pending);
     }
 
