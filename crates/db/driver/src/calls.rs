@@ -482,6 +482,29 @@ mod tests {
         noted.take(2).collect().await
     }
 
+    /// Leads to one store, which gives these answers to calls, in turn.
+    struct Answers(Vec<Refusal>);
+
+    impl Network for Answers {
+        fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
+            let (status, mut refusals) = (status_of(address), self.0.clone().into_iter());
+            connection(move |ask| match ask {
+                Ask::Call { .. } => Err(refusals.next().unwrap()),
+                _ => Ok(status.clone()),
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_expires_while_it_waits_for_room_says_what_was_full() {
+        let full = Refusal::Full("the mailbox".into());
+        let network = Arc::new(Answers(vec![full.clone(), Refusal::Expired]));
+        let options = Options { timeout: Duration::from_secs(10), seed: 0 };
+        let driver = Driver::connect(network, &["store".into()], options).await.unwrap();
+        let answer = driver.call(PartitionId(1), TouchUploads { uploads: Vec::new() }).await;
+        assert!(matches!(answer, Err(Error::Refused(refusal)) if refusal == full));
+    }
+
     /// If it were hurried, a partition whose leader's clock is slow would never come to rest.
     #[tokio::test(start_paused = true)]
     async fn a_heartbeat_is_hurried_when_it_looks_for_its_leader_but_not_when_it_is_ahead_of_it() {

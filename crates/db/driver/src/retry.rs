@@ -112,7 +112,7 @@ impl<'a> Errand<'a> {
         let partition = self.partition;
         limits::CALL.check(size(&ask))?;
         self.stamp = self.fresh_stamp();
-        let mut has_broken = false;
+        let (mut has_broken, mut pushed_back) = (false, None);
         loop {
             let (node, mut route) = self.find_leader().await?;
             let mut link = self.driver.link(&route);
@@ -157,7 +157,18 @@ impl<'a> Errand<'a> {
                     return Ok(output);
                 }
                 Try::Answered(Err(refusal)) => {
+                    if matches!(refusal, Refusal::Busy | Refusal::Full(_)) {
+                        pushed_back = Some(refusal.clone());
+                    }
                     match refusal {
+                        // The last try has come after the call's deadline. The caller wants to know what kept the others out.
+                        Refusal::Expired if let Some(reason) = pushed_back.take() => {
+                            self.end_doubt();
+                            match reason {
+                                Refusal::Full(_) => return Err(reason.into()),
+                                _ => return self.pause(reason).await.and(Err(refusal.into())),
+                            }
+                        }
                         Refusal::NotLeader { leader } => turn(leader),
                         Refusal::LeaderChanged { leader } => {
                             turn(leader);
