@@ -87,3 +87,18 @@ def test_a_put_of_a_tree_replaces_a_link(mounted, tmp_path):
         (tmp_path / name).write_text(name)
     subprocess.run([*fs, "put", "--recursive", tmp_path, "/run"], check=True)
     assert cluster.files.cat("/run/*") == {"/run/latest": b"latest", "/run/other": b"other"}
+
+
+def test_an_idle_interpreter_lets_a_mount_end(mounted, tmp_path):
+    cluster, _, fs = mounted
+    with subprocess.Popen([*fs[:-1], "mount", tmp_path]) as mount:
+        try:
+            while not tmp_path.is_mount():
+                assert mount.poll() is None
+                time.sleep(0.05)
+            with cluster.executor() as executor:
+                executor.submit(abs, 1).result()
+            mount.terminate()
+            assert mount.wait(120) == 0
+        finally:
+            mount.kill()

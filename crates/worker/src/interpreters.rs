@@ -148,6 +148,9 @@ impl Interpreters {
     /// have left children in it. So it too must end if the worker is paused. It also lets go of its values.
     pub fn keep_idle_until(&self, deadline: Duration) {
         self.shelf.trim();
+        // No task would get these. Each may have a copy of a mount that is gone, which cannot end before it does.
+        let outdated = Vec::from_iter(self.idle().extract_if(.., |it| it.secrets.have_changed()));
+        drop(outdated);
         for interpreter in self.idle().iter_mut() {
             let _ = interpreter.watchdog.set(deadline);
             interpreter.last_values.clear();
