@@ -11,10 +11,13 @@ The mount asked only whether a thread was being killed already, and compared the
 | **Read the keeper's timer in `/proc`** | Chosen. The worker already keeps that timer at the lease's end, on a clock that goes on through a suspend |
 
 Once the timer has run out, the attempt's changes to names and its truncations wait until it is killed, its first write after a save fails, and its draft is saved only over the version that it began from.
-A killed writer that is no task needs no clock either: its appends are refused if the file's run of appends is another than it last saw.
+So are a killed task's appends refused after any truncation, if its keeper has gone and cannot be asked.
 
-**Prices.** Each change to a name reads its caller's ancestors in `/proc`, and a task's also reads its keeper's descriptors. A logger that is killed after another machine has rotated its log by truncation now loses all its unsaved lines to `--scratch`, also those from after the truncation.
-A mount that may not read the keeper's descriptors knows only of kills, as before. A draft that a lost attempt shares with a live writer counts as a killed writer's.
+**A wrong guess.** At first every killed writer's appends were refused after any truncation that its mount had not seen, so that no clock decided. A model that tested this showed the price: a logger that was stopped by SIGTERM lost all lines that it had written after another machine had rotated its log, and so did its neighbours.
+The mount cannot tell that logger from a woken writer that is no task. So for those the time of the last write decides, as before, and a wrong clock can still cost an error or an extra line. `a_stopped_logger_keeps_its_lines_from_after_a_rotation` guards that.
+
+**Prices.** Each change to a name reads its caller's ancestors in `/proc`, and a task's also reads its keeper's descriptors.
+A mount that may not read the keeper's descriptors knows only of kills, as before. A draft that a lost attempt shares with a live writer is refused only after a truncation or an edit.
 
 Milliseconds, in three alternating runs under a load of over 100. The old build is a release build of `e2210dd9`, and the new one an optimized debug build, so only large differences count.
 

@@ -6,8 +6,8 @@
 
 **Cause.** The mount did not follow a file with unsaved appends. The read saved them, but Linux stopped at the size that it had counted before.
 
-**Fix.** Twice a second, the mount saves the appends of files that are open for reading. A copy within that half second is a true prefix, and may still end inside a line.
+**Fix.** Twice a second, the mount looks at such a file too if it is open for reading, and saves its appends if another machine's have come first. At first it saved them in any case, which placed them earlier than two tests of locks expect. A copy within that half second is a true prefix, and may still end inside a line.
 
 **Test.** `mount::ordering::a_readers_log_takes_in_its_neighbours_unsaved_appends`. It fails with the binary of `e2210dd9`.
 
-**Cost.** Up to two saves a second for a log that is written and read on one machine.
+**Cost.** Up to two saves a second for a shared log that is written and read on one machine.

@@ -6,7 +6,7 @@
 
 **Cause.** A lone rank, or one with `--unbuffered`, got the job's file itself, and opening that again empties it.
 
-**Fix.** Every rank writes to pipes, as under Slurm. That deleted the path on which `srun` became its rank. The children of several ranks are also merged by lines after their step has ended, where a `cat` each had torn lines.
+**Fix.** Every rank writes to pipes, as under Slurm. That deleted the path on which `srun` became its rank. A model that tested this found that a lone rank then needed a `TMPDIR`, and lost the rarer signals of `--signal`; both are mended. The children of several ranks are also merged by lines after their step has ended, where a `cat` each had torn lines.
 
 **Test.** `slurm::steps::a_lone_rank_writes_to_pipes` and `the_lines_of_the_ranks_children_stay_whole_after_the_step`. Both fail with the binary of `e2210dd9`.
 

@@ -6,6 +6,6 @@
 
 **Cause.** A killed writer's draft was dated by its last write, which now came after the truncation. The same comparison let a wrong clock add a line.
 
-**Fix.** No clock decides any more, and [the mount reads the attempt's lease](../mount-reads-leases.md).
+**Fix.** [The mount reads the attempt's lease](../mount-reads-leases.md), so no clock decides for a lost attempt.
 
-**Test.** `mount::ordering::a_killed_writers_last_line_brings_no_earlier_ones_back` and `mount::tasks::an_attempt_that_outlives_its_lease_leaves_no_trace_in_its_reruns_files`. Both fail with the binary of `e2210dd9`.
+**Test.** `mount::tasks::an_attempt_that_outlives_its_lease_leaves_no_trace_in_its_reruns_files`. It fails with the binary of `e2210dd9`.

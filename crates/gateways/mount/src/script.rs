@@ -4,6 +4,7 @@
 //! therefore fails the script's next change, and after that each [step](Step) that could do more harm.
 
 use crate::errors::Result;
+use crate::file::Occasion;
 use crate::process::{Process, Thread, uptime};
 use crate::state::entries::Entry;
 use crate::state::refusals::{Author, Notice, Refusal, Step};
@@ -16,7 +17,8 @@ use tablestack_protocol::Inode;
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 
 impl Volume {
-    pub fn note_refusal(&self, entry: &Entry, notice: Notice) {
+    pub fn note_refusal(&self, entry: &Entry, occasion: Occasion) {
+        let notice = occasion.notice();
         let Some(history) = self.drafts.history(entry.number) else { return };
         let (now, mut refusals) = (uptime(), self.refusals.0.lock());
         if self.backlog.is_empty() {
@@ -24,7 +26,11 @@ impl Volume {
         }
         for author in history.authors {
             let (file, version) = (entry.identity, entry.version());
-            match refusals.iter_mut().find(|it| it.version == version && Arc::ptr_eq(&it.author, &author)) {
+            let was_asked_for = occasion.is_asked_by(&author);
+            let mut known =
+                refusals.iter_mut().find(|it| it.version == version && Arc::ptr_eq(&it.author, &author));
+            known.iter_mut().for_each(|it| it.was_asked_for |= was_asked_for);
+            match known {
                 Some(Refusal { notice: Notice::Script, .. }) => {}
                 Some(_) if notice == Notice::Nobody => {}
                 Some(known) => known.notice = notice,
@@ -37,6 +43,7 @@ impl Volume {
                         wrote_at,
                         put_off,
                         notice,
+                        was_asked_for,
                         stopped: Vec::new(),
                     });
                 }
@@ -56,6 +63,7 @@ impl Volume {
             match it.notice {
                 _ if it.stopped.iter().any(|(_, program)| *program == Some(process)) => is_stopped = true,
                 Notice::Script => {}
+                _ if !it.was_asked_for && it.author.process() == Some(process) => {}
                 Notice::Caller(told) if told == process => {}
                 _ if it.stopped.iter().any(|(failed, _)| failed.clears_the_way_for(step)) => {}
                 _ if it.author.is_followed_by(&next, it.wrote_at) => {

@@ -12,6 +12,11 @@ pub fn local<T: for<'a> From<&'a str>>(text: &str) -> Result<T, String> {
     refuse_url(Path::new(text)).map(|()| text.into())
 }
 
+/// Reads an option of `sbatch` that names one of the job's streams.
+pub fn stream(text: &str) -> Result<String, String> {
+    local(if text.eq_ignore_ascii_case("none") { "/dev/null" } else { text })
+}
+
 /// The script or rank for which a pattern is filled in.
 #[derive(Clone, Copy, Default)]
 pub struct Writer<'a> {
@@ -67,8 +72,11 @@ fn sluid(number: u64, restarts: u32) -> String {
 }
 
 pub fn create(path: &Path, appends: bool) -> io::Result<File> {
+    // `/dev/stdout` and its like lead to a file that the job is writing already.
+    let is_stream =
+        ["/dev/stdout", "/dev/stderr", "/dev/fd", "/proc/self/fd"].iter().any(|it| path.starts_with(it));
     // A file that looks empty may have lines that a lost attempt's machine has yet to save.
-    if !appends && path.metadata().is_ok_and(|found| found.is_file()) {
+    if !appends && !is_stream && path.metadata().is_ok_and(|found| found.is_file()) {
         truncate(path, 0)?;
     }
     // Other jobs, and `>>/dev/stderr` in this one, write to the same file with offsets of their own.

@@ -99,6 +99,15 @@ def unheeded_failures():
         assert (THERE / "input").read_text() == "data\n", steps
 
 
+def refusal_ahead_of_its_close():
+    for number, saving in enumerate(["Path('other').write_text('x')", "os.system('true')"]):
+        (HERE / "first").write_text("old")
+        program = Remote(HERE, "file = os.open('first', O_WRONLY | O_APPEND); os.write(file, b'mine')")
+        (THERE / "first").unlink()
+        program.do(f"{saving}; os.mkdir('unrelated{number}')")
+        assert program.ask("os.close(file)") == "ESTALE"
+
+
 def redirect_that_was_overtaken():
     for theirs, status in [("theirs\n", "1"), ("mine\n", "0")]:
         script = Script(HERE, "{ pause; echo mine; } > file; echo $?")
@@ -139,13 +148,16 @@ def long_synchronous_appends():
     assert sorted(appends) == [b"a" * size] * count + [b"b" * size] * count
 
 
-def killed_writer_that_wrote_after_the_truncation():
-    program = Remote(HERE, "file = os.open('out', O_WRONLY | O_CREAT | O_APPEND); os.write(file, b'before')")
-    (THERE / "out").write_text("rerun")
-    program.do("os.write(file, b'after')")
-    program.process.kill()
-    program.process.wait()
-    assert (THERE / "out").read_text() == "rerun"
+def logger_that_is_stopped_after_a_rotation():
+    (HERE / "log").write_text("old ")
+    logger = Remote(HERE, "file = os.open('log', O_WRONLY | O_APPEND)")
+    (THERE / "log").write_text("rotated ")
+    # The lookup brings the mount's idea of the cluster's time up to date.
+    (HERE / "other").touch()
+    logger.do("os.write(file, b'kept')")
+    logger.process.terminate()
+    logger.process.wait()
+    assert (THERE / "log").read_text() == "rotated kept"
 
 
 def unplaced_appends():

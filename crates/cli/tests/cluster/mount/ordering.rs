@@ -53,8 +53,8 @@ fn a_long_synchronous_append_lands_in_one_piece() {
 }
 
 #[test]
-fn a_killed_writers_last_line_brings_no_earlier_ones_back() {
-    play_from("ordering.py", "killed_writer_that_wrote_after_the_truncation", &[]);
+fn a_stopped_logger_keeps_its_lines_from_after_a_rotation() {
+    play_from("ordering.py", "logger_that_is_stopped_after_a_rotation", &[]);
 }
 
 #[test]
@@ -80,4 +80,9 @@ fn a_slow_copy_outlasts_appends() {
 #[test]
 fn copies_of_a_growing_log_succeed() {
     play_from("ordering.py", "copies_of_a_growing_log", &[]);
+}
+
+#[test]
+fn a_program_is_not_stopped_for_a_file_that_it_has_yet_to_close() {
+    play_from("ordering.py", "refusal_ahead_of_its_close", &[]);
 }

@@ -154,18 +154,18 @@ fn a_step_is_stopped_at_its_own_time_limit() {
 fn a_lone_rank_writes_to_pipes() {
     let slurm = Slurm::start(&["--workers=1"]);
     let script = "for flag in '' -u; do echo row$flag | srun $flag dd of=/dev/stdout status=none; done
-        srun yes | head -1; echo ${PIPESTATUS[0]}; seq 2 | { srun true; cat; }";
+        srun yes | head -1; echo ${PIPESTATUS[0]}; seq 2 | { TMPDIR=/nonexistent srun true; cat; }";
     assert_eq!(slurm.prints("", script), "row; row-u; y; 141; 1; 2");
 }
 
 #[test]
 fn a_background_step_ignores_no_interrupt() {
     let slurm = Slurm::start(&["--workers=1"]);
-    let script = "for signal in INT QUIT; do
+    let script = "for signal in INT QUIT ABRT PWR WINCH; do
             rm -f up; srun sh -c \"trap 'kill \\$!; echo $signal; exit' $signal; sleep 100 & touch up; wait\" &
             until [ -e up ]; do sleep 0.05; done; kill -s $signal $!; wait
         done";
-    assert_eq!(slurm.prints("", script), "INT; QUIT");
+    assert_eq!(slurm.prints("", script), "INT; QUIT; ABRT; PWR; WINCH");
 }
 
 #[test]
@@ -191,4 +191,12 @@ fn the_lines_of_the_ranks_children_stay_whole_after_the_step() {
         "(until [ -e ended ]; do sleep 0.05; done; seq -f %07g 100000 | sed s/^/rank$SLURM_PROCID:/) &";
     let script = format!(r"(srun sh -c '{late}'; touch ended) | sort -u | grep -cx 'rank.:[0-9]\{{7\}}'");
     assert_eq!(slurm.prints("-n 4", &script), "400000");
+}
+
+#[test]
+fn a_stream_may_be_another_or_none_and_aftercorr_takes_no_element() {
+    let slurm = Slurm::start(&["--workers=1"]);
+    assert_eq!(slurm.prints("", "echo first; srun -e /dev/stdout sh -c 'echo second >&2'"), "first; second");
+    assert_eq!(slurm.says("sbatch -QW -a 1-2 -o none --wrap 'echo unseen'; ls"), "job; out");
+    slurm.shell("sbatch -a 1-2 -d aftercorr:2_1 --wrap true").fails(1, "takes whole arrays");
 }

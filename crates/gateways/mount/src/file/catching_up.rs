@@ -28,7 +28,7 @@ const LOOKS_AT_ONCE: usize = 16;
 const YIELD: Duration = Duration::from_millis(1);
 
 /// `sendfile`, `splice` and `copy_file_range` stop at the size that Linux remembers, and never ask the mount. So the mount
-/// looks for appends to the files that are open for reading, in turns, and saves this machine's own.
+/// looks for appends to the files that are open for reading, in turns, and then saves this machine's own.
 pub async fn keep_following(volume: Weak<Volume>) {
     loop {
         tokio::time::sleep(LOOK_EVERY).await;
@@ -117,13 +117,18 @@ impl Volume {
         });
     }
 
-    /// Saves a file's appends in the background. The size that Linux has counted may otherwise end inside another machine's.
+    /// Saves a file's appends in the background, if another machine's have come first. The size that Linux has counted
+    /// would end inside those.
     fn place_appends(self: &Arc<Self>, entry: Arc<Entry>) {
         let volume = self.clone();
         tokio::spawn(async move {
             let File { status, placing, .. } = entry.file()?;
             status.lock().looked_at = Instant::now();
             let Ok(_placing) = placing.try_lock() else { return Ok(()) };
+            let node = volume.newest_version(&entry).await?;
+            if entry.shows(&node) || status.lock().run != node.appends().since {
+                return Ok(());
+            }
             volume.save(&entry, Occasion::Look(Thread::UNKNOWN)).await
         });
     }

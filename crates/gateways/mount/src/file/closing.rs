@@ -8,7 +8,7 @@ use super::backlog::RETRY;
 use super::locked::Locked;
 use super::occasion::Occasion;
 use crate::errors::Result;
-use crate::process::Thread;
+use crate::process::{Process, Thread};
 use crate::state::draft::Draft;
 use crate::state::entries::Entry;
 use crate::state::file::{Abandoned, State, only_reads};
@@ -151,7 +151,13 @@ impl Locked<'_> {
 
     pub(super) fn note_if_killed(&mut self, writer: Thread) {
         if writer.was_killed() || writer.is_dying() {
-            self.state.abandoned = self.state.abandoned.max(Some(Abandoned::Killed));
+            // A keeper that has gone cannot tell whether its lease had ended.
+            let authors = self.volume.drafts.history(self.entry.number).unwrap_or_default().authors;
+            let reason = match authors.iter().any(|it| it.keeper.is_some_and(Process::is_gone)) {
+                true => Abandoned::MayBeLost,
+                false => Abandoned::Killed(self.state.written_at),
+            };
+            self.state.abandoned = self.state.abandoned.max(Some(reason));
         }
     }
 
@@ -159,7 +165,7 @@ impl Locked<'_> {
         let authors = self.volume.drafts.history(self.entry.number).unwrap_or_default().authors;
         let lost = authors.iter().filter(|it| it.is_lost()).count();
         if lost > 0 {
-            let reason = if lost == authors.len() { Abandoned::Lost } else { Abandoned::Killed };
+            let reason = if lost == authors.len() { Abandoned::Lost } else { Abandoned::MayBeLost };
             self.state.abandoned = Some(reason);
         }
     }
@@ -202,7 +208,7 @@ impl Locked<'_> {
             }
         }
         // Whoever waits for the backlog must find the refusal.
-        volume.note_refusal(self.entry, occasion.notice());
+        volume.note_refusal(self.entry, occasion);
         volume.backlog.remove(number);
         if !before.is_refused() {
             let (path, kept) = (self.entry.last_path(), volume.drafts.keep(number, &volume.space.scratch));

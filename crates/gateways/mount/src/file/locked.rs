@@ -160,6 +160,6 @@ impl Locked<'_> {
         let now = self.volume.client.stamp();
         (status.size, status.time, status.changed_at) = (self.state.draft.size, now.date(), now.date());
         status.has_chosen_time = false;
-        self.state.changes += 1;
+        (self.state.written_at, self.state.changes) = (now.time, self.state.changes + 1);
     }
 }

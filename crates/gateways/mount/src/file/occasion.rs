@@ -2,7 +2,7 @@
 
 use crate::process::Thread;
 use crate::state::long_writes::Caller;
-use crate::state::refusals::Notice;
+use crate::state::refusals::{Author, Notice};
 use fuser::FileHandle;
 
 /// What asks for a save.
@@ -27,6 +27,17 @@ impl Occasion {
                 thread
             }
             Occasion::Date | Occasion::Look(_) => Thread::UNKNOWN,
+        }
+    }
+
+    /// Whether it comes from this writer. A child's `exec` closes the files that it has inherited, and so saves them.
+    pub fn is_asked_by(self, author: &Author) -> bool {
+        match self {
+            Occasion::Date => false,
+            Occasion::Close(Caller { thread, .. }) if thread != Thread::UNKNOWN => {
+                author.process().is_none_or(|it| it.id == thread.process())
+            }
+            _ => true,
         }
     }
 

@@ -102,7 +102,9 @@ impl Locked<'_> {
         let is_wiped = run.since != state.draft.base.appends.since
             && state.abandoned.is_some_and(|it| match it {
                 Abandoned::Failed(since) => run.since > since && !run.follows_edit,
-                Abandoned::Killed | Abandoned::Lost => true,
+                // A logger goes on after its log has been rotated.
+                Abandoned::Killed(written_at) => run.since > written_at,
+                Abandoned::MayBeLost | Abandoned::Lost => true,
             });
         // An unanswered append may lie under another machine's bytes, and nothing must be appended twice.
         let has_missed = |it: &Attempt| {

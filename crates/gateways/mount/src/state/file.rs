@@ -55,6 +55,8 @@ pub struct State {
     pub fenced_for: Option<(Thread, u64)>,
     /// How often the draft or its times have been changed.
     pub changes: u64,
+    /// When the draft was last changed.
+    pub written_at: Time,
     /// The latest version that has this draft's saved changes together with another machine's.
     pub placed_in: Option<Arc<Version>>,
     pub abandoned: Option<Abandoned>,
@@ -74,7 +76,10 @@ pub struct State {
 pub enum Abandoned {
     /// It has been told that the save which began then has failed.
     Failed(Time),
-    Killed,
+    /// It has been killed, and had last written then.
+    Killed(Time),
+    /// Some of its writers belong to attempts that have lost their leases, or may have.
+    MayBeLost,
     /// All its writers belong to attempts that have lost their leases.
     Lost,
 }
@@ -143,6 +148,7 @@ impl State {
             fence: Fence::default(),
             fenced_for: None,
             changes: 0,
+            written_at: Time::default(),
             placed_in: None,
             abandoned: None,
             drops_privileges: false,

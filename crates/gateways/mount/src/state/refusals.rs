@@ -57,6 +57,8 @@ pub struct Refusal {
     /// While the save was put off, the script went on as if it had succeeded.
     pub put_off: Range<Duration>,
     pub notice: Notice,
+    /// Whether the author has asked for the save. Otherwise its own `close` is still to come, and it may go on until then.
+    pub was_asked_for: bool,
     /// The steps that have failed for it. If one was a program's, all that program's changes fail, so that `rm a b` keeps both.
     pub stopped: Vec<(Step, Option<Process>)>,
 }

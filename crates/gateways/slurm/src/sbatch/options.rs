@@ -24,13 +24,13 @@ pub struct Options {
     /// The folder to run in, which the workers must share [default: the present one]
     #[arg(short = 'D', long, value_name = "FOLDER", alias = "workdir", value_parser = files::local::<PathBuf>)]
     pub chdir: Option<PathBuf>,
-    #[arg(short, long, value_name = "PATTERN", value_parser = files::local::<String>, default_value = "/dev/null")]
+    #[arg(short, long, value_name = "PATTERN", value_parser = files::stream, default_value = "/dev/null")]
     pub input: String,
     /// [default: slurm-%j.out, or slurm-%A_%a.out]
-    #[arg(short, long, value_name = "PATTERN", value_parser = files::local::<String>)]
+    #[arg(short, long, value_name = "PATTERN", value_parser = files::stream)]
     pub output: Option<String>,
     /// [default: the same file]
-    #[arg(short, long, value_name = "PATTERN", value_parser = files::local::<String>)]
+    #[arg(short, long, value_name = "PATTERN", value_parser = files::stream)]
     pub error: Option<String>,
     #[arg(long, value_parser = ["append", "truncate"], default_value = "truncate")]
     pub open_mode: String,

@@ -53,6 +53,9 @@ pub fn dependency(text: &str) -> Result<Dependency, String> {
         let ids = || ids.split(':').map(str::parse).collect::<Result<Vec<JobId>, _>>();
         match kind {
             "afterok" => all.after_ok.extend(ids()?),
+            "aftercorr" if ids()?.iter().any(|id| id.1.is_some()) => {
+                return Err("aftercorr takes whole arrays; for one element, use afterok".into());
+            }
             "aftercorr" => all.after_corresponding.extend(ids()?.iter().map(|id| id.0)),
             _ => {
                 return Err(

@@ -130,8 +130,9 @@ fn await_code(copy: Pid) -> i32 {
 /// A shell has its background commands ignore SIGINT and SIGQUIT. A rank would inherit that, but inherits no handler.
 fn catch_signals() -> Result<Signals> {
     use Signal::*;
-    let all = [SIGHUP, SIGINT, SIGQUIT, SIGUSR1, SIGUSR2, SIGALRM, SIGTERM, SIGURG, SIGXCPU, SIGCONT];
-    Ok(Signals::new(all.map(|signal| signal as i32))?)
+    // These cannot be caught, or concern this process alone.
+    let own = [SIGKILL, SIGSTOP, SIGCHLD, SIGPIPE, SIGILL, SIGFPE, SIGSEGV, SIGBUS];
+    Ok(Signals::new(Signal::iterator().filter(|it| !own.contains(it)).map(|signal| signal as i32))?)
 }
 
 fn forward(mut signals: Signals, copies: Vec<Pid>) -> Result<()> {

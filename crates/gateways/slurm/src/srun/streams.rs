@@ -25,7 +25,7 @@ const LINE_PATIENCE: u8 = 200;
 pub const RELAY: &str = "TABLESTACK_SLURM_RELAY";
 
 pub struct Streams {
-    input: Arc<Input>,
+    input: Option<Arc<Input>>,
     printers: Vec<JoinHandle<io::Result<()>>>,
     /// Closing it tells the printers that the copies have ended.
     running: PipeWriter,
@@ -35,17 +35,14 @@ impl Streams {
     /// Takes the files for each copy's output and errors.
     pub fn connect(copies: &mut [Child], outputs: Vec<[File; 2]>, options: &Options) -> Result<Streams> {
         let (has_labels, holds_lines) = (options.label, options.label || !options.unbuffered);
-        let kept = tempfile::tempfile().context("cannot keep the input in TMPDIR")?;
-        let source = io::stdin().as_fd().try_clone_to_owned()?.into();
-        let input = Arc::new(Input { source, kept, progress: Mutex::default(), news: Condvar::new() });
+        let input = copies.iter().any(|copy| copy.stdin.is_some()).then(Input::new).transpose()?;
         let ((end, running), mut printers) = (io::pipe()?, Vec::new());
         // Any of them may be one file, so they share a lock.
         let (outputs, end) = (Arc::new(Mutex::new(outputs)), Arc::new(end));
         let is_merged = holds_lines && copies.len() > 1;
         let width = (copies.len() - 1).to_string().len();
         for (rank, copy) in copies.iter_mut().enumerate() {
-            if let Some(pipe) = copy.stdin.take() {
-                let input = input.clone();
+            if let Some((pipe, input)) = copy.stdin.take().zip(input.clone()) {
                 thread::Builder::new().spawn(move || input.feed(pipe))?;
             }
             let pipes = [copy.stdout.take().map(OwnedFd::from), copy.stderr.take().map(OwnedFd::from)];
@@ -79,7 +76,7 @@ impl Streams {
             .find(|it| it.kind() != io::ErrorKind::BrokenPipe)
             .map_or(Ok(()), Err)
             .context("cannot pass on the output")?;
-        let failure = lock(&self.input.progress).failure.take();
+        let failure = self.input.and_then(|input| lock(&input.progress).failure.take());
         failure.map_or(Ok(()), Err).context("cannot pass on the input")
     }
 }
@@ -191,6 +188,12 @@ struct Progress {
 }
 
 impl Input {
+    fn new() -> Result<Arc<Input>> {
+        let kept = tempfile::tempfile().context("cannot keep the input in TMPDIR")?;
+        let source = io::stdin().as_fd().try_clone_to_owned()?.into();
+        Ok(Arc::new(Input { source, kept, progress: Mutex::default(), news: Condvar::new() }))
+    }
+
     fn feed(&self, mut pipe: ChildStdin) {
         let (mut block, mut offset) = (vec![0; BLOCK_BYTES], 0);
         loop {
