@@ -33,6 +33,9 @@ So that move is refused, as across file systems. Files move freely.
 
 We first meant to derive the key from the stores' credential. Stores would then disagree while that is replaced, and holders would need another way to get it. So it is in the map, and submitters get the map without it.
 
+The key is drawn with the first directory, so a client has no ticket for what it looked up before. It looks the path up again, which fails if the file has been moved.
+A key from the start would mend that one moment. It was not built, since every submitter of every cluster would then pay for tickets.
+
 The guard decodes an answer to find its numbers, so it must know which procedure gave it. Three ways around that came up in the design:
 
 - Two requests with one id. A guarded connection's ids must rise.
@@ -44,7 +47,7 @@ The guard decodes an answer to find its numbers, so it must know which procedure
 ## The ceiling on bytes
 
 No partition knows under which directory of the root its names lie, and a deleted tree is freed by inode. A sum kept by commits would need the team in every row.
-So the leader of partition 0 queries `teams.bytes`, and sets a flag in the map when a directory fills or empties. It rests ten times as long as the query took, and at least half a second.
+So the leader of partition 0 queries `teams.bytes`, and sets a flag in the map when a directory fills or empties. It rests ten times as long as the query took, and at least half a second. [Each team is counted apart](bugs/one-teams-tree-lifts-all-byte-ceilings.md).
 
 The guard and the commits first refused every write by that flag. Neither knows what a write replaces, so a full team could not shrink a file.
 Now the plan of a transaction adds up what it adds and frees, and refuses only growth: any if the flag is set, and otherwise more than the whole ceiling. A parked call does not know its caller, so admins are refused too. A refused upload has already been sent.

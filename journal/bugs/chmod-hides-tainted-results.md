@@ -8,6 +8,6 @@
 
 **Fix.** From format 15 a record leaves the ctime out, and the walks and the index ignore that of older records. Any other change, such as `touch`, cannot be told from a replacement. The walks then show the read with the `gap` `changed`, and `fs lineage` warns. They do not go through it, since an operator deletes what is listed.
 
-**Test.** `investigating::lineage_passes_an_outside_file_whose_mode_has_changed_and_tells_of_one_that_was_edited`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `investigating::lineage_passes_an_outside_file_whose_mode_has_changed_and_tells_of_one_that_was_edited`. It fails on a build from before the fix.
 
 **Cost.** A walk reads the records of a URL that it reaches up to twice more.

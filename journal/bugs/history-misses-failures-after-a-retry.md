@@ -8,4 +8,4 @@
 
 **Fix.** From format 15 a part also keeps the sum of what was reset.
 
-**Test.** `investigating::the_history_agrees_with_the_tasks_on_failures_reruns_and_all_kinds_of_input`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `investigating::the_history_agrees_with_the_tasks_on_failures_reruns_and_all_kinds_of_input`. On a build from before the fix it fails at an earlier step. Its later steps are those of the script that showed this bug.

@@ -8,6 +8,6 @@
 
 **Fix.** From format 15 the worker reports the size of all inputs with the outcome. `jobs.large_read_bytes` measures the placing of tasks, which knows only the reads, and its description now says so.
 
-**Test.** `investigating::the_history_agrees_with_the_tasks_on_failures_reruns_and_all_kinds_of_input`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `investigating::the_history_agrees_with_the_tasks_on_failures_reruns_and_all_kinds_of_input`. It fails on a build from before the fix.
 
 **Limit.** An attempt that is lost or given back counts only its reads.

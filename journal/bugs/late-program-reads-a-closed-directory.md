@@ -8,4 +8,4 @@
 
 **Fix.** From format 15 a program's lease has its job's rights, and the worker looks at the folder with those, before and after the listing.
 
-**Test.** `roles::directories::a_program_that_begins_late_gets_nothing_of_a_folder_that_has_been_closed`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `roles::directories::a_program_that_begins_late_gets_nothing_of_a_folder_that_has_been_closed`. It fails on a build from before the fix.

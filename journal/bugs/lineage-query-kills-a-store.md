@@ -9,7 +9,7 @@
 **Fix.** Each access is charged as it is kept. So are the answers for `history`, `node_history` and `critical_path`, and `stragglers` keeps only its worst as it goes.
 A statement is not repeated if a store hangs up after it has said that it works on it, which it does after a quarter of a second. Nor does the command line repeat one whose own store hangs up after a second. The error is `57P02`.
 
-**Test.** `investigating::a_walk_keeps_to_the_memory_of_queries_and_no_query_is_repeated_after_its_store_has_died`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `investigating::a_walk_keeps_to_the_memory_of_queries_and_no_query_is_repeated_after_its_store_has_died`. It fails on a build from before the fix.
 
 **Cost.** A long query fails if its store is killed for any reason, where it used to begin again.
 

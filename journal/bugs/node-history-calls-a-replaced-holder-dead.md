@@ -8,4 +8,4 @@
 
 **Fix.** From format 15, a holder that is not up is left out if one of its name and address is.
 
-**Test.** `investigating::the_nodes_history_tells_namesakes_apart_and_forgets_a_holders_old_disk`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `investigating::the_nodes_history_tells_namesakes_apart_and_forgets_a_holders_old_disk`. On a build from before the fix it fails at an earlier step. Its later steps are those of the script that showed this bug.

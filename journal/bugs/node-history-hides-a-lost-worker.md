@@ -8,4 +8,4 @@
 
 **Fix.** The view's key has the role. From format 15, holders have a table of their own.
 
-**Test.** `investigating::the_nodes_history_tells_namesakes_apart_and_forgets_a_holders_old_disk`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `investigating::the_nodes_history_tells_namesakes_apart_and_forgets_a_holders_old_disk`. It fails on a build from before the fix.

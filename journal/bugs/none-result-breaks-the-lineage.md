@@ -10,4 +10,4 @@
 
 **Test.** `test_lineage_follows_none_and_no_mere_wait_among_many` in `python/tests/test_lineage.py`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
 
-**Cost.** Such a function's record is no orphan until its job is removed.
+**Cost.** Such a function's record is no orphan until its job is removed, and `descendants` lists its `value:ID`.

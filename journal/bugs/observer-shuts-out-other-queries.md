@@ -8,7 +8,7 @@
 
 **Fix.** They are also counted by credential, which may have at most three times what it leaves free. Other stores learn the credential from format 15 on.
 
-**Test.** `sql::crowding::open_cursors_take_only_a_share_of_a_stores_files` now also asks as a second observer. It was not run without the fix.
+**Test.** `sql::crowding::open_cursors_take_only_a_share_of_a_stores_files` now also asks as a second observer. It fails on a build from before the fix.
 
 **Cost.** One credential alone gets three quarters of what it got.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The count goes depth first. Each team has its own query, and slow ones have a lane and a rest of their own. One directory with very many subdirectories can still be too much. After three such failures that team alone is taken for full, with an event that says why.
 
-**Test.** `roles::directories::a_teams_large_tree_is_counted_in_little_memory_and_lifts_no_ceiling`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `roles::directories::a_teams_large_tree_is_counted_in_little_memory_and_lifts_no_ceiling`. It fails on a build from before the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** See [realms](../realms-on-workers.md). It needs format 15.
 
-**Test.** `programs::credentials::no_guard_lets_a_program_read_the_running_tasks_or_cached_inputs_of_a_team_with_a_directory`, under user namespaces, Landlock and `--run-as`. With `--trust-programs` its search finds the bytes.
+**Test.** `programs::credentials::no_guard_lets_a_program_read_the_running_tasks_or_cached_inputs_of_a_team_with_a_directory`, under user namespaces, Landlock and `--run-as`. On a build from before the fix, its first search finds the cached input.

@@ -8,4 +8,4 @@
 
 **Fix.** A directory that the mount knows gets a new ticket by its path. One that gets none is passed over, and listed if the search comes to it again from above.
 
-**Test.** `mount::teams::an_open_file_is_followed_to_its_new_place_beside_a_closed_directory`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `mount::teams::an_open_file_is_followed_to_its_new_place_beside_a_closed_directory`. It fails on a build from before the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** The copies in the rows of a job that the asker may see are shown. Where rows are left out, a row with the `gap` `hidden` stands for them, and `fs lineage` warns. It tells that some closed task has used the file, and nothing else.
 
-**Test.** `roles::directories::a_submitters_lineage_passes_its_own_exports_and_says_where_it_is_cut`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `roles::directories::a_submitters_lineage_passes_its_own_exports_and_says_where_it_is_cut`. It fails on a build from before the fix.

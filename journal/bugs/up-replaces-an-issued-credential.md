@@ -8,4 +8,4 @@
 
 **Fix.** The new holder's credential is then `holder-1.local`, a name that cannot be issued. To refuse would have barred that cluster from ever adding a holder.
 
-**Test.** `roles::revoking::a_new_local_holder_leaves_an_issued_credential_of_its_name_alone`. It has the steps of the script that showed the bug on the old build, and was not itself run without the fix.
+**Test.** `roles::revoking::a_new_local_holder_leaves_an_issued_credential_of_its_name_alone`. It fails on a build from before the fix.
