@@ -103,3 +103,42 @@ def test_a_link_does_not_let_an_earlier_job_win(cluster, disk, tmp_path, linked,
     gate.touch()
     assert "a later job has made" in cluster("job", "wait", slow, code=1)
     assert disk.get("run7/x") == b"new\n"
+
+
+@pytest.mark.parametrize("is_folder", [False, True])
+def test_a_reader_gets_its_jobs_output_behind_a_link(cluster, disk, tmp_path, is_folder):
+    disk.put("big/x", b"yesterday\n")
+    (disk.path / "d").mkdir()
+    (disk.path / "d/bam").symlink_to("../big")
+    # The export fails, so the reader can have its job's bytes only from the copy.
+    (disk.path / "a").mkdir()
+    file, folder = {"o/bam/x": disk / "d/bam/x"}, {"o/": disk / "d"}
+    outputs, inputs = (folder, file) if is_folder else (file, folder)
+    write = task("w", "mkdir -p o/bam; echo today | tee a >o/bam/x", outputs=outputs | {"a": disk / "a"})
+    cluster.run([write, task("r", f"cp o/bam/x {tmp_path}/seen", inputs, after="w")], code=1)
+    assert (tmp_path / "seen").read_text() == "today\n"
+
+
+def test_a_linked_url_may_be_given(cluster, disk):
+    (disk.path / "v2").mkdir()
+    (disk.path / "ref").symlink_to("v2")
+    cluster.run([task("i", "echo >out", outputs={"out": disk / "ref/index"})])
+    tasks = [task("a", "true"), task("b", "true", {"in": disk / "ref/index"}, after="a")]
+    cluster.run(tasks, "--reuse", f"--given={disk / 'ref'}")
+
+
+def test_a_dropped_tasks_file_is_no_input_after_a_chmod(cluster, disk):
+    cluster.run([task("w", "echo >out", outputs={"out": disk / "parts/x"})])
+    (disk.path / "parts/x").chmod(0o600)
+    tasks = [task("a", "true"), task("all", "true", {"in/": disk / "parts"}, after="a")]
+    assert "which an earlier job left" in cluster.run(tasks, "--reuse", code=1)
+
+
+@pytest.mark.parametrize("names", ["long", "long status"])
+def test_a_busy_neighbour_fails_only_an_export_that_shares_its_name(cluster, disk, tmp_path, names):
+    slow, _ = unexported(cluster, tmp_path, f"mkdir out; cd out; touch {names}", {"out/": disk / "d"})
+    for number in range(33):
+        cluster.run([task("t", f"echo {number} >out", outputs={"out": disk / "d/status"})])
+    cluster("job", "resume", slow)
+    cluster("job", "wait", slow, code=int("status" in names))
+    assert (disk.get("d/long"), disk.get("d/status")) == (None if "status" in names else b"", b"32\n")

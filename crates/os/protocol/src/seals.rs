@@ -51,7 +51,7 @@ pub struct Imprint {
     /// The job that first wrote this path, if its output has been replaced. A job that does not reuse is always the first.
     #[serde(with = "Since::<14>")]
     pub first_displaced: Option<JobId>,
-    /// How many files the program's input folders held. Only release 0.3 wrote or read it.
+    /// On a URL's copy: how many files the program has made for export. Release 0.3 counted its input folders' files.
     #[serde(with = "Since::<14>")]
     pub folder_files: Option<u32>,
     /// A hash of the version outside the cluster that has this file's bytes. The file is then an empty *receipt*.

@@ -45,10 +45,10 @@ pub async fn run(attempt: &mut Attempt, mut program: Program) -> Result<Outcome,
 
 async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome, AttemptError> {
     let Program { command, inputs, mut outputs, input_folders, deletes, outside, .. } = program;
-    let mut outside = outside.map_or_else(Transfers::default, |it| *it);
-    let urls = Vec::from_iter(outside.inputs.iter_mut().chain(&mut outside.outputs));
+    let outside = outside.map_or_else(Transfers::default, |it| *it);
+    let urls = [&outside.inputs[..], &outside.outputs].concat();
     if !urls.is_empty()
-        && let Err(setback) = Box::pin(locations::resolve(attempt, urls)).await
+        && let Err(setback) = Box::pin(locations::require_disks(attempt, urls)).await
     {
         return Err(setback.settle(attempt).await);
     }
@@ -128,12 +128,14 @@ async fn run_or_reuse(attempt: &mut Attempt, program: Program) -> Result<Outcome
         folder_files: None,
         exported: None,
     };
+    let copies = products.iter().filter(|it| is_copy(&it.path) && it.hash.is_some()).count() as u32;
     for product in &products {
+        let folder_files = is_copy(&product.path).then_some(copies);
         let (first_displaced, displaced) = match is_copy(&product.path) {
             true => (None, cleared.get(&product.path).copied()),
             false => (old_outputs.first_writer(&product.path), imprint.displaced),
         };
-        product.seal(attempt, Imprint { first_displaced, displaced, ..imprint }).await?;
+        product.seal(attempt, Imprint { first_displaced, displaced, folder_files, ..imprint }).await?;
     }
     Ok(Outcome::Sealed(sealed.into()))
 }

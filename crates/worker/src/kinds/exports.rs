@@ -76,7 +76,7 @@ pub async fn run(attempt: &mut Attempt, outputs: Vec<Url>) -> Result<Outcome, At
 
 struct Exported {
     url: Url,
-    /// It differs if a link in an output folder leads elsewhere. That URL gets a receipt too.
+    /// It differs if a link on the way leads elsewhere. That URL gets a receipt too.
     real: Url,
     /// The copy's.
     inode: Inode,
@@ -84,47 +84,52 @@ struct Exported {
     version: String,
 }
 
-/// The URL under which the job has committed an output, and the job's copies there.
-async fn own_copies(attempt: &Attempt, named: &Url) -> Result<(Url, Tree), Setback> {
+/// The job's copies at and below `url`, and those that may have been.
+async fn own_copies(attempt: &Attempt, url: &Url) -> Result<Tree, Setback> {
     let job = attempt.assignment.job;
     let counts = |node: &Node| node.standing(job) != Standing::Foreign;
-    let (mut url, mut top) = (named.clone(), find_copy(attempt, named).await?.filter(counts));
-    // The program has followed links: to the end for a folder, and for a file all but its own.
-    for folder in [named.clone(), named.parent()] {
-        if top.is_none() && outside_of(attempt)?.locate(&folder).await.is_ok_and(|it| it.url != folder) {
-            let real = locations::of_folders(attempt, [folder.clone()].into()).await?;
-            url = locations::moved(named, &folder, &real)?;
-            top = find_copy(attempt, &url).await?.filter(counts);
-        }
-    }
+    let top = find_copy(attempt, url).await?.filter(counts);
     let Some(top) = top else {
-        locations::of_folders(attempt, [named.clone()].into()).await?;
-        for (above, node) in copies::above(attempt, &url).await? {
+        for (above, node) in copies::above(attempt, url).await? {
             require_not_lost(attempt, above.as_str(), &node)?;
         }
-        let why = match find_copy(attempt, &url).await?.is_some_and(|it| it.last_job() > Some(job)) {
+        let why = match find_copy(attempt, url).await?.is_some_and(|it| it.last_job() > Some(job)) {
             true => format!("a later job has made {url}, in place of this job's output"),
             false => {
-                format!("{} was removed before its export, or a link on its way has changed", url.copy())
+                format!("{} was removed before its export", url.copy())
             }
         };
         return Err(AttemptError::Failed(format!("{why}; submit this job again")).into());
     };
-    let tree = copies::list(attempt, &url, top, counts).await?;
-    for (suffix, node) in &tree {
-        // The files of a folder that many jobs share still know theirs.
-        if !node.is_directory() || node.has_overtaken(job) || node.standing(job) == Standing::Lost {
-            require_not_lost(attempt, &format!("{url}/{suffix}"), node)?;
-        }
+    let tree = copies::list(attempt, url, top, counts).await?;
+    for (suffix, node) in tree.iter().filter(|(_, node)| node.standing(job) == Standing::Lost) {
+        require_not_lost(attempt, &format!("{url}/{suffix}"), node)?;
     }
-    Ok((url, tree))
+    Ok(tree)
+}
+
+/// Whether these copies have all the files that the export's program has made. Its lineage is that program's seal.
+fn are_all_there<'a>(attempt: &Attempt, copies: impl Iterator<Item = &'a Node>) -> bool {
+    let imprints = copies.filter(|it| !it.is_directory()).filter_map(Node::sealed).map(|it| it.imprint);
+    let own = Vec::from_iter(imprints.filter(|it| attempt.assignment.lineage.as_deref() == Some(&it.seal)));
+    own.first().is_some_and(|it| it.folder_files == Some(own.len() as u32))
 }
 
 async fn export_all(attempt: &Attempt, outputs: Vec<Url>) -> Result<Vec<Exported>, Setback> {
     let (mut files, mut folders) = (BTreeMap::new(), BTreeSet::new());
-    for named in outputs {
-        let (url, tree) = own_copies(attempt, &named).await?;
+    let (job, mut trees) = (attempt.assignment.job, Vec::new());
+    for url in outputs {
+        trees.push((own_copies(attempt, &url).await?, url));
+    }
+    let is_own = |node: &Node| node.standing(job) == Standing::Own;
+    let is_whole = are_all_there(attempt, trees.iter().flat_map(|it| it.0.values()).filter(|it| is_own(it)));
+    for (mut tree, url) in trees {
         folders.extend(tree[""].is_directory().then(|| url.clone()));
+        // A file that has forgotten its jobs was not this one's, if none of this one's is missing.
+        for (suffix, node) in tree.iter().filter(|(_, node)| !is_whole && !node.is_directory()) {
+            require_not_lost(attempt, &format!("{url}/{suffix}"), node)?;
+        }
+        tree.retain(|_, node| is_own(node));
         for (suffix, node) in tree.into_iter().filter(|(_, it)| !it.is_directory() && it.exported().is_none())
         {
             let unfit = |why| AttemptError::Failed(format!("cannot export {suffix:?} to {url}: {why}"));

@@ -262,10 +262,13 @@ async fn pin_one(attempt: &Attempt, name: String, url: Url) -> Result<InputFolde
     for pair in suffixes.windows(2).filter(|pair| pair[0].ends_with('/') && pair[1].starts_with(&pair[0])) {
         items.remove(&pair[0]);
     }
-    // An object is no job's output if it has another version than its receipt.
+    // An object is no job's output if it has another version than its receipt. But `chmod` changes a file's version too,
+    // and leaves the time that the export gave it.
     copies.tree.retain(|suffix, node| {
         let is_shown = !suffix.is_empty() || items.len() == 1;
-        is_shown && items.get(suffix).is_some_and(|it| it.made.is_some() || node.exported().is_none())
+        let is_output =
+            |it: &Item| it.made.is_some() || node.exported().is_none() || it.time == Some(node.created_at);
+        is_shown && items.get(suffix).is_some_and(is_output)
     });
     Ok(InputFolder::of_url(Input { name, items: items.into_values().collect() }, &url, copies.tree))
 }

@@ -1,7 +1,8 @@
 //! Where a URL on a disk really leads.
 //!
-//! Jobs are ordered by their copies, so two URLs of one file must have one copy: that of the URL without links. A machine
-//! may also have a mount point without its disk. It may never have seen that disk, so the cluster remembers mount points.
+//! A copy lies under the URL as it was given, on which all workers agree. Two URLs may lead to one file, so an export also
+//! claims the one without links. A machine may have a mount point without its disk, and may never have seen that disk, so
+//! the cluster remembers mount points.
 
 use super::copies::has_claims;
 use super::imports::{Setback, outside_of};
@@ -28,7 +29,7 @@ pub async fn of_folders(attempt: &Attempt, folders: BTreeSet<Url>) -> Result<BTr
     for (url, Location { url: found, mount_point, bare_folders }) in located {
         mounts.extend(mount_point);
         bare.extend(bare_folders);
-        // Before format 15, another worker may look for a copy under the URL as it was given.
+        // Before format 15, no commit replaces the receipt at the real URL.
         real.insert(url.clone(), if has_claims() { found } else { url });
     }
     for folder in bare {
@@ -57,14 +58,10 @@ async fn remember(attempt: &Attempt, mount_point: &str) -> Result<(), AttemptErr
     }
 }
 
-/// Gives each entry its real URL. A file's own link stays, since an export replaces the link.
-pub async fn resolve(attempt: &Attempt, entries: Vec<&mut (String, Url)>) -> Result<(), Setback> {
-    let folder = |(name, url): &(String, Url)| if name.ends_with('/') { url.clone() } else { url.parent() };
-    let real = of_folders(attempt, entries.iter().map(|it| folder(it)).collect()).await?;
-    for entry in entries {
-        entry.1 = moved(&entry.1, &folder(entry), &real)?;
-    }
-    Ok(())
+/// Has the task wait while the disk of any of these entries is away.
+pub async fn require_disks(attempt: &Attempt, entries: Vec<(String, Url)>) -> Result<(), Setback> {
+    let folder = |(name, url): (String, Url)| if name.ends_with('/') { url } else { url.parent() };
+    of_folders(attempt, entries.into_iter().map(folder).collect()).await.map(drop)
 }
 
 /// The real URL of what lies at or below `folder`.
