@@ -141,5 +141,12 @@ async fn remove(client: &Client, job: &Job) -> anyhow::Result<()> {
         let (name, argument) = (&job.name, escape::arguments(&[&job.name]));
         bail!("job {name} is running; wait for it, or stop it with `tablestack job cancel {argument}`");
     }
-    client.jobs().remove(job.id).await.with_context(|| format!("cannot remove {}", job.name))
+    let remove = async {
+        // A partition that has not heard of the job's end still takes its tasks' results.
+        if !job.settled {
+            client.jobs().wait(job, |_| {}).await?;
+        }
+        client.jobs().remove(job.id).await
+    };
+    remove.await.with_context(|| format!("cannot remove {}", job.name))
 }

@@ -77,6 +77,9 @@ fn a_wait_for_a_cancelled_job_names_the_partition_that_cannot_hear() {
         .with_client(async |client| Ok(client.jobs().cancel(client.jobs().get("doomed").await?.id).await?));
     let waited = cluster.run(&["job", "wait", "doomed", "--timeout=8"]);
     waited.fails(3, "job doomed is cancelled").fails(3, "is unavailable");
+    // Its tasks there could still take effect.
+    cluster.run(&["job", "rm", "doomed", "--timeout=8"]).fails(3, "cannot remove doomed");
     cluster.heal();
     cluster.run(&["job", "wait", "doomed"]).fails(1, "was cancelled");
+    cluster.run(&["job", "rm", "doomed"]).ok();
 }

@@ -33,8 +33,15 @@ pub struct Blocks {
     driver: Driver,
     striped: Arc<Striped>,
     /// For each stripe, the page of its blocks that was located last.
-    pages: Vec<Arc<tokio::sync::Mutex<Option<Page>>>>,
+    pages: Vec<Arc<tokio::sync::Mutex<Lookups>>>,
     sharers: Sharers,
+}
+
+#[derive(Default)]
+struct Lookups {
+    page: Option<Page>,
+    /// When the last one gave up on the owner, and why. Those that were waiting for it give up too.
+    outage: Option<(Instant, String)>,
 }
 
 struct Page {
@@ -159,7 +166,7 @@ impl Blocks {
 /// A block's place, and the page that lists it.
 async fn look_up(
     driver: Driver,
-    page: Arc<tokio::sync::Mutex<Option<Page>>>,
+    lookups: Arc<tokio::sync::Mutex<Lookups>>,
     owner: PartitionId,
     locate: LocateBlocks,
     after: Option<Instant>,
@@ -169,13 +176,21 @@ async fn look_up(
         let place = located.blocks[located.blocks.binary_search_by_key(&number, |row| row.0).ok()?].1;
         Some((place, located.clone()))
     };
-    let mut page = page.lock().await;
+    let began_at = Instant::now();
+    let Lookups { page, outage } = &mut *lookups.lock().await;
     let is_fresh = |page: &&Page| after.is_none_or(|after| page.asked_at > after);
     if let Some(found) = page.as_ref().filter(is_fresh).and_then(find) {
         return Ok(found);
     }
+    if let Some((_, cause)) = outage.as_ref().filter(|(at, _)| *at > began_at) {
+        return Err(Error::Unavailable { partition: owner, cause: cause.clone() });
+    }
     let asked_at = Instant::now();
-    let located = driver.read(owner, locate).await?;
+    let located = driver.read(owner, locate).await.inspect_err(|error| match error {
+        Error::Unavailable { cause, .. } => *outage = Some((Instant::now(), cause.clone())),
+        error if error.is_unavailable() => *outage = Some((Instant::now(), error.to_string())),
+        _ => {}
+    })?;
     driver.directory().sites.learn(&located.sites);
     Ok(find(page.insert(Page { asked_at, located: located.into() })).ok_or(Refusal::NoBytes)?)
 }

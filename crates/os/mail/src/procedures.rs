@@ -125,7 +125,9 @@ impl Mail {
             |key| *key < end,
             |_, message| txn.free(message.body.stored()),
         );
-        if mailbox.waiting() < MAILBOX_MESSAGES / 2 {
+        // Clients may send again from here on, and could keep the mailbox above any lower mark.
+        let mark = if txn.format().has::<15>() { MAILBOX_MESSAGES } else { MAILBOX_MESSAGES / 2 };
+        if mailbox.waiting() < mark {
             for sender in std::mem::take(&mut mailbox.holding_back) {
                 txn.send(sender, &MailMessage::Cleared(name.clone()));
             }

@@ -59,6 +59,8 @@ pub struct State {
     pub keeps_slow_holders: bool,
     /// No call is answered.
     pub is_leaderless: bool,
+    /// Nor is any lookup.
+    pub refuses_reads: bool,
     moods: BTreeMap<u64, Mood>,
     /// The blocks that each holder has, by volume and offset.
     pub copies: BTreeSet<(u64, VolumeId, u32)>,
@@ -205,6 +207,7 @@ impl State {
     fn answer(&mut self, store: u64, ask: Ask) -> Option<Answer> {
         Some(match (ask, self.moods.get(&store).copied().unwrap_or(Mood::Sound)) {
             (Ask::Put { .. } | Ask::Get { .. }, Mood::Silent) => return None,
+            (Ask::Read { .. }, _) if self.refuses_reads => Err(Refusal::NotLeader { leader: None }),
             (Ask::Call { .. }, _) if self.is_leaderless => Err(Refusal::NotLeader { leader: None }),
             (Ask::Put { .. }, Mood::Full) => Err(Refusal::Full("no room".into())),
             (Ask::Put { volume, .. }, _) if self.closed.contains(&volume) => Err(Refusal::UploadExpired),

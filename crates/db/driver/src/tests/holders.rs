@@ -103,6 +103,17 @@ async fn a_hint_saves_the_lookup_and_one_sound_holder_is_enough() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn blocks_that_wait_for_one_lookup_give_up_with_it() {
+    let cluster = Cluster::of_three_stores();
+    let (striped, driver) = (cluster.save(8).await, cluster.driver().await);
+    cluster.state().refuses_reads = true;
+    let (blocks, began) = (crate::content::Blocks::new(&driver, striped), Instant::now());
+    let reads = futures::future::join_all((1..8).map(|number| blocks.read(number))).await;
+    assert!(reads.iter().all(|read| read.as_ref().is_err_and(Error::is_unavailable)));
+    assert!(began.elapsed() < 2 * super::cluster::TIMEOUT, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_reader_follows_a_volume_that_has_moved() {
     let cluster = Cluster::of_three_stores();
     let mut striped = (*cluster.save(1).await).clone();

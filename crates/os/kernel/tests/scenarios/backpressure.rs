@@ -99,6 +99,30 @@ fn functions_wait_while_a_mailbox_that_their_job_sends_to_is_full() {
 }
 
 #[test]
+fn a_step_may_send_to_a_mailbox_as_soon_as_a_client_may() {
+    let mut scenario = Scenario::new(2);
+    let [relay, full] = [HERE, THERE].map(|at| {
+        let is_there = |name: &String| scenario.databases[at].map().home_of(name) == PartitionId(at as u16);
+        Name::from((0..).map(|number| format!("box{number}")).find(is_there).unwrap())
+    });
+    let empty = || Body::Inline(Default::default());
+    let step = |scenario: &mut Scenario, at: usize, mailbox: &Name, consume, sends| {
+        let version = scenario.databases[at].os().mail.mailboxes.get(mailbox).map_or(0, |it| it.version);
+        let step = Step { mailbox: mailbox.clone(), version, consume, state: Default::default(), sends };
+        let answer = scenario.call(at, step);
+        scenario.drain(&[HERE, THERE]);
+        answer
+    };
+    let bodies = vec![empty(); MAILBOX_MESSAGES as usize];
+    scenario.call(THERE, SendMail { sender: "sender".into(), mailbox: full.clone(), bodies }).unwrap();
+    let send = |scenario: &mut Scenario| step(scenario, HERE, &relay, 0, vec![(full.clone(), empty())]);
+    send(&mut scenario).unwrap();
+    assert!(matches!(send(&mut scenario), Err(Refusal::Full(_))));
+    step(&mut scenario, THERE, &full, 2, Vec::new()).unwrap();
+    send(&mut scenario).unwrap();
+}
+
+#[test]
 fn no_unsafe_recovery_leaves_a_sender_holding_back_from_a_mailbox_that_has_room() {
     let mut crowded = Scenario::new(2);
     let [relay, full] = [HERE, THERE].map(|at| {
