@@ -34,6 +34,7 @@ It costs a sender up to a tick after its outbox has room.
 | --- | --- |
 | Class folders by the workers' prefixes | A partition knows only the workers that have visited it, and each new prefix needs a pass over the queues. It would not help `disk_mb` or labels |
 | One queue for all folders | A folder that nobody reaches would hold up the others |
-| **A window on each job's queues** | Chosen. An index has each queue's first task. A dispatch sees the first 16, 16 that move on at each tick, and one more for each start |
+| **A window on each job's queues** | Chosen. An index has each queue's first task. A dispatch sees the first 16, the first 16 that a worker here is equipped for, 16 that move on at each tick, and one more for each start |
 
-Jobs with up to 32 kinds run as before. A task that fits, behind N kinds that fit nowhere, waits for up to N/16 ticks. Thousands of *jobs* with a kind each still cost every entry.
+Jobs with up to 32 kinds run as before. The first version lacked the second pane, and [starved the tasks behind unsuited kinds](bugs/unfit-kinds-hold-up-their-jobs-other-tasks.md).
+A task behind N such kinds still waits for up to N/16 ticks if no worker that suits it is at its partition. Thousands of *jobs* with a kind each still cost every entry.

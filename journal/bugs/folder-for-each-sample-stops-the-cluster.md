@@ -6,6 +6,6 @@
 
 **Cause.** Each set of labels and scratch room has a queue of its own, and every entry walked all queues several times.
 
-**Fix.** From format 15 on, a dispatch sees [a window of 32](../rows-and-dispatch-at-size.md) of a job's queues, and one more for each task that it starts.
+**Fix.** From format 15 on, a dispatch sees [a window of up to 48](../rows-and-dispatch-at-size.md) of a job's queues, and one more for each task that it starts.
 
 **Tests.** The two tests of a thousand kinds in the kernel's `large_jobs.rs`. They bound the claims, of which there was one for each kind, and check the order and that no kind starves.

@@ -5,6 +5,7 @@ use crate::bucket_backups::Staging;
 use crate::remote::{Remote, url_of};
 use crate::survey::{Health, Survey, roll_call};
 use crate::{Global, block_on, output, revoked};
+use anyhow::Context;
 use std::path::PathBuf;
 use std::time::Duration;
 use tablestack_backup::{Error, Restored};
@@ -46,6 +47,8 @@ fn from_folder(args: Args, global: &Global) -> anyhow::Result<()> {
     let revoked = revoked::read(&global.folder()?, &access.cluster)?;
     let restored @ Restored { contents, .. } =
         on_cluster(global, |cluster, bar| tablestack_backup::restore(cluster, &args.dir, &revoked, bar))?;
+    block_on(keep_numbers(global, restored))
+        .context("the backup is restored, but its numbers of copies are not")?;
     // It serves already. But the stores read their bytes back, as after any start, and a script may ask `status` next.
     let settle = async {
         while !Survey::take(&access, global.timeout)
@@ -58,8 +61,7 @@ fn from_folder(args: Args, global: &Global) -> anyhow::Result<()> {
     if contents.lost_values == 0 {
         block_on(async { Ok(timeout(global.timeout, settle).await.ok()) })?;
     }
-    report(global, "Restored", &contents, None)?;
-    block_on(keep_numbers(global, restored))
+    report(global, "Restored", &contents, None)
 }
 
 /// Raises the numbers of replicas and copies to the backup's, as far as the nodes go.

@@ -129,13 +129,13 @@ fn claims(scenario: &Scenario) -> usize {
 }
 
 #[test]
-fn a_dispatch_looks_at_few_of_a_thousand_kinds_and_in_time_at_each() {
+fn a_thousand_kinds_that_suit_no_worker_make_few_claims_and_hold_up_no_other() {
     let mut scenario = begun();
     let tasks = [with_labels(0..1000), needing_disk(1000..1001), vec![task(1001, Spec::default())]].concat();
     submit(&mut scenario, 0, tasks, Vec::new());
     let worker = Puppet::hire_with_disk(&mut scenario, HERE, 4, 1 << 20);
-    assert_eq!(leased(&scenario), [1001]);
-    for _ in 0..70 {
+    assert!(leased(&scenario).contains(&1001));
+    for _ in 0..2 {
         pass(&mut scenario, HERE, 1, false);
         worker.beat(&mut scenario);
         assert!(claims(&scenario) <= 64);
@@ -158,4 +158,19 @@ fn tasks_of_a_thousand_kinds_fill_a_worker_at_once_in_their_order_also_if_they_w
         assert_eq!(leased.len(), 200);
         assert!(leased.iter().all(|&number| number < 232), "{leased:?}");
     }
+}
+
+#[test]
+fn a_wide_task_keeps_its_claim_behind_many_kinds_that_suit_no_worker() {
+    let mut scenario = begun();
+    let worker = Puppet::hire_with_disk(&mut scenario, HERE, 2, 1 << 20);
+    submit(&mut scenario, 0, vec![task(0, Spec::default())], Vec::new());
+    let wide = NewTask { slots: 2, ..needing_disk(200..201).remove(0) };
+    let narrow = (201..210).map(|number| task(number, Spec::default()));
+    submit(&mut scenario, 1, [with_labels(1..200), vec![wide], narrow.collect()].concat(), Vec::new());
+    for _ in 0..20 {
+        pass(&mut scenario, HERE, 1, false);
+        worker.beat(&mut scenario);
+    }
+    assert_eq!(leased(&scenario), [0], "the free slot is kept for the wide task");
 }

@@ -1,9 +1,12 @@
 //! Keeping the [queues](crate::tables::Queues) up to date, for each dispatch and after it.
 
 use crate::context::Context;
-use crate::tables::{Part, Scheduler};
+use crate::tables::{PANE, Part, QueueKey, Scheduler};
 use std::collections::BTreeSet;
 use tablestack_protocol::{JobId, Time};
+
+/// So many of a job's queues are held against the workers at one listing.
+const KINDS_SORTED_OUT: usize = 1024;
 
 impl Scheduler {
     /// Lists anew the jobs that have changed, or whose surroundings have, and returns them.
@@ -18,6 +21,7 @@ impl Scheduler {
         changed.iter().for_each(|&job| _ = self.hold_back_growth(cx, job));
         changed.extend(exposed.into_iter().filter(|&job| self.hold_back_growth(cx, job)));
         for &job in &changed {
+            self.sort_out_kinds(cx.txn.ticks(), job);
             self.renew_descent(cx.txn.now(), job);
             self.list_job(job);
         }
@@ -38,6 +42,30 @@ impl Scheduler {
             Vec::from_iter(unseen).into_iter().for_each(|place| self.claims.end(job, place));
             self.queues.note_change(job);
         }
+    }
+
+    /// Fills the window's pane of candidates with queues that a worker here is equipped for.
+    fn sort_out_kinds(&mut self, ticks: u64, job: JobId) -> Option<()> {
+        let kinds = &self.parts.get(&job)?.open().filter(|part| part.kinds.exceed_window())?.kinds;
+        self.available_sessions(ticks).next()?;
+        let is_suited = |head: QueueKey| {
+            let needs = self.needs_at(job, head);
+            let mut sessions = self.available_sessions(ticks);
+            sessions.any(|(id, session)| session.capacity >= head.slots && self.is_equipped(*id, &needs))
+        };
+        let returning = kinds.window().filter(|&head| !kinds.is_candidate(head) && is_suited(head));
+        let (mut verdicts, mut suited) = (Vec::from_iter(returning.map(|head| (head, true))), 0);
+        for head in kinds.candidates_from(None).take(KINDS_SORTED_OUT) {
+            match is_suited(head) {
+                true if suited + 1 == PANE => break,
+                true => suited += 1,
+                false => verdicts.push((head, false)),
+            }
+        }
+        for (head, is_candidate) in verdicts {
+            self.parts.get_mut(&job)?.kinds.set_candidate(head, is_candidate);
+        }
+        Some(())
     }
 
     fn renew_descent(&mut self, now: Time, job: JobId) {

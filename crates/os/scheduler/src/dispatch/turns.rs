@@ -102,7 +102,7 @@ struct Line {
 #[derive(Default)]
 struct Seen {
     footprints: BTreeSet<Footprint>,
-    /// No queue ahead of this one is unseen.
+    /// No candidate ahead of this one is unseen.
     up_to: Option<QueueKey>,
 }
 
@@ -180,10 +180,10 @@ impl Turns {
         self.settle(scheduler);
     }
 
-    /// Each turn that a job takes brings in its next queue from beyond the window, so its tasks start in their order.
+    /// Each turn that a job takes brings in its next candidate from beyond the window, so its tasks start in their order.
     fn see_another_queue(&mut self, scheduler: &Scheduler, job: JobId, position: usize) -> Option<()> {
         let seen = self.seen.get_mut(&job)?;
-        let mut heads = scheduler.parts.get(&job)?.kinds.heads_from(seen.up_to);
+        let mut heads = scheduler.parts.get(&job)?.kinds.candidates_from(seen.up_to);
         let next = heads.find(|head| seen.footprints.insert(head.footprint()))?;
         seen.up_to = Some(next);
         if next.slots <= self.widest {

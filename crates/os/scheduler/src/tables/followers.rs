@@ -3,9 +3,6 @@
 //! Millions of tasks may come after one. Its row has the first [`IN_ROW`], and the others lie here in short runs. So no
 //! page grows with the job, and the news of the task's end can go out in steps.
 
-use super::part::Part;
-use super::task::Pending;
-use tablestack_protocol::tasks::TaskRefs;
 use tablestack_protocol::{TaskNumber, TaskRef};
 use tablestack_tables::{Tables, Tree};
 
@@ -59,24 +56,5 @@ impl FurtherFollowers {
         let mut runs = 0..RUNS_A_CHORE;
         self.runs.drain_from(&(0, 0), |_| runs.next().is_some(), |_, _| {});
         runs.start
-    }
-}
-
-impl Part {
-    /// All tasks that come after one that is not done.
-    pub fn followers_of<'a>(
-        &'a self,
-        number: TaskNumber,
-        pending: &'a Pending,
-    ) -> impl Iterator<Item = &'a TaskRef> {
-        let further = (pending.followers.len() >= IN_ROW).then(|| self.further_followers.of(number, 0));
-        pending.followers.iter().chain(further.into_iter().flatten())
-    }
-
-    /// All tasks that waited for a program or function that is done.
-    pub fn past_dependants(&self, number: TaskNumber) -> Option<TaskRefs> {
-        let mut all = self.followers.get(&number)?.clone();
-        all.extend(self.further_followers.of(number, 0).copied());
-        Some(all)
     }
 }

@@ -3,7 +3,7 @@
 //! From the bottom up:
 //!
 //! - `bag` and `failures` lie in a `task`'s row, and `task_rows` holds those.
-//! - With `attempts`, `queue`, `levels`, `kinds`, `descent`, `sections`, `followers`, `roster` and `growth`, they make a job's `part`. `ready`, `mailbags` and `lookups` read across a
+//! - With `attempts`, `queue`, `levels`, `kinds`, `descent`, `sections`, `followers`, `roster` and `growth`, they make a job's `part`. `ready`, `mailbags`, `dependants` and `lookups` read across a
 //!   part's tables, and an `empty_part` stands in for a part without rows.
 //! - `weight`, `session`, `staged`, `waits`, `worker_rows` and `health` are about workers and their attempts.
 //! - `sharing` has the jobs' standings, `queues` orders their ready tasks, `claims` keep slots for tasks, `referrals` and `balancer` find workers, and `activity` counts.
@@ -14,6 +14,7 @@ mod attempts;
 mod bag;
 mod balancer;
 mod claims;
+mod dependants;
 mod descent;
 mod empty_part;
 mod failures;
@@ -64,6 +65,7 @@ pub use growth::Growth;
 pub(crate) use growth::Kept;
 pub(crate) use health::Standing;
 pub use health::{Health, Verdict};
+pub(crate) use kinds::PANE;
 pub(crate) use part::OtherLog;
 pub use part::Part;
 pub use past::{MINUTE, Past, Use};

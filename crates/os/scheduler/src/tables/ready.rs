@@ -103,6 +103,7 @@ impl Part {
         let plain = successors(first_from(Footprint::default()), next).filter(|head| !head.class.has_kind());
         let mut heads = Vec::from_iter(plain.chain(self.kinds.window()));
         heads.sort_unstable();
+        heads.dedup();
         heads
     }
 
