@@ -143,7 +143,7 @@ def assert_has_work(cluster, functions, mounted, graphs):
     assert len({len(files.ls(f"/totals/{turn}")) for turn in graphs}) == 1
 
 
-def test_holders_mounts_and_functions_work_through_a_rolling_upgrade_and_stripes_begin_after_it(unstarted):
+def test_striped_holders_mounts_and_functions_work_through_a_rolling_upgrade(unstarted):
     cluster, backup, backed_up = unstarted, unstarted.folder / "backup", []
     cluster.program = OLD
     cluster.start(workers=0)
@@ -167,6 +167,7 @@ def test_holders_mounts_and_functions_work_through_a_rolling_upgrade_and_stripes
     def upgrade(cluster, _):
         functions.run("leave", "spanning")
         await_turns()
+        until(lambda: cluster.value("select max(width) from volumes") == 4, "the old release has striped")
         backed_up.extend([mounts.turns.copy(), functions.turns.copy()])
         cluster.run("backup", backup)
         cluster.program = TABLESTACK
@@ -179,10 +180,10 @@ def test_holders_mounts_and_functions_work_through_a_rolling_upgrade_and_stripes
         for which in 0, 1:
             mounts.restart(which, f"new-{which}")
             await_turns()
-        assert cluster.value("select max(width) from volumes") == 1
+        assert cluster.value("select max(width) from volumes") == 4
         until(lambda: cluster.run("upgrade", check=False).returncode == 0, "the old clients have ended")
-        until(lambda: cluster.value("select max(width) from volumes") == 4, "a volume is striped")
         await_turns()
+        assert cluster.value("select max(width) from volumes") == 4
 
     with contextlib.closing(mounts):
         for which in 0, 1:

@@ -1,6 +1,6 @@
 //! [Real clusters](crate::recordings) of formats 12 and later are opened whole, and so are their backups.
 
-use crate::harness::{Cluster, STORES};
+use crate::harness::{Cluster, STORES, eventually};
 use crate::recordings::*;
 use std::path::Path;
 use tablestack_protocol::Format;
@@ -94,6 +94,9 @@ fn backup_goes_on(name: &str) {
         cluster.run(&[&store[..], &["--replica-threads=2", "--bootstrap"]].concat()).ok();
     }
     cluster.heal();
+    // A healthy cluster may lack holders that have yet to join, and a restore stripes only over those that have.
+    let keepers = cluster.nodes().iter().filter(|node| !node.name.starts_with("worker")).count();
+    eventually("all holders have joined", || column(&cluster, "select holder from holders").len() == keepers);
     cluster.restore_from(&cluster).ok();
     // A restore draws the holders of each volume anew, so any one node may get little.
     goes_on(&cluster, &expected(name), |node| !node.starts_with("worker"));

@@ -60,7 +60,9 @@ def add_export(cluster: Cluster) -> None:
 def add_unfinished_export(cluster: Cluster) -> None:
     """Its program is done, and its folder and its file have yet to be published."""
     gate, target = cluster.folder.parent / "export-gate", EXPORTING
-    script = f"until [ -e {gate} ]; do sleep 0.1; done; mkdir -p out; echo 1 >out/a; echo 2 >out/b; echo 3 >file"
+    script = (
+        f"until [ -e {gate} ]; do sleep 0.1; done; mkdir -p out; echo 1 >out/a; echo 2 >out/b; echo 3 >file"
+    )
     outputs = {"out/": f"{target.as_uri()}/out/", "file": f"{target.as_uri()}/file"}
     task = {"id": "make", "exec": {"argv": ["sh", "-c", script], "outputs": outputs}}
     cluster.run("submit", *cluster.job_file("exporting", [task]))

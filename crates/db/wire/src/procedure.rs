@@ -176,7 +176,7 @@ pub struct Subscriber {
 pub struct CallId {
     /// The cluster's time at the first try.
     pub at: Time,
-    /// A random number that the caller drew, some of whose bits say [how long it waits](CallId::lasting).
+    /// A random number that the caller drew, some of whose bits say how long it waits.
     pub nonce: u128,
 }
 

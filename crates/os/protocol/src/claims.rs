@@ -6,22 +6,11 @@
 
 use crate::JobId;
 use crate::files::Node;
-use serde::{Deserialize, Serialize};
+pub use crate::seals::Claims;
 
 /// How many jobs a file's copy remembers.
 const FILE_CLAIMS: usize = 32;
 const FOLDER_CLAIMS: usize = 256;
-
-/// Only a commit changes these.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Claims {
-    /// In order of jobs. Each says whether the job's bytes have been replaced by others.
-    jobs: Vec<(JobId, bool)>,
-    /// The latest job that has been dropped from the list.
-    forgotten: Option<JobId>,
-    /// What the last receipt that this copy has replaced had [exported](crate::seals::Imprint::exported).
-    pub earlier_export: Option<u64>,
-}
 
 /// What a copy is to a job.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

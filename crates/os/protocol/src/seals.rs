@@ -2,7 +2,6 @@
 //!
 //! The record is part of each output's node. So it outlives its job, and goes with the version that it describes.
 
-use crate::claims::Claims;
 use crate::unix::Unix;
 use crate::{Inode, JobId, Since, TaskRef, Time};
 use serde::{Deserialize, Serialize};
@@ -57,6 +56,17 @@ pub struct Imprint {
     /// A hash of the version outside the cluster that has this file's bytes. The file is then an empty *receipt*.
     #[serde(with = "Since::<14>")]
     pub exported: Option<u64>,
+}
+
+/// The jobs that have a [claim](crate::claims) on a URL. Only a commit changes these.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claims {
+    /// In order of jobs. Each says whether the job's bytes have been replaced by others.
+    pub(crate) jobs: Vec<(JobId, bool)>,
+    /// The latest job that has been dropped from the list.
+    pub(crate) forgotten: Option<JobId>,
+    /// What the last receipt that this copy has replaced had [exported](Imprint::exported).
+    pub earlier_export: Option<u64>,
 }
 
 /// The [mark](crate::files::Mark) of a program's output.
