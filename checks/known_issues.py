@@ -1,6 +1,6 @@
 """Runs the script of each known issue, and says whether its bug shows.
 
-No verdict is a failure. It fails only if the lists in README.md and docs/known-issues.md, the scripts in known/ and
+No verdict is a failure. It fails only if the lists in README.md, the scripts in known/ and
 the journal's files differ.
 A script has a hyphen in its name, and what the scripts share has none.
 """
@@ -47,12 +47,12 @@ interrupted = threading.Event()
 
 
 def listed():
-    """The names in the README's list, and then those in the table of docs/known-issues.md."""
+    """The names in the README's list, and then those in its table."""
     section = re.search(r"(?ms)^## Known issues$(.*?)(^## |\Z)", (ROOT / "README.md").read_text())
     if not section:
         sys.exit("README.md has no section on known issues")
     items = re.findall(r"(?m)^- .*", section[1])
-    rows = re.findall(r"(?m)^\|(?! name \|| --- \|).*", (ROOT / "docs/known-issues.md").read_text())
+    rows = re.findall(r"(?m)^\|(?! name \|| --- \|).*", section[1])
     worst = [name_in(item, r"- `([\w-]+)`: \S.*", "- `name`: what happens") for item in items]
     return worst + [name_in(row, r"\| `([\w-]+)` \| \S.* \|", "| `name` | what happens |") for row in rows]
 
@@ -75,7 +75,7 @@ def paired():
         f"{name} is a known issue, and has no script in checks/known" for name in names if name not in scripts
     ]
     flaws += [
-        f"{name} has a script, and no line in README.md or docs/known-issues.md"
+        f"{name} has a script, and no line in README.md"
         for name in scripts
         if name not in names
     ]

@@ -8,8 +8,21 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 
 | lead | what may happen |
 | --- | --- |
-| `restarted-store-is-not-read-back` | `replicas set` may keep a replica with damage that nobody has met, and drop the sound ones, if its store [is down or restarts meanwhile](bugs/fewer-replicas-keep-damaged-rows.md). From reading. |
 | `far-clock-overlaps-tasks` | If a worker's time is over 10 s ahead of the cluster's, [its tasks' times are estimated](bugs/wrong-clock-mistimes-tasks.md#waiting-in-place-of-guessing), and may overlap. The work does not. |
+| `unguarded-scratch-loses-writes` | Under `--run-as`, `--trust-programs` or Landlock, [a write that the scratch disk loses](lost-scratch-writes.md) is noticed only in the cache and as a hole in an output. A function's own files are never checked. From reading. |
+| `killed-command-takes-effect-later` | The call of a command that is killed can take effect [until its timeout](calls-have-deadlines.md), and so after later work. |
+| `wrong-clock-adds-a-line` | With a wrong clock, a killed writer's appends on a mount can land in another's output, unless its lease has run out. [A rule without clocks](mount-reads-leases.md) lost other lines, and was undone. |
+| `refused-redirect-leaves-an-empty-file` | On a mount, `>` empties the file at once. If the save is refused after the shell's last write, only `close` fails. |
+| `reinstalled-store-serves-alone` | A grown cluster's first store that is bootstrapped again on a wiped machine [serves an empty cluster](bugs/reinstalled-first-store-begins-an-empty-cluster.md) until another store reaches it. |
+| `late-export-without-tickets` | Removing `/.outside` removes the tickets that keep a late export off a later job's object. |
+| `link-lets-an-earlier-export-win` | Through a link between shared folders, an earlier job [can still replace a later one's file](bugs/linked-url-lets-an-earlier-job-win.md) between that export's rename and its commit, or after a mere reuse. |
+| `touched-output-is-merged` | Under `--reuse`, `touch` makes a dropped task's output a user's file, which is then merged. |
+| `cache-misses-maps-on-tmpfs` | A worker's cache can give a shared file's old bytes after writes through a map on tmpfs, or if a file server's clock is behind. |
+| `get-skips-an-edited-object` | `fs get` to a bucket skips an object that was edited to the same size with its metadata kept. |
+| `two-stores-pass-for-two-hosts` | Two stores on one machine, under different names, count as two hosts for a partition's replicas. From reading. |
+| `recovery-renames-read-directories` | An unsafe recovery moved 4 of 12 directories to `/lost+found-*`, though tasks had only read them. Seen twice. |
+| `lost-blocks-show-late` | For about 8 s after a wiped store returns, `blocks.lost` calls its lost volumes sound. |
+| `future-closure-draws-anew` | A result that is a closure over a seeded generator gets its stream from its taker's id, which is random unless chosen. From reading. |
 
 ## Somebody may get in
 
@@ -18,15 +31,15 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `revoked-store-fools-clients` | A revoked store's file can pose as a store to [clients whose files are older than the revocation](bugs/revoked-store-fools-clients.md). |
 | `cut-off-store-admits-revoked-credential` | A store that is cut off lets a revoked credential in until it hears. |
 | `machine-rollback-undoes-revocation` | If whole machines go back to older images, no store knows of later revocations. |
-| `forged-pickle-runs-code` | A worker, or a job's owner, can forge a result that runs code in the program that reads it. |
 | `old-linux-lets-programs-signal` | Without Landlock of Linux 6.12, or `--run-as`, a program [can signal its worker and the stores](bugs/program-can-signal-the-stores.md). |
 | `sql-url-shows-password` | `psql "$(tablestack sql --url)"` shows the password in the list of processes. |
 | `unread-answers-exhaust-a-store` | A worker's or admin's credential can exhaust a store's memory with answers that it does not read. |
 | `trickler-starves-shared-credential` | One user of a shared credential can hold up the large frames of the others. |
-| `observer-shuts-out-other-queries` | One observer's cursors can use up the open files of other observers' queries. |
 | `old-jobs-have-weak-owners` | A job of format 11 counts as `last` for everybody with its credential. |
 | `slurm-variables-stay-on-stores` | The scripts and variables of failed Slurm jobs stay on the stores until their queue is removed. |
 | `slurm-user-name-is-believed` | A submitter can list his own Slurm jobs under any user name. |
+| `teams-tasks-show-in-three-cases` | A program can read a team's running tasks if it began before the first team directory, or if one machine's workers have different `--scratch` folders. Under Landlock it can [list them and write there](realms-on-workers.md). |
+| `interrupted-revoke-is-not-listed` | An interrupted `credentials revoke` is never added to the list `revoked`. From reading. |
 
 ## Work may stop, fail or run again
 
@@ -34,19 +47,15 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | --- | --- |
 | `repair-does-not-yield` | Twelve copies at once slowed their receivers' syncs to 60 to 250 ms, and [those gave their leaderships to one store](bad-night-on-machines.md#not-done). That file has four more leads. |
 | `silent-full-store-stops-submissions` | A slowed store that was nearly out of disk stopped answering, and [all submissions went on waiting for it](runs/release-0.3-on-machines.md#the-bad-night). Seen once. |
-| `unmendable-page-blocks-drains` | After `replicas set`, a page that no replica has keeps its store behind until it restarts. That blocks `node drain` and `node settle`. From reading. |
 | `starved-nodes-rerun-tasks` | On machines that are [far short of cores](where-the-time-goes.md#a-thousand-nodes-at-b7b1f2df), workers lose their leases, and a task that loses six fails. |
 | `zone-cut-returns-tasks` | When one of three or four zones is cut off, writers try its holders one by one until they are known to be silent, and [give their tasks back](where-the-time-goes.md#the-bad-night). |
 | `stripes-are-slow-on-uneven-machines` | On 216 machines with broken links the true bytes made [94 tasks a second each](where-the-time-goes.md#the-true-bytes-at-842bd6b7), where release 0.2 once made 130. On 32 sound ones they are faster than at `ddf19c2d`. |
 | `first-closing-fails-uploads` | Large uploads that are under way fail once when a cluster's first team directory is set. |
-| `get-of-a-growing-log-fails` | `fs get` of a log to which a mount appends said "deleted or replaced while it was being read" in 5 of 2,357 reads. |
 | `readers-resume-late` | With three of a stripe's holders down, waiting tasks resumed 14 s after one was back. `task explain` meanwhile blamed the stores. |
 | `worker-outlives-its-local-cluster` | If a local cluster's folder or program is deleted while it runs, `down` cannot stop it, and [its workers go on](bugs/worker-outlives-its-local-cluster.md). |
 | `mapped-reader-of-a-busy-log-gets-sigbus` | A read-only map of a log that two machines append to got SIGBUS in several runs, also in format 13. |
 | `users-mount-gives-a-map-sigbus` | On a mount that is not root's, a map with no open descriptor gets `SIGBUS` once a lock has shown a shorter version. From reading. |
 | `one-end-changes-all-waiting-rows` | A store can take [twice its memory limit](bugs/one-end-changes-all-waiting-rows.md) when millions of tasks wait. `run` submits only a little ahead, and so avoids it. |
-| `month-in-little-memory-collapses` | With `--memory-limit 1G` and 25 nights of history, [a night became very slow](runs/release-on-one-machine.md#what-the-last-fixes-cost), and tasks ran again. |
-| `endless-spawn-stops-all-jobs` | Tasks that spawn without end fill the stores, which then start no task until the job is removed. |
 | `workers-keep-stores-from-forming` | A thousand nodes that start at once on one overloaded machine [may form no cluster](runs/release-check.md). On machines, a slowed store that came up 6 s after 2,000 other nodes [answered nobody for over two minutes](runs/release-0.3-on-machines.md#the-bad-night). |
 | `memory-that-nothing-bounds` | Calls are weighed against the leader's free memory, so a smaller store can be overrun. |
 | `huge-commit-stalls-partition` | A commit of a million files held its partition up for 5 s. |
@@ -62,7 +71,6 @@ None has a script, and none is fixed. Each is to end as a fix, as a real try tha
 | `reassignment-took-28-seconds` | On overloaded machines a dead worker's task waited for 10 to 28 s, and for 13 s in [a bad night](runs/release-0.3-on-machines.md#the-bad-night). That was never traced. |
 | `queries-fail-under-load` | With no fault, on an overloaded machine or a thin link, some queries go unanswered. |
 | `down-partition-holds-others-names` | While a partition is down, nobody can use the names that it had borrowed. |
-| `timed-out-command-takes-effect-later` | A command that has timed out can take effect for five more minutes, if it saves a large file. |
 | `reader-starved-by-writers` | A slow task runs again for as long as others keep replacing its input, or tasks keep adding to its input folder. |
 | `hung-mount-outlasts-time-limit` | A task that has written through a mount that hangs outlasts its `timeout_s`. |
 | `sqlite-errors-across-mounts` | Crowds of SQLite's users on several mounts met `SQLITE_IOERR_READ` once. 1,155 connections beside a busy writer did not. SQLite reads the header before it locks, and such a read of a 3 MB file got `ESTALE` 4 s after the `open`, though not after 1 s. So a stall there is the likely cause. |
@@ -91,13 +99,11 @@ All come from reading.
 ## Seen once by testers, with no script
 
 - `--from` refuses a command that only has the word `coproc`, as `grep -v coproc f`. `srun -h` fails its job. `sbatch -J s3: -o %x//b/x` makes a local folder.
-- In a `.csv` list whose columns are separated by tabs, an empty first cell makes the second the item.
-- A Slurm job can be `COMPLETED` though an `srun` under `env -i` could not start, or a waiting step was killed.
+- A Slurm job can be `COMPLETED` though a waiting step was killed.
 - A scenario of the mount hung beside Python tasks, also in format 13. The cause was not found.
 - A function whose interpreter crashes fails instead of running again, though what it had looked at has changed. fsspec's `du` raises `TypeError` on a folder with a link.
-- Before Python 3.12, `hash(None)` differs in the children that a task starts by `multiprocessing` with "spawn".
 - Functions that write one dataset by `to_parquet(partition_cols=...)` can run up to three times.
-- An `srun` of several ranks keeps its standard input in `TMPDIR`. It tore 171 of 400,000 lines that the ranks' children wrote after the ranks had ended.
+- An `srun` of several ranks keeps its standard input in `TMPDIR`.
 - While a job waits for mail to a partition that is down, `job show` gives no reason. `partition_load.ready` leaves out tasks that wait for another worker.
 - A lock on a mount does not follow an empty file that another machine moves to another folder. Once a mount had not ended 55 s after SIGTERM.
 - At the SQL prompt, a statement with a bad token fails together with the next if a comment follows it. asyncpg cannot pass a list to `= ANY($1)`.

@@ -1,0 +1,9 @@
+# Failing scratch fails its tasks
+
+**Found by** a model that tested `e2210dd9`.
+
+**How it showed.** A scratch disk begins to give I/O errors. The programs and functions that are running there fail for good, 2 to 5 of each, and so their jobs fail. A moment later the worker itself says that its disk is broken. 3 of 3.
+
+**Cause,** as read at that commit. `sandbox/src/keeper/program.rs:120` asks only whether the folder is full or gone, and `worker/src/kinds/python.rs` only reads the error's words. Try a write in the folder after any failure.
+
+**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/gray/failing-scratch-fails-its-tasks.py) shows it.

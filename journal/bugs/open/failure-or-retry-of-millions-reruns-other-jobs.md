@@ -1,0 +1,9 @@
+# Failure or retry of millions reruns other jobs
+
+**Found by** a model that tested `e2210dd9`.
+
+**How it showed.** Ten million tasks, in samples of 1,000, wait for one first program, with `--memory-limit 1G`. That program fails. Writes wait for 10 s, and another job's 64 sleeping programs are killed and run again on live workers, 24 to 48 times. 2 of 2 runs. `job retry` did the same in four runs by hand, though not in those two. With 30 million tasks and 6G, it held writes for 15 s and a query for over 30 s, reran those programs 96 times, and held another job's short tasks for 52 s. Cancelling the job instead costs 0.02 s. Eight million tasks under the default limit held writes for 2.4 s, and reran nothing. This is the lead `packed-pages-stall-calls`.
+
+**Cause,** as read at that commit. From reading, and a flat profile of unpacking and packing. `EFFORT_AN_ENTRY` (`crates/db/engine/src/txn/mod.rs:27`) takes 32,768 rows for 10 ms. `doom` and `continue_retry` (`scheduler/src/tasks/graph.rs:65`, `parts.rs:36`) must also unpack and pack those rows' pages, on all replicas of a thread at once. Batches from other partitions have no budget at all, and share a queue with the leases' renewals. Charge unpacked bytes to the entry's budget, and let renewals pass.
+
+**Not fixed.** With [followers told in steps](../../rows-and-dispatch-at-size.md) and more room for unpacking, the longest write took 4.8 s and not 10, at a load of 100. The retry still reran 24 programs. Unpacked bytes cannot be charged to the entry's budget, since they differ between replicas. Batches from other partitions still have no budget. [The script](../../../checks/known/limits/failure-or-retry-of-millions-reruns-other-jobs.py) shows it.

@@ -1,0 +1,9 @@
+# Unreached ceiling halves a teams share
+
+**Found by** a model that tested `e2210dd9`.
+
+**How it showed.** Teams of weight 3 and 1 share 64 slots. With a ceiling of 60, well above its share, the first gets 20 to 25 slots instead of 48, with tasks of 1 s. In one run with tasks of 5 s (`TASK_MS=5000`) it got 7. The known issue is about very short tasks, and its advice to make them longer makes this worse. No fault. 3 of 3.
+
+**Cause,** as read at that commit. `crates/os/jobs/src/allowances.rs:13,49`: the whole ceiling lies on one or two partitions and moves every 3 s, while the other team's tasks fill the workers at the other fourteen. Divide by demand while a team is far below its ceiling, and move an allowance only when it is not being used.
+
+**Not fixed.** No attempt has been made yet. [The script](../../../checks/known/teams/unreached-ceiling-halves-a-teams-share.py) shows it.
