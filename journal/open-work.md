@@ -30,7 +30,7 @@ All 225 ran on `e2210dd9`, on a very busy machine, and 213 were right. The 136 a
 | not right | why |
 | --- | --- |
 | `live-pid-lock-looks-stale` | above |
-| `restart-of-stores-loses-live-workers`, `late-mount-is-unreadable-under-landlock`, `million-reads-never-start`, and five that were listed before | [known issues](../docs/known-issues.md). The third had been fixed, and returns on stores that are short of CPU time |
+| `restart-of-stores-loses-live-workers`, `late-mount-is-unreadable-under-landlock`, `million-reads-never-start`, and five that were listed before | [known issues](../README.md#known-issues). The third had been fixed, and returns on stores that are short of CPU time |
 | `tasks-that-fit-in-turn-fill-the-scratch` | It passes once it asks for scratch room |
 | `close-moves-the-time-of-modification` | Its `make` is right, but it also demands that a file keeps the time of its unsaved write. A file is now dated by its save |
 | `temporary-goes-after-a-store-has-joined` | A rule forbids its set-up |

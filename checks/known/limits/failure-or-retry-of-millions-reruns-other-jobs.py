@@ -1,5 +1,4 @@
-#!/bin/sh
-"exec${PYTHON:-python3}-B$0$@"
+#!/usr/bin/env python3
 
 # A job has one first program, and behind it 10,000 samples of 1,000 tasks. No task has over 10,000 followers. The program fails,
 # and the operator retries the job. Another job's 64 programs only sleep, and none may run again. There is no fault.

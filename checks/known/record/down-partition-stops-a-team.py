@@ -1,5 +1,4 @@
-#!/bin/sh
-"exec${PYTHON:-python3}-B$0$@"
+#!/usr/bin/env python3
 
 # Of six stores two die, so that some partitions lose their majority. Partition 0 and the others go on, and new jobs avoid
 # those that are down. A team with a ceiling on slots must be able to run such a job. CONTROL=1 gives the team no ceiling.

@@ -1,5 +1,4 @@
-#!/bin/sh
-"exec${PYTHON:-python3}-B$0$@"
+#!/usr/bin/env python3
 
 # A submitter reads a large file, which is moved meanwhile. That must not harm the read, and neither must the cluster's first
 # team directory, which has nothing to do with the file. CONTROL=1 sets no directory.

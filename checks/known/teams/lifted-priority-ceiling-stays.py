@@ -1,5 +1,4 @@
-#!/bin/sh
-"exec${PYTHON:-python3}-B$0$@"
+#!/usr/bin/env python3
 
 # An admin gives a team a ceiling on priority, and lifts it again. The team's waiting tasks must have their priority back,
 # and so go before another job's of a lower priority. CONTROL=1 never sets the ceiling.

@@ -1,5 +1,4 @@
-#!/bin/sh
-"exec${PYTHON:-python3}-B$0$@"
+#!/usr/bin/env python3
 
 # A team's tasks of priority 50 are running when an admin sets its ceiling to 0. They fail, and are tried again. Those attempts
 # must wait behind another job's tasks of priority 10. CONTROL=1 sets the ceiling before the first attempts.

@@ -1,5 +1,4 @@
-#!/bin/sh
-"exec${PYTHON:-python3}-B$0$@"
+#!/usr/bin/env python3
 
 # Teams of weight 3 and 1 compete for 64 slots, with tasks of one second. The first has a ceiling of 60, which is above its
 # share of 48. It must get three quarters of the slot time. CONTROL=1 gives it no ceiling.

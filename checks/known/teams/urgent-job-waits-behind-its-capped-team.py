@@ -1,5 +1,4 @@
-#!/bin/sh
-"exec${PYTHON:-python3}-B$0$@"
+#!/usr/bin/env python3
 
 # A team with a ceiling on slots runs a large job of tasks of 0.5 s. Another member then runs a pipeline of forty steps of 0.2 s,
 # at priority 100. Its steps must get the team's next free slots. CONTROL=1 has no ceiling, and a cluster of as few slots.

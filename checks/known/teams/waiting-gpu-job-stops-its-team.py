@@ -1,5 +1,4 @@
-#!/bin/sh
-"exec${PYTHON:-python3}-B$0$@"
+#!/usr/bin/env python3
 
 # A team with a ceiling on slots has a job that waits for a GPU, which no worker has. It holds no slot. The team's next job,
 # forty steps of 0.2 s, must run on the idle cluster. CONTROL=1 gives the team no ceiling.
