@@ -23,3 +23,99 @@ Three tests failed although the system did as documented, and were replaced:
   The seed then passed once, with three faults, on a development build. No read met the error in that run, so only a doctored record tests the allowance.
 - `a_statement_that_is_stuck_in_planning...` failed in 2 of 6 copies. Its timeout of 100 ms could pass while the statement asked a store for the time, and so before it was stuck. It now runs in a transaction that has its time and its snapshot already. A bare `begin` was our first try, and failed in 7 of 8: the statement then waits for the snapshot.
 - `lookups_by_worker_and_state...` failed in 6 of 6 copies on two cores, and in none of 22 on more. Starved stores lose leaderships, and a transaction then its snapshot. Such a round now begins again. Any other error, and any difference between two answers, still fails it.
+
+## The changes since `e2210dd9`
+
+A model that wrote none of them read every hunk from `e2210dd9` to `f1f8c89d` that removes or changes a line of a test, story, fault or check.
+It also read the changes to tests that were added in that range. **It ran nothing**, so each verdict and each remedy comes from reading.
+
+Two other models had already judged the test of an unsafe recovery in `whole_backups.rs`, and the tests that `cc1c27ee` changed. They found them as strict as before.
+
+### Looser
+
+| test | what it now lets pass | what would make it as strict |
+| --- | --- | --- |
+| `test_a_reader_sees_just_its_own_jobs_files...` in `test_folders.py` | Its four cases used to demand exit code 1. They now wait with `code=None`, so a job that fails for any reason after the read passes | Demand 0. Only the reader of `top/d/sub/b`, when not yet exported, should expect 1 and "a later job has made", since the later job has replaced `top/d/a` |
+| `57P02` in `checks/histories/load.py` and `checks/test_sql.py` | The manual allows it only if a store has died under the statement. Both accept it at any time. The loss is small: these queries are in transactions, where the same death gave `40001`, and a store that ends unasked still fails the run | In the histories, record the SQLSTATE, and let the judge demand a fault that overlaps the call. In `test_sql.py`, note when each fault begins and ends, and demand the same |
+| `is_unavailable` of the SQL client, and exit code 3 | Both now include `57P02`. So `sql/snapshots.rs` and the checks' `Cluster.rows` repeat such a query, with no change to their text. `lookups_by_worker_and_state...` harms no store at all | In that test, assert `invites_repeat`. In `Cluster.rows`, apply the rule above when the error says "while it worked on the statement" |
+| `register`, for the file that the histories' busy process overwrites | A read may give the start of an unfinished `write`, and a refused overwrite may refuse a rival. That file had to be whole or empty. The manual now says so and F1 became "narrowed", but the product is unchanged. The second file keeps the old rule, without the trigger | List the partial save as a known issue, with a script. Make the old demand of both files, with `issue=` for the busy one, so that it shows as expected to fail |
+| The simulator's full holder disk | It always lets a block be overwritten. That holds on ext4 and XFS, but not on Btrfs or ZFS, and the manual excludes neither. No seed now has such a write refused | Draw for each holder whether its disk copies on write, and keep the old rule there. Tell `rot_is_mended_on_full_disks` on both kinds. On the second, the file must stay readable, and be mended once there is room |
+| The kernel's `lineage` and `function_values` | `Scenario::age` resets the age clocks before each leap. So they would pass if no tick ever aged a record. `AgeClock` has a test, but its two callers have none for that | Add a case that ages to a minute short of the limit, and finds the rows. It then makes 120 leaps of a second with no reset, and finds none. Do so for lineage and for history |
+| `a_writer_can_shun_a_minority...` and `a_stripe_turns_into_copies_when_a_second_zone_appears...` | Both rightly follow format 15: a slow holder costs no copy, and one stray holder makes no zone. But a cluster keeps the old rules until `upgrade`, and those have lost their tests | Run the old bodies too, under `Format(14)`: `shun` without `down`, and one holder in the second zone |
+
+### As strict, or rightly changed
+
+| test | verdict |
+| --- | --- |
+| The clock's maps have version 2 | It follows the rule that an empty folder believes no wall clock. A new test covers the bootstrap map |
+| `dead_stores_are_not_waited_for...` hears four stores, not three | It follows the manual: if most stores are dead, all the living must agree. Three of nine were the bug. The assertion is the same. One silent living store now keeps such a clock unset |
+| The simulator's shortage of disk is also one of memory | As strict. Any shortage used to make a store pack, and the disk's still ranks first. No seed has a shortage of disk without packing, as none had before |
+| `with_gathering` | Stricter. The first eight seeds are unchanged, and eight are new |
+| `a_holder_on_the_writers_machine...` | Stricter. It keeps the old case and bound, and adds an exact one |
+| The three tests of an overtaken export | They follow the changelog: the earlier job must fail, with the stated error. The demands on the object are the same. Holding the `rename` forces the same race as the lock did |
+| The other cases of `test_folders.py` | Stricter. Both jobs must succeed with all their files |
+| `test_lineage_follows_values...`, and the model of lineage | Still exact sets. They gain the links through `None` and through outside objects |
+| `browser.py` | As strict. "Slow to answer" shows only while no error does, which is what the empty notice proved. The main page has a ninth panel |
+| `forced`, `stranger`, and `snapshot-instant` of a backup | The old checks were wrong. Fewer than three stores cannot be healthy, `/` is a fixed page, and a restored cluster delivers the credits that were on their way. Each new check allows only that |
+| `format12_and_later.rs`, `test_upgrade.py`, `test_calls.py`, and a team's ceiling on bytes | Stricter, by further formats and cases. The live upgrade now starts from `e2210dd9`, the last release |
+| The reference of limits, the advice for formats 6 and 7, and the list of known issues | They follow their pages, and compare as exactly |
+| The rest | Renamed functions, new fields, imports, and a request that was removed |
+
+`compare.py`, which compares with PostgreSQL, does not repeat a query after `57P02`. That is stricter than the others, and may fail when a store is killed.
+
+### The verdicts "mended"
+
+**"Mended" does not rest on a run of the promise's check.** `checks/PROMISES.md` says so: it means that one script's bug was fixed, and its six runs are of no later fix.
+Run F is of `289bf92d`, which is not in this history. Since `e2210dd9`, 22 rows have become "mended":
+
+- B7, F13, U19 and P41 were marked by the authors of their fixes. They have tests, and no history has run since.
+- The other 18 were marked in `e98e0d01`. Run F had scenarios for J102, C79 and S34, and J102 and S34 have had further fixes since.
+- J112, P22, P39, P42, C80, C84 and C85 name no check.
+- C86 names `roll.py`. The journal has no run of that from `ddf19c2d`, and runs E and F had one release on both sides.
+
+Three of them say too much. B7 still fails for a killed sender. Under a wrong clock, a killed writer whose lease held can still add a line to its rerun's output, which U19 should mention.
+C78 fails if most stores are dead and the living all have wrong clocks, since a store that starts then follows them.
+
+Q21 is no longer true, since a query that gets `57P02` does not restart. Nor are J54 and P32, after `cc1c27ee`. Their rows do not say so.
+The table of verdicts is stale: the rows count 52 broken, 156 mended, 12 narrowed, 118 held and 100 not checked.
+
+## Eight checks that had become weaker before `e2210dd9`
+
+The same model read their commits and today's code, and ran nothing.
+
+**The outage probes name no sender** (`5a5d31d8`, `a7b96f4c`). In the histories the old check was wrong. A named send must follow its sender's earlier steps, whose messages may lie on the partition that is down.
+It cannot both keep that order and go ahead. Today's judge excuses just that case, and each partition also has a probe without a sender.
+**The trials are looser.** Their pulses use `post`, though stalls are judged only in faults that spare every majority. Run F saw a named send take 11.7 s while direct writes took 1.2 s, and the trials would miss that.
+To mend it, give each partition a second pulse in `probes.rs` that calls `send("pulse", "")`, under the same `STALL_LIMIT`.
+
+**The upgrade check was reordered** (`6bf98ca7`). The old order was wrong: the runbook of `ddf19c2d` already had the workers before the clients, and the changelog now demands it.
+**Today's is looser all the same**, since no check has a new client beside an old worker. That gave "expected a sequence of length 16", which names no cause.
+To mend it, have `test_upgrade.py` run one graph with the new package while the workers are old. It must give the right result, or an error that says to upgrade the workers.
+
+**The simulator forces fewer removals** (`9787af5c`). The old check was wrong in one case, which a story now forces. A volume is saved on two stores, and the operator removes one with `accepts_loss`. One copy is then what was asked for.
+That the failed seed was this case is only inferred. **Today's operator is looser**, since no sweep forces out a store that has one of two copies.
+To mend it, set `accepts_loss = replicas > 1` again. When `may_force_out` is false, note the volumes that name the store. For those, `copies.rs` should demand one copy fewer, and at least one, until they are rebuilt.
+The seed was 6, "near `949b1855`, with the patch for stripes but no stripe", as `b513f221` notes. The exact tree was not kept. The nearest is `949b1855` with `journal/spikes/stripes.patch` of `f0fc7de4`, which is of a later base:
+
+    cargo run --profile sim -p tablestack-sim -- --seed 6 --moves --absences
+
+**A rewrite may fail, or leave the file empty** (`b7b1f2df`, `f7f1101b`). The old check was right for the old rule, under which a prompt rewrite won. The manual now says that `>` empties the file at once, and that a save which finds another machine's bytes fails.
+Today's model is exact for that rule. `ESTALE` needs a rival that may have landed, and its bytes in the file. The file is empty only between the two steps, or after a rewrite without an answer. Doctored records test each.
+It is looser only as the promise is. To be as strict, the mount would have to keep the old bytes until the save. Until then, a known issue's script should show that a refused `>` loses them.
+
+**A planted bug got an easier scenario** (`5664074e`). The old test was wrong, since it passed by luck. About 15 seeds of 480 caught the bug, so 100 seeds miss it about one time in 25.
+Today's is stricter. It keeps 100 seeds, and demands that the seed passes without the bug. The sweep of sound code keeps its eight old seeds, and has eight of the new kind.
+`replay_command` still prints only `--undone` for those, which replays another scenario.
+
+**The known issues left the test run.** No verdict of theirs could fail a run before either, and `scripts/lint` still checks that lists and scripts pair up. So the same commits pass.
+**But nothing runs the scripts**, so one can stop showing its bug unnoticed. To mend it, give the step `known-issues` the `is_optional` of `nothing-skipped`, so that CI runs it.
+
+**Promises were narrowed. That is looser.** J24, J27, J70 and P6 were **BROKEN** at `ddf19c2d`, and their cases still fail. For J24 the journal argues that no fix is possible. The file says that a promise is broken "also where the manual says less".
+To mend it, mark those four **BROKEN** again. Bring back `dead-producer-passes-for-whole` and `exec-done-though-signalled-early` from that commit's `checks/known/commands`, and write a script for P6.
+Of the eleven, B7 has left the list since, and F1 and J62 have joined it. D25 lost its clause on zones, which D26 has.
+
+**Some histories lacked verdicts.** No check was changed. Run F has since judged `quiet`, `forced` and `mild`. With five stores, `mild` failed.
+**`mixed` with five stores still has no verdict since it failed**: run E stopped it, and run F left it out. Its hung query is probably the known issue `sql-url-waits-on-a-vanished-store`.
+The simulator now runs programs in one story, but in no sweep, and it runs no functions. To get the verdict, repeat the run that failed:
+
+    scripts/check histories --scenarios mixed --stores 5 --seed 141001 --rate 500
