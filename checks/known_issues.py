@@ -74,11 +74,7 @@ def paired():
     flaws = [
         f"{name} is a known issue, and has no script in checks/known" for name in names if name not in scripts
     ]
-    flaws += [
-        f"{name} has a script, and no line in README.md"
-        for name in scripts
-        if name not in names
-    ]
+    flaws += [f"{name} has a script, and no line in README.md" for name in scripts if name not in names]
     flaws += [
         f"{name} has no file in journal/bugs that says **Not fixed**" for name in names if name not in told
     ]
