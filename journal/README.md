@@ -264,7 +264,8 @@ These tell what a trial found, and link to the decisions that followed.
 | [Bugs found by faults](bugs.md) | Each bug, what found it, and the test that keeps it away |
 | [Bugs, one page each](bugs) | Those since `7d4ea00`: how each showed, its cause, its fix, its test, and what the fix cost |
 | [Open bugs](bugs/open), and [open leads](open-leads.md) | The known issues, one page each, and the suspected flaws that have no script |
-| [Open work](open-work.md) | Each target, its latest figure, and what is left |
+| [Open work](open-work.md) | What is left of the fixes, and what they cost |
+| [The targets of format 14](targets-of-format-14.md) | Each target of speed, and its latest figure |
 | [Settled leads](leads-settled.md) | How each lead about a loss or a wrong answer ended |
 | [The promises up to 0.2](runs/promises-to-0.2.md) | The earlier list, with its verdicts at each commit |
 | [The rounds of the independent check](checks.md) | Every run of the trials, scripts and attacks, with its commit and seeds |

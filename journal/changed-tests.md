@@ -43,6 +43,8 @@ Two other models had already judged the test of an unsafe recovery in `whole_bac
 | The kernel's `lineage` and `function_values` | `Scenario::age` resets the age clocks before each leap. So they would pass if no tick ever aged a record. `AgeClock` has a test, but its two callers have none for that | Add a case that ages to a minute short of the limit, and finds the rows. It then makes 120 leaps of a second with no reset, and finds none. Do so for lineage and for history |
 | `a_writer_can_shun_a_minority...` and `a_stripe_turns_into_copies_when_a_second_zone_appears...` | Both rightly follow format 15: a slow holder costs no copy, and one stray holder makes no zone. But a cluster keeps the old rules until `upgrade`, and those have lost their tests | Run the old bodies too, under `Format(14)`: `shun` without `down`, and one holder in the second zone |
 
+Of these, the test in `test_folders.py` and `lookups_by_worker_and_state...` have since been made as strict. The others are [open](open-work.md).
+
 ### As strict, or rightly changed
 
 | test | verdict |

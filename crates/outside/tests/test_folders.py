@@ -164,5 +164,9 @@ def test_a_reader_sees_just_its_own_jobs_files_beside_a_later_jobs(
     earlier, _ = held_reader_of_tree(cluster, place, tmp_path, {read[0]: place / read[1]}, is_exported)
     cluster.run([task("t", "mkdir out; echo 2 >out/a", outputs={later[0]: place / later[1]})])
     cluster("job", "resume", earlier)
-    cluster("job", "wait", earlier, code=None)
+    # The later job has replaced `top/d/a`, which the earlier one may have yet to export.
+    if read[0] == "in" and not is_exported:
+        assert "a later job has made" in cluster("job", "wait", earlier, code=1)
+    else:
+        cluster("job", "wait", earlier)
     assert (tmp_path / "seen").read_text() == ("1\n1\n" if read[0] == "in/" else "1\n")

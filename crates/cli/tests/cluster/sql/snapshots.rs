@@ -124,7 +124,7 @@ fn lookups_by_worker_and_state_agree_with_scans_of_a_busy_cluster() {
             // Stores that are short of CPU hand over their leaderships, which may cost a transaction its snapshot.
             eventually("one snapshot has a task that runs, and one that waits", || {
                 compare_lookups_with_scans(&mut session, round).unwrap_or_else(|error| {
-                    assert!(error.is_unavailable(), "{error}, in round {round}");
+                    assert!(error.invites_repeat(), "{error}, in round {round}");
                     false
                 })
             });
