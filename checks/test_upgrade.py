@@ -164,6 +164,9 @@ def test_striped_holders_mounts_and_functions_work_through_a_rolling_upgrade(uns
             node.start()
             cluster.await_health()
 
+    def striped():
+        return {row["volume"] for row in cluster.rows("select volume from volumes where width = 4")}
+
     def upgrade(cluster, _):
         functions.run("leave", "spanning")
         await_turns()
@@ -177,13 +180,17 @@ def test_striped_holders_mounts_and_functions_work_through_a_rolling_upgrade(uns
                 restart(some)
                 await_turns()
         functions.env = {}
+        before = striped()
         for which in 0, 1:
             mounts.restart(which, f"new-{which}")
             await_turns()
-        assert cluster.value("select max(width) from volumes") == 4
+        until(lambda: striped() - before, "this build has striped in the old format")
         until(lambda: cluster.run("upgrade", check=False).returncode == 0, "the old clients have ended")
+        before = striped()
+        for which in 0, 1:
+            mounts.restart(which, f"upgraded-{which}")
         await_turns()
-        assert cluster.value("select max(width) from volumes") == 4
+        until(lambda: striped() - before, "this build has striped in its own format")
 
     with contextlib.closing(mounts):
         for which in 0, 1:

@@ -65,6 +65,16 @@ Of these, the test in `test_folders.py` and `lookups_by_worker_and_state...` hav
 
 `compare.py`, which compares with PostgreSQL, does not repeat a query after `57P02`. That is stricter than the others, and may fail when a store is killed.
 
+### Three later changes
+
+Another model read these, and ran nothing.
+
+| change | verdict |
+| --- | --- |
+| The simulator lets a large write wait `silent_after` longer, if one store is all of the second zone | **Looser.** The old limit of 3 s cannot be met there, since [a block keeps its second zone](bugs/second-zone-is-awaited.md) until the store is called silent. It was narrowed as advised, to the minority climate, several copies and format 15. It still applies when the harmed store is in the main zone |
+| The driver's test of a call that expires while it waits for room | Sound. The old one expected the bug that [the simulator found](bugs/leap-of-the-clock-ends-a-patient-call.md) |
+| `test_upgrade.py` expects stripes throughout, since `e2210dd9` has them | It had become looser: the old release's stripes satisfied it. It now waits for new ones, before and after `upgrade`. Whether another test still shows that nothing is striped before format 14 was not checked |
+
 ### The verdicts "mended"
 
 **"Mended" does not rest on a run of the promise's check.** `checks/PROMISES.md` says so: it means that one script's bug was fixed, and its six runs are of no later fix.

@@ -30,7 +30,7 @@ Six older cases were judged no bug, since [a shell or a process pool does the sa
 
 Models that had not written `e2210dd9` left 168 scripts. 140 of their bugs are fixed, and 28 are known issues. Of those 28, one answers wrongly, and none loses data.
 
-@@RUN@@
+The 83 scripts of classes 1 to 3 ran on a debug build of the merged code: 81 right, 1 wrong (`deletion-hides-a-replacement`), and 1 without a verdict. Those of classes 4 and 5 ran only on their fixers' own builds.
 
 | fixed, but not right | why |
 | --- | --- |
@@ -54,7 +54,7 @@ The 225 scripts of earlier bugs have not run on this code.
 - Many new tests ran twenty times, but not all: those of large jobs, backups, outside data and the testers' finds ran once to 14 times. Not each was run without its fix. Where it was, its bug's file says so.
 - `checks/test_mail.py::test_a_killed_receive_loses_no_message` failed once at a load of 120, with 3 of 20 messages printed. The histories and attacks have not run on the fixes.
 - [A review](changed-tests.md#the-changes-since-e2210dd9) found seven changed tests looser, and gives a remedy for each. Five are left: `57P02` in the checks, `register`, the simulator's full disk, the ageing of lineage, and placement in format 14.
-  Nobody else has read the change to `test_upgrade.py` that expects stripes throughout.
+  [Three later changes](changed-tests.md#three-later-changes) were read by another model. The simulator now lets one kind of write wait longer.
 - It also judged [eight older checks](changed-tests.md#eight-checks-that-had-become-weaker-before-e2210dd9). One is stricter than it was, and seven have remedies that are not applied. The simulator's seed 6 has not been replayed.
 - The simulator has programs and exports only as one story, without `--reuse`. It asserts no bound on a row's size.
 - `checks/PROMISES.md` has three more promises as narrowed: J54, P32 and Q21. Its "mended" rests on no recorded run.

@@ -293,6 +293,7 @@ mod tests {
     use futures::{FutureExt, SinkExt, StreamExt};
     use std::io;
     use std::sync::{Arc, OnceLock};
+    use tablestack_wire::audit::NoteEvents;
     use tablestack_wire::cluster::{ClusterMap, HoldUnsureSaves, Store, StoreState, StoreStatus};
     use tablestack_wire::content::TouchUploads;
     use tablestack_wire::frames::{Request, Response, Tell};
@@ -482,27 +483,42 @@ mod tests {
         noted.take(2).collect().await
     }
 
-    /// Leads to one store, which gives these answers to calls, in turn.
-    struct Answers(Vec<Refusal>);
+    /// Leads to one store, which is full until a moment at which it lets one call expire. Later calls get another refusal.
+    struct FullUntil(Instant);
 
-    impl Network for Answers {
+    impl Network for FullUntil {
         fn connect(&self, address: &str) -> BoxFuture<'static, io::Result<Connection>> {
-            let (status, mut refusals) = (status_of(address), self.0.clone().into_iter());
+            let (status, until, mut has_expired) = (status_of(address), self.0, false);
             connection(move |ask| match ask {
-                Ask::Call { .. } => Err(refusals.next().unwrap()),
+                Ask::Call { .. } if Instant::now() < until => Err(Refusal::Full("the mailbox".into())),
+                Ask::Call { .. } if !std::mem::replace(&mut has_expired, true) => Err(Refusal::Expired),
+                Ask::Call { .. } => Err(Refusal::NoBytes),
                 _ => Ok(status.clone()),
             })
         }
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_call_that_expires_while_it_waits_for_room_says_what_was_full() {
-        let full = Refusal::Full("the mailbox".into());
-        let network = Arc::new(Answers(vec![full.clone(), Refusal::Expired]));
+    async fn refusal_of_a_call_that_expires_after(time: Duration) -> Refusal {
+        let network = Arc::new(FullUntil(Instant::now() + time));
         let options = Options { timeout: Duration::from_secs(10), seed: 0 };
         let driver = Driver::connect(network, &["store".into()], options).await.unwrap();
-        let answer = driver.call(PartitionId(1), TouchUploads { uploads: Vec::new() }).await;
-        assert!(matches!(answer, Err(Error::Refused(refusal)) if refusal == full));
+        match driver.call(PartitionId(1), NoteEvents(Vec::new())).await {
+            Err(Error::Refused(refusal)) => refusal,
+            other => panic!("{other:?}"),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_expires_while_it_waits_for_room_says_what_was_full() {
+        let refusal = refusal_of_a_call_that_expires_after(Duration::from_millis(9900)).await;
+        assert_eq!(refusal, Refusal::Full("the mailbox".into()));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_call_that_a_leap_of_the_clock_ends_early_is_made_again() {
+        for time in [1000, 8000].map(Duration::from_millis) {
+            assert_eq!(refusal_of_a_call_that_expires_after(time).await, Refusal::NoBytes);
+        }
     }
 
     /// If it were hurried, a partition whose leader's clock is slow would never come to rest.

@@ -29,6 +29,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 /// A timer that is this late shows that the client was stopped, as by Ctrl-Z.
 const STANDSTILL: Duration = Duration::from_secs(1);
+/// A call may expire this long before its caller would give up, since the two go by different clocks.
+const LAST_MOMENT: Duration = Duration::from_secs(1);
 /// After this long without an answer, the client starts asking who leads.
 const OVERDUE: Duration = Duration::from_millis(400);
 /// A request that has been turned away for this long has the client ask for the map.
@@ -162,10 +164,13 @@ impl<'a> Errand<'a> {
                     }
                     match refusal {
                         // The last try has come after the call's deadline. The caller wants to know what kept the others out.
+                        // A leap of the cluster's clock can end a call long before its caller's time is up.
                         Refusal::Expired if let Some(reason) = pushed_back.take() => {
                             self.end_doubt();
                             match reason {
-                                Refusal::Full(_) => return Err(reason.into()),
+                                Refusal::Full(_) if self.time_left() < LAST_MOMENT => {
+                                    return Err(reason.into());
+                                }
                                 _ => return self.pause(reason).await.and(Err(refusal.into())),
                             }
                         }

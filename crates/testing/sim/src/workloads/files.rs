@@ -4,7 +4,7 @@
 //! short enough to check. When all is healed, each arena is read whole, as the last of its operations.
 
 use super::tree::{Change, Item, Seen, Tree};
-use super::{crowd, insist, list, path, patient_client, promptly};
+use super::{crowd, insist, list, path, patient_client, promptly, promptly_after, wait_for_a_zone};
 use crate::promise::FILES;
 use crate::sim::Sim;
 use futures::TryStreamExt;
@@ -86,7 +86,7 @@ async fn contend(sim: &Arc<Sim>, history: &History) {
         let seen = match random.random_range(0..20) {
             0 => look_around(client, &(arena.clone() + &draw_path(random))).await,
             1..6 => promptly(sim, look(client, &arena, draw_path(random))).await,
-            _ => promptly(sim, change(sim, client, &arena, random, history)).await,
+            _ => change(sim, client, &arena, random, history).await,
         };
         let found =
             if let Some(Seen::Found { path, item: Some(_) }) = &seen { Some(path.clone()) } else { None };
@@ -127,7 +127,9 @@ async fn change(
             1..8 => MAX_BLOB_CONTENT_BYTES + 4,
             _ => 40,
         };
-        by_library(client, arena, &changes[0], size).await
+        let has_blocks = size > MAX_BLOB_CONTENT_BYTES && matches!(changes[0], Change::Write { .. });
+        let wait = if has_blocks { wait_for_a_zone(sim) } else { Duration::ZERO };
+        promptly_after(sim, wait, by_library(client, arena, &changes[0], size)).await
     } else {
         changes.extend(random.random_ratio(1, 3).then(|| draw_change(random, history.next_moment())));
         let mut blob = Blob::default();
@@ -139,7 +141,7 @@ async fn change(
             ops.extend(crowd::passing_names(&format!("{arena}{path}")));
         }
         let partition = PartitionId(random.random_range(1..=sim.scenario.work_partitions));
-        client.call_with(partition, Transact { ops }, blob.into_bytes()).await.map(drop)
+        promptly(sim, client.call_with(partition, Transact { ops }, blob.into_bytes())).await.map(drop)
     };
     conclude(changes, answer)
 }

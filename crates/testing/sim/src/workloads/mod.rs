@@ -27,6 +27,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tablestack_client::{Client, Error, Result};
 use tablestack_protocol::Path;
+use tablestack_protocol::cluster::StoreState;
 use tablestack_protocol::files::FileError;
 use tablestack_sim_core::chance::a_while;
 use tablestack_sim_core::checks::{self, Spoilt};
@@ -121,9 +122,27 @@ pub async fn delete_everything(sim: &Arc<Sim>) {
 /// While only a minority is harmed, a client too gets past the store that is to blame.
 /// An only replica is no minority, and its stutter may have to be waited out.
 async fn promptly<T>(sim: &Sim, request: impl Future<Output = T>) -> T {
+    promptly_after(sim, Duration::ZERO, request).await
+}
+
+/// A block needs two zones for as long as two serve. If one store is all of the second zone, a write may therefore wait
+/// until partition 0 has called that store silent.
+fn wait_for_a_zone(sim: &Sim) -> Duration {
+    let map = sim.world().map.clone();
+    let active = map.members().filter(|(_, store)| store.state == StoreState::Active);
+    let zones = Vec::from_iter(active.map(|(_, store)| &store.zone));
+    let all_but_one_in = |zone| zones.iter().filter(|&&other| other != zone).count() == 1;
+    let hangs_on_one = zones.len() > 2 && zones.iter().any(|&zone| !zone.is_empty() && all_but_one_in(zone));
+    let is_harmed = sim.scenario.climate == Climate::Minority && sim.scenario.holders == 0;
+    let needs_both = map.volume_copies() > 1 && map.format().has::<15>();
+    if hangs_on_one && is_harmed && needs_both { sim.scenario.config.silent_after } else { Duration::ZERO }
+}
+
+/// Like [`promptly`], for a request that may first have to wait for so long.
+async fn promptly_after<T>(sim: &Sim, wait: Duration, request: impl Future<Output = T>) -> T {
     let (began, output) = (sim.now(), request.await);
     let took = sim.now() - began;
-    let limit = if sim.scenario.stutters_alone() { STUTTER + PROMPT } else { PROMPT };
+    let limit = wait + if sim.scenario.stutters_alone() { STUTTER + PROMPT } else { PROMPT };
     ensure!(PROGRESS, took <= limit || sim.scenario.climate > Climate::Minority, "a request took {took:?}");
     output
 }
